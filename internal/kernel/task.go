@@ -1,0 +1,58 @@
+package kernel
+
+import "braid/internal/piece"
+
+// An Op is one of the four things that a node does to rows.
+type Op int
+
+const (
+	// Map runs one side's Map over splits, or over parts of the stage before.
+	// It writes one file, made to be cheap to write, and samples its keys.
+	Map Op = iota + 1
+	// Cut deals one file that Map wrote into one file for each range of Bounds.
+	Cut
+	// Combine gathers files that Map, Cut or Combine wrote, of any sides, and
+	// writes one piece for each range of Bounds, made to be small on a link.
+	Combine
+	// Reduce gathers pieces of one group and writes its part.
+	Reduce
+)
+
+// A Task is one Op over local files. It reads nothing else.
+type Task struct {
+	Op    Op
+	Stage *piece.Stage
+	// Inputs are paths. There may be none, which is the same as no rows.
+	Inputs []string
+	// Wholes are the paths of all parts of each stage that the SQL reads whole.
+	Wholes map[piece.ID][]string
+	// Dir is an empty folder for the outputs and for spilling.
+	Dir string
+
+	// Side, Share and Batch tell Map which rows it has. Its SQL may call
+	// braid_share() and braid_batch(), to tag a key with where its rows lie.
+	Side, Share, Batch int
+	// Bounds are for Cut and Combine. Every range gets a file, rows or not.
+	Bounds piece.Bounds
+	// Publish makes Reduce write plain Parquet for users, in the order of its
+	// SQL. Otherwise its part is only for later stages, and keeps every type.
+	Publish bool
+}
+
+// A Result is what a task wrote.
+type Result struct {
+	Outputs []Output
+	// Sample, from Map, has the keys with the greatest Rows/(Lot+1): one for each
+	// 16 KiB of Tight, but at least 32 and at most 1,024, or all if fewer.
+	Sample []piece.Mark
+	// Tight, from Map, estimates the size of its rows as a piece.
+	Tight int64
+}
+
+// An Output is one file in the task's Dir.
+type Output struct {
+	Path string
+	Rows int64
+	// Sum, from Map and Reduce, fingerprints all columns but the loose ones.
+	Sum piece.Fingerprint
+}

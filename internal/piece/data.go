@@ -1,0 +1,86 @@
+package piece
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+)
+
+// A Split is an immutable Parquet file of input rows. It stays at its site. It
+// holds the partition's columns too, but may lack columns that the table
+// gained later, or hold them in a narrower type.
+type Split struct {
+	File
+	Rows      int64
+	Partition string  // such as "day=2027-01-04/region=eu", or empty
+	Stats     []Stats // for the columns that have them
+}
+
+// Stats bound one column's values. Min and Max cast to the column's type.
+type Stats struct {
+	Column   string
+	Min, Max string
+	Nulls    int64
+	Distinct int64 // an estimate
+	Bytes    int64 // as stored
+}
+
+// A Part is one group's final rows, as Parquet.
+type Part struct {
+	File
+	Range Range
+	Cover Cover
+	Rows  int64
+	Sites []Site // that hold it, synced
+}
+
+// A Manifest is a job's output. Its parts in order are its rows in order.
+type Manifest struct {
+	Columns []Column
+	Shares  int
+	Parts   []Part
+}
+
+// Check says why the manifest may not be published in a cluster of so many
+// sites: its ranges must tile the key space, each part must cover every share,
+// and two sites must hold it wherever there are two.
+func (m Manifest) Check(sites int) error {
+	if len(m.Parts) == 0 {
+		return fmt.Errorf("manifest has no parts")
+	}
+	var edge Key
+	for i, p := range m.Parts {
+		last := i == len(m.Parts)-1
+		holders := slices.Compact(slices.Sorted(slices.Values(p.Sites)))
+		switch {
+		case !bytes.Equal(p.Range.From, edge), last != (len(p.Range.Before) == 0),
+			!last && bytes.Compare(p.Range.From, p.Range.Before) >= 0:
+			return fmt.Errorf("manifest: part %d leaves a gap or an overlap in the keys", i)
+		case p.Cover != Whole(m.Shares):
+			return fmt.Errorf("manifest: part %d covers shares %v of %d", i, p.Cover, m.Shares)
+		case len(holders) < min(2, sites):
+			return fmt.Errorf("manifest: part %d is held only at %v", i, holders)
+		}
+		edge = p.Range.Before
+	}
+	return nil
+}
+
+// A Rank orders work wherever it queues: for task slots and for links.
+type Rank struct {
+	Priority int   // higher goes first
+	Deadline int64 // then earlier, in Unix seconds; 0 is none
+	Work     int   // then less work left, as a power of two
+	Seq      int64 // then older
+}
+
+// Compare is negative if r goes before s.
+func (r Rank) Compare(s Rank) int {
+	return cmp.Or(
+		cmp.Compare(s.Priority, r.Priority),
+		cmp.Compare(uint64(r.Deadline-1), uint64(s.Deadline-1)), // none wraps round to last
+		cmp.Compare(r.Work, s.Work),
+		cmp.Compare(r.Seq, s.Seq),
+	)
+}

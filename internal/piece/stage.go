@@ -1,0 +1,84 @@
+package piece
+
+// A Stage is one map, combine and reduce over one key. It is all that a node
+// needs to know of a job's SQL.
+type Stage struct {
+	// ID is derived from everything below, so it covers the stages before too.
+	ID    ID
+	Title string // one line for people
+	// Sides are the stage's inputs: one for a rollup, two for a join. Rows with
+	// equal keys meet in one group, whichever side they come from.
+	Sides []Side
+	// Reduce selects one group's final rows from the views side0, side1, ...,
+	// which hold that group's rows of every share, not necessarily combined.
+	Reduce string
+	// Wholes are earlier stages whose entire output Reduce may read, as the
+	// views that WholeView names.
+	Wholes  []ID
+	Columns []Column // of Reduce
+	// Single keeps all rows in one group, whatever their size.
+	Single bool
+	// Yield guesses the bytes that Reduce writes for each byte that it reads.
+	Yield float64
+}
+
+// A Side is one input of a stage.
+type Side struct {
+	// Exactly one of Scan and From says where the rows come from.
+	Scan *Scan
+	From ID
+	// Map selects from the view input, which holds some of the rows.
+	Map string
+	// Wholes are earlier stages whose entire output Map may read. They are
+	// copied to every site that maps.
+	Wholes []ID
+	// Combine selects from the view input, which holds rows that Map or Combine
+	// wrote, and gives the same columns in fewer rows. It may run any number of
+	// times. If empty, rows are only gathered.
+	Combine string
+	Key     []KeyTerm
+	Columns []Column // of Map
+}
+
+// A Scan reads a table's pinned splits.
+type Scan struct {
+	Table   string
+	Columns []Column // the table's, as pinned
+}
+
+// A KeyTerm is one column of a key, over the columns of a side's Map. The sides
+// of a stage have terms of the same types.
+type KeyTerm struct {
+	Expr       string
+	Descending bool
+	NullsFirst bool
+}
+
+// A Column has a DuckDB type, spelled as DESCRIBE spells it.
+type Column struct {
+	Name string
+	Type string
+	// Loose marks a sum of floats that no later key, filter or join uses. It may
+	// differ between runs, and is left out of fingerprints.
+	Loose bool
+}
+
+// WholeView names the view through which SQL reads an earlier stage's output.
+func WholeView(stage ID) string { return "whole_" + stage.String() }
+
+// Observed is what running a stage has shown so far. A plan is made again with
+// it, and may change its mind.
+type Observed struct {
+	Sides   []ObservedSide // known once every site has mapped
+	Reduced bool           // Rows and Bytes are known
+	Rows    int64
+	Bytes   int64
+}
+
+// ObservedSide sums up a side's rows over all sites, each site's combined.
+type ObservedSide struct {
+	Rows  int64
+	Bytes int64
+	// Hot lists the keys that alone would overfill a group, the heaviest first.
+	Hot []Mark
+}
