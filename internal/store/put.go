@@ -1,0 +1,146 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"braid/internal/piece"
+)
+
+// Put stores what the reader yields, which must be the hold's file.
+func (s *Store) Put(h Hold, r io.Reader) error {
+	draft, err := s.Draft(h)
+	if err != nil {
+		return err
+	}
+	defer draft.Discard()
+	// One byte more than promised is enough to fail the hash.
+	if _, err := copyBytes(draft, io.LimitReader(r, h.Size+1)); err != nil {
+		return fmt.Errorf("store %v: %w", h.Hash, err)
+	}
+	return draft.Commit()
+}
+
+// A Draft is a file that is being written, and that nobody can read yet. It is
+// not safe for concurrent use.
+type Draft struct {
+	store *Store
+	hold  Hold
+	file  *os.File
+	sum   *summer
+}
+
+// Draft begins the hold's file. The caller must call Discard in the end.
+func (s *Store) Draft(h Hold) (*Draft, error) {
+	if err := h.Check(); err != nil {
+		return nil, err
+	}
+	if h.Size > s.Free() {
+		return nil, fmt.Errorf("store %v (%d bytes): %w", h.Hash, h.Size, ErrFull)
+	}
+	file, err := os.CreateTemp(filepath.Join(s.dir, tmpDir), "")
+	if err != nil {
+		return nil, fmt.Errorf("store %v: %w", h.Hash, classify(err))
+	}
+	return &Draft{store: s, hold: h, file: file, sum: newSummer()}, nil
+}
+
+// Write appends to the file.
+func (d *Draft) Write(p []byte) (int, error) {
+	n, err := d.file.Write(p)
+	_, _ = d.sum.Write(p[:n]) // hashes never fail
+	return n, classify(err)
+}
+
+// Commit checks the file against its hash, and makes the hold.
+func (d *Draft) Commit() error {
+	if err := d.file.Close(); err != nil {
+		return fmt.Errorf("store %v: %w", d.hold.Hash, classify(err))
+	}
+	if d.sum.file() != d.hold.File {
+		return fmt.Errorf("store %v: %w", d.hold.Hash, ErrCorrupt)
+	}
+	return d.store.admit(d.hold, d.file.Name(), d.sum.digest())
+}
+
+// Discard removes whatever has not been committed.
+func (d *Draft) Discard() {
+	_ = d.file.Close()
+	_ = os.Remove(d.file.Name())
+}
+
+// Adopt takes over a finished file on the store's disk, such as one in a
+// TempDir. The path is gone afterwards, even on failure.
+func (s *Store) Adopt(owner piece.Owner, durable bool, path string) (piece.File, error) {
+	defer os.Remove(path)
+	sum := newSummer()
+	if err := readInto(sum, path); err != nil {
+		return piece.File{}, fmt.Errorf("adopt a file: %w", err)
+	}
+	h := Hold{Owner: owner, File: sum.file(), Durable: durable}
+	if err := h.Check(); err != nil {
+		return piece.File{}, err
+	}
+	if s.Free() == 0 {
+		return piece.File{}, fmt.Errorf("store %v (%d bytes): %w", h.Hash, h.Size, ErrFull)
+	}
+	return h.File, s.admit(h, path, sum.digest())
+}
+
+// admit holds a checked file. A sound copy that is here already is preferred,
+// because other owners' names lead to it.
+func (s *Store) admit(h Hold, path string, d *digest) error {
+	defer s.lock(h.Hash)()
+	e, err := s.sound(h.Hash)
+	if err == nil && e == nil {
+		e = newEntry(h.File, d)
+		err = os.Rename(path, s.path(h.Hash))
+	}
+	if err == nil {
+		err = s.hold(e, h)
+	}
+	if err != nil {
+		if s.find(h.Hash) == nil {
+			_ = os.Remove(s.path(h.Hash))
+		}
+		return fmt.Errorf("store %v: %w", h.Hash, classify(err))
+	}
+	return nil
+}
+
+// Link holds a file that is here already, for any owner. It reads the file and
+// syncs a durable hold afresh each time, so found confirms that the present disk
+// has it. A corrupt file is dropped, and is not found.
+func (s *Store) Link(h Hold) (found bool, err error) {
+	if err := h.Check(); err != nil {
+		return false, err
+	}
+	defer s.lock(h.Hash)()
+	e, err := s.sound(h.Hash)
+	if e == nil || e.Size != h.Size {
+		return false, err
+	}
+	if err := s.hold(e, h); err != nil {
+		return false, fmt.Errorf("hold %v: %w", h.Hash, classify(err))
+	}
+	return true, nil
+}
+
+// hold makes a hold on a sound file. The caller has the file's lock.
+func (s *Store) hold(e *entry, h Hold) error {
+	if h.Durable {
+		if err := s.keep(h); err != nil {
+			// After a failed sync, nothing is known of what the disk holds.
+			return errors.Join(err, s.end(h.Owner, h.Hash), s.unkeep(h))
+		}
+	}
+	s.record(e, h)
+	return nil
+}
+
+func newEntry(file piece.File, d *digest) *entry {
+	return &entry{File: file, owners: map[piece.Owner]bool{}, digest: d}
+}

@@ -1,0 +1,217 @@
+// Package store keeps one node's files, and moves them between nodes.
+//
+// A file is named by its hash and never changes (rule 3). It stays for as long
+// as some owner holds it (rule 6). A durable hold is synced before the call that
+// makes it returns, and survives a restart. Any other hold is never synced, and
+// ends with the process. A file that is found corrupt or gone is dropped for
+// all its owners, and watchers are told.
+//
+// The folder holds
+//
+//	format               the version of this layout
+//	kept/<owner>/<hash>  a hard link for each durable hold
+//	scratch/<hash>       a hard link for every file: the name that readers use
+//	tmp/                 files being written
+//
+// and only kept/ outlives a restart.
+package store
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"braid/internal/piece"
+)
+
+// The classes of error that callers act on.
+var (
+	ErrMissing = errors.New("file is not there")
+	ErrCorrupt = errors.New("file does not match its hash")
+	ErrFull    = errors.New("disk is full; drop outputs or partitions, or add space")
+)
+
+// A Hold is one owner's claim on one file.
+type Hold struct {
+	Owner piece.Owner
+	piece.File
+	Durable bool
+}
+
+// Check says why the hold cannot be stored. An owner becomes a folder's name,
+// and may come from another node.
+func (h Hold) Check() error {
+	const longestName = 255
+	name := string(h.Owner)
+	if name == "" || name == "." || name == ".." || len(name) > longestName || strings.ContainsAny(name, "/\\\x00") {
+		return fmt.Errorf("%q cannot name an owner", name)
+	}
+	if h.Size < 0 {
+		return fmt.Errorf("file %v cannot have %d bytes", h.Hash, h.Size)
+	}
+	return nil
+}
+
+// A Store is safe for concurrent use. One process at a time may use its folder.
+type Store struct {
+	dir     string
+	free    func() int64
+	suspect chan struct{} // tells Scrub that a bad file was found
+
+	// A file's lock orders all changes to it, syncs included. It is taken before mu.
+	fileLocks [1024]sync.Mutex
+
+	mu       sync.Mutex
+	files    map[piece.Hash]*entry
+	owned    map[piece.Owner]map[piece.Hash]Hold
+	watchers map[*watcher]bool
+}
+
+// An entry is one copy of a file. A copy fetched to replace it gets a new one.
+type entry struct {
+	piece.File
+	owners map[piece.Owner]bool // guarded by Store.mu
+	digest *digest              // likewise; nil until this process has hashed the copy
+}
+
+func (s *Store) lock(hash piece.Hash) (unlock func()) {
+	lock := &s.fileLocks[(int(hash[0])<<8|int(hash[1]))%len(s.fileLocks)]
+	lock.Lock()
+	return lock.Unlock
+}
+
+func (s *Store) path(hash piece.Hash) string {
+	return filepath.Join(s.dir, scratchDir, hash.String())
+}
+
+func (s *Store) keptPath(h Hold) string {
+	return filepath.Join(s.dir, keptDir, string(h.Owner), h.Hash.String())
+}
+
+func (s *Store) find(hash piece.Hash) *entry {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.files[hash]
+}
+
+// Path is where a file can be read for as long as anyone holds it. The file is
+// not checked: call Verify before trusting what was made from it.
+func (s *Store) Path(hash piece.Hash) (string, bool) {
+	if s.find(hash) == nil {
+		return "", false
+	}
+	return s.path(hash), true
+}
+
+// Free is the bytes that may still be stored, which leaves out a reserve.
+func (s *Store) Free() int64 { return s.free() }
+
+// Release ends the owner's holds, except those that keep accepts. A nil keep
+// accepts none. A file goes with its last hold.
+func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
+	s.mu.Lock()
+	holds := slices.Collect(maps.Values(s.owned[owner]))
+	s.mu.Unlock()
+	var errs []error
+	for _, h := range holds {
+		if keep == nil || !keep(h) {
+			unlock := s.lock(h.Hash)
+			errs = append(errs, s.end(owner, h.Hash))
+			unlock()
+		}
+	}
+	if err := errors.Join(errs...); err != nil {
+		return fmt.Errorf("release files of %s: %w", owner, err)
+	}
+	return nil
+}
+
+// record adds a hold to the index. A durable hold is never weakened. The caller
+// has the file's lock.
+func (s *Store) record(e *entry, h Hold) {
+	s.mu.Lock()
+	if old, ok := s.owned[h.Owner][h.Hash]; ok && (old.Durable || !h.Durable) {
+		s.mu.Unlock()
+		return
+	}
+	if s.owned[h.Owner] == nil {
+		s.owned[h.Owner] = map[piece.Hash]Hold{}
+	}
+	s.owned[h.Owner][h.Hash] = h
+	e.owners[h.Owner] = true
+	s.files[h.Hash] = e
+	watchers := slices.Collect(maps.Keys(s.watchers))
+	s.mu.Unlock()
+	tell(watchers, h, true)
+}
+
+// end removes a hold from the index and the disk. The caller has the file's lock.
+func (s *Store) end(owner piece.Owner, hash piece.Hash) error {
+	s.mu.Lock()
+	h, ok := s.owned[owner][hash]
+	if !ok {
+		s.mu.Unlock()
+		return nil
+	}
+	if delete(s.owned[owner], hash); len(s.owned[owner]) == 0 {
+		delete(s.owned, owner)
+	}
+	delete(s.files[hash].owners, owner)
+	last := len(s.files[hash].owners) == 0
+	if last {
+		delete(s.files, hash)
+	}
+	watchers := slices.Collect(maps.Keys(s.watchers))
+	s.mu.Unlock()
+
+	var err error
+	if h.Durable {
+		err = s.unkeep(h)
+	}
+	if last {
+		err = errors.Join(err, remove(s.path(hash)))
+	}
+	tell(watchers, h, false)
+	return err
+}
+
+type watcher struct {
+	mu      sync.Mutex
+	changed func(Hold, bool) // nil once stopped
+}
+
+// Watch returns the present holds, and calls changed for each later change
+// before the call that made it returns. A hold that becomes durable is reported
+// again. Calls come one at a time, and may begin before Watch returns. They
+// must be quick, and must not store, verify or release anything.
+func (s *Store) Watch(changed func(h Hold, held bool)) (now []Hold, stop func()) {
+	w := &watcher{changed: changed}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.watchers[w] = true
+	for _, holds := range s.owned {
+		now = slices.AppendSeq(now, maps.Values(holds))
+	}
+	return now, func() {
+		s.mu.Lock()
+		delete(s.watchers, w)
+		s.mu.Unlock()
+		w.mu.Lock()
+		w.changed = nil
+		w.mu.Unlock()
+	}
+}
+
+func tell(watchers []*watcher, h Hold, held bool) {
+	for _, w := range watchers {
+		w.mu.Lock()
+		if w.changed != nil {
+			w.changed(h, held)
+		}
+		w.mu.Unlock()
+	}
+}
