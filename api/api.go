@@ -1,0 +1,21 @@
+// Package api is braid's public protocol, generated from braid.proto. Most Go
+// programs want package client, which adds failing over and checking of hashes.
+//
+// An error's code says whose it is: unavailable may pass, and is worth trying
+// at another node; every other code is the request's.
+package api
+
+import "strings"
+
+//go:generate go run github.com/bufbuild/buf/cmd/buf@v1.76.0 generate
+
+// ChunkSize is the most bytes of a file that one message carries.
+const ChunkSize = 256 << 10
+
+// Word is the state as people read it, such as "finished".
+func (s State) Word() string { return strings.ToLower(s.String()) }
+
+// Ended reports whether the job has stopped. Only a retry starts it again.
+func (s State) Ended() bool {
+	return s == State_FINISHED || s == State_FAILED || s == State_CANCELLED
+}

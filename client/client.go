@@ -1,0 +1,159 @@
+// Package client is braid's Go client.
+//
+// A Client talks to one node at a time, and moves to the next of its profile
+// when that one dies, stalls or cannot reach the ledger. Every call is safe to
+// repeat, so the client repeats it until it is answered, its context ends or
+// its patience runs out. After an error that IsUnavailable, a change may or may
+// not have been made. Other errors are *connect.Error, or local.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+)
+
+// ServerName is the name in every node's certificate.
+const ServerName = "braid"
+
+// A node's kernel goes on accepting bytes while the node is paused, so only
+// silence shows a stall. Nodes are near, so these limits can be short.
+const (
+	connectLimit = 2 * time.Second
+	pingAfter    = time.Second
+	pingLimit    = 2 * time.Second
+	longestPause = time.Second // between rounds of a profile's addresses
+)
+
+// Options are what a profile does not say. The zero value is fine.
+type Options struct {
+	// Dial replaces the ordinary TCP dialer.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Patience is how long a call goes on trying while no node can serve it.
+	// Zero is until its context ends.
+	Patience time.Duration
+}
+
+// A Client is safe for concurrent use.
+type Client struct {
+	site      string
+	patience  time.Duration
+	transport *http.Transport
+	nodes     []api.BraidClient
+	current   atomic.Uint32 // modulo len(nodes): the node that calls go to
+}
+
+// New makes a client. It connects at the first call.
+func New(p Profile, o Options) (*Client, error) {
+	authority := x509.NewCertPool()
+	if !authority.AppendCertsFromPEM([]byte(p.Authority)) {
+		return nil, errors.New("profile: authority is not a PEM certificate")
+	}
+	if len(p.Addresses) == 0 {
+		return nil, errors.New("profile: addresses is empty; list some nodes as host:port")
+	}
+	c := &Client{site: p.Site, patience: o.Patience, transport: newTransport(authority, o)}
+	signed := &http.Client{Transport: bearer{p.Token, c.transport}}
+	for _, address := range p.Addresses {
+		c.nodes = append(c.nodes, api.NewBraidClient(signed, "https://"+address))
+	}
+	c.current.Store(rand.Uint32N(uint32(len(c.nodes))))
+	return c, nil
+}
+
+// Site is where the client loads and seals data.
+func (c *Client) Site() string { return c.site }
+
+// Close frees the client's connections.
+func (c *Client) Close() { c.transport.CloseIdleConnections() }
+
+func newTransport(authority *x509.CertPool, o Options) *http.Transport {
+	dial := o.Dial
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	protocols := new(http.Protocols)
+	protocols.SetHTTP2(true)
+	return &http.Transport{
+		DialContext: func(ctx context.Context, network, address string) (net.Conn, error) {
+			ctx, cancel := context.WithTimeout(ctx, connectLimit)
+			defer cancel()
+			return dial(ctx, network, address)
+		},
+		TLSClientConfig:     &tls.Config{RootCAs: authority, ServerName: ServerName, MinVersion: tls.VersionTLS13},
+		TLSHandshakeTimeout: connectLimit,
+		Protocols:           protocols,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingLimit},
+		IdleConnTimeout:     time.Minute,
+	}
+}
+
+// bearer adds a token to each request.
+type bearer struct {
+	token string
+	next  http.RoundTripper
+}
+
+func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.Header.Set("Authorization", "Bearer "+b.token)
+	return b.next.RoundTrip(r)
+}
+
+// IsUnavailable reports whether the error says only that no node could serve
+// the call, so that it may work later.
+func IsUnavailable(err error) bool {
+	var refused *connect.Error
+	var stranger *tls.CertificateVerificationError
+	if !errors.As(err, &refused) || errors.As(err, &stranger) {
+		return false
+	}
+	return refused.Code() == connect.CodeUnavailable || !connect.IsWireError(refused)
+}
+
+// try runs the call at one node after another until one of them answers it.
+func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.BraidClient) error) error {
+	start, pause := time.Now(), 20*time.Millisecond
+	for failures := 1; ; failures++ {
+		at := c.current.Load()
+		err := call(c.nodes[at%uint32(len(c.nodes))])
+		if err != nil && ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		if !IsUnavailable(err) {
+			return err
+		}
+		c.current.CompareAndSwap(at, at+1)
+		if patience > 0 && time.Since(start) > patience {
+			return fmt.Errorf("no node could answer for %v: %w", patience, err)
+		}
+		if failures%len(c.nodes) == 0 {
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("%w, after: %w", context.Cause(ctx), err)
+			case <-time.After(pause):
+			}
+			pause = min(2*pause, longestPause)
+		}
+	}
+}
+
+// ask makes a call that has one answer, given as a method of api.BraidClient.
+func ask[Req, Res any](ctx context.Context, c *Client, method func(api.BraidClient, context.Context, Req) (Res, error), req Req) (res Res, err error) {
+	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
+		res, err = method(node, ctx, req)
+		return err
+	})
+	return res, err
+}

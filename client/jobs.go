@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"crypto/rand"
+	"io"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"braid/api"
+)
+
+// Submit records a job, which outlives the client. A request without a request
+// id is given a new one.
+func (c *Client) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job, error) {
+	if req.RequestId == "" {
+		req = proto.CloneOf(req)
+		req.RequestId = rand.Text()
+	}
+	return ask(ctx, c, api.BraidClient.Submit, req)
+}
+
+// Status gives a job and its progress. Here and below, a job is named by its
+// id, or by a name, which means the newest job of that name.
+func (c *Client) Status(ctx context.Context, job string) (*api.JobStatus, error) {
+	return ask(ctx, c, api.BraidClient.Status, &api.JobRequest{Job: job})
+}
+
+// Jobs lists jobs, oldest first.
+func (c *Client) Jobs(ctx context.Context, req *api.JobsRequest) (jobs []*api.Job, err error) {
+	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
+		stream, err := node.Jobs(ctx, req)
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for jobs = nil; stream.Receive(); {
+			jobs = append(jobs, stream.Msg())
+		}
+		return stream.Err()
+	})
+	return jobs, err
+}
+
+// Wait returns the job once it has finished, failed or been cancelled. If
+// progress is not nil, it is called about once a second. Once the job has been
+// found, no outage ends the wait.
+func (c *Client) Wait(ctx context.Context, job string, progress func(*api.JobStatus)) (*api.Job, error) {
+	var last *api.Job
+	watch := func(node api.BraidClient) error {
+		stream, err := node.Watch(ctx, &api.WatchRequest{Job: job, Progress: progress != nil})
+		if err != nil {
+			return err
+		}
+		defer stream.Close()
+		for stream.Receive() {
+			last = stream.Msg().GetJob()
+			job = last.GetId() // its name may pass to a newer job
+			if progress != nil {
+				progress(stream.Msg())
+			}
+			if last.GetState().Ended() {
+				return nil
+			}
+		}
+		if stream.Err() == nil {
+			return connect.NewError(connect.CodeUnavailable, io.ErrUnexpectedEOF)
+		}
+		return stream.Err()
+	}
+	err := c.try(ctx, c.patience, watch)
+	if last != nil && IsUnavailable(err) {
+		err = c.try(ctx, 0, watch)
+	}
+	return last, err
+}
+
+// Explain gives the stages of a query or a job, and where a job's groups went.
+func (c *Client) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Explanation, error) {
+	return ask(ctx, c, api.BraidClient.Explain, req)
+}
+
+// Cancel ends a job. A job that has ended already is left as it is.
+func (c *Client) Cancel(ctx context.Context, job string) (*api.Change, error) {
+	for {
+		change, err := c.change(ctx, api.BraidClient.Cancel, job)
+		if err != nil || change.Job.State.Ended() {
+			return change, err
+		}
+		job = change.Job.Id // a retry came between
+	}
+}
+
+// Retry starts a new attempt at a job. A finished job is left as it is.
+func (c *Client) Retry(ctx context.Context, job string) (*api.Change, error) {
+	return c.change(ctx, api.BraidClient.Retry, job)
+}
+
+// change aims a request at the job's present attempt, so that a copy of it
+// which a stalled node acts on later can undo nothing.
+func (c *Client) change(ctx context.Context, method func(api.BraidClient, context.Context, *api.ChangeRequest) (*api.Change, error), job string) (*api.Change, error) {
+	now, err := ask(ctx, c, api.BraidClient.GetJob, &api.JobRequest{Job: job})
+	if err != nil {
+		return nil, err
+	}
+	return ask(ctx, c, method, &api.ChangeRequest{Job: now.Id, Attempt: now.Attempt})
+}
