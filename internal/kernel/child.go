@@ -1,0 +1,145 @@
+package kernel
+
+import (
+	"context"
+	"encoding/gob"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// A child is the parent's end of one child process.
+type child struct {
+	cmd      *exec.Cmd
+	dir      string
+	life     context.Context
+	kill     context.CancelFunc
+	retire   *time.Timer
+	pipes    [2]*os.File
+	requests *gob.Encoder
+	replies  *gob.Decoder
+	stderr   head
+	reaped   chan struct{}
+}
+
+func startChild(ctx context.Context, parentDir string, memory int64) (*child, error) {
+	dir, err := makeChildDir(parentDir)
+	if err != nil {
+		return nil, errorf(Disk, "make a folder for the kernel: %v", err)
+	}
+	c := &child{dir: dir, reaped: make(chan struct{})}
+	c.life, c.kill = context.WithCancel(ctx)
+	if err := c.start(memory); err != nil {
+		c.release()
+		return nil, errorf(Crash, "start the kernel's process: %v", err)
+	}
+	return c, nil
+}
+
+func makeChildDir(parent string) (string, error) {
+	parent, err := filepath.Abs(parent)
+	if err == nil {
+		err = os.MkdirAll(parent, 0o700)
+	}
+	if err != nil {
+		return "", err
+	}
+	return os.MkdirTemp(parent, "kernel-")
+}
+
+func (c *child) start(memory int64) error {
+	program, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	theirRequests, requests, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer theirRequests.Close()
+	c.pipes[0], c.requests = requests, gob.NewEncoder(requests)
+	replies, theirReplies, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	defer theirReplies.Close()
+	c.pipes[1], c.replies = replies, gob.NewDecoder(replies)
+
+	c.cmd = exec.CommandContext(c.life, program)
+	// None of the node's environment, which may hold secrets.
+	c.cmd.Env = []string{fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=1"}
+	c.cmd.ExtraFiles = []*os.File{theirRequests, theirReplies}
+	c.cmd.Stderr = &c.stderr
+	return c.cmd.Start()
+}
+
+// reap waits for the process to end, and cleans up.
+func (c *child) reap() {
+	_ = c.cmd.Wait() // call reads the outcome from ProcessState
+	c.release()
+	close(c.reaped)
+}
+
+func (c *child) release() {
+	c.kill()
+	for _, pipe := range c.pipes {
+		_ = pipe.Close()
+	}
+	_ = os.RemoveAll(c.dir)
+}
+
+// call sends a request and waits for its last reply. Those before go to each.
+func (c *child) call(ctx context.Context, req request, each func(*reply) error) (*reply, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// DuckDB cannot be interrupted inside a function, and a new child is cheap.
+	stop := context.AfterFunc(ctx, c.kill)
+	defer func() {
+		if !stop() {
+			c.kill()
+		}
+	}()
+	for err := c.requests.Encode(req); err == nil; {
+		rep := new(reply)
+		if err = c.replies.Decode(rep); err != nil {
+			break
+		}
+		if !rep.More {
+			return rep, c.outcome(rep.Err)
+		}
+		if err := each(rep); err != nil {
+			c.kill()
+			return nil, err
+		}
+	}
+	c.kill()
+	<-c.reaped
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return nil, errorf(Crash, "the kernel's process died (%v) %s", c.cmd.ProcessState, strings.TrimSpace(string(c.stderr)))
+}
+
+// outcome ends the child after a failure that may have left DuckDB unfit.
+func (c *child) outcome(failure *Error) error {
+	if failure == nil {
+		return nil
+	}
+	if failure.Class != Query {
+		c.kill()
+	}
+	return failure
+}
+
+// A head keeps the start of what is written to it.
+type head []byte
+
+func (h *head) Write(p []byte) (int, error) {
+	const most = 2000
+	*h = append(*h, p[:min(len(p), most-len(*h))]...)
+	return len(p), nil
+}

@@ -1,0 +1,148 @@
+// Package duck moves rows between DuckDB and lanes, a vector at a time.
+//
+// It uses DuckDB's C interface, because database/sql takes a call for each
+// value and rounds some types. Every type keeps its exact bits. A DB and all
+// that comes from it belong to one goroutine.
+package duck
+
+import (
+	"fmt"
+	"strings"
+
+	c "github.com/duckdb/duckdb-go-bindings"
+)
+
+// An Error is DuckDB's own message.
+type Error string
+
+func (e Error) Error() string { return string(e) }
+
+// Quote writes text as a SQL string.
+func Quote(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
+// Name writes a name as a SQL identifier.
+func Name(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+// List writes texts as a SQL list of strings.
+func List(texts []string) string {
+	quoted := make([]string, len(texts))
+	for i, text := range texts {
+		quoted[i] = Quote(text)
+	}
+	return "[" + strings.Join(quoted, ", ") + "]"
+}
+
+// A DB is an instance of DuckDB in memory, with one thread and one connection.
+type DB struct {
+	db   c.Database
+	conn c.Connection
+}
+
+// Open starts an instance and runs the script that sets it up.
+func Open(script string) (*DB, error) {
+	var config c.Config
+	c.CreateConfig(&config)
+	defer c.DestroyConfig(&config)
+	for name, value := range map[string]string{
+		"threads": "1", "async_threads": "0", // or each instance starts over a hundred threads
+		"autoinstall_known_extensions": "false", "autoload_known_extensions": "false",
+	} {
+		if c.SetConfig(config, name, value) == c.StateError {
+			return nil, fmt.Errorf("open DuckDB: it has no setting %s", name)
+		}
+	}
+	db, message := new(DB), ""
+	if c.OpenExt("", &db.db, config, &message) == c.StateError {
+		return nil, fmt.Errorf("open DuckDB: %s", message)
+	}
+	c.Connect(db.db, &db.conn)
+	if err := db.Exec(script); err != nil {
+		db.Close()
+		return nil, fmt.Errorf("set up DuckDB: %w", err)
+	}
+	return db, nil
+}
+
+// Close frees the instance.
+func (db *DB) Close() {
+	c.Disconnect(&db.conn)
+	c.Close(&db.db)
+}
+
+// Exec runs any number of statements.
+func (db *DB) Exec(script string) error {
+	var result c.Result
+	defer c.DestroyResult(&result)
+	if c.Query(db.conn, script, &result) == c.StateError {
+		return Error(c.ResultError(&result))
+	}
+	return nil
+}
+
+// prepare binds one statement. It refuses a script of several.
+func (db *DB) prepare(sql string, args []string) (c.PreparedStatement, error) {
+	var statement c.PreparedStatement
+	if c.Prepare(db.conn, sql, &statement) == c.StateError {
+		defer c.DestroyPrepare(&statement)
+		return statement, Error(c.PrepareError(statement))
+	}
+	for i, arg := range args {
+		if c.BindVarcharLength(statement, c.IdxT(i+1), arg, c.IdxT(len(arg))) == c.StateError {
+			defer c.DestroyPrepare(&statement)
+			return statement, Error(c.PrepareError(statement))
+		}
+	}
+	return statement, nil
+}
+
+// Texts runs one statement, and gives each value as it casts to VARCHAR. NULL
+// is the empty string.
+func (db *DB) Texts(sql string, args ...string) (rows [][]string, err error) {
+	statement, err := db.prepare(sql, args)
+	if err != nil {
+		return nil, err
+	}
+	defer c.DestroyPrepare(&statement)
+	if c.PreparedStatementType(statement) == c.StatementTypeSelect && !allText(statement) {
+		c.DestroyPrepare(&statement)
+		sql = "SELECT COLUMNS(*)::VARCHAR FROM (" + strings.TrimRight(sql, "; \t\n") + "\n)"
+		if statement, err = db.prepare(sql, args); err != nil {
+			return nil, err
+		}
+	}
+	var result c.Result
+	defer c.DestroyResult(&result)
+	if c.ExecutePrepared(statement, &result) == c.StateError {
+		return nil, Error(c.ResultError(&result))
+	}
+	for chunk := c.FetchChunk(result); chunk.Ptr != nil; chunk = c.FetchChunk(result) {
+		rows = append(rows, texts(&result, chunk)...)
+		c.DestroyDataChunk(&chunk)
+	}
+	return rows, nil
+}
+
+func allText(statement c.PreparedStatement) bool {
+	for i := range c.PreparedStatementColumnCount(statement) {
+		if c.PreparedStatementColumnType(statement, i) != c.TypeVarchar {
+			return false
+		}
+	}
+	return true
+}
+
+func texts(result *c.Result, chunk c.DataChunk) [][]string {
+	rows := make([][]string, c.DataChunkGetSize(chunk))
+	for col := range c.ColumnCount(result) {
+		isText := c.ColumnType(result, col) == c.TypeVarchar
+		v := view(c.DataChunkGetVector(chunk, col))
+		for i := range rows {
+			var text []byte
+			if isText && v.valid(i) {
+				text = v.strings(len(rows))[i].bytes()
+			}
+			rows[i] = append(rows[i], string(text))
+		}
+	}
+	return rows
+}

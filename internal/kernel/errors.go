@@ -1,0 +1,90 @@
+package kernel
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+	"syscall"
+
+	"braid/internal/kernel/duck"
+)
+
+// A Class says whose fault an error is, and so what to do about it.
+type Class int
+
+const (
+	// Other is no error, or one from outside the kernel, such as a cancellation.
+	Other Class = iota
+	// Query is the user's: the SQL or a row is wrong, and would be anywhere.
+	Query
+	// Memory means that the task needs more than a slot has, even with spilling.
+	Memory
+	// Disk means that this node's disk is full or failing.
+	Disk
+	// Crash means that the child process died or would not start.
+	Crash
+	// Input means that an input file is missing or unreadable.
+	Input
+)
+
+func (c Class) String() string {
+	return [...]string{"other", "query", "memory", "disk", "crash", "input"}[c]
+}
+
+// An Error is a failure with its class. A Query error's text is DuckDB's own.
+type Error struct {
+	Class Class
+	Text  string
+}
+
+func (e *Error) Error() string { return e.Text }
+
+func errorf(class Class, format string, args ...any) *Error {
+	return &Error{class, fmt.Sprintf(format, args...)}
+}
+
+// ClassOf gives the class of an error from this package.
+func ClassOf(err error) Class {
+	if e, ok := errors.AsType[*Error](err); ok {
+		return e.Class
+	}
+	return Other
+}
+
+// classify gives a class to an error in the child, before it goes to the parent.
+func classify(err error) *Error {
+	if err == nil {
+		return nil
+	}
+	class := ClassOf(err)
+	message, fromDuckDB := errors.AsType[duck.Error](err)
+	switch {
+	case class != Other:
+	case fromDuckDB:
+		class = classifyMessage(string(message))
+	case errors.Is(err, fs.ErrNotExist):
+		class = Input
+	default:
+		class = Disk
+	}
+	return &Error{class, err.Error()}
+}
+
+// classifyMessage goes by how the message begins, as the rest may quote a row.
+func classifyMessage(message string) Class {
+	kind, rest, _ := strings.Cut(message, " Error: ")
+	switch {
+	case kind == "Out of Memory" && strings.Contains(rest, "max_temp_directory_size"):
+		return Disk
+	case kind == "Out of Memory":
+		return Memory
+	case kind == "IO" && (strings.Contains(strings.ToLower(rest), syscall.ENOSPC.Error()) || strings.Contains(rest, "Could not write")):
+		return Disk
+	case kind == "IO":
+		return Input
+	case kind == "INTERNAL", kind == "FATAL":
+		return Crash
+	}
+	return Query
+}

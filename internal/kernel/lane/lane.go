@@ -1,0 +1,152 @@
+// Package lane is braid's own form for rows, in memory and in files.
+//
+// Every SQL column is taken apart into lanes of two kinds, integers and byte
+// strings, so that nothing here knows a SQL type. A file is a list of blocks,
+// coded either quickly, for use inside a site, or tightly, for a link. Equal
+// blocks give equal files on every machine. A damaged file is an error that
+// wraps ErrCorrupt, never a panic.
+package lane
+
+import "slices"
+
+// A Kind says what a lane holds.
+type Kind byte
+
+const (
+	// Int is any integer of up to 64 bits, or half of a wider one.
+	Int Kind = iota
+	// Float is the bits of a float64, held as an Int is.
+	Float
+	// Bytes is byte strings.
+	Bytes
+	// Flag is 0 or 1, held as an Int is. Ints is empty while all are 0, so the
+	// flags for NULL cost nothing in a column that has none.
+	Flag
+)
+
+// A Lane holds one value for each row of its block.
+type Lane struct {
+	Kind Kind
+	Ints []int64
+	// The string of row i is Data[Ends[i-1]:Ends[i]].
+	Ends []uint32
+	Data []byte
+}
+
+// Start is where the string of row i begins in Data.
+func (l *Lane) Start(i int) uint32 {
+	if i == 0 {
+		return 0
+	}
+	return l.Ends[i-1]
+}
+
+// At is the string of row i.
+func (l *Lane) At(i int) []byte { return l.Data[l.Start(i):l.Ends[i]] }
+
+// Add appends a string.
+func (l *Lane) Add(s []byte) {
+	l.Data = append(l.Data, s...)
+	l.End()
+}
+
+// End closes the string that was appended to Data.
+func (l *Lane) End() { l.Ends = append(l.Ends, uint32(len(l.Data))) }
+
+// Extend appends n integers for the caller to set, and returns them.
+func (l *Lane) Extend(n int) []int64 {
+	l.Ints = slices.Grow(l.Ints, n)[:len(l.Ints)+n]
+	return l.Ints[len(l.Ints)-n:]
+}
+
+// Pad appends zeros until the lane has n integers.
+func (l *Lane) Pad(n int) { clear(l.Extend(n - len(l.Ints))) }
+
+// Set reports whether the flag of row i is 1.
+func (l *Lane) Set(i int) bool { return len(l.Ints) > 0 && l.Ints[i] != 0 }
+
+func (l *Lane) reset() { l.Ints, l.Ends, l.Data = l.Ints[:0], l.Ends[:0], l.Data[:0] }
+
+// A Block is some rows.
+type Block struct {
+	Rows  int
+	Lanes []Lane
+}
+
+// NewBlock makes a block without rows.
+func NewBlock(kinds []Kind) *Block {
+	b := &Block{Lanes: make([]Lane, len(kinds))}
+	for i, kind := range kinds {
+		b.Lanes[i].Kind = kind
+	}
+	return b
+}
+
+// Kinds lists the kind of each lane.
+func (b *Block) Kinds() []Kind {
+	kinds := make([]Kind, len(b.Lanes))
+	for i := range kinds {
+		kinds[i] = b.Lanes[i].Kind
+	}
+	return kinds
+}
+
+// Reset drops the rows and keeps the memory.
+func (b *Block) Reset() {
+	b.Rows = 0
+	for i := range b.Lanes {
+		b.Lanes[i].reset()
+	}
+}
+
+// Size is the memory that the rows take, in bytes.
+func (b *Block) Size() (size int) {
+	for i := range b.Lanes {
+		l := &b.Lanes[i]
+		size += 8*len(l.Ints) + 4*len(l.Ends) + len(l.Data)
+	}
+	return size
+}
+
+// Append copies the rows from lo up to hi of src, whose first lanes are like b's.
+func (b *Block) Append(src *Block, lo, hi int) {
+	for i := range b.Lanes {
+		to, from := &b.Lanes[i], &src.Lanes[i]
+		switch {
+		case to.Kind == Bytes:
+			shift := uint32(len(to.Data)) - from.Start(lo)
+			to.Data = append(to.Data, from.Data[from.Start(lo):from.Start(hi)]...)
+			for _, end := range from.Ends[lo:hi] {
+				to.Ends = append(to.Ends, end+shift)
+			}
+		case len(from.Ints) > 0:
+			to.Pad(b.Rows)
+			to.Ints = append(to.Ints, from.Ints[lo:hi]...)
+		case len(to.Ints) > 0:
+			to.Pad(b.Rows + hi - lo)
+		}
+	}
+	b.Rows += hi - lo
+}
+
+// Gather copies the listed rows of src, whose first lanes are like b's.
+func (b *Block) Gather(src *Block, rows []int32) {
+	for i := range b.Lanes {
+		to, from := &b.Lanes[i], &src.Lanes[i]
+		switch {
+		case to.Kind == Bytes:
+			for _, row := range rows {
+				to.Add(from.At(int(row)))
+			}
+		case len(from.Ints) > 0:
+			to.Pad(b.Rows)
+			ints := to.Extend(len(rows))
+			for j, row := range rows {
+				ints[j] = from.Ints[row]
+			}
+		case len(to.Ints) > 0:
+			to.Pad(b.Rows + len(rows))
+		}
+	}
+	b.Rows += len(rows)
+}

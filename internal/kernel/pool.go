@@ -1,0 +1,126 @@
+// Package kernel does all that a node does to rows, with DuckDB, in child
+// processes.
+//
+// A child runs one task at a time, on one thread, within a memory limit. Its SQL
+// sees the task's inputs and no other file. So a bad query can cost its own
+// child and nothing else. Children start on demand, end when idle, and die with
+// their parent. A program that uses a Pool must call RunChildIfAsked first.
+//
+// The same task over the same inputs, in the same order, writes the same bytes.
+// Every error from a child has a Class.
+package kernel
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	defaultSlotMemory = 2 << 30
+	// maxSessions bounds the children that plan, which a burst of jobs would
+	// otherwise start by the hundred.
+	maxSessions = 3
+	// idleLife outlasts the pauses within a job, so that few tasks wait for a start.
+	idleLife = 30 * time.Second
+)
+
+// ErrClosed is what a pool answers after Close.
+var ErrClosed = errors.New("the kernel is closed")
+
+// Config sizes a pool.
+type Config struct {
+	// Slots is how many tasks run at once. The default is 1.
+	Slots int
+	// Memory is in bytes, for all slots together. The default is 2 GiB a slot.
+	Memory int64
+	// Dir holds each child's own folder, where it spills. It should be on the
+	// file system of the tasks' files, or they are copied. The default is the
+	// system's temporary folder.
+	Dir string
+}
+
+// A Pool owns child processes. It is safe for concurrent use.
+type Pool struct {
+	config   Config
+	slots    chan struct{}
+	sessions chan struct{}
+	life     context.Context
+	close    context.CancelFunc
+	children sync.WaitGroup
+
+	mu   sync.Mutex
+	idle []*child // the most recently used last
+}
+
+// NewPool makes a pool. It starts no process yet.
+func NewPool(config Config) *Pool {
+	config.Slots = max(config.Slots, 1)
+	if config.Memory <= 0 {
+		config.Memory = int64(config.Slots) * defaultSlotMemory
+	}
+	if config.Dir == "" {
+		config.Dir = os.TempDir()
+	}
+	p := &Pool{config: config, slots: make(chan struct{}, config.Slots), sessions: make(chan struct{}, maxSessions)}
+	p.life, p.close = context.WithCancel(context.Background())
+	return p
+}
+
+// Close kills the children, and returns when they and their folders are gone.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.close()
+	p.mu.Unlock()
+	p.children.Wait()
+}
+
+// with lends a child to use, once there is room in the queue.
+func (p *Pool) with(ctx context.Context, queue chan struct{}, use func(*child) error) error {
+	select {
+	case queue <- struct{}{}:
+		defer func() { <-queue }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	c, err := p.take()
+	if err != nil {
+		return err
+	}
+	defer p.put(c)
+	if err = use(c); err != nil && p.life.Err() != nil {
+		return ErrClosed
+	}
+	return err
+}
+
+func (p *Pool) take() (*child, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.life.Err() != nil {
+		return nil, ErrClosed
+	}
+	for len(p.idle) > 0 {
+		c := p.idle[len(p.idle)-1]
+		p.idle = p.idle[:len(p.idle)-1]
+		if c.retire.Stop() && c.life.Err() == nil {
+			return c, nil
+		}
+	}
+	c, err := startChild(p.life, p.config.Dir, p.config.Memory/int64(p.config.Slots))
+	if err == nil {
+		p.children.Go(c.reap)
+	}
+	return c, err
+}
+
+func (p *Pool) put(c *child) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.idle = slices.DeleteFunc(p.idle, func(c *child) bool { return c.life.Err() != nil })
+	c.retire = time.AfterFunc(idleLife, c.kill)
+	p.idle = append(p.idle, c)
+}

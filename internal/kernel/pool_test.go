@@ -1,0 +1,63 @@
+package kernel
+
+import (
+	"context"
+	"os"
+	"reflect"
+	"testing"
+)
+
+func TestMain(m *testing.M) {
+	RunChildIfAsked()
+	os.Exit(m.Run())
+}
+
+func newPool(t testing.TB, config Config) *Pool {
+	config.Dir = t.TempDir()
+	p := NewPool(config)
+	t.Cleanup(p.Close)
+	return p
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func equal(t testing.TB, got, want any) {
+	t.Helper()
+	if !reflect.DeepEqual(got, want) {
+		t.Fatalf("got  %.2000v\nwant %.2000v", got, want)
+	}
+}
+
+func query(ctx context.Context, p *Pool, script, sql string, args ...string) (rows [][]string, err error) {
+	err = p.Session(ctx, func(s *Session) error {
+		if err = s.Exec(ctx, script); err == nil {
+			rows, err = s.Query(ctx, sql, args...)
+		}
+		return err
+	})
+	return rows, err
+}
+
+func TestSessionGivesTextAndForgets(t *testing.T) {
+	p := newPool(t, Config{})
+	rows, err := query(t.Context(), p, "CREATE TABLE t AS SELECT 1.50 AS a", "SELECT a, NULL, [a], $1::VARCHAR, current_setting('TimeZone') FROM t", "it's")
+	check(t, err)
+	equal(t, rows, [][]string{{"1.50", "", "[1.50]", "it's", "UTC"}})
+	rows, err = query(t.Context(), p, "CREATE TABLE t (b INT)", "DESCRIBE t")
+	check(t, err)
+	equal(t, rows[0][:2], []string{"b", "INTEGER"})
+}
+
+func TestSessionReachesNoFileOrSetting(t *testing.T) {
+	p := newPool(t, Config{})
+	for _, sql := range []string{"FROM read_text('/etc/passwd')", "COPY (SELECT 1) TO 'x.csv'", "SET threads = 9", "ATTACH 'x.db'"} {
+		if _, err := query(t.Context(), p, "SELECT 1", sql); ClassOf(err) != Query {
+			t.Errorf("%s: got %v, want a refusal", sql, err)
+		}
+	}
+}

@@ -1,0 +1,107 @@
+package kernel
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"braid/internal/kernel/duck"
+)
+
+// childVariable holds a child's memory limit and its folder.
+const childVariable = "BRAID_KERNEL_CHILD"
+
+// A request has one field set.
+type request struct {
+	Statement  *statement
+	EndSession bool
+}
+
+type reply struct {
+	Err  *Error
+	More bool // another reply follows
+	Rows [][]string
+}
+
+// RunChildIfAsked serves a pool and exits, if a pool started this process.
+// Otherwise it does nothing.
+func RunChildIfAsked() {
+	limit, dir, ok := strings.Cut(os.Getenv(childVariable), " ")
+	if !ok {
+		return
+	}
+	// A terminal signals the whole process group. The parent decides what follows.
+	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
+	// When the machine runs out of memory, this process is the one to lose.
+	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0)
+	memory, _ := strconv.ParseInt(limit, 10, 64)
+	w := &worker{dir: dir, memory: memory, replies: gob.NewEncoder(inherit(4))}
+	requests := make(chan request)
+	go w.listen(gob.NewDecoder(inherit(3)), requests)
+	for req := range requests {
+		var rep reply
+		rep.Err = classify(w.handle(req, &rep))
+		if w.replies.Encode(rep) != nil {
+			w.exit()
+		}
+		if req.EndSession {
+			w.renewSession()
+		}
+	}
+}
+
+func inherit(fd int) *os.File {
+	syscall.CloseOnExec(fd)
+	_ = syscall.SetNonblock(fd, true) // so that a waiting read holds no thread
+	return os.NewFile(uintptr(fd), "pool")
+}
+
+// A worker is the child's end.
+type worker struct {
+	dir     string
+	memory  int64
+	replies *gob.Encoder
+	session *duck.DB
+}
+
+// listen reads on during a task, to see the pipe close when the parent dies.
+func (w *worker) listen(pipe *gob.Decoder, requests chan<- request) {
+	for {
+		var req request
+		if pipe.Decode(&req) != nil {
+			w.exit()
+		}
+		requests <- req
+	}
+}
+
+func (w *worker) exit() {
+	_ = os.RemoveAll(w.dir)
+	os.Exit(0)
+}
+
+func (w *worker) handle(req request, rep *reply) (err error) {
+	switch {
+	case req.Statement != nil:
+		rep.Rows, err = w.execute(req.Statement)
+	case !req.EndSession:
+		err = errors.New("empty request")
+	}
+	return err
+}
+
+// lockDown ends a set-up script. After it, SQL reaches only the allowed folders.
+const lockDown = "SET enable_external_access = false; SET lock_configuration = true;"
+
+// settings begins every set-up script.
+func (w *worker) settings(spill string) string {
+	// The rest is for lanes, and for what DuckDB does not count.
+	const share, least = 0.7, 64 << 20
+	return fmt.Sprintf(`SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; SET enable_external_file_cache = false;
+		SET memory_limit = '%dB'; SET temp_directory = %s;`, max(int64(share*float64(w.memory)), least), duck.Quote(spill))
+}

@@ -1,0 +1,73 @@
+package kernel
+
+import (
+	"context"
+
+	"braid/internal/kernel/duck"
+)
+
+// A Session is an empty DuckDB that reaches no file, for planning. It is for
+// one goroutine. An error in one statement leaves it usable, if its class is Query.
+type Session struct {
+	child *child
+}
+
+type statement struct {
+	SQL    string
+	Args   []string
+	Script bool
+}
+
+// Session lends a new session to use. It never waits behind tasks. Sessions
+// are few, so use must not open another.
+func (p *Pool) Session(ctx context.Context, use func(*Session) error) error {
+	return p.with(ctx, p.sessions, func(c *child) error {
+		defer func() {
+			if _, err := c.call(ctx, request{EndSession: true}, nil); err != nil {
+				c.kill()
+			}
+		}()
+		return use(&Session{c})
+	})
+}
+
+// Query runs one statement, whose parameters ($1 or ?) are strings. It gives
+// each value as it casts to VARCHAR, and NULL as the empty string.
+func (s *Session) Query(ctx context.Context, sql string, args ...string) ([][]string, error) {
+	rep, err := s.child.call(ctx, request{Statement: &statement{SQL: sql, Args: args}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return rep.Rows, nil
+}
+
+// Exec runs any number of statements.
+func (s *Session) Exec(ctx context.Context, script string) error {
+	_, err := s.child.call(ctx, request{Statement: &statement{SQL: script, Script: true}}, nil)
+	return err
+}
+
+func (w *worker) execute(s *statement) (rows [][]string, err error) {
+	if w.session == nil {
+		if err := w.openSession(); err != nil {
+			return nil, err
+		}
+	}
+	if s.Script {
+		return nil, w.session.Exec(s.SQL)
+	}
+	return w.session.Texts(s.SQL, s.Args...)
+}
+
+func (w *worker) openSession() (err error) {
+	w.session, err = duck.Open(w.settings("") + lockDown)
+	return err
+}
+
+// renewSession opens the next session's instance while nobody waits for it.
+func (w *worker) renewSession() {
+	if w.session != nil {
+		w.session.Close()
+		_ = w.openSession() // the next statement tries again, and reports
+	}
+}
