@@ -1,3 +1,10 @@
+// Package place chooses where each group is reduced, and how its bytes get
+// there.
+//
+// Solve is pure and deterministic. The caller describes the work that is still
+// unsent and the network as it is now, commits the first few groups of the
+// answer's Order, and asks again a little later. A placement is only a hint: a
+// stale one wastes time and nothing more.
 package place
 
 import "time"
@@ -18,7 +25,7 @@ const (
 )
 
 // A Problem is the unsent work of one stage, and the network as it is now.
-// Sites are numbered by their place in Sites.
+// Sites are numbered by their place in Sites, and there are at most 64.
 type Problem struct {
 	Rule   Rule
 	Sites  []Site
@@ -29,6 +36,18 @@ type Problem struct {
 	Overlap []Presence
 	// Copy says that each part must also reach a second site.
 	Copy bool
+	// Home is the driver's site. It breaks ties for a lone group, because news
+	// from anywhere else takes a link's Delay to arrive.
+	Home int
+	// Without turns off parts of the Priced rule, to measure their worth.
+	Without Parts
+}
+
+// Parts are the parts of the Priced rule.
+type Parts struct {
+	Prices  bool // without them, reducers are chosen as by Matching
+	Relays  bool // without them, only cut links are gone round
+	Merging bool // without it, relays pass pieces on as they come
 }
 
 // A Site that is not Up neither reduces, relays nor takes a copy.
@@ -41,16 +60,18 @@ type Site struct {
 
 // A Link with no Rate is cut.
 type Link struct {
-	Rate    float64 // bytes a second
-	Backlog int64   // bytes of other work that it must carry too
-	Delay   time.Duration
+	Rate    float64       // bytes a second
+	Backlog int64         // bytes of other work that it must carry first, or alongside
+	Delay   time.Duration // one way
 }
 
 // A Group is what is left to do for one range of keys.
 type Group struct {
-	Held []int64 // by site: the bytes of pieces there that must reach the reducer
-	Out  int64   // the expected size of its part
-	Was  int     // the reducer that the last placement chose, or -1
+	// Held is, by site, the bytes of pieces there that must reach the reducer.
+	// A site with 0 has nothing to send, so an empty piece must count as 1.
+	Held []int64
+	Out  int64 // the expected size of its part
+	Was  int   // the reducer that the last placement chose, or -1
 	// Reduced says that the part exists, at Was, and needs only its copy.
 	Reduced bool
 }
@@ -70,6 +91,31 @@ type Placement struct {
 	Order []int
 	Load  [][]int64     // the bytes that it puts on each link
 	Time  time.Duration // expected, backlog included
+	// Market is what the matching went by. It is nil under Single and Hash.
+	Market *Market
+}
+
+// A Market has all that is needed to check that a placement is stable.
+//
+// Groups differ in size, and with sizes a stable matching need not exist. So
+// groups are sorted into kinds of about one size and shape, and a site offers
+// whole seats to each kind. The matching is then stable in the classical sense:
+// no group wishes for a site more than for its reducer while that site has a
+// seat of its kind that is free, or taken by a group with a weaker claim.
+type Market struct {
+	Bids  []Bid   // by group
+	Seats [][]int // by kind, then site
+	// Prices is, by sender and receiver, the seconds that one more byte on that
+	// link would add. It is nil where prices played no part.
+	Prices [][]float64
+}
+
+// A Bid is one group's side of the market. It has no Wishes if the group has no
+// reducer.
+type Bid struct {
+	Kind   int
+	Wishes []int     // the sites that could reduce it, best first
+	Claims []float64 // by site: the higher, the more that site wants it
 }
 
 // A Route is the way of one group.
@@ -83,6 +129,9 @@ type Route struct {
 	// first. The others pass pieces on as they come.
 	Merge uint64
 	// Copy is the part's path from the reducer, which it leaves out, to the
-	// second site. It is empty if no copy is wanted or no site can take one.
+	// second site. It is empty if no copy is wanted or no site can take one. It
+	// never has more than one step: a relay would be a second site already.
 	Copy []int
+	// Why says in a few words why the reducer was chosen.
+	Why string
 }

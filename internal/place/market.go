@@ -1,0 +1,106 @@
+package place
+
+import (
+	"cmp"
+	"container/heap"
+	"slices"
+)
+
+// newMarket makes a market in which no group has bid yet.
+func newMarket(groups, sites int) *Market {
+	m := &Market{Bids: make([]Bid, groups)}
+	wishes, claims := make([]int, groups*sites), make([]float64, groups*sites)
+	for g := range m.Bids {
+		m.Bids[g] = Bid{Wishes: wishes[g*sites:][:0:sites], Claims: claims[g*sites:][:sites:sites]}
+	}
+	return m
+}
+
+// switchCost is the share of a group's cost that a move must save. Measured
+// rates wobble by about this much.
+const switchCost = 0.05
+
+// bid enters a group that would cost so much at each site. A site wants most the
+// groups that it had before, then those that it holds the most of.
+func (b *Bid) bid(kind int, d *demand, cost []float64) {
+	b.Kind = kind
+	if d.choices.has(d.was) {
+		cost[d.was] *= 1 - switchCost
+		b.Claims[d.was] = 2
+	}
+	for s := range d.choices.all() {
+		b.Wishes = append(b.Wishes, s)
+		b.Claims[s] += d.share(s)
+	}
+	slices.SortStableFunc(b.Wishes, func(s, t int) int { return cmp.Compare(cost[s], cost[t]) })
+}
+
+// match runs deferred acceptance with the groups proposing, and returns each
+// group's reducer. Every kind must have seats enough at the sites it wishes for.
+func (m *Market) match(sites int) []int {
+	reducers := make([]int, len(m.Bids))
+	asked := make([]int, len(m.Bids))
+	benches := make([]bench, len(m.Seats)*sites)
+	for first := range m.Bids {
+		reducers[first] = -1
+		for g := first; g >= 0 && asked[g] < len(m.Bids[g].Wishes); {
+			bid := &m.Bids[g]
+			site := bid.Wishes[asked[g]]
+			asked[g]++
+			reducers[g] = site
+			g = benches[bid.Kind*sites+site].seat(sitter{g, bid.Claims[site]}, m.Seats[bid.Kind][site])
+		}
+	}
+	return reducers
+}
+
+// why explains a group's reducer.
+func (b *Bid) why(d *demand, reducer int) string {
+	switch {
+	case len(b.Wishes) == 1:
+		return whyOnly
+	case d.share(reducer) > 0.5:
+		return "it holds most of the group's bytes"
+	case b.Wishes[0] == reducer:
+		return "it is the cheapest site for the group"
+	}
+	return "it is the cheapest site that had a seat for the group"
+}
+
+const (
+	whyNone = "no site can be reached from every site that holds a piece"
+	whyOnly = "no other site could take the group"
+)
+
+type sitter struct {
+	group int
+	claim float64
+}
+
+// A bench is one site's seats of one kind: a heap, the weakest claim on top.
+type bench []sitter
+
+// seat offers the bench one more group. It returns the group that is turned
+// away, or -1.
+func (b *bench) seat(s sitter, seats int) int {
+	if len(*b) < seats {
+		heap.Push(b, s)
+		return -1
+	}
+	if seats > 0 && (*b)[0].claim < s.claim {
+		s, (*b)[0] = (*b)[0], s
+		heap.Fix(b, 0)
+	}
+	return s.group
+}
+
+func (b bench) Len() int           { return len(b) }
+func (b bench) Less(i, j int) bool { return b[i].claim < b[j].claim }
+func (b bench) Swap(i, j int)      { b[i], b[j] = b[j], b[i] }
+func (b *bench) Push(s any)        { *b = append(*b, s.(sitter)) }
+
+func (b *bench) Pop() any {
+	last := (*b)[len(*b)-1]
+	*b = (*b)[:len(*b)-1]
+	return last
+}

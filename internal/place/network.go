@@ -1,0 +1,197 @@
+package place
+
+import (
+	"iter"
+	"math"
+	"math/bits"
+)
+
+// A siteSet has a bit for each site.
+type siteSet uint64
+
+func only(site int) siteSet { return 1 << site }
+
+func (s siteSet) has(site int) bool { return site >= 0 && s&only(site) != 0 }
+func (s siteSet) first() int        { return bits.TrailingZeros64(uint64(s)) }
+
+func (s siteSet) all() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for ; s != 0 && yield(s.first()); s &= s - 1 {
+		}
+	}
+}
+
+// least returns the first site of least cost, or -1 if the set is empty.
+func (s siteSet) least(cost func(site int) float64) int {
+	best, lowest := -1, 0.0
+	for site := range s.all() {
+		if c := cost(site); best < 0 || c < lowest {
+			best, lowest = site, c
+		}
+	}
+	return best
+}
+
+// A network is a Problem's sites and links, seen as numbered resources: each
+// link, each site's uplink in either direction, and each site's compute.
+type network struct {
+	*Problem
+	n     int
+	up    siteSet
+	live  []siteSet // by site: where its working links go
+	reach []siteSet // by site: where it can send, through other sites too
+	keys  []keySet  // by site; nil if merging saves nothing
+
+	pace    []float64 // by resource: seconds a byte; 0 if it has no limit
+	backlog []float64 // by resource, in bytes
+
+	straight []*tree // by root, made on demand
+	scratch  []stream
+}
+
+func (net *network) link(from, to int) int { return from*net.n + to }
+func (net *network) out(site int) int      { return net.n*net.n + site }
+func (net *network) in(site int) int       { return net.n*(net.n+1) + site }
+func (net *network) compute(site int) int  { return net.n*(net.n+2) + site }
+func (net *network) isLink(r int) bool     { return r < net.n*net.n }
+
+func newNetwork(p *Problem) *network {
+	n := len(p.Sites)
+	net := &network{
+		Problem: p, n: n, live: make([]siteSet, n),
+		pace: make([]float64, n*(n+3)), backlog: make([]float64, n*(n+3)),
+		straight: make([]*tree, n), scratch: make([]stream, n),
+	}
+	for s, site := range p.Sites {
+		if site.Up {
+			net.up |= only(s)
+		}
+		net.pace[net.out(s)], net.pace[net.in(s)] = inverse(site.Out), inverse(site.In)
+		net.pace[net.compute(s)] = inverse(max(site.Compute, 1))
+	}
+	for from := range net.up.all() {
+		for to := range (net.up &^ only(from)).all() {
+			net.connect(from, to, p.Links[from][to])
+		}
+	}
+	net.findReach()
+	if p.Rule == Priced && !p.Without.Merging && !p.Without.Relays && len(p.Groups) > 1 {
+		net.keys = sampleKeys(p.Overlap, n)
+	}
+	return net
+}
+
+func inverse(rate float64) float64 {
+	if rate > 0 {
+		return 1 / rate
+	}
+	return 0
+}
+
+func (net *network) connect(from, to int, l Link) {
+	if !(l.Rate > 0) {
+		return
+	}
+	net.live[from] |= only(to)
+	net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
+	for _, r := range [...]int{net.link(from, to), net.out(from), net.in(to)} {
+		net.backlog[r] += float64(max(l.Backlog, 0))
+	}
+}
+
+func (net *network) findReach() {
+	net.reach = make([]siteSet, net.n)
+	for s := range net.up.all() {
+		net.reach[s] = net.live[s] | only(s)
+	}
+	for via := range net.up.all() {
+		for s := range net.up.all() {
+			if net.reach[s].has(via) {
+				net.reach[s] |= net.reach[via]
+			}
+		}
+	}
+}
+
+// hopPace is the seconds that a byte takes from one site to the next.
+func (net *network) hopPace(from, to int) float64 {
+	return max(net.pace[net.link(from, to)], net.pace[net.out(from)], net.pace[net.in(to)])
+}
+
+// busy is the seconds that a resource needs for its backlog and so many bytes.
+func (net *network) busy(r int, bytes float64) float64 {
+	return (net.backlog[r] + bytes) * net.pace[r]
+}
+
+// span is the seconds until the last resource with any of this load is done.
+func (net *network) span(load []float64) (seconds float64) {
+	for r, bytes := range load {
+		if bytes >= crumb {
+			seconds = max(seconds, net.busy(r, bytes))
+		}
+	}
+	return seconds
+}
+
+// crumb is the load, in bytes, below which only rounding error is left.
+const crumb = 0.01
+
+// A tree leads every site that can reach the root to it.
+type tree struct {
+	root  int
+	next  []int // -1 at the root and at sites that cannot reach it
+	order []int // all but the root, each before its next
+}
+
+func newTree(root int, next []int) *tree {
+	order := make([]int, 1, len(next))
+	order[0] = root
+	for i := 0; i < len(order); i++ {
+		for s, to := range next {
+			if to == order[i] {
+				order = append(order, s)
+			}
+		}
+	}
+	order = order[1:]
+	for i, j := 0, len(order)-1; i < j; i, j = i+1, j-1 {
+		order[i], order[j] = order[j], order[i]
+	}
+	return &tree{root: root, next: next, order: order}
+}
+
+// shortest finds the cheapest paths to the root, and what each costs. A link of
+// infinite cost is not used.
+func (net *network) shortest(root int, cost func(from, to int) float64) (next []int, distance []float64) {
+	next, distance = make([]int, net.n), make([]float64, net.n)
+	for s := range next {
+		next[s], distance[s] = -1, math.Inf(1)
+	}
+	distance[root] = 0
+	for open, to := net.up, root; to >= 0; to = open.least(func(s int) float64 { return distance[s] }) {
+		open &^= only(to)
+		for from := range open.all() {
+			if !net.live[from].has(to) {
+				continue
+			}
+			if d := distance[to] + cost(from, to); d < distance[from] {
+				next[from], distance[from] = to, d
+			}
+		}
+	}
+	return next, distance
+}
+
+// direct is the tree that uses the link to the root wherever that is not cut.
+func (net *network) direct(root int) *tree {
+	if net.straight[root] == nil {
+		next, _ := net.shortest(root, func(from, to int) float64 {
+			if to != root && net.live[from].has(root) {
+				return math.Inf(1)
+			}
+			return net.hopPace(from, to)
+		})
+		net.straight[root] = newTree(root, next)
+	}
+	return net.straight[root]
+}

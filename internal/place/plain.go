@@ -1,0 +1,133 @@
+package place
+
+import "math"
+
+// byChoices lists the groups that can be placed, those with the same choices
+// together. There is one list unless the network is split.
+func byChoices(demands []demand) (lists [][]int) {
+	index := map[siteSet]int{}
+	for g := range demands {
+		choices := demands[g].choices
+		if choices == 0 {
+			continue
+		}
+		if _, ok := index[choices]; !ok {
+			index[choices] = len(lists)
+			lists = append(lists, nil)
+		}
+		lists[index[choices]] = append(lists[index[choices]], g)
+	}
+	return lists
+}
+
+// plainMarket gives seats by compute. A group wishes for the site where it would
+// be done soonest if it were alone.
+func (net *network) plainMarket(demands []demand) *Market {
+	m := newMarket(len(demands), net.n)
+	cost := make([]float64, net.n)
+	for kind, members := range byChoices(demands) {
+		choices, seats := demands[members[0]].choices, make([]int, net.n)
+		var compute float64
+		for s := range choices.all() {
+			compute += 1 / net.pace[net.compute(s)]
+		}
+		for s := range choices.all() {
+			seats[s] = int(math.Ceil(float64(len(members)) / net.pace[net.compute(s)] / compute))
+		}
+		m.Seats = append(m.Seats, seats)
+		for _, g := range members {
+			for s := range choices.all() {
+				cost[s] = net.latency(&demands[g], way{tree: net.direct(s), copy: -1})
+			}
+			m.Bids[g].bid(kind, &demands[g], cost)
+		}
+	}
+	return m
+}
+
+// single sends every group to the site that would finish them all soonest, or
+// to the one that was chosen before.
+func (net *network) single(demands []demand, reducers []int) {
+	for _, members := range byChoices(demands) {
+		typical := mean(demands, members)
+		best := typical.choices.least(func(s int) float64 { return net.spanAt(s, &typical, len(members)) })
+		for _, g := range members {
+			if typical.choices.has(demands[g].was) {
+				best = demands[g].was
+				break
+			}
+		}
+		for _, g := range members {
+			reducers[g] = best
+		}
+	}
+}
+
+// spanAt is the time for so many like groups to be reduced at one site.
+func (net *network) spanAt(site int, d *demand, count int) float64 {
+	if count == 1 {
+		return net.latency(d, net.withQuickestCopy(d, net.direct(site)))
+	}
+	load := make([]float64, len(net.pace))
+	add(load, net.uses(nil, d, way{tree: net.direct(site), copy: -1}), float64(count))
+	batches := min(count, 200) // enough to spread the copies within a percent or two
+	for range batches {
+		net.sendCopy(load, site, d.out*float64(count)/float64(batches))
+	}
+	return net.span(load)
+}
+
+// hash deals the groups' bytes to sites in proportion to compute. A group that
+// was dealt before stays.
+func (net *network) hash(demands []demand, reducers []int) {
+	dealt := make([]float64, net.n)
+	for g := range demands {
+		if d := &demands[g]; d.choices.has(d.was) {
+			reducers[g] = d.was
+			dealt[d.was] += d.size
+		}
+	}
+	for g := range demands {
+		if d := &demands[g]; d.choices != 0 && reducers[g] < 0 {
+			size := max(d.size, 1)
+			reducers[g] = d.choices.least(func(s int) float64 { return (dealt[s] + size/2) * net.pace[net.compute(s)] })
+			dealt[reducers[g]] += size
+		}
+	}
+}
+
+// directWays sends pieces straight to the given reducers, and each copy over
+// the link that then has the most time to spare.
+func (net *network) directWays(demands []demand, reducers []int) []way {
+	ways := make([]way, len(demands))
+	load := make([]float64, len(net.pace))
+	var uses []use
+	for g, site := range reducers {
+		if site >= 0 {
+			ways[g] = way{tree: net.direct(site), copy: -1}
+			uses = net.uses(uses[:0], &demands[g], ways[g])
+			add(load, uses, 1)
+		}
+	}
+	for g, site := range reducers {
+		if site >= 0 {
+			ways[g].copy = net.sendCopy(load, site, demands[g].out)
+		}
+	}
+	return ways
+}
+
+// sendCopy adds a copy to the load, and returns the site that takes it, or -1.
+func (net *network) sendCopy(load []float64, from int, bytes float64) int {
+	if bytes == 0 {
+		return -1
+	}
+	to := net.live[from].least(func(to int) float64 {
+		link, in := net.link(from, to), net.in(to)
+		return max(net.busy(link, load[link]+bytes), net.busy(in, load[in]+bytes)) + net.delay(from, to)
+	})
+	if to >= 0 {
+		add(load, []use{{net.link(from, to), bytes}, {net.out(from), bytes}, {net.in(to), bytes}}, 1)
+	}
+	return to
+}

@@ -1,0 +1,220 @@
+package place
+
+import "math/bits"
+
+// A demand is a group as the solvers see it, or the mean of several.
+type demand struct {
+	held    []float64 // by site
+	size    float64   // the sum of held
+	out     float64   // 0 if no copy is wanted
+	choices siteSet   // the sites that could reduce it
+	was     int
+}
+
+func (net *network) demands() []demand {
+	demands := make([]demand, len(net.Groups))
+	slab := make([]float64, net.n*len(demands))
+	var senders siteSet
+	for s := range net.up.all() {
+		if net.live[s] != 0 {
+			senders |= only(s)
+		}
+	}
+	for g, group := range net.Groups {
+		d := demand{held: slab[g*net.n:][:net.n], choices: net.up, was: group.Was}
+		for s, bytes := range group.Held {
+			if bytes > 0 && !group.Reduced {
+				d.held[s] = float64(bytes)
+				d.size += float64(bytes)
+				d.choices &= net.reach[s]
+			}
+		}
+		if group.Reduced && d.choices.has(d.was) {
+			d.choices = only(d.was)
+		} else if group.Reduced {
+			d.choices = 0
+		}
+		if net.Copy {
+			d.out = float64(max(group.Out, 1))
+			if d.choices&senders != 0 {
+				d.choices &= senders // a part that cannot leave can never be published
+			}
+		}
+		demands[g] = d
+	}
+	return demands
+}
+
+// weight is the bytes that the demand brings, and never 0.
+func (d *demand) weight() float64 { return max(d.size+d.out, 1) }
+
+// share is how much of the demand lies at the site.
+func (d *demand) share(site int) float64 { return d.held[site] / max(d.size, 1) }
+
+// mean is the average of some demands, which have the same choices.
+func mean(demands []demand, members []int) demand {
+	first := &demands[members[0]]
+	m := demand{held: make([]float64, len(first.held)), choices: first.choices, was: -1}
+	part := 1 / float64(len(members))
+	for _, g := range members {
+		for s, bytes := range demands[g].held {
+			m.held[s] += bytes * part
+		}
+		m.size += demands[g].size * part
+		m.out += demands[g].out * part
+	}
+	return m
+}
+
+// A way is a Route before it is fitted to one group. The zero way leads nowhere.
+type way struct {
+	*tree
+	merges bool // relays merge wherever that is worth a task
+	copy   int  // the second site, or -1
+}
+
+// A use is so many bytes on one resource.
+type use struct {
+	resource int
+	bytes    float64
+}
+
+// A stream is what passes through one site on a way.
+type stream struct {
+	bundle
+	received, sent float64
+	merged         bool
+}
+
+// worthMerging is the most that a merge may leave of its input. A smaller
+// saving is within the sample's error, and does not pay for the wait.
+const worthMerging = 0.93
+
+// flow follows a demand down a way. The result lasts until the next call.
+func (net *network) flow(d *demand, w way) []stream {
+	streams := net.scratch
+	clear(streams)
+	merges := w.merges && net.keys != nil
+	if merges {
+		for _, s := range w.order {
+			streams[s].bundle = net.bundle(d, s)
+		}
+	}
+	for _, s := range w.order {
+		at, next := &streams[s], &streams[w.next[s]]
+		at.sent = d.held[s] + at.received
+		if merges {
+			if size := at.size(); size < worthMerging*at.sent {
+				at.sent, at.merged = size, true
+			}
+			next.add(&at.bundle)
+		}
+		next.received += at.sent
+	}
+	return streams
+}
+
+// uses appends what a demand takes of each limited resource along a way.
+func (net *network) uses(list []use, d *demand, w way) []use {
+	take := func(r int, bytes float64) {
+		if bytes > 0 && net.pace[r] > 0 {
+			list = append(list, use{r, bytes})
+		}
+	}
+	streams := net.flow(d, w)
+	for _, s := range w.order {
+		take(net.link(s, w.next[s]), streams[s].sent)
+		take(net.out(s), streams[s].sent)
+		if streams[s].merged {
+			take(net.compute(s), d.held[s]+streams[s].received)
+		}
+	}
+	take(net.compute(w.root), d.held[w.root]+streams[w.root].received)
+	if w.copy >= 0 {
+		take(net.link(w.root, w.copy), d.out)
+		take(net.out(w.root), d.out)
+		streams[w.copy].received += d.out
+	}
+	for s := range streams {
+		take(net.in(s), streams[s].received)
+	}
+	return list
+}
+
+func add(load []float64, uses []use, times float64) {
+	for _, u := range uses {
+		load[u.resource] += u.bytes * times
+	}
+}
+
+// A keySet says which of 256 typical keys some sites have.
+type keySet [4]uint64
+
+func (k *keySet) len() int {
+	return bits.OnesCount64(k[0]) + bits.OnesCount64(k[1]) + bits.OnesCount64(k[2]) + bits.OnesCount64(k[3])
+}
+
+// sampleKeys draws evenly spaced keys from the overlap, so that the size of any
+// union of sites takes a few instructions however many sites there are.
+func sampleKeys(overlap []Presence, sites int) []keySet {
+	const count = 64 * len(keySet{})
+	var total, sofar float64
+	for _, p := range overlap {
+		total += p.Share
+	}
+	keys, key, shared := make([]keySet, sites), 0, false
+	for _, p := range overlap {
+		for sofar += p.Share; key < count && (float64(key)+0.5)*total < sofar*float64(count); key++ {
+			for s := range (siteSet(p.Sites) & (only(sites) - 1)).all() {
+				keys[s][key/64] |= 1 << (key % 64)
+			}
+			shared = shared || bits.OnesCount64(p.Sites) > 1
+		}
+	}
+	if !shared {
+		return nil
+	}
+	return keys
+}
+
+// A bundle is the pieces of one group from several sites.
+type bundle struct {
+	keys       keySet
+	all, large tally // of all the pieces, and of the largest
+}
+
+type tally struct {
+	bytes float64
+	keys  int // counted once for each piece that has them
+}
+
+func (net *network) bundle(d *demand, site int) (b bundle) {
+	if d.held[site] > 0 && net.keys != nil {
+		b.keys = net.keys[site]
+	}
+	b.all = tally{d.held[site], b.keys.len()}
+	b.large = b.all
+	return b
+}
+
+func (b *bundle) add(c *bundle) {
+	for i := range b.keys {
+		b.keys[i] |= c.keys[i]
+	}
+	b.all.bytes += c.all.bytes
+	b.all.keys += c.all.keys
+	if c.large.bytes > b.large.bytes {
+		b.large = c.large
+	}
+}
+
+// size estimates the bundle's bytes once merged: the largest piece, and as much
+// of the others as has new keys.
+func (b *bundle) size() float64 {
+	others := b.all.keys - b.large.keys
+	if others == 0 {
+		return b.all.bytes
+	}
+	fresh := float64(b.keys.len()-b.large.keys) / float64(others)
+	return b.large.bytes + fresh*(b.all.bytes-b.large.bytes)
+}
