@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+)
+
+func init() { verbs = append(verbs, explainVerb) }
+
+func explainVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "explain JOB | QUERY | FILE.sql | -",
+		Short: "Show a query's stages, or where a job's groups went and why",
+		Long: `Show the stages of a query without running it. For a job that has begun, show
+which groups of keys were reduced at which site, and why.`,
+		Example: `  braid explain 'SELECT route, sum(kg) FROM shipments GROUP BY route'
+  braid explain rollup --groups`,
+		Args: cobra.ExactArgs(1),
+	}
+	every := cmd.Flags().Bool("groups", false, fmt.Sprintf("list every group, not only the first %d of a stage", groupsShown))
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		sql, name, err := readQuery(args[0])
+		if err != nil {
+			return err
+		}
+		req := &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}}
+		if name == "" && !strings.ContainsAny(sql, " \t\n(") {
+			req.Subject = &api.ExplainRequest_Job{Job: sql}
+		}
+		explanation, err := s.Explain(ctx, req)
+		if err != nil {
+			return err
+		}
+		return s.say(explanation, "%s", strings.TrimSpace(explainRun(explanation.Run, *every)+explainPlan(explanation)))
+	})
+}
+
+// groupsShown keeps a stage to one screen.
+const groupsShown = 16
+
+func explainPlan(plan *api.Explanation) string {
+	var text strings.Builder
+	numbers := map[string]int{}
+	for i, stage := range plan.Stages {
+		numbers[stage.Id] = i + 1
+		fmt.Fprintf(&text, "\nstage %d: %s\n", i+1, stage.Title)
+		var rows [][]string
+		add := func(step, detail string) {
+			if detail != "" {
+				rows = append(rows, []string{"", step, strings.Join(strings.Fields(detail), " ")})
+			}
+		}
+		for _, side := range stage.Sides {
+			if add("read", side.GetTable()); side.GetTable() == "" {
+				add("read", fmt.Sprint("stage ", numbers[side.GetStage()]))
+			}
+			add("map", side.Map)
+			add("combine", side.Combine)
+			add("key", strings.Join(side.Key, ", "))
+		}
+		if add("reduce", stage.Reduce); stage.Single {
+			add("groups", "one: all of these rows go to one reducer")
+		}
+		text.WriteString(align(rows))
+	}
+	if len(plan.Columns) > 0 {
+		fmt.Fprintf(&text, "\noutput: %s\n", columnList(plan.Columns))
+	}
+	for _, warning := range plan.Warnings {
+		fmt.Fprintf(&text, "warning: %s\n", warning)
+	}
+	return text.String()
+}
+
+func explainRun(run *api.JobStatus, every bool) string {
+	if run == nil {
+		return ""
+	}
+	text := headline(run) + "\n"
+	for i, stage := range run.Stages {
+		text += fmt.Sprintf("\nstage %d: %s\n", i+1, stage.Title) + explainSites(stage)
+		groups := stage.Groups
+		if !every {
+			groups = groups[:min(len(groups), groupsShown)]
+		}
+		if len(groups) > 0 {
+			text += "\n" + explainGroups(groups)
+		}
+		if more := len(stage.Groups) - len(groups); more > 0 {
+			text += fmt.Sprintf("  and %d more; --groups lists them\n", more)
+		}
+	}
+	return text
+}
+
+func explainSites(stage *api.StageStatus) string {
+	reduces, copies := map[string]int64{}, map[string]int{}
+	var all int64
+	for _, group := range stage.Groups {
+		reduces[group.Reducer] += sum(group.BytesHeld)
+		all += sum(group.BytesHeld)
+		copies[group.Copy]++
+	}
+	rows := [][]string{{"", "SITE", "HELD", "GROUPS", "REDUCED", "", "SECOND COPIES"}}
+	for _, site := range stage.Sites {
+		rows = append(rows, []string{"", site.Site, size(site.BytesHeld), fmt.Sprint(site.GroupsPlaced),
+			size(reduces[site.Site]), bar(reduces[site.Site], all), fmt.Sprint(copies[site.Site])})
+	}
+	return align(rows)
+}
+
+func explainGroups(groups []*api.Group) string {
+	rows := [][]string{{"", "GROUP", "PIECES", "REDUCER", "COPY", "WHY"}}
+	for i, group := range groups {
+		why := group.Why
+		for _, move := range group.Moves {
+			why += fmt.Sprintf("; moved from %s to %s after %v: %s", move.From, move.To, move.After.AsDuration().Round(time.Second), move.Why)
+		}
+		rows = append(rows, []string{"", fmt.Sprint(i), size(sum(group.BytesHeld)), group.Reducer, group.Copy, why})
+	}
+	return align(rows)
+}
+
+func sum(values []int64) (total int64) {
+	for _, v := range values {
+		total += v
+	}
+	return total
+}
+
+func columnList(columns []*api.Column) string {
+	var each []string
+	for _, c := range columns {
+		each = append(each, c.Name+" "+c.Type)
+	}
+	return strings.Join(each, ", ")
+}

@@ -1,0 +1,28 @@
+package main
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+func init() { verbs = append(verbs, statusVerb) }
+
+func statusVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status JOB",
+		Short: "Show a job's progress by site, and what it waits for",
+		Long: `Show a job's progress by site, and what it waits for. JOB is an id, or a name,
+which means the newest job of that name. The exit code is 0 whatever the job's
+state; "braid wait" exits as the job did.`,
+		Args: cobra.ExactArgs(1),
+	}
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		status, err := s.Status(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		return s.say(status, "%s", strings.TrimSpace(progress(status)))
+	})
+}

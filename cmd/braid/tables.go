@@ -1,0 +1,69 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"braid/api"
+)
+
+func init() { verbs = append(verbs, tablesVerb) }
+
+func tablesVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "tables [TABLE]",
+		Short: "List tables with their rows and bytes by site, or describe one",
+		Args:  cobra.MaximumNArgs(1),
+	}
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		return s.showTables(ctx, args)
+	})
+}
+
+// showTables lists all tables, or describes the one that is named.
+func (s *session) showTables(ctx context.Context, named []string) error {
+	tables, err := s.Tables(ctx)
+	if err != nil {
+		return err
+	}
+	if len(named) == 0 {
+		return list(s, tables, tablesHeader, tableRows)
+	}
+	i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, named[0]) })
+	if i < 0 {
+		return exitError{exitRefused, fmt.Errorf("there is no table %s; `braid tables` lists them", named[0])}
+	}
+	return s.say(tables[i], "%s", strings.TrimSpace(describeTable(tables[i])))
+}
+
+var tablesHeader = []string{"TABLE", "SITE", "ROWS", "BYTES", "PARTITIONS", "SEALED"}
+
+func tableRows(table *api.Table) (rows [][]string) {
+	for _, site := range table.Sites {
+		rows = append(rows, []string{table.Name, site.Site, humanize.Comma(site.Rows), size(site.Bytes),
+			fmt.Sprint(len(site.Partitions)), fmt.Sprint(len(site.Sealed))})
+	}
+	if len(rows) == 0 {
+		rows = append(rows, []string{table.Name, "-", "0", size(0), "0", "0"})
+	}
+	return rows
+}
+
+func describeTable(table *api.Table) string {
+	columns := [][]string{{"COLUMN", "TYPE"}}
+	for _, c := range table.Columns {
+		columns = append(columns, []string{c.Name, c.Type})
+	}
+	text := align(columns) + "\n" + align(append([][]string{tablesHeader}, tableRows(table)...))
+	if table.NeedsSeals {
+		text += "\nJobs wait for seals from: " + strings.Join(table.DeclaredSites, ", ")
+	} else if len(table.DeclaredSites) > 0 {
+		text += "\nDeclared sites: " + strings.Join(table.DeclaredSites, ", ")
+	}
+	return text
+}

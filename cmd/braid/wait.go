@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+)
+
+func init() { verbs = append(verbs, waitVerb) }
+
+func waitVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "wait JOB",
+		Short: "Wait for a job to end, showing its progress by site",
+		Long: `Wait for a job to end, showing its progress by site. JOB is an id, or a name,
+which means the newest job of that name. Interrupting this leaves the job running.
+
+The exit code is 0 if the job finished, 1 if it failed, 4 if it was cancelled,
+and 5 if --timeout came first.`,
+		Args: cobra.ExactArgs(1),
+	}
+	timeout := cmd.Flags().Duration("timeout", 0, "stop waiting after this long; the job goes on")
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		if *timeout > 0 {
+			var cancel context.CancelFunc
+			late := exitError{exitUnavailable, fmt.Errorf("job %s has not ended after %v; see `braid status %[1]s`", args[0], *timeout)}
+			ctx, cancel = context.WithTimeoutCause(ctx, *timeout, late)
+			defer cancel()
+		}
+		return s.waitFor(ctx, args[0])
+	})
+}
+
+// waitFor follows a job, and reports its end.
+func (s *session) waitFor(ctx context.Context, ref string) error {
+	job, err := s.follow(ctx, ref)
+	if err != nil {
+		return err
+	}
+	if job.State == api.State_FINISHED || s.json {
+		err = s.say(job, "%s\nnext: `braid get %s`", headline(&api.JobStatus{Job: job}), job.Id)
+	}
+	return errors.Join(err, outcome(job))
+}
+
+// follow waits for a job's end, with live progress on a terminal.
+func (s *session) follow(ctx context.Context, ref string) (*api.Job, error) {
+	if !isTerminal(os.Stderr) {
+		return s.Wait(ctx, ref, nil)
+	}
+	var live display
+	defer live.show("")
+	return s.Wait(ctx, ref, func(status *api.JobStatus) { live.show(progress(status)) })
+}
+
+// outcome is nil for a job that has finished, and otherwise says how it ended.
+func outcome(job *api.Job) error {
+	text := errors.New(headline(&api.JobStatus{Job: job}))
+	switch job.State {
+	case api.State_FINISHED:
+		return nil
+	case api.State_CANCELLED:
+		return exitError{exitCancelled, text}
+	}
+	return exitError{exitFailed, text}
+}
