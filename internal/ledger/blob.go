@@ -1,0 +1,90 @@
+package ledger
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/piece"
+)
+
+const (
+	// A chunk holds up other writes for a quarter of a second on a 1 Mbps link.
+	chunkSize    = 32 << 10
+	chunksAtOnce = 4
+)
+
+// A Blob names a value that may be too large for one write. It is stored for an
+// owner, whole, no later than the write that names it, and deleted only when
+// that owner is dead.
+type Blob struct {
+	_    struct{} `cbor:",toarray"`
+	Hash piece.Hash
+	Size int
+}
+
+func (b Blob) prefix(owner piece.Owner) string {
+	return fmt.Sprintf("%s%s/%x/", blobPrefix, owner, b.Hash[:8])
+}
+
+func (b Blob) chunks() int { return (b.Size + chunkSize - 1) / chunkSize }
+
+func (b Blob) key(owner piece.Owner, chunk int) string { return fmt.Sprint(b.prefix(owner), chunk) }
+
+// stage stores all but the last chunk of a blob. The write that names the blob
+// must include last, so a small blob costs no round of its own.
+func (l *Ledger) stage(ctx context.Context, owner piece.Owner, v any) (blob Blob, last clientv3.Op, err error) {
+	value := encode(v)
+	blob = Blob{Hash: sha256.Sum256(value), Size: len(value)}
+	put := func(i int) clientv3.Op {
+		return clientv3.OpPut(blob.key(owner, i), string(value[i*chunkSize:min((i+1)*chunkSize, len(value))]))
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(chunksAtOnce)
+	for i := range blob.chunks() - 1 {
+		group.Go(func() error {
+			return l.update(ctx, func(t *txn) error {
+				t.writes = append(t.writes, put(i))
+				return nil
+			})
+		})
+	}
+	return blob, put(blob.chunks() - 1), group.Wait()
+}
+
+// readBlob decodes a blob. Each chunk is a read of its own, so that a slow link
+// is not taken for a dead voter.
+func (l *Ledger) readBlob(ctx context.Context, owner piece.Owner, blob Blob, into any) error {
+	if value, ok := l.blobs.Get(blob.Hash); ok {
+		return decode(value, into)
+	}
+	value := make([]byte, blob.Size)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(chunksAtOnce)
+	for i := range blob.chunks() {
+		group.Go(func() error {
+			_, err := view(ctx, l.Local(), func(t *txn) (int, error) {
+				kvs, err := t.peek(blob.key(owner, i))
+				if err != nil {
+					return 0, err
+				}
+				if kvs[0] == nil {
+					return 0, fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, ErrNotFound)
+				}
+				return copy(value[i*chunkSize:], kvs[0].Value), nil
+			})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if sha256.Sum256(value) != blob.Hash {
+		return fmt.Errorf("blob %x of %s does not match its hash: a voter's disk is corrupt", blob.Hash[:4], owner)
+	}
+	l.blobs.Add(blob.Hash, value)
+	return decode(value, into)
+}

@@ -1,0 +1,153 @@
+package ledger
+
+import (
+	"fmt"
+	"math/big"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+)
+
+// Agree returns a table's columns after a load. The table gains the columns that
+// it lacks, and a type widens where DuckDB would widen it to read both. Any
+// other difference is refused.
+func Agree(table, load []piece.Column) ([]piece.Column, error) {
+	agreed := slices.Clone(table)
+	for _, c := range load {
+		i := slices.IndexFunc(agreed, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) })
+		if i < 0 {
+			agreed = append(agreed, c)
+			continue
+		}
+		wide, ok := widen(agreed[i].Type, c.Type)
+		if !ok {
+			return nil, fmt.Errorf("%w: column %q is %s in the table but %s in these files; load it as %s, or into another table",
+				ErrInvalid, c.Name, agreed[i].Type, c.Type, agreed[i].Type)
+		}
+		agreed[i].Type = wide
+	}
+	return agreed, nil
+}
+
+type integer struct {
+	name   string
+	bits   int // without the sign
+	signed bool
+	digits int
+}
+
+// integers rise in size.
+var integers = []integer{
+	{"TINYINT", 7, true, 3}, {"UTINYINT", 8, false, 3}, {"SMALLINT", 15, true, 5}, {"USMALLINT", 16, false, 5},
+	{"INTEGER", 31, true, 10}, {"UINTEGER", 32, false, 10}, {"BIGINT", 63, true, 19}, {"UBIGINT", 64, false, 20},
+	{"HUGEINT", 127, true, 39},
+}
+
+// ladders list types of which each can stand for those before it.
+var ladders = [][]string{
+	{"FLOAT", "DOUBLE"},
+	{"DATE", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP", "TIMESTAMP_NS"},
+}
+
+const maxDigits = 38
+
+func widen(a, b string) (string, bool) {
+	const unknown = `"NULL"` // a column that has held no value yet
+	switch {
+	case a == b, b == unknown:
+		return a, true
+	case a == unknown:
+		return b, true
+	}
+	for _, ladder := range ladders {
+		if i, j := slices.Index(ladder, a), slices.Index(ladder, b); i >= 0 && j >= 0 {
+			return ladder[max(i, j)], true
+		}
+	}
+	if x, y := integerOf(a), integerOf(b); x != nil && y != nil {
+		for _, z := range integers {
+			if z.bits >= max(x.bits, y.bits) && z.signed == (x.signed || y.signed) {
+				return z.name, true
+			}
+		}
+	}
+	wholeA, scaleA, exactA := digitsOf(a)
+	wholeB, scaleB, exactB := digitsOf(b)
+	if exactA && exactB {
+		whole, scale := max(wholeA, wholeB), max(scaleA, scaleB)
+		return fmt.Sprintf("DECIMAL(%d,%d)", whole+scale, scale), whole+scale <= maxDigits
+	}
+	return "DOUBLE", numeric(a) && numeric(b)
+}
+
+func integerOf(name string) *integer {
+	if i := slices.IndexFunc(integers, func(n integer) bool { return n.name == name }); i >= 0 {
+		return &integers[i]
+	}
+	return nil
+}
+
+// digitsOf counts an exact type's digits before and after the point.
+func digitsOf(name string) (whole, scale int, ok bool) {
+	if n := integerOf(name); n != nil {
+		return n.digits, 0, true
+	}
+	var width int
+	_, err := fmt.Sscanf(name, "DECIMAL(%d,%d)", &width, &scale)
+	return width - scale, scale, err == nil && strings.HasSuffix(name, ")")
+}
+
+func numeric(name string) bool {
+	_, _, exact := digitsOf(name)
+	return exact || name == "FLOAT" || name == "DOUBLE"
+}
+
+// mergeStats sums up the statistics of several files, for estimates only: bounds
+// that are not numbers are compared as text.
+func mergeStats(columns []piece.Column, files [][]piece.Stats) (merged []piece.Stats) {
+	for _, c := range columns {
+		sum, found := piece.Stats{Column: c.Name}, false
+		for _, stats := range files {
+			if i := slices.IndexFunc(stats, func(s piece.Stats) bool { return strings.EqualFold(s.Column, c.Name) }); i >= 0 {
+				sum, found = addStats(sum, stats[i], numeric(c.Type)), true
+			}
+		}
+		if found {
+			merged = append(merged, sum)
+		}
+	}
+	return merged
+}
+
+func addStats(sum, s piece.Stats, numbers bool) piece.Stats {
+	less := func(a, b string) bool {
+		x, okX := new(big.Float).SetString(a)
+		y, okY := new(big.Float).SetString(b)
+		if numbers && okX && okY {
+			return x.Cmp(y) < 0
+		}
+		return a < b
+	}
+	sum.Nulls += s.Nulls
+	sum.Bytes += s.Bytes
+	switch {
+	case s.Min == "" && s.Max == "":
+		sum.Distinct = max(sum.Distinct, s.Distinct)
+		return sum
+	case sum.Min == "" && sum.Max == "":
+		sum.Min, sum.Max, sum.Distinct = s.Min, s.Max, max(sum.Distinct, s.Distinct)
+		return sum
+	case less(sum.Max, s.Min), less(s.Max, sum.Min):
+		sum.Distinct += s.Distinct
+	default:
+		sum.Distinct = max(sum.Distinct, s.Distinct)
+	}
+	if less(s.Min, sum.Min) {
+		sum.Min = s.Min
+	}
+	if less(sum.Max, s.Max) {
+		sum.Max = s.Max
+	}
+	return sum
+}

@@ -1,0 +1,135 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// A Life is what the ledger proves of an owner. It only ever moves forward.
+type Life int
+
+const (
+	// Unknown means that the voter has not heard of the owner. Keep everything.
+	Unknown Life = iota
+	// Alive is an attempt or a load that is under way. Keep everything.
+	Alive
+	// Kept is a published attempt or a committed load. Keep the files it names.
+	Kept
+	// Dead is for good. Keep nothing.
+	Dead
+)
+
+// A Fate says which of an owner's files may be deleted.
+type Fate struct {
+	Life  Life
+	Files map[piece.Hash]bool // of a kept owner
+}
+
+// Keeps reports whether a file must stay. Once false, it is false for ever.
+func (f Fate) Keeps(file piece.Hash) bool {
+	return f.Life == Unknown || f.Life == Alive || f.Files[file]
+}
+
+// Fate applies rule 6 to one owner. It asks only the nearest voter: one that is
+// behind can only keep too much.
+func (l *Ledger) Fate(ctx context.Context, owner piece.Owner) (Fate, error) {
+	if job, ok := JobOf(owner); ok {
+		return l.attemptFate(ctx, job, owner)
+	}
+	if table, ok := parseLoad(owner); ok {
+		return l.loadFate(ctx, table, owner)
+	}
+	return Fate{}, nil
+}
+
+func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner) (Fate, error) {
+	var job Job
+	life, err := view(ctx, l.Local(), func(t *txn) (Life, error) {
+		j, found, expired, err := t.findJob(id)
+		switch job = j; {
+		case expired:
+			return Dead, nil
+		case found && err == nil:
+			return j.Life(attempt), nil
+		}
+		return Unknown, err
+	})
+	if err != nil || life != Kept {
+		return Fate{Life: life}, err
+	}
+	m, err := l.Manifest(ctx, job)
+	if err != nil {
+		return Fate{}, err
+	}
+	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
+	for _, p := range m.Parts {
+		fate.Files[p.Hash] = true
+	}
+	return fate, nil
+}
+
+func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fate, error) {
+	var needed Load
+	life, err := view(ctx, l.Local(), func(t *txn) (life Life, err error) {
+		h, err := t.history(table)
+		if err != nil {
+			return Unknown, err
+		}
+		needed, life, err = t.needed(h, id)
+		return life, err
+	})
+	if err != nil || life != Kept {
+		return Fate{Life: life}, err
+	}
+	splits, err := l.Splits(ctx, needed)
+	if err != nil {
+		return Fate{}, err
+	}
+	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
+	for _, s := range splits {
+		fate.Files[s.Hash] = true
+	}
+	return fate, nil
+}
+
+// needed keeps the partitions of a load that are in the table or in an open
+// job's pin. A pin is always of the latest version, so none can come back.
+func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
+	load, found := h.load(id)
+	if !found {
+		gone, err := t.get(gonePrefix+string(id), new(bool))
+		if gone {
+			return load, Dead, nil
+		}
+		return load, Unknown, err
+	}
+	if load.Since == 0 {
+		return load, Alive, nil
+	}
+	if !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return p.Until != 0 }) {
+		return load, Kept, nil
+	}
+	versions, err := t.versionsInUse(h)
+	if err != nil {
+		return load, Unknown, err
+	}
+	if load = load.in(versions...); len(load.Partitions) == 0 {
+		return load, Dead, nil
+	}
+	return load, Kept, nil
+}
+
+func (t *txn) versionsInUse(h history) ([]int64, error) {
+	open, err := t.jobs(openPrefix)
+	versions := []int64{h.Version}
+	for _, j := range open {
+		for _, pin := range j.Pin {
+			if pin.Table == h.Name && !slices.Contains(versions, pin.Version) {
+				versions = append(versions, pin.Version)
+			}
+		}
+	}
+	return versions, err
+}

@@ -1,0 +1,201 @@
+package ledger
+
+import (
+	"encoding/hex"
+	"fmt"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// A JobID is derived from the user and the request id, so a repeated submission
+// finds its own record and no counter is needed.
+type JobID string
+
+// IDOf returns the id that a submission has, or will have.
+func IDOf(user, requestID string) JobID {
+	id := piece.Name(user, requestID)
+	return JobID(hex.EncodeToString(id[:6]))
+}
+
+// A State is where a job stands. Only Finished is final.
+type State string
+
+// A job waits until its input is pinned.
+const (
+	Waiting   State = "waiting"
+	Running   State = "running"
+	Finished  State = "finished"
+	Failed    State = "failed"
+	Cancelled State = "cancelled"
+)
+
+// Ended reports whether no driver has anything more to do.
+func (s State) Ended() bool { return s != Waiting && s != Running }
+
+// A Spec is what was submitted.
+type Spec struct {
+	RequestID string    `cbor:"1,keyasint"`
+	User      string    `cbor:"2,keyasint,omitempty"`
+	Name      string    `cbor:"3,keyasint,omitempty"` // of the output; may be empty
+	SQL       string    `cbor:"4,keyasint"`
+	Tables    []string  `cbor:"5,keyasint,omitempty"` // that the SQL names
+	Priority  int       `cbor:"6,keyasint,omitempty"`
+	Deadline  time.Time `cbor:"7,keyasint,omitzero"`
+	Now       time.Time `cbor:"8,keyasint"` // when it was submitted, and the value of now()
+	Placement string    `cbor:"9,keyasint,omitempty"`
+}
+
+// A Pin fixes one table's input.
+type Pin struct {
+	_       struct{} `cbor:",toarray"`
+	Table   string
+	Version int64
+}
+
+// A Job is a job's record. Its methods are pure: each returns the record after
+// a change, or the reason why the change is refused.
+type Job struct {
+	Spec
+	ID JobID `cbor:"10,keyasint"`
+	// Seq rises with the order of submission.
+	Seq     int64       `cbor:"11,keyasint,omitempty"`
+	Attempt piece.Owner `cbor:"12,keyasint"`
+	State   State       `cbor:"13,keyasint"`
+	Reason  string      `cbor:"14,keyasint,omitempty"`
+	Driver  piece.Site  `cbor:"15,keyasint"`
+	// Epoch rises with each new driver and each new attempt.
+	Epoch int64 `cbor:"16,keyasint"`
+	// Pin is set from Running on.
+	Pin     []Pin     `cbor:"17,keyasint,omitempty"`
+	Retried time.Time `cbor:"18,keyasint,omitzero"`
+	Ended   time.Time `cbor:"19,keyasint,omitzero"`
+	// Output is set once the job has finished.
+	Output Output `cbor:"20,keyasint,omitzero"`
+}
+
+// Output sums up what a job published.
+type Output struct {
+	Rows     int64        `cbor:"1,keyasint"`
+	Bytes    int64        `cbor:"2,keyasint"`
+	Sites    []piece.Site `cbor:"3,keyasint"` // that hold any part
+	Manifest Blob         `cbor:"4,keyasint"`
+	Story    Blob         `cbor:"5,keyasint"`
+	// Dropped says why the output is gone, if it is.
+	Dropped string `cbor:"6,keyasint,omitempty"`
+}
+
+// NewJob is the record of a job that was just submitted.
+func NewJob(spec Spec, driver piece.Site, nonce string) Job {
+	id := IDOf(spec.User, spec.RequestID)
+	return Job{Spec: spec, ID: id, Attempt: attemptID(id, 1, nonce), State: Waiting, Driver: driver, Epoch: 1}
+}
+
+// Try counts the job's attempts, from 1.
+func (j Job) Try() int {
+	_, try, _ := parseAttempt(j.Attempt)
+	return try
+}
+
+// drivenBy checks that the driver of an attempt and epoch may still write.
+func (j Job) drivenBy(attempt piece.Owner, epoch int64) error {
+	if j.State.Ended() || j.Attempt != attempt || j.Epoch != epoch {
+		return fmt.Errorf("%s in epoch %d is %w: job %s is %s, as %s in epoch %d",
+			attempt, epoch, ErrFenced, j.ID, j.State, j.Attempt, j.Epoch)
+	}
+	return nil
+}
+
+// WithPin starts a waiting job. An attempt is pinned once: a later pin is ignored.
+func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []Pin) (Job, error) {
+	if err := j.drivenBy(attempt, epoch); err != nil || j.State == Running {
+		return j, err
+	}
+	j.State, j.Pin = Running, pin
+	return j, nil
+}
+
+// Claim gives the job to a new driver, and fences the one of the given epoch.
+func (j Job) Claim(epoch int64, driver piece.Site) (Job, error) {
+	if !j.State.Ended() && j.Epoch == epoch+1 && j.Driver == driver {
+		return j, nil
+	}
+	if err := j.drivenBy(j.Attempt, epoch); err != nil {
+		return j, err
+	}
+	j.Driver, j.Epoch = driver, epoch+1
+	return j, nil
+}
+
+// Publish finishes the job. The caller has checked the manifest.
+func (j Job) Publish(attempt piece.Owner, epoch int64, out Output, at time.Time) (Job, error) {
+	if j.State == Finished && j.Attempt == attempt && j.Epoch == epoch && j.Output.Manifest == out.Manifest {
+		return j, nil
+	}
+	if err := j.drivenBy(attempt, epoch); err != nil {
+		return j, err
+	}
+	if j.State != Running {
+		return j, fmt.Errorf("%w: job %s cannot publish before its input is pinned", ErrInvalid, j.ID)
+	}
+	j.State, j.Output, j.Ended = Finished, out, at
+	return j, nil
+}
+
+// Fail ends the attempt, with a reason for the user.
+func (j Job) Fail(attempt piece.Owner, epoch int64, reason string, at time.Time) (Job, error) {
+	if j.State == Failed && j.Attempt == attempt && j.Epoch == epoch {
+		return j, nil
+	}
+	if err := j.drivenBy(attempt, epoch); err != nil {
+		return j, err
+	}
+	j.State, j.Reason, j.Ended = Failed, reason, at
+	return j, nil
+}
+
+// Cancel ends the attempt. A failed or cancelled job stays as it is.
+func (j Job) Cancel(reason string, at time.Time) (Job, error) {
+	if j.State == Finished {
+		return j, fmt.Errorf("job %s has finished, and %w: nothing was cancelled", j.ID, ErrFinished)
+	}
+	if !j.State.Ended() {
+		j.State, j.Reason, j.Ended = Cancelled, reason, at
+	}
+	return j, nil
+}
+
+// Retry ends the present attempt, if it still runs, and begins another. That
+// pins its input anew, and has as long to its deadline as the first had.
+func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
+	if j.State == Finished {
+		return j, fmt.Errorf("job %s has finished, and %w: submit it again for a new run", j.ID, ErrFinished)
+	}
+	if j.State.Ended() && !j.Deadline.IsZero() {
+		began := j.Now
+		if !j.Retried.IsZero() {
+			began = j.Retried
+		}
+		j.Deadline, j.Retried = at.Add(j.Deadline.Sub(began)), at
+	}
+	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
+	j.State, j.Reason, j.Pin, j.Ended = Waiting, "", nil, time.Time{}
+	return j, nil
+}
+
+// Life says what this record proves of one of the job's attempts. An old record
+// never calls an attempt dead that a newer one would not.
+func (j Job) Life(attempt piece.Owner) Life {
+	_, try, _ := parseAttempt(attempt)
+	switch {
+	case try > j.Try():
+		return Unknown
+	case attempt != j.Attempt:
+		return Dead
+	case !j.State.Ended():
+		return Alive
+	case j.State == Finished && j.Output.Dropped == "":
+		return Kept
+	}
+	return Dead
+}

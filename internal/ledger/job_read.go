@@ -1,0 +1,227 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// key moves when a job ends, so that leads list open jobs without the history.
+func (j Job) key() string {
+	if j.State.Ended() {
+		return overPrefix + string(j.ID)
+	}
+	return openPrefix + string(j.ID)
+}
+
+// jobKeys are the places where a job may be. It is in one at most.
+func jobKeys(id JobID) []string {
+	return []string{openPrefix + string(id), overPrefix + string(id), gonePrefix + string(id)}
+}
+
+// nameValue sorts by age, so that etcd can tell the newer job without a read.
+func (j Job) nameValue() string { return fmt.Sprintf("%016x %s", j.Seq, j.ID) }
+
+func named(value []byte) JobID {
+	_, id, _ := strings.Cut(string(value), " ")
+	return JobID(id)
+}
+
+func decodeJob(kv *mvccpb.KeyValue) (j Job, err error) {
+	err = decode(kv.Value, &j)
+	if j.Seq == 0 {
+		j.Seq = kv.CreateRevision
+	}
+	return j, err
+}
+
+// findJob reads and guards a job's record.
+func (t *txn) findJob(id JobID) (j Job, found, expired bool, err error) {
+	kvs, err := t.peek(jobKeys(id)...)
+	if err != nil {
+		return Job{}, false, false, err
+	}
+	kv := cmp.Or(kvs[0], kvs[1])
+	if kv == nil {
+		return Job{}, false, kvs[2] != nil, nil
+	}
+	t.guard(string(kv.Key), kv.ModRevision)
+	j, err = decodeJob(kv)
+	return j, true, false, err
+}
+
+func (t *txn) job(id JobID) (Job, error) {
+	j, found, _, err := t.findJob(id)
+	if err == nil && !found {
+		err = fmt.Errorf("job %s: %w", id, ErrNotFound)
+	}
+	return j, err
+}
+
+func (t *txn) jobs(prefix string) ([]Job, error) {
+	kvs, err := t.list(prefix)
+	if err != nil {
+		return nil, err
+	}
+	jobs := make([]Job, len(kvs))
+	for i, kv := range kvs {
+		if jobs[i], err = decodeJob(kv); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Compare(a.Seq, b.Seq) })
+	return jobs, nil
+}
+
+// Job reads one job.
+func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
+	return view(ctx, l, func(t *txn) (Job, error) { return t.job(id) })
+}
+
+// Jobs lists all jobs that have not expired, the oldest first.
+func (l *Ledger) Jobs(ctx context.Context) ([]Job, error) {
+	return view(ctx, l, func(t *txn) ([]Job, error) { return t.jobs(jobPrefix) })
+}
+
+// Output finds the finished job whose output has the name.
+func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
+	return view(ctx, l, func(t *txn) (Job, error) {
+		kvs, err := t.peek(namePrefix + name)
+		if err != nil {
+			return Job{}, err
+		}
+		if kvs[0] == nil {
+			return Job{}, fmt.Errorf("output %q: %w", name, ErrNotFound)
+		}
+		return t.job(named(kvs[0].Value))
+	})
+}
+
+// Manifest reads a finished job's manifest. It gives ErrNotFound if the output
+// was dropped.
+func (l *Ledger) Manifest(ctx context.Context, j Job) (m piece.Manifest, err error) {
+	if j.Life(j.Attempt) != Kept {
+		return m, fmt.Errorf("output of job %s (%s): %w", j.ID, cmp.Or(j.Output.Dropped, string(j.State)), ErrNotFound)
+	}
+	err = l.readBlob(ctx, j.Attempt, j.Output.Manifest, &m)
+	return m, err
+}
+
+// Story reads what a finished job's driver had to say.
+func (l *Ledger) Story(ctx context.Context, j Job) (story []byte, err error) {
+	if j.State != Finished {
+		return nil, fmt.Errorf("story of job %s (%s): %w", j.ID, j.State, ErrNotFound)
+	}
+	err = l.readBlob(ctx, j.Attempt, j.Output.Story, &story)
+	return story, err
+}
+
+// WaitJob returns a job once it has ended. It costs no wide-area round trip at a
+// site with a voter.
+func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
+	for {
+		var seen int64
+		j, err := view(ctx, l.Local(), func(t *txn) (Job, error) {
+			j, err := t.job(id)
+			seen = t.revision
+			return j, err
+		})
+		if err == nil && j.State.Ended() && j.State != Finished {
+			j, err = l.Job(ctx, id) // this voter may not have heard of a retry yet
+		}
+		if err != nil || j.State.Ended() {
+			return j, err
+		}
+		if l.watch(ctx, overPrefix+string(id), seen, func(e *clientv3.Event) bool {
+			if e.Type != mvccpb.PUT {
+				return false
+			}
+			ended, failure := decodeJob(e.Kv)
+			done := failure != nil || ended.Try() >= j.Try()
+			if done {
+				j, err = ended, failure
+			}
+			return done
+		}) {
+			return j, err
+		}
+	}
+}
+
+// Follow calls back with every job that has not ended, and then with each new
+// record of any job, until the context ends. A job that it has shown is shown
+// again when it ends. Records may repeat, but one job's never go back to an
+// earlier epoch while it runs. The callback must not block.
+func (l *Ledger) Follow(ctx context.Context, each func(Job)) {
+	open := map[JobID]Job{}
+	show := func(j Job) {
+		if was, ok := open[j.ID]; ok && j.Epoch < was.Epoch {
+			return
+		}
+		open[j.ID] = j
+		if j.State.Ended() {
+			delete(open, j.ID)
+		}
+		each(j)
+	}
+	var seen int64
+	for ctx.Err() == nil {
+		jobs, err := view(ctx, l.Local(), func(t *txn) ([]Job, error) {
+			jobs, err := t.openAndEnded(open)
+			if err == nil && t.revision < seen {
+				return nil, unanswered{fmt.Errorf("the voter is at revision %d, behind %d", t.revision, seen)}
+			}
+			seen = max(seen, t.revision)
+			return jobs, err
+		})
+		if err != nil {
+			slog.Debug("ledger: follow jobs", "err", err)
+			pause(ctx, rewatchPause)
+			continue
+		}
+		for _, j := range jobs {
+			show(j)
+		}
+		l.watch(ctx, jobPrefix, seen, func(e *clientv3.Event) bool {
+			seen = e.Kv.ModRevision
+			if j, err := decodeJob(e.Kv); e.Type == mvccpb.PUT && err == nil {
+				show(j)
+			}
+			return false
+		})
+	}
+}
+
+// openAndEnded lists the open jobs, and those of wereOpen that have ended since.
+func (t *txn) openAndEnded(wereOpen map[JobID]Job) ([]Job, error) {
+	jobs, err := t.jobs(openPrefix)
+	if err != nil {
+		return nil, err
+	}
+	still := map[JobID]bool{}
+	for _, j := range jobs {
+		still[j.ID] = true
+	}
+	for id, was := range wereOpen {
+		if still[id] {
+			continue
+		}
+		j, found, _, err := t.findJob(id)
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			j, _ = was.Cancel("its record has expired", was.Now)
+		}
+		jobs = append(jobs, j)
+	}
+	return jobs, nil
+}

@@ -1,0 +1,226 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// maxReason keeps a long error from a row out of every voter's log.
+const maxReason = 4 << 10
+
+// Submit records a job, or returns the job that the same user and request id
+// made before. If ready is set the job awaits nothing, and is pinned to the
+// given tables in the same write, unless one of them has changed since it was
+// read. A job that comes back Waiting is for its driver to pin.
+func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []Table, ready bool) (Job, error) {
+	if spec.RequestID == "" {
+		return Job{}, fmt.Errorf("%w: a submission needs a request id", ErrInvalid)
+	}
+	select {
+	case l.submits <- struct{}{}:
+		defer func() { <-l.submits }()
+	case <-ctx.Done():
+		return Job{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	}
+	job := NewJob(spec, driver, nonce())
+	if ready {
+		job.State, job.Pin = Running, pinsOf(tables)
+	}
+	for {
+		stored, applied, err := l.create(ctx, job, tables)
+		if applied || err != nil {
+			return stored, err
+		}
+		stored, found, err := l.submitted(ctx, job)
+		if found || err != nil {
+			return stored, err
+		}
+		job.State, job.Pin = Waiting, nil
+	}
+}
+
+// create writes a job without reading first, since nearly every job is new.
+func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, applied bool, err error) {
+	err = l.try(ctx, func(ctx context.Context, client *clientv3.Client) error {
+		t := &txn{ctx: ctx, client: client}
+		for _, key := range jobKeys(job.ID) {
+			t.guard(key, 0)
+		}
+		if job.State == Running {
+			t.guardTables(tables)
+		}
+		t.put(job.key(), job)
+		resp, err := t.commit()
+		if applied = err == nil && resp.Succeeded; applied {
+			job.Seq = resp.Header.Revision
+		}
+		return err
+	})
+	return job, applied, err
+}
+
+// submitted looks for the record that made create fail.
+func (l *Ledger) submitted(ctx context.Context, job Job) (stored Job, found bool, err error) {
+	expired := false
+	stored, err = view(ctx, l.Local(), func(t *txn) (j Job, err error) {
+		j, found, expired, err = t.findJob(job.ID)
+		return j, err
+	})
+	if expired || found && (stored.RequestID != job.RequestID || stored.User != job.User) {
+		return Job{}, false, fmt.Errorf("%w: request id %q was used before; choose another", ErrInvalid, job.RequestID)
+	}
+	return stored, found, err
+}
+
+// change applies a pure change to a job, and returns the record as it then is,
+// even with a refusal. The change may add writes of its own to the transaction;
+// they are dropped if the record stays the same.
+func (l *Ledger) change(ctx context.Context, id JobID, step func(*txn, Job) (Job, error)) (after Job, err error) {
+	err = l.update(ctx, func(t *txn) error {
+		before, err := t.job(id)
+		if err != nil {
+			return err
+		}
+		if after, err = step(t, before); err != nil || reflect.DeepEqual(before, after) {
+			t.writes = nil
+			return err
+		}
+		if before.key() != after.key() {
+			t.delete(before.key())
+		}
+		t.put(after.key(), after)
+		return nil
+	})
+	return after, err
+}
+
+// changeAttempt is change for a driver, which names its job by its attempt.
+func (l *Ledger) changeAttempt(ctx context.Context, attempt piece.Owner, step func(*txn, Job) (Job, error)) (Job, error) {
+	id, ok := JobOf(attempt)
+	if !ok {
+		return Job{}, fmt.Errorf("%w: %q is not an attempt", ErrInvalid, attempt)
+	}
+	return l.change(ctx, id, step)
+}
+
+// Pin starts a waiting job on the tables as they were read, or gives ErrChanged.
+// Use the pin in the result: an earlier one may have come first.
+func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
+		pinned, err := j.WithPin(attempt, epoch, pinsOf(tables))
+		if err != nil || j.State == Running {
+			return pinned, err
+		}
+		for _, table := range tables {
+			var now head
+			if _, err := t.get(tablePrefix+tableID(table.Name), &now); err != nil {
+				return j, err
+			}
+			if now.Version != table.Version {
+				return j, fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
+			}
+		}
+		return pinned, nil
+	})
+}
+
+// Claim takes a job from the driver of the given epoch, or gives ErrFenced.
+func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.Site) (Job, error) {
+	return l.change(ctx, id, func(_ *txn, j Job) (Job, error) { return j.Claim(epoch, driver) })
+}
+
+// Publish finishes a job, or gives ErrFenced. Two sites must just have confirmed
+// each part. The story is kept for Story, and the job's name passes to this
+// output unless a newer job has it.
+func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, story []byte) (Job, error) {
+	if err := m.Check(l.sites()); err != nil {
+		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, ErrInvalid, err)
+	}
+	out := outputOf(m)
+	var last [2]clientv3.Op
+	var err error
+	if out.Manifest, last[0], err = l.stage(ctx, attempt, m); err != nil {
+		return Job{}, err
+	}
+	if out.Story, last[1], err = l.stage(ctx, attempt, story); err != nil {
+		return Job{}, err
+	}
+	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
+		t.writes = append(t.writes, last[:]...)
+		if j.Name != "" {
+			key, mine := namePrefix+j.Name, j.nameValue()
+			newer := clientv3.Compare(clientv3.Value(key), ">", mine)
+			t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{newer}, nil, []clientv3.Op{clientv3.OpPut(key, mine)}))
+		}
+		return j.Publish(attempt, epoch, out, time.Now().UTC())
+	})
+}
+
+func outputOf(m piece.Manifest) (out Output) {
+	for _, p := range m.Parts {
+		out.Rows += p.Rows
+		out.Bytes += p.Size
+		out.Sites = append(out.Sites, p.Sites...)
+	}
+	slices.Sort(out.Sites)
+	out.Sites = slices.Compact(out.Sites)
+	return out
+}
+
+// Fail ends an attempt with a reason, or gives ErrFenced.
+func (l *Ledger) Fail(ctx context.Context, attempt piece.Owner, epoch int64, reason string) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+		return j.Fail(attempt, epoch, reason[:min(len(reason), maxReason)], time.Now().UTC())
+	})
+}
+
+// Cancel ends a job. For a finished job it gives the record and ErrFinished.
+func (l *Ledger) Cancel(ctx context.Context, id JobID, reason string) (Job, error) {
+	return l.changeOnce(ctx, id, func(j Job) (Job, error) { return j.Cancel(reason, time.Now().UTC()) })
+}
+
+// Retry begins a new attempt, driven from the given site. For a finished job it
+// gives the record and ErrFinished.
+func (l *Ledger) Retry(ctx context.Context, id JobID, driver piece.Site) (Job, error) {
+	return l.changeOnce(ctx, id, func(j Job) (Job, error) { return j.Retry(driver, nonce(), time.Now().UTC()) })
+}
+
+// changeOnce keeps a repeat of an unanswered write from hitting the next attempt.
+func (l *Ledger) changeOnce(ctx context.Context, id JobID, step func(Job) (Job, error)) (Job, error) {
+	aimed := 0
+	return l.change(ctx, id, func(t *txn, j Job) (Job, error) {
+		if t.unsure && j.Try() > aimed {
+			return j, nil
+		}
+		if !t.unsure {
+			aimed = j.Try()
+		}
+		return step(j)
+	})
+}
+
+// DropOutput removes a finished job's output, and frees its name. The job stays
+// in the history, with the reason.
+func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, error) {
+	return l.change(ctx, id, func(t *txn, j Job) (Job, error) {
+		if j.State != Finished {
+			return j, fmt.Errorf("%w: job %s is %s, and has no output to drop", ErrInvalid, id, j.State)
+		}
+		if j.Output.Dropped != "" {
+			return j, nil
+		}
+		key := namePrefix + j.Name
+		mine := clientv3.Compare(clientv3.Value(key), "=", j.nameValue())
+		t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{mine}, []clientv3.Op{clientv3.OpDelete(key)}, nil))
+		t.delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
+		j.Output.Dropped = "dropped: " + reason
+		return j, nil
+	})
+}

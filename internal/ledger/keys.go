@@ -1,0 +1,76 @@
+package ledger
+
+import (
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"braid/internal/piece"
+)
+
+// The keys, in full:
+//
+//	job/open/<job>                 a job that is waiting or running
+//	job/over/<job>                 a job that has ended
+//	name/<name>                    the newest job that published under a name
+//	table/<table>                  a table's head; every change to the table writes it
+//	load/<table>/<load>            a load
+//	seal/<table>/<site>/<part>     a seal
+//	blob/<owner>/<hash>/<chunk>    a split list, a manifest or a story
+//	gone/<job or load>             proof that a record was deleted on purpose
+//	shelf/<kind>/<key>             other packages' records
+const (
+	jobPrefix   = "job/"
+	openPrefix  = "job/open/"
+	overPrefix  = "job/over/"
+	namePrefix  = "name/"
+	tablePrefix = "table/"
+	loadPrefix  = "load/"
+	sealPrefix  = "seal/"
+	blobPrefix  = "blob/"
+	gonePrefix  = "gone/"
+	shelfPrefix = "shelf/"
+)
+
+// tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.
+func tableID(name string) string {
+	id := piece.Name(strings.ToLower(name))
+	return hex.EncodeToString(id[:8])
+}
+
+func loadKey(table string, load piece.Owner) string { return loadPrefix + table + "/" + string(load) }
+
+// nonce keeps owners' ids apart even in a ledger restored from a backup.
+func nonce() string { return strings.ToLower(rand.Text()[:10]) }
+
+func attemptID(job JobID, try int, nonce string) piece.Owner {
+	return piece.Owner(fmt.Sprintf("job-%s-%d-%s", job, try, nonce))
+}
+
+// parseAttempt reads an attempt's id. Tries count from 1.
+func parseAttempt(owner piece.Owner) (job JobID, try int, ok bool) {
+	words := strings.Split(string(owner), "-")
+	if len(words) != 4 || words[0] != "job" {
+		return "", 0, false
+	}
+	try, err := strconv.Atoi(words[2])
+	return JobID(words[1]), try, err == nil
+}
+
+// JobOf returns the job that an attempt belongs to, and false for a load.
+func JobOf(attempt piece.Owner) (JobID, bool) {
+	job, _, ok := parseAttempt(attempt)
+	return job, ok
+}
+
+func loadID(table string) piece.Owner { return piece.Owner("load-" + table + "-" + nonce()) }
+
+func parseLoad(owner piece.Owner) (table string, ok bool) {
+	words := strings.Split(string(owner), "-")
+	if len(words) != 3 || words[0] != "load" {
+		return "", false
+	}
+	return words[1], true
+}

@@ -1,0 +1,121 @@
+// Package ledger is the one replicated record of tables, jobs and manifests.
+//
+// Every change is a pure function on a record, applied by compare-and-swap. It
+// reads from the nearest voter, which may be behind, and the swap proves that
+// the read was current. So a change costs one round of consensus, and no key is
+// shared by all jobs. A refusal is always confirmed against the leader.
+//
+// Every method tries again until its context ends, and is safe to repeat. If the
+// context ends first the error is ErrUnavailable, and a write may or may not
+// have happened.
+//
+// Package voter runs the etcd members that hold the records.
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// Callers branch on these with errors.Is.
+var (
+	ErrUnavailable = errors.New("the ledger did not answer; most of its voters must be up and in reach")
+	ErrNotFound    = errors.New("not found")
+	ErrInvalid     = errors.New("refused")
+	ErrFinished    = errors.New("finished is final")
+	// ErrFenced tells a driver or a loader that its work is no longer wanted.
+	ErrFenced = errors.New("superseded")
+	// ErrChanged means that what the caller read is out of date: read it again.
+	ErrChanged = errors.New("changed since it was read")
+)
+
+const (
+	// A try that went to a dead leader is never answered, so it is given up
+	// early. Later tries wait longer, in case the links are only slow.
+	firstPatience = 2500 * time.Millisecond
+	lastPatience  = 20 * time.Second
+	retryPause    = 100 * time.Millisecond
+	rewatchPause  = 300 * time.Millisecond
+	// So many submissions are under a second of the slowest link. The rest of a
+	// burst waits here, where it delays no publishing write.
+	submitWindow = 96
+	cachedBlobs  = 256
+	cachedTables = 64
+)
+
+// Voters finds a voter to talk to.
+type Voters interface {
+	// Pick returns a client of the best voter that is known.
+	Pick(ctx context.Context) (*clientv3.Client, error)
+	// Doubt reports that the client failed to answer.
+	Doubt(*clientv3.Client)
+}
+
+// A Ledger is one node's handle on the ledger. Its reads see every write that
+// ended before they began, at the cost of a round trip to the leader.
+type Ledger struct {
+	voters  Voters
+	sites   func() int
+	local   bool
+	submits chan struct{}
+	blobs   *lru.Cache[piece.Hash, []byte]
+	tables  *lru.Cache[string, history]
+}
+
+// New makes a handle. Sites counts the cluster's sites, for Manifest.Check.
+func New(voters Voters, sites func() int) *Ledger {
+	blobs, _ := lru.New[piece.Hash, []byte](cachedBlobs) // fails only for a size below 1
+	tables, _ := lru.New[string, history](cachedTables)
+	return &Ledger{voters: voters, sites: sites, submits: make(chan struct{}, submitWindow), blobs: blobs, tables: tables}
+}
+
+// Local returns a handle whose reads come from the nearest voter alone. They
+// are quick and need no quorum, but may be behind. ErrNotFound is still certain.
+func (l *Ledger) Local() *Ledger {
+	local := *l
+	local.local = true
+	return &local
+}
+
+// unanswered marks a failure to get an answer from etcd, which is worth another try.
+type unanswered struct{ error }
+
+// try runs op until a voter answers it.
+func (l *Ledger) try(ctx context.Context, op func(context.Context, *clientv3.Client) error) error {
+	for patience := firstPatience; ; {
+		client, err := l.voters.Pick(ctx)
+		if err == nil {
+			once, cancel := context.WithTimeout(ctx, patience)
+			err = op(once, client)
+			if once.Err() != nil {
+				patience = min(patience*3/2, lastPatience)
+			}
+			cancel()
+			if !errors.As(err, new(unanswered)) {
+				return err
+			}
+			if ctx.Err() == nil {
+				l.voters.Doubt(client)
+			}
+		}
+		slog.Debug("ledger: no answer", "err", err)
+		if pause(ctx, retryPause); ctx.Err() != nil {
+			return fmt.Errorf("%w (%v): %w", ErrUnavailable, err, ctx.Err())
+		}
+	}
+}
+
+func pause(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

@@ -1,0 +1,217 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// A Source is one input file of a load. A site has each at most once in a table.
+type Source struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is the loader's name for the file, such as a hash of its name and bytes.
+	ID        piece.ID
+	Partition string
+}
+
+// A Loading is a load that has begun. Hold its splits for ID.
+type Loading struct {
+	ID    piece.Owner // empty if there is nothing to load
+	Table string
+	Site  piece.Site
+	// Sources are the files that the site does not have yet. Load exactly these.
+	Sources []Source
+	// Columns are the table's at present; none if it is new.
+	Columns []piece.Column
+}
+
+// BeginLoad begins a load at the loader's site. End it with CommitLoad or AbandonLoad.
+func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node, sources []Source) (Loading, error) {
+	id := tableID(table)
+	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(id) })
+	if err != nil {
+		return Loading{}, err
+	}
+	now := h.latest()
+	begun := Loading{Table: table, Site: loader.Site(), Columns: now.Columns}
+	if begun.Sources, err = l.unloaded(ctx, now, begun.Site, sources); err != nil || len(begun.Sources) == 0 {
+		return begun, err
+	}
+	begun.ID = loadID(id)
+	load := Load{ID: begun.ID, Site: begun.Site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil)}
+	return begun, l.update(ctx, func(t *txn) error {
+		h, err := t.history(id)
+		if _, found := h.load(load.ID); err != nil || found {
+			return err
+		}
+		if err := h.accepts(load); err != nil {
+			return err
+		}
+		if err := t.refuseGone(load.ID); err != nil {
+			return err
+		}
+		h.Name = cmp.Or(h.Name, table)
+		t.put(loadKey(id, load.ID), load)
+		t.advance(h.head)
+		return nil
+	})
+}
+
+func (t *txn) refuseGone(load piece.Owner) error {
+	gone, err := t.get(gonePrefix+string(load), new(bool))
+	if gone {
+		return fmt.Errorf("%s is %w: it was given up; load the files again", load, ErrFenced)
+	}
+	return err
+}
+
+// unloaded returns the sources that the site does not have, each once.
+func (l *Ledger) unloaded(ctx context.Context, table Table, site piece.Site, sources []Source) ([]Source, error) {
+	wanted := Load{Partitions: partitionsOf(sources, nil)}
+	have := map[Source]bool{}
+	for _, load := range table.Loads {
+		if load.Site != site || !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return wanted.has(p.Name) }) {
+			continue
+		}
+		var loaded []Source
+		if err := l.readBlob(ctx, load.ID, load.Sources, &loaded); err != nil {
+			return nil, fmt.Errorf("read the sources of %s: %w", load.ID, err)
+		}
+		for _, s := range loaded {
+			have[s] = have[s] || load.has(s.Partition)
+		}
+	}
+	var fresh []Source
+	for _, s := range sources {
+		if !have[s] {
+			fresh, have[s] = append(fresh, s), true
+		}
+	}
+	return fresh, nil
+}
+
+func partitionsOf(sources []Source, splits []piece.Split) (partitions []Partition) {
+	for _, s := range sources {
+		partitions = addPartition(partitions, Partition{Name: s.Partition})
+	}
+	for _, s := range splits {
+		partitions = addPartition(partitions, Partition{Name: s.Partition, Rows: s.Rows, Bytes: s.Size, Splits: 1})
+	}
+	return partitions
+}
+
+func (h history) load(id piece.Owner) (Load, bool) {
+	if i := slices.IndexFunc(h.loads, func(l Load) bool { return l.ID == id }); i >= 0 {
+		return h.loads[i], true
+	}
+	return Load{}, false
+}
+
+// accepts checks a load against the table's declaration and seals.
+func (h history) accepts(load Load) error {
+	if len(h.Sites) > 0 && !slices.Contains(h.Sites, load.Site) {
+		return fmt.Errorf("%w: table %s is declared for %v; declare %s too, to load it there", ErrInvalid, h.Name, h.Sites, load.Site)
+	}
+	for _, p := range load.Partitions {
+		switch name, ok := h.sealName(p.Name); {
+		case len(h.SealBy) > 0 && !ok:
+			return fmt.Errorf("%w: table %s is sealed by %v; put its files in folders such as %s=VALUE", ErrInvalid, h.Name, h.SealBy, h.SealBy[0])
+		case slices.Contains(h.seals, Seal{load.Site, name}):
+			return fmt.Errorf("%w: %s has sealed %s of table %s; drop the partition to load it again", ErrInvalid, load.Site, name, h.Name)
+		}
+	}
+	return nil
+}
+
+// CommitLoad adds all of a load's splits to its table, in one write. They must be
+// safely stored. Columns are the splits' own, and must Agree with the table's.
+// It gives ErrChanged if another load has added any of the sources meanwhile:
+// abandon this one and begin again.
+func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (Load, error) {
+	stats := make([][]piece.Stats, len(splits))
+	for i, s := range splits {
+		stats[i] = s.Stats
+	}
+	load := Load{ID: begun.ID, Site: begun.Site, Partitions: partitionsOf(begun.Sources, splits), Stats: mergeStats(columns, stats)}
+	var last [2]clientv3.Op
+	var err error
+	if load.Splits, last[0], err = l.stage(ctx, load.ID, splits); err != nil {
+		return Load{}, err
+	}
+	if load.Sources, last[1], err = l.stage(ctx, load.ID, begun.Sources); err != nil {
+		return Load{}, err
+	}
+	err = l.update(ctx, func(t *txn) (err error) {
+		if load, err = t.commitLoad(begun, load, columns); len(t.writes) > 0 {
+			t.writes = append(t.writes, last[:]...)
+		}
+		return err
+	})
+	return load, err
+}
+
+func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load, error) {
+	h, err := t.history(tableID(begun.Table))
+	if err != nil {
+		return load, err
+	}
+	open, found := h.load(load.ID)
+	if !found {
+		return load, fmt.Errorf("%s is %w: it was given up; load the files again", load.ID, ErrFenced)
+	}
+	if open.Since != 0 {
+		return open, nil
+	}
+	if err := h.accepts(load); err != nil {
+		return load, err
+	}
+	now := h.latest()
+	fresh, err := t.unloaded(t.ctx, now, load.Site, begun.Sources)
+	if err != nil {
+		return load, unanswered{err}
+	}
+	if len(fresh) != len(begun.Sources) {
+		return load, fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
+	}
+	agreed, err := Agree(now.Columns, columns)
+	if err != nil {
+		return load, err
+	}
+	if !slices.Equal(agreed, now.Columns) {
+		h.head = h.reshaped(agreed)
+	}
+	load.Loader, load.Began, load.Since = open.Loader, open.Began, h.Version+1
+	t.put(loadKey(tableID(h.Name), load.ID), load)
+	t.advance(h.head)
+	return load, nil
+}
+
+// AbandonLoad makes a load dead for good, so that its splits are deleted. A load
+// that has been committed stays as it is.
+func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
+	table, ok := parseLoad(id)
+	if !ok {
+		return fmt.Errorf("%w: %q is not a load", ErrInvalid, id)
+	}
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(table)
+		if load, found := h.load(id); err == nil && found && load.Since == 0 {
+			t.bury(h, id)
+			t.advance(h.head)
+		}
+		return err
+	})
+}
+
+// bury deletes a load's records, and leaves the proof that it is dead.
+func (t *txn) bury(h history, load piece.Owner) {
+	t.delete(loadKey(tableID(h.Name), load))
+	t.delete(blobPrefix+string(load)+"/", clientv3.WithPrefix())
+	t.put(gonePrefix+string(load), true)
+}

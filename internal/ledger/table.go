@@ -1,0 +1,233 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// A Table is one version of a table. Do not change what it points to.
+type Table struct {
+	Name    string
+	Version int64
+	Columns []piece.Column
+	Declaration
+	// Loads are committed, and list only the partitions that this version has.
+	Loads []Load
+	// Loading are the loads that have begun and not ended.
+	Loading []Load
+	Seals   []Seal
+
+	revision int64 // of the head
+}
+
+// A Declaration makes jobs wait for late input.
+type Declaration struct {
+	// Sites must each seal a partition before a job reads it.
+	Sites []piece.Site
+	// SealBy names the partition columns that seals go by, such as "day". If it
+	// is empty the table needs no seals.
+	SealBy []string
+}
+
+// A Seal says that a site has loaded all of a partition.
+type Seal struct {
+	Site      piece.Site
+	Partition string
+}
+
+// A Load is one site's addition to a table.
+type Load struct {
+	ID         piece.Owner
+	Site       piece.Site
+	Loader     piece.Node // that began it
+	Began      time.Time
+	Since      int64 // the table's first version with it; 0 until it is committed
+	Partitions []Partition
+	Stats      []piece.Stats
+	Splits     Blob
+	Sources    Blob
+}
+
+// A Partition sums up the splits of one partition. A table without partitions
+// has one, with an empty name.
+type Partition struct {
+	Name        string
+	Rows, Bytes int64
+	Splits      int
+	Until       int64 // the table's first version without it; 0 unless dropped
+}
+
+// A Holding sums up what one site has of a table.
+type Holding struct {
+	Site        piece.Site
+	Rows, Bytes int64
+	Stats       []piece.Stats
+	Partitions  []Partition // by name
+}
+
+// Holdings lists the sites that have input, by name.
+func (t Table) Holdings() []Holding {
+	bySite := map[piece.Site][]Load{}
+	for _, load := range t.Loads {
+		bySite[load.Site] = append(bySite[load.Site], load)
+	}
+	var holdings []Holding
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		h := Holding{Site: site}
+		var stats [][]piece.Stats
+		for _, load := range bySite[site] {
+			stats = append(stats, load.Stats)
+			for _, p := range load.Partitions {
+				h.Rows, h.Bytes = h.Rows+p.Rows, h.Bytes+p.Bytes
+				h.Partitions = addPartition(h.Partitions, p)
+			}
+		}
+		h.Stats = mergeStats(t.Columns, stats)
+		holdings = append(holdings, h)
+	}
+	return holdings
+}
+
+// addPartition adds p into a list that is sorted by name.
+func addPartition(sums []Partition, p Partition) []Partition {
+	i, found := findPartition(sums, p.Name)
+	if !found {
+		sums = slices.Insert(sums, i, Partition{Name: p.Name})
+	}
+	sums[i].Rows += p.Rows
+	sums[i].Bytes += p.Bytes
+	sums[i].Splits += p.Splits
+	return sums
+}
+
+func findPartition(sorted []Partition, name string) (int, bool) {
+	return slices.BinarySearchFunc(sorted, name, func(p Partition, name string) int { return cmp.Compare(p.Name, name) })
+}
+
+func (l Load) has(partition string) bool {
+	_, found := findPartition(l.Partitions, partition)
+	return found
+}
+
+// Begun lists the partitions, in the columns of SealBy, that any site has
+// loaded, is loading or has sealed.
+func (t Table) Begun() []string {
+	if len(t.SealBy) == 0 {
+		return nil
+	}
+	var begun []string
+	for _, load := range slices.Concat(t.Loads, t.Loading) {
+		for _, p := range load.Partitions {
+			if name, ok := t.sealName(p.Name); ok {
+				begun = append(begun, name)
+			}
+		}
+	}
+	for _, seal := range t.Seals {
+		begun = append(begun, seal.Partition)
+	}
+	slices.Sort(begun)
+	return slices.Compact(begun)
+}
+
+// Unsealed lists the seals that are still missing for the given partitions.
+func (t Table) Unsealed(partitions []string) (missing []Seal) {
+	for _, p := range partitions {
+		name, ok := t.sealName(p)
+		for _, site := range t.Sites {
+			if seal := (Seal{site, name}); ok && !slices.Contains(t.Seals, seal) {
+				missing = append(missing, seal)
+			}
+		}
+	}
+	return missing
+}
+
+// sealName reduces "region=eu/day=4" to "day=4", if the table is sealed by day.
+func (d Declaration) sealName(partition string) (name string, ok bool) {
+	var kept []string
+	for _, column := range d.SealBy {
+		for term := range strings.SplitSeq(partition, "/") {
+			if c, value, _ := strings.Cut(term, "="); strings.EqualFold(c, column) {
+				kept = append(kept, column+"="+value)
+				break
+			}
+		}
+	}
+	return strings.Join(kept, "/"), len(kept) > 0 && len(kept) == len(d.SealBy)
+}
+
+// selects reports whether every column=value of the selector is in the partition.
+func selects(selector, partition string) bool {
+	terms := strings.Split(partition, "/")
+	for want := range strings.SplitSeq(selector, "/") {
+		if want != "" && !slices.Contains(terms, want) {
+			return false
+		}
+	}
+	return true
+}
+
+// head is the record that every change to a table rewrites.
+type head struct {
+	Name    string
+	Version int64
+	Shapes  []shape // the oldest first
+	Declaration
+}
+
+// A shape is a table's columns from one version on.
+type shape struct {
+	Since   int64
+	Columns []piece.Column
+}
+
+// history holds every version of a table that a job may have pinned.
+type history struct {
+	head
+	revision int64
+	loads    []Load
+	seals    []Seal
+}
+
+func (h history) latest() Table { return h.at(h.Version) }
+
+func (h history) at(version int64) Table {
+	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, revision: h.revision}
+	for _, s := range h.Shapes {
+		if s.Since <= version {
+			t.Columns = s.Columns
+		}
+	}
+	for _, load := range h.loads {
+		if load.Since == 0 {
+			t.Loading = append(t.Loading, load)
+		} else if load = load.in(version); len(load.Partitions) > 0 {
+			t.Loads = append(t.Loads, load)
+		}
+	}
+	return t
+}
+
+// in keeps the partitions of a committed load that any of the versions has.
+func (l Load) in(versions ...int64) Load {
+	l.Partitions = slices.DeleteFunc(slices.Clone(l.Partitions), func(p Partition) bool {
+		return !slices.ContainsFunc(versions, func(v int64) bool { return l.Since <= v && (p.Until == 0 || v < p.Until) })
+	})
+	for i := range l.Partitions {
+		l.Partitions[i].Until = 0 // a later drop must not change what a pin shows
+	}
+	return l
+}
+
+func pinsOf(tables []Table) (pins []Pin) {
+	for _, t := range tables {
+		pins = append(pins, Pin{Table: t.Name, Version: t.Version})
+	}
+	return pins
+}

@@ -1,0 +1,243 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// history reads a table and guards its head. A table that does not exist has version 0.
+func (t *txn) history(id string) (h history, err error) {
+	kvs, err := t.peek(tablePrefix + id)
+	if err != nil {
+		return h, err
+	}
+	h.revision = kvs[0].GetModRevision()
+	t.guard(tablePrefix+id, h.revision)
+	if kvs[0] == nil {
+		return h, nil
+	}
+	if cached, ok := t.tables.Get(id); ok && cached.revision == h.revision {
+		return cached, nil
+	}
+	if err := decode(kvs[0].Value, &h.head); err != nil {
+		return h, err
+	}
+	if h.loads, err = listOf[Load](t, loadPrefix+id+"/"); err != nil {
+		return h, err
+	}
+	if h.seals, err = listOf[Seal](t, sealPrefix+id+"/"); err != nil {
+		return h, err
+	}
+	slices.SortStableFunc(h.loads, func(a, b Load) int { return cmp.Compare(a.Since, b.Since) })
+	t.tables.Add(id, h)
+	return h, nil
+}
+
+func listOf[T any](t *txn, prefix string) ([]T, error) {
+	kvs, err := t.list(prefix)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]T, len(kvs))
+	for i, kv := range kvs {
+		if err := decode(kv.Value, &values[i]); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// advance writes the head of the table's next version.
+func (t *txn) advance(h head) {
+	h.Version++
+	t.put(tablePrefix+tableID(h.Name), h)
+}
+
+// reshaped is the head with other columns from its next version on.
+func (h head) reshaped(columns []piece.Column) head {
+	h.Shapes = append(slices.Clone(h.Shapes), shape{h.Version + 1, columns})
+	return h
+}
+
+func (t *txn) guardTables(tables []Table) {
+	for _, table := range tables {
+		t.guard(tablePrefix+tableID(table.Name), table.revision)
+	}
+}
+
+func (t Table) exists() bool { return len(t.Columns) > 0 || len(t.Sites) > 0 }
+
+// Table reads a table's latest version. One that is declared but has never been
+// loaded has no columns.
+func (l *Ledger) Table(ctx context.Context, name string) (Table, error) {
+	return view(ctx, l, func(t *txn) (Table, error) {
+		h, err := t.history(tableID(name))
+		table := h.latest()
+		if err == nil && !table.exists() {
+			err = fmt.Errorf("table %s: %w", name, ErrNotFound)
+		}
+		return table, err
+	})
+}
+
+func (t *txn) histories() ([]history, error) {
+	heads, err := listOf[head](t, tablePrefix)
+	if err != nil {
+		return nil, err
+	}
+	all := make([]history, len(heads))
+	for i, h := range heads {
+		if all[i], err = t.history(tableID(h.Name)); err != nil {
+			return nil, err
+		}
+	}
+	return all, nil
+}
+
+// Tables lists the latest version of every table, by name.
+func (l *Ledger) Tables(ctx context.Context) ([]Table, error) {
+	all, err := view(ctx, l, (*txn).histories)
+	var tables []Table
+	for _, h := range all {
+		if table := h.latest(); table.exists() {
+			tables = append(tables, table)
+		}
+	}
+	slices.SortFunc(tables, func(a, b Table) int { return cmp.Compare(a.Name, b.Name) })
+	return tables, err
+}
+
+// Pinned reads the tables that a running job pinned. Their columns and loads are
+// the same on every node, until the attempt ends.
+func (l *Ledger) Pinned(ctx context.Context, pins ...Pin) ([]Table, error) {
+	return view(ctx, l.Local(), func(t *txn) ([]Table, error) {
+		tables := make([]Table, len(pins))
+		for i, pin := range pins {
+			h, err := t.history(tableID(pin.Table))
+			if err != nil {
+				return nil, err
+			}
+			if h.Version < pin.Version {
+				return nil, fmt.Errorf("version %d of table %s: %w", pin.Version, pin.Table, ErrNotFound)
+			}
+			tables[i] = h.at(pin.Version)
+		}
+		return tables, nil
+	})
+}
+
+// Splits lists the splits of a load's partitions, always in the same order.
+func (l *Ledger) Splits(ctx context.Context, load Load) (splits []piece.Split, err error) {
+	if err := l.readBlob(ctx, load.ID, load.Splits, &splits); err != nil {
+		return nil, fmt.Errorf("read the splits of %s: %w", load.ID, err)
+	}
+	return slices.DeleteFunc(splits, func(s piece.Split) bool { return !load.has(s.Partition) }), nil
+}
+
+// Declare sets which sites feed a table, and whether its partitions need seals.
+// The table need not have been loaded yet.
+func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error {
+	if len(d.SealBy) > 0 && len(d.Sites) == 0 {
+		return fmt.Errorf("%w: a table that needs seals must name the sites that seal it", ErrInvalid)
+	}
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if err != nil || slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) {
+			return err
+		}
+		if len(h.seals) > 0 && !slices.Equal(h.SealBy, d.SealBy) {
+			return fmt.Errorf("%w: table %s already has seals by %v; drop those partitions first", ErrInvalid, table, h.SealBy)
+		}
+		h.Name, h.Declaration = cmp.Or(h.Name, table), d
+		t.advance(h.head)
+		return nil
+	})
+}
+
+func sealKey(table string, s Seal) string {
+	return sealPrefix + tableID(table) + "/" + string(s.Site) + "/" + s.Partition
+}
+
+// Seal records that a site has loaded all of a partition. The site can load no
+// more into it, unless the partition is dropped.
+func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if err != nil {
+			return err
+		}
+		name, ok := h.sealName(seal.Partition)
+		switch {
+		case len(h.SealBy) == 0:
+			return fmt.Errorf("%w: table %s needs no seals; declare its sites and partition columns first", ErrInvalid, table)
+		case !slices.Contains(h.Sites, seal.Site):
+			return fmt.Errorf("%w: table %s is declared for %v, not for %s", ErrInvalid, table, h.Sites, seal.Site)
+		case !ok || len(name) != len(seal.Partition):
+			return fmt.Errorf("%w: table %s is sealed by %v; write the partition as %s=VALUE", ErrInvalid, table, h.SealBy, h.SealBy[0])
+		}
+		if seal := (Seal{seal.Site, name}); !slices.Contains(h.seals, seal) {
+			t.put(sealKey(table, seal), seal)
+			t.advance(h.head)
+		}
+		return nil
+	})
+}
+
+// DropPartitions removes the partitions that have every column=value of the
+// selector, with their seals, at all sites. An empty selector removes the whole
+// table. Jobs that have pinned the rows keep them until they end.
+func (l *Ledger) DropPartitions(ctx context.Context, table, selector string) (dropped Partition, err error) {
+	var upTo int64 // a repeat must not drop what was loaded after the first try
+	err = l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if err != nil {
+			return err
+		}
+		if !t.unsure {
+			upTo = h.Version
+		}
+		now := t.drop(h, selector, upTo)
+		switch {
+		case len(t.writes) > 0:
+			dropped = now
+		case !t.unsure:
+			return fmt.Errorf("table %s, partition %q: %w", table, selector, ErrNotFound)
+		}
+		return nil
+	})
+	return dropped, err
+}
+
+func (t *txn) drop(h history, selector string, upTo int64) Partition {
+	dropped := Partition{Name: selector}
+	for _, load := range h.loads {
+		load.Partitions = slices.Clone(load.Partitions)
+		touched := false
+		for i, p := range load.Partitions {
+			if load.Since != 0 && load.Since <= upTo && p.Until == 0 && selects(selector, p.Name) {
+				load.Partitions[i].Until, touched = h.Version+1, true
+				dropped.Rows, dropped.Bytes, dropped.Splits = dropped.Rows+p.Rows, dropped.Bytes+p.Bytes, dropped.Splits+p.Splits
+			}
+		}
+		if touched {
+			t.put(loadKey(tableID(h.Name), load.ID), load)
+		}
+	}
+	current := h.Version == upTo
+	for _, seal := range h.seals {
+		if (current || len(t.writes) > 0) && selects(selector, seal.Partition) {
+			t.delete(sealKey(h.Name, seal))
+		}
+	}
+	if selector == "" && current && h.latest().exists() {
+		h.Declaration = Declaration{}
+		t.advance(h.reshaped(nil))
+	} else if len(t.writes) > 0 {
+		t.advance(h.head)
+	}
+	return dropped
+}

@@ -1,0 +1,186 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// A txn is one try at a read or a change. Its reads are of one revision, and
+// its writes apply only if the keys that it got have not changed.
+type txn struct {
+	*Ledger
+	ctx    context.Context
+	client *clientv3.Client
+	fresh  bool // the first read goes by the leader
+	unsure bool // an earlier try may have been applied
+
+	revision int64
+	guards   []clientv3.Cmp
+	writes   []clientv3.Op
+}
+
+// fetch runs reads, all in one request.
+func (t *txn) fetch(gets ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+	resp, err := t.client.Txn(t.ctx).Then(gets...).Commit()
+	if err != nil {
+		return nil, unanswered{err}
+	}
+	if t.revision == 0 {
+		t.revision = resp.Header.Revision
+	}
+	found := make([][]*mvccpb.KeyValue, len(gets))
+	for i, r := range resp.Responses {
+		found[i] = r.GetResponseRange().Kvs
+	}
+	return found, nil
+}
+
+func (t *txn) reading(key string, opts ...clientv3.OpOption) clientv3.Op {
+	if !t.fresh || t.revision != 0 {
+		opts = append(opts, clientv3.WithSerializable(), clientv3.WithRev(t.revision))
+	}
+	return clientv3.OpGet(key, opts...)
+}
+
+// peek reads keys. Those that are absent give nil.
+func (t *txn) peek(keys ...string) ([]*mvccpb.KeyValue, error) {
+	gets := make([]clientv3.Op, len(keys))
+	for i, key := range keys {
+		gets[i] = t.reading(key)
+	}
+	found, err := t.fetch(gets...)
+	if err != nil {
+		return nil, err
+	}
+	kvs := make([]*mvccpb.KeyValue, len(keys))
+	for i, f := range found {
+		if len(f) > 0 {
+			kvs[i] = f[0]
+		}
+	}
+	return kvs, nil
+}
+
+// get reads and guards one key, and decodes it if it is there.
+func (t *txn) get(key string, into any) (found bool, err error) {
+	kvs, err := t.peek(key)
+	if err != nil {
+		return false, err
+	}
+	t.guard(key, kvs[0].GetModRevision())
+	if kvs[0] == nil {
+		return false, nil
+	}
+	return true, decode(kvs[0].Value, into)
+}
+
+// list reads all keys with a prefix, in order. It guards none.
+func (t *txn) list(prefix string, opts ...clientv3.OpOption) ([]*mvccpb.KeyValue, error) {
+	found, err := t.fetch(t.reading(prefix, append(opts, clientv3.WithPrefix())...))
+	if err != nil {
+		return nil, err
+	}
+	return found[0], nil
+}
+
+// guard requires that the key was last written at the revision, or is absent at 0.
+func (t *txn) guard(key string, revision int64) {
+	t.guards = append(t.guards, unchanged(key, revision))
+}
+
+func unchanged(key string, revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
+}
+
+func putting(key string, v any) clientv3.Op { return clientv3.OpPut(key, string(encode(v))) }
+
+func (t *txn) put(key string, v any) { t.writes = append(t.writes, putting(key, v)) }
+
+func (t *txn) delete(key string, opts ...clientv3.OpOption) {
+	t.writes = append(t.writes, clientv3.OpDelete(key, opts...))
+}
+
+// commit returns the answer of etcd, whether or not the guards held.
+func (t *txn) commit() (*clientv3.TxnResponse, error) {
+	resp, err := t.client.Txn(t.ctx).If(t.guards...).Then(t.writes...).Commit()
+	switch {
+	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, rpctypes.ErrNoSpace):
+		return nil, fmt.Errorf("write to the ledger: %w", err)
+	case err != nil:
+		return nil, unanswered{err}
+	}
+	return resp, nil
+}
+
+// view runs a read.
+func view[T any](ctx context.Context, l *Ledger, read func(*txn) (T, error)) (result T, err error) {
+	fresh := !l.local
+	err = l.try(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
+		result, err = read(&txn{Ledger: l, ctx: ctx, client: client, fresh: fresh})
+		if !fresh && errors.Is(err, ErrNotFound) {
+			fresh = true
+			result, err = read(&txn{Ledger: l, ctx: ctx, client: client, fresh: fresh})
+		}
+		return err
+	})
+	return result, err
+}
+
+// update runs a change until it applies, or until it declines on a current
+// read. The change must recognise its own effect, and then write nothing.
+func (l *Ledger) update(ctx context.Context, change func(*txn) error) error {
+	var fresh, unsure bool
+	for {
+		done := false
+		err := l.try(ctx, func(ctx context.Context, client *clientv3.Client) error {
+			t := &txn{Ledger: l, ctx: ctx, client: client, fresh: fresh, unsure: unsure}
+			err := change(t)
+			if errors.As(err, new(unanswered)) {
+				return err
+			}
+			if err != nil || len(t.writes) == 0 {
+				done, fresh = fresh, true
+				return err
+			}
+			resp, err := t.commit()
+			if err != nil {
+				unsure, done = true, true
+				return err
+			}
+			// The voter that refused the swap has applied what made it fail.
+			done, fresh = resp.Succeeded, false
+			return nil
+		})
+		if done || errors.Is(err, ErrUnavailable) {
+			return err
+		}
+	}
+}
+
+// watch calls back for each change under a prefix after a revision. It returns
+// when the callback says that it is done, or when the watch breaks.
+func (l *Ledger) watch(ctx context.Context, prefix string, after int64, each func(*clientv3.Event) (done bool)) (done bool) {
+	client, err := l.voters.Pick(ctx)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	defer cancel()
+	for resp := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1)) {
+		for _, event := range resp.Events {
+			if each(event) {
+				return true
+			}
+		}
+	}
+	if ctx.Err() == nil {
+		l.voters.Doubt(client)
+	}
+	pause(ctx, rewatchPause)
+	return false
+}
