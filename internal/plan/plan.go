@@ -1,0 +1,143 @@
+// Package plan turns one SELECT into stages.
+//
+// Planning is deterministic: the same Query gives the same stages on any node,
+// and a stage is named by what it contains. The answer never depends on the
+// statistics or on what was observed; only the bytes do.
+package plan
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"braid/internal/kernel"
+	"braid/internal/piece"
+	"braid/internal/plan/syntax"
+)
+
+// A Query is all that a plan is made from.
+type Query struct {
+	SQL    string
+	Now    time.Time
+	Tables []Table
+	// Observed must keep the stages that later plans dropped: they are the
+	// reason why those plans differ.
+	Observed map[piece.ID]piece.Observed
+}
+
+// A Plan is a job's stages, each after those that it reads. The last one's
+// parts are the output.
+type Plan struct {
+	Stages   []piece.Stage
+	Columns  []piece.Column
+	Warnings []string
+}
+
+// A Refusal is an error in the user's SQL, in words for that user.
+type Refusal = syntax.Refusal
+
+// Tables lists the tables that a query names, in lower case. It refuses what is
+// not one safe SELECT.
+func Tables(ctx context.Context, pool *kernel.Pool, sql string) (names []string, err error) {
+	err = consult(ctx, pool, func(d *duck) error {
+		tree, err := parse(d, sql)
+		names = tableNames(tree)
+		return err
+	})
+	return names, err
+}
+
+// Make plans a query. An error that is the user's is a *Refusal.
+func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err error) {
+	err = consult(ctx, pool, func(d *duck) error {
+		tree, err := parse(d, q.SQL)
+		if err != nil {
+			return err
+		}
+		tables, err := find(tableNames(tree), q.Tables)
+		if err != nil {
+			return err
+		}
+		columns, err := describe(d, q.SQL, tables)
+		if err != nil {
+			return err
+		}
+		if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
+			return err
+		}
+		plan, err = build(d, tree, tables, columns)
+		return err
+	})
+	return plan, err
+}
+
+func parse(d *duck, sql string) (syntax.Node, error) {
+	tree, err := syntax.Parse(d.ask, sql)
+	if err != nil {
+		return nil, err
+	}
+	return tree, syntax.Check(sql, tree)
+}
+
+func tableNames(tree syntax.Node) (names []string) {
+	syntax.FreeTables(tree, func(ref syntax.Node) { names = append(names, syntax.Fold(ref.Text("table_name"))) })
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func find(names []string, all []Table) (tables []Table, err error) {
+	for _, name := range names {
+		i := slices.IndexFunc(all, func(t Table) bool { return syntax.Fold(t.Name) == name })
+		if i < 0 || len(all[i].Columns) == 0 {
+			return nil, &Refusal{Reason: fmt.Sprintf("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", name)}
+		}
+		tables = append(tables, all[i])
+	}
+	return tables, nil
+}
+
+func columnNames(tables []Table) map[string]bool {
+	names := map[string]bool{}
+	for _, t := range tables {
+		for _, c := range t.Columns {
+			names[syntax.Fold(c.Name)] = true
+		}
+	}
+	return names
+}
+
+var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)
+
+// describe has DuckDB bind the query as the user wrote it, over empty tables.
+// That gives the output's names and types, or DuckDB's own complaint.
+func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err error) {
+	var script strings.Builder
+	for _, t := range tables {
+		var nulls []string
+		for _, c := range t.Columns {
+			nulls = append(nulls, fmt.Sprintf("CAST(NULL AS %s) AS %s", c.Type, syntax.Name(c.Name)))
+		}
+		fmt.Fprintf(&script, "CREATE VIEW %s AS SELECT %s;", syntax.Name(t.Name), strings.Join(nulls, ", "))
+	}
+	rows, err := d.askAfter(script.String(), "DESCRIBE\n"+sql)
+	if err != nil {
+		return nil, &Refusal{Reason: lineLabel.ReplaceAllStringFunc(err.Error(), func(label string) string {
+			line, _ := strconv.Atoi(label[len("LINE ") : len(label)-1])
+			return fmt.Sprintf("%-*s", len(label), fmt.Sprintf("LINE %d:", line-1))
+		})}
+	}
+	taken := map[string]bool{}
+	for _, row := range rows {
+		name := row[0]
+		for n := 1; taken[syntax.Fold(name)]; n++ { // as DuckDB does when it writes a file
+			name = fmt.Sprintf("%s_%d", row[0], n)
+		}
+		taken[syntax.Fold(name)] = true
+		columns = append(columns, piece.Column{Name: name, Type: strings.ReplaceAll(row[1], `"NULL"`, "INTEGER")})
+	}
+	return columns, nil
+}

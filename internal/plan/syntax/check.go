@@ -1,0 +1,134 @@
+package syntax
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"strings"
+)
+
+var (
+	// generators are the only table functions allowed: they read their arguments
+	// and nothing else.
+	generators = Set("range generate_series unnest repeat repeat_row json_each json_tree")
+
+	// volatile functions would give each node, and each rerun, other rows.
+	// DuckDB counts error() among them only to keep it from being folded.
+	volatile = Set(`random setseed uuid uuidv4 uuidv7 gen_random_uuid nextval currval setval stats vector_type
+		sleep_ms pg_sleep write_log`)
+
+	// inward functions tell of the DuckDB that runs them, or bind SQL of their own.
+	inward = Set(`current_setting getvariable current_query current_query_id current_connection_id
+		current_transaction_id txid_current in_search_path get_block_size pg_get_viewdef pg_get_constraintdef
+		json_serialize_plan`)
+)
+
+// Check refuses a query that writes, that reads anything but tables, or whose
+// answer is left to chance.
+func Check(sql string, query Node) (err error) {
+	query.Any(func(n Node) bool {
+		if reason := objection(n); reason != "" {
+			err = &Refusal{reason + point(sql, n["query_location"])}
+		}
+		return err != nil
+	})
+	return err
+}
+
+func objection(n Node) string {
+	kind, function := n.Text("type"), Fold(n.Text("function_name"))
+	switch {
+	case kind == "TABLE_FUNCTION":
+		if name := Fold(n.Child("function").Text("function_name")); !generators[name] {
+			return fmt.Sprintf("a job may not call %s(): it reads only tables. Bring files in with `braid load`", name)
+		}
+	case kind == "BASE_TABLE":
+		if schema := Fold(n.Text("schema_name")); schema != "" && schema != "main" {
+			return fmt.Sprintf("there is no schema %q: name the table alone, as `braid tables` lists it", schema)
+		}
+	case kind == "SHOW_REF":
+		return "a job is one SELECT: use `braid tables` in place of SHOW, DESCRIBE or SUMMARIZE"
+	case strings.HasSuffix(kind, "_NODE") && kind != "SELECT_NODE" && kind != "SET_OPERATION_NODE" && kind != "RECURSIVE_CTE_NODE":
+		return "a job is one SELECT, and may not change anything"
+	case n.Text("class") == "PARAMETER":
+		return "a job takes no parameters: write the value into the SQL"
+	case volatile[function]:
+		return fmt.Sprintf("%s() is volatile, so a rerun would differ. For a repeatable draw use hash() of a key", function)
+	case inward[function], strings.HasPrefix(function, "braid_"), strings.HasPrefix(function, "__internal"):
+		return fmt.Sprintf("a job may not call %s(): it reads the state of a node", function)
+	}
+	return ""
+}
+
+// FreeTables visits each reference to a table that the query does not define
+// for itself with WITH.
+func FreeTables(query Node, visit func(ref Node)) { freeTables(query, nil, visit) }
+
+func freeTables(root Node, outer map[string]bool, visit func(Node)) {
+	defined := map[string]bool{}
+	maps.Copy(defined, outer)
+	for _, cte := range root.Child("cte_map").Children("map") {
+		freeTables(cte.Child("value"), defined, visit)
+		defined[Fold(cte.Text("key"))] = true
+	}
+	rest := maps.Clone(root)
+	delete(rest, "cte_map")
+	if root.Text("type") == "RECURSIVE_CTE_NODE" {
+		freeTables(root.Child("left"), defined, visit)
+		delete(rest, "left")
+		defined[Fold(root.Text("cte_name"))] = true
+	}
+	rest.Walk(func(n Node) bool {
+		if n.Child("cte_map") != nil {
+			freeTables(n, defined, visit)
+			return false
+		}
+		if n.Text("type") == "BASE_TABLE" {
+			schema := Fold(n.Text("schema_name"))
+			if schema == "main" || !defined[Fold(n.Text("table_name"))] {
+				visit(n)
+			}
+		}
+		return true
+	})
+}
+
+// Redirect makes a table reference read another table, under its old name.
+func Redirect(ref Node, table string) {
+	ref["alias"] = cmp.Or(ref.Text("alias"), ref.Text("table_name"))
+	ref["catalog_name"], ref["schema_name"], ref["table_name"] = "", "", table
+	ref["qualified_name"] = map[string]any{"path": []any{table}}
+}
+
+// Mentions returns a test of whether the query may read a column of a table
+// that it names. It errs towards yes.
+func Mentions(query Node) func(table, column string) bool {
+	named, alone, aliases := map[string]bool{}, map[string]bool{}, map[string][]string{}
+	all := query.Any(func(n Node) bool {
+		path := n.Texts("column_names")
+		for _, name := range append(n.Texts("using_columns"), path...) {
+			named[Fold(name)] = true
+		}
+		if len(path) > 0 {
+			alone[Fold(path[len(path)-1])] = true
+		}
+		if n.Text("class") == "FUNCTION" { // x.lower() reads x
+			for _, name := range n.Child("qualified_name").Texts("path") {
+				named[Fold(name)] = true
+			}
+			alone[Fold(n.Text("schema"))] = true
+		}
+		table := Fold(n.Text("table_name"))
+		aliases[table] = append(aliases[table], Fold(cmp.Or(n.Text("alias"), table)))
+		return n.Text("class") == "STAR" || n.Text("class") == "POSITIONAL_REFERENCE" || n.Text("type") == "PIVOT" ||
+			n.Text("ref_type") == "NATURAL" || table != "" && len(n.List("column_name_alias")) > 0
+	})
+	return func(table, column string) bool {
+		for _, alias := range aliases[Fold(table)] {
+			if alone[alias] { // the whole row, as a struct
+				return true
+			}
+		}
+		return all || named[Fold(column)]
+	}
+}

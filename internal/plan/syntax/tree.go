@@ -1,0 +1,193 @@
+// Package syntax holds DuckDB's syntax tree of a query, and says whether braid
+// may run it.
+//
+// DuckDB parses and prints; this package only reads and rewrites the JSON in
+// between. A tree that passed Check reads nothing but tables, and after
+// FixClock it gives the same rows on every node at any time.
+package syntax
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// Ask runs a statement in an empty DuckDB, and gives its rows as text.
+type Ask func(sql string, args ...string) ([][]string, error)
+
+// A Refusal is an error in the user's SQL, in words for that user.
+type Refusal struct{ Reason string }
+
+func (r *Refusal) Error() string { return r.Reason }
+
+// A Node is one object of the tree. Reading a field that it lacks gives a zero.
+type Node map[string]any
+
+// Text reads a string field.
+func (n Node) Text(field string) string {
+	text, _ := n[field].(string)
+	return text
+}
+
+// Flag reads a boolean field.
+func (n Node) Flag(field string) bool { return n[field] == true }
+
+// Child reads an object field.
+func (n Node) Child(field string) Node {
+	child, _ := n[field].(map[string]any)
+	return child
+}
+
+// List reads an array field.
+func (n Node) List(field string) []any {
+	list, _ := n[field].([]any)
+	return list
+}
+
+// Children reads an array of objects.
+func (n Node) Children(field string) (children []Node) {
+	for _, item := range n.List(field) {
+		child, _ := item.(map[string]any)
+		children = append(children, child)
+	}
+	return children
+}
+
+// Texts reads an array of strings.
+func (n Node) Texts(field string) (texts []string) {
+	for _, item := range n.List(field) {
+		texts = append(texts, fmt.Sprint(item))
+	}
+	return texts
+}
+
+// Walk visits n and all below it, in a fixed order, parents first. It does not
+// go below a node for which visit returns false.
+func (n Node) Walk(visit func(Node) bool) {
+	if n != nil && visit(n) {
+		for _, field := range slices.Sorted(maps.Keys(n)) {
+			walk(n[field], visit)
+		}
+	}
+}
+
+func walk(value any, visit func(Node) bool) {
+	switch v := value.(type) {
+	case map[string]any:
+		Node(v).Walk(visit)
+	case []any:
+		for _, item := range v {
+			walk(item, visit)
+		}
+	}
+}
+
+// Any reports whether n or a node below it passes the test.
+func (n Node) Any(test func(Node) bool) (found bool) {
+	n.Walk(func(m Node) bool {
+		found = found || test(m)
+		return !found
+	})
+	return found
+}
+
+// Clone copies the whole tree.
+func (n Node) Clone() Node { return clone(map[string]any(n)).(map[string]any) }
+
+func clone(value any) any {
+	switch v := value.(type) {
+	case map[string]any:
+		fields := make(map[string]any, len(v))
+		for field, item := range v {
+			fields[field] = clone(item)
+		}
+		return fields
+	case []any:
+		items := make([]any, len(v))
+		for i, item := range v {
+			items[i] = clone(item)
+		}
+		return items
+	}
+	return value
+}
+
+// Parse returns the query node of one SELECT, and refuses anything else.
+func Parse(ask Ask, sql string) (Node, error) {
+	if strings.ContainsRune(sql, 0) {
+		return nil, &Refusal{"the SQL holds a NUL byte; write chr(0) instead"}
+	}
+	rows, err := ask("SELECT json_serialize_sql($1::VARCHAR)", sql)
+	if err != nil {
+		return nil, fmt.Errorf("parse the query: %w", err)
+	}
+	decoder := json.NewDecoder(strings.NewReader(rows[0][0]))
+	decoder.UseNumber() // positions may be 2^64-1
+	var reply Node
+	if err := decoder.Decode(&reply); err != nil {
+		return nil, &Refusal{"the query is nested too deeply to plan: " + err.Error()}
+	}
+	statements := reply.Children("statements")
+	switch {
+	case reply.Text("error_type") == "parser":
+		return nil, &Refusal{"Parser Error: " + reply.Text("error_message") + point(sql, reply["position"])}
+	case reply.Flag("error"):
+		return nil, &Refusal{"a job is one SELECT and nothing else (a PIVOT must list its values with IN)"}
+	case len(statements) != 1:
+		return nil, &Refusal{fmt.Sprintf("a job is one SELECT, and this is %d statements", len(statements))}
+	}
+	return statements[0].Child("node"), nil
+}
+
+// Print turns a query node back into SQL.
+func Print(ask Ask, query Node) (string, error) {
+	text, err := json.Marshal(Node{"error": false, "statements": []Node{{"node": query}}})
+	if err != nil {
+		return "", fmt.Errorf("print the query: %w", err)
+	}
+	rows, err := ask("SELECT json_deserialize_sql($1::VARCHAR::JSON)", string(text))
+	if err != nil {
+		return "", fmt.Errorf("print the query: %w", err)
+	}
+	return rows[0][0], nil
+}
+
+// point shows a byte position in the SQL the way DuckDB does.
+func point(sql string, position any) string {
+	at, err := strconv.Atoi(fmt.Sprint(position))
+	if err != nil || at < 0 || at > len(sql) {
+		return ""
+	}
+	start := strings.LastIndexByte(sql[:at], '\n') + 1
+	line, _, _ := strings.Cut(sql[start:], "\n")
+	label := fmt.Sprintf("LINE %d: ", strings.Count(sql[:at], "\n")+1)
+	return "\n\n" + label + line + "\n" + strings.Repeat(" ", len([]rune(label+sql[start:at]))) + "^"
+}
+
+// Name quotes an identifier.
+func Name(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
+
+// String quotes a string.
+func String(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
+// Fold is the form in which DuckDB compares names: it ignores case in ASCII only.
+func Fold(name string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, name)
+}
+
+// Set makes a set of the words in a text.
+func Set(words string) map[string]bool {
+	set := map[string]bool{}
+	for word := range strings.FieldsSeq(words) {
+		set[word] = true
+	}
+	return set
+}
