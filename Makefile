@@ -1,0 +1,20 @@
+# Needs Go and a C++ compiler (DuckDB is linked in). Go fetches all the rest.
+
+# Many tests start a cluster of processes, so fewer run at once than there are cores.
+AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+
+.PHONY: build test lint clean
+
+build:
+	go build -o bin/braid ./cmd/braid
+
+test: lint
+	go test -race -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./...
+
+lint:
+	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }
+	go vet ./...
+	go tool staticcheck ./...
+
+clean:
+	rm -rf bin
