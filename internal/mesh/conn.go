@@ -1,0 +1,156 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"strings"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// The handshake names the service, as the TLS application protocol
+// "braid/<wire version>/<service>". The caller also offers two refusals, so
+// that a node of any version can say what it lacks.
+const (
+	anyVersion  = "braid/"
+	thisVersion = anyVersion + "1/"
+	noService   = anyVersion + "no-service"
+	noVersion   = anyVersion + "no-version"
+)
+
+var (
+	// ErrUnreachable is in the error of a dial or call that never got to the node.
+	ErrUnreachable = errors.New("unreachable")
+	// ErrNoService means that the node is up but does not offer the service now.
+	ErrNoService = errors.New("the node does not offer this service")
+	// ErrVersion means that the two nodes share no wire version.
+	ErrVersion = errors.New("the node does not speak wire version 1: run the same release of braid on both")
+)
+
+// keepAlive clears away connections whose other end has vanished. It is only a
+// backstop, and slow so that idle connections cost a link next to nothing.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 5 * time.Second, Count: 4}
+
+// A conn is a finished handshake with another node.
+type conn struct {
+	net.Conn // a *tls.Conn, hidden because net/http would act on its protocol
+	socket   *socket
+	peer     piece.Node
+}
+
+// Close skips TLS's closing message, which can block on a dead path.
+func (c *conn) Close() error { return c.socket.Close() }
+
+// CloseWrite tells the peer that nothing more will be written.
+func (c *conn) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }
+
+// Peer is the node at the other end of a connection from Dial or Listen.
+func Peer(c net.Conn) piece.Node {
+	if c, ok := c.(*conn); ok {
+		return c.peer
+	}
+	return ""
+}
+
+// TCP is the socket under a connection from Dial or Listen, for setting its
+// options and reading its counters. It is nil if the network is not TCP.
+func TCP(c net.Conn) *net.TCPConn {
+	if c, ok := c.(*conn); ok {
+		tcp, _ := c.socket.Conn.(*net.TCPConn)
+		return tcp
+	}
+	return nil
+}
+
+// A socket is a network connection that ends with the mesh.
+type socket struct {
+	net.Conn
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func (m *Mesh) newSocket(raw net.Conn) *socket {
+	s := &socket{Conn: raw}
+	s.closed, s.close = context.WithCancel(m.ctx)
+	context.AfterFunc(s.closed, func() { raw.Close() })
+	if tcp, ok := raw.(*net.TCPConn); ok {
+		_ = tcp.SetKeepAliveConfig(keepAlive) // fails only if it is closed already
+	}
+	return s
+}
+
+func (s *socket) Close() error {
+	defer s.close()
+	return s.Conn.Close()
+}
+
+// abort also drops what is unsent, which would otherwise fill a link once it heals.
+func (s *socket) abort() {
+	if tcp, ok := s.Conn.(*net.TCPConn); ok {
+		_ = tcp.SetLinger(0)
+	}
+	s.Close()
+}
+
+func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", addr)
+}
+
+// nodeTLS is either side of a connection between nodes. If want is not empty,
+// the peer must be that node.
+func (m *Mesh) nodeTLS(want piece.Node, protocols ...string) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{*m.config.Identity.Certificate()},
+		NextProtos:   protocols,
+		// The default hybrid exchange and session tickets would double a handshake's bytes.
+		CurvePreferences:       []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled: true,
+		// Peers are checked by node name below, not by host name.
+		InsecureSkipVerify: true,
+		ClientAuth:         tls.RequireAnyClientCert,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			peer, err := m.config.Identity.Verify(state.PeerCertificates)
+			if err == nil && want != "" && peer != want {
+				return fmt.Errorf("%s answered at the address of %s", peer, want)
+			}
+			return err
+		},
+	}
+}
+
+// greet does the caller's handshake with a node, over a socket or a tunnel through it.
+func (m *Mesh) greet(ctx context.Context, s *socket, over net.Conn, node piece.Node, service string) (*conn, error) {
+	secure := tls.Client(over, m.nodeTLS(node, thisVersion+service, noService, noVersion))
+	if err := secure.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	switch secure.ConnectionState().NegotiatedProtocol {
+	case thisVersion + service:
+		return &conn{Conn: secure, socket: s, peer: node}, nil
+	case noService:
+		return nil, ErrNoService
+	default:
+		return nil, ErrVersion
+	}
+}
+
+// answerHello picks the protocol for a caller, who is a user unless it asks for a service.
+func (m *Mesh) answerHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	if len(hello.SupportedProtos) == 0 || !strings.HasPrefix(hello.SupportedProtos[0], anyVersion) {
+		config := m.config.Identity.PublicTLS()
+		config.NextProtos = []string{"h2", "http/1.1"}
+		return config, nil
+	}
+	protocol := hello.SupportedProtos[0]
+	if service, ok := strings.CutPrefix(protocol, thisVersion); !ok {
+		protocol = noVersion
+	} else if m.service(service) == nil {
+		protocol = noService
+	}
+	return m.nodeTLS("", protocol), nil
+}

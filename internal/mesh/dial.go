@@ -1,0 +1,256 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"syscall"
+	"time"
+
+	"braid/internal/piece"
+)
+
+const (
+	// dialLimit outlasts the time that it takes to call a link down, so a dial
+	// begun just after a cut still goes around it.
+	dialLimit = 8 * time.Second
+	// darkLimit is the shorter limit for a site to which no path is known.
+	darkLimit = 2 * time.Second
+	// headStart is how long a path is tried alone: four long round trips.
+	headStart = 1200 * time.Millisecond
+	// refusalMemory keeps eager callers from spending a link on handshakes
+	// with a node that has just refused.
+	refusalMemory = 500 * time.Millisecond
+	// healedFor is how long a link must work before detours around it are ended.
+	healedFor = 5 * time.Second
+)
+
+// errNotListening means that a path worked and the node is not at its end.
+var errNotListening = errors.New("the node is not running")
+
+// Dial connects to a service of any node: directly if it can, else through a
+// gateway or other sites. TLS runs from end to end either way. The mesh breaks
+// the connection if its path fails, or if it is a detour that is no longer needed.
+func (m *Mesh) Dial(ctx context.Context, node piece.Node, service string) (net.Conn, error) {
+	c, p, err := m.dial(ctx, node, service, true)
+	if err != nil {
+		return nil, err
+	}
+	if node.Site() != m.Self().Site() {
+		m.watchPath(c, p)
+	}
+	return c, nil
+}
+
+// DialDirect is Dial over the link between the two sites only. Noticing that
+// the link has failed is left to the caller.
+func (m *Mesh) DialDirect(ctx context.Context, node piece.Node, service string) (net.Conn, error) {
+	c, _, err := m.dial(ctx, node, service, false)
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+type refusal struct {
+	service string
+	err     error
+	until   time.Time
+}
+
+func (m *Mesh) dial(ctx context.Context, node piece.Node, service string, detours bool) (*conn, path, error) {
+	limit := dialLimit
+	if detours && !m.Reachable(node.Site()) {
+		limit = darkLimit
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, fmt.Errorf("no answer in %v", limit))
+	defer cancel()
+	defer context.AfterFunc(m.ctx, cancel)()
+
+	m.mu.Lock()
+	last := m.refusals[node]
+	m.mu.Unlock()
+	won := attempt{err: last.err}
+	if last.service != service || time.Now().After(last.until) {
+		r := race{mesh: m, node: node, service: service, detours: detours, results: make(chan attempt)}
+		if won = r.run(ctx); isRefusal(won.err) && len(won.path) > 1 {
+			m.mu.Lock()
+			m.refusals[node] = refusal{service, won.err, time.Now().Add(refusalMemory)}
+			m.mu.Unlock()
+		}
+	}
+	if won.err != nil {
+		return nil, nil, fmt.Errorf("dial %s for %s: %w: %w", node, service, ErrUnreachable, won.err)
+	}
+	return won.conn, won.path, nil
+}
+
+// isRefusal tells the errors that no other path would cure.
+func isRefusal(err error) bool {
+	return errors.Is(err, errNotListening) || errors.Is(err, ErrNoService) || errors.Is(err, ErrVersion)
+}
+
+// A race tries the paths to a node, each with a head start over the next.
+type race struct {
+	mesh    *Mesh
+	node    piece.Node
+	service string
+	detours bool
+	results chan attempt
+	tried   []path
+	running int
+}
+
+type attempt struct {
+	conn *conn
+	path path
+	err  error
+}
+
+func (r *race) run(ctx context.Context) attempt {
+	last := attempt{err: errors.New("no address is known for it")}
+	changed := r.mesh.Changed()
+	next := time.NewTicker(headStart)
+	defer next.Stop()
+	for r.startNext(ctx, maxPaths); r.running > 0; {
+		select {
+		case last = <-r.results:
+			r.running--
+			if last.err == nil {
+				r.mesh.view.prefer(last.path, r.tried)
+			}
+			if last.err == nil || isRefusal(last.err) {
+				return last
+			}
+			r.startNext(ctx, maxPaths)
+		case <-next.C:
+			r.startNext(ctx, maxPaths)
+		case <-changed:
+			changed = r.mesh.Changed()
+			r.startNext(ctx, 1)
+		case <-ctx.Done():
+			return attempt{err: context.Cause(ctx)}
+		}
+	}
+	return last
+}
+
+// startNext starts the first untried path among the best few.
+func (r *race) startNext(ctx context.Context, among int) {
+	paths := r.mesh.view.paths(r.node, r.detours)
+	for _, p := range paths[:min(among, len(paths))] {
+		if slices.ContainsFunc(r.tried, p.equal) {
+			continue
+		}
+		r.tried = append(r.tried, p)
+		r.running++
+		go func() {
+			c, err := r.mesh.connect(ctx, p, r.service)
+			select {
+			case r.results <- attempt{c, p, err}:
+			case <-ctx.Done():
+				if err == nil {
+					c.Close()
+				}
+			}
+		}()
+		return
+	}
+}
+
+// connect reaches a service over one path.
+func (m *Mesh) connect(ctx context.Context, p path, service string) (*conn, error) {
+	s, bytes, err := m.open(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	c, err := m.greet(ctx, s, bytes, p.target(), service)
+	if err != nil {
+		s.Close()
+	}
+	return c, err
+}
+
+// open returns a channel of bytes to the port of a path's last node, and the socket under it.
+func (m *Mesh) open(ctx context.Context, p path) (*socket, net.Conn, error) {
+	addr := m.view.address(p[0])
+	if addr == "" {
+		return nil, nil, fmt.Errorf("%s knows no address for %s", m.Self(), p[0])
+	}
+	raw, err := m.config.DialTCP(ctx, addr)
+	if errors.Is(err, syscall.ECONNREFUSED) && len(p) == 1 {
+		return nil, nil, fmt.Errorf("%w: %w", errNotListening, err)
+	} else if err != nil {
+		return nil, nil, err
+	}
+	s := m.newSocket(raw)
+	if len(p) == 1 {
+		return s, s, nil
+	}
+	t, err := m.openTunnel(ctx, s, p)
+	if err != nil {
+		s.Close()
+		// Not wrapped: a relay's refusal must not be taken for the target's.
+		return nil, nil, fmt.Errorf("through %s: %v", p[0], err)
+	}
+	return s, t, nil
+}
+
+// A routedConn is what the mesh knows of a connection that it may have to break.
+type routedConn struct {
+	path path
+	// sound is false while the view doubts a path that has just been seen to work.
+	sound      bool
+	needlessAt time.Time // when a detour's link was first seen healed
+}
+
+func (m *Mesh) watchPath(c *conn, p path) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.routed[c] = &routedConn{path: p, sound: m.view.sound(p)}
+	context.AfterFunc(c.socket.closed, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		delete(m.routed, c)
+	})
+}
+
+// breakStuckConns ends connections whose path has failed. TCP would wait for
+// minutes, and stay silent long after the path had healed.
+func (m *Mesh) breakStuckConns() {
+	for {
+		changed := m.Changed()
+		var again <-chan time.Time
+		if m.sweep() {
+			again = time.After(time.Second)
+		}
+		select {
+		case <-changed:
+		case <-again:
+		case <-m.ctx.Done():
+			return
+		}
+	}
+}
+
+// sweep reports whether any detour is still open.
+func (m *Mesh) sweep() (detours bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for c, r := range m.routed {
+		sound, detour := m.view.sound(r.path), r.path.leaves(m.Self().Site())
+		if !detour || !m.LinkUp(c.peer.Site()) {
+			r.needlessAt = time.Time{}
+		} else if r.needlessAt.IsZero() {
+			r.needlessAt = time.Now()
+		}
+		if r.sound && !sound || !r.needlessAt.IsZero() && time.Since(r.needlessAt) > healedFor {
+			c.socket.abort()
+		}
+		r.sound = sound
+		detours = detours || detour
+	}
+	return detours
+}

@@ -1,0 +1,169 @@
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+)
+
+const (
+	whoMethod = "mesh.Who"
+	// askLimit is how long a node of the same site has to say who leads.
+	askLimit = 500 * time.Millisecond
+	// askAgain is the pause while a better candidate makes up its mind.
+	askAgain = 100 * time.Millisecond
+	// startGrace is how long a node that has just started leaves the lead to
+	// better candidates, which may be starting too.
+	startGrace = 1500 * time.Millisecond
+	// A search asks firstWave nodes at once, then twice as many, and so on. A
+	// node asks at least quorumAsked before it takes the lead itself.
+	firstWave   = 3
+	quorumAsked = 9
+)
+
+// A claim is a node's answer to the question of who leads its site.
+type claim struct {
+	From      piece.Node
+	Lead      Member // zero if it knows none
+	Term      uint64
+	Followers int // counted only by the lead itself
+}
+
+func (c claim) leads() bool { return c.From != "" && c.From == c.Lead.Node }
+
+// beats orders two leads, so that one that returns or was cut off gives way.
+func (c claim) beats(other claim) bool {
+	return cmp.Or(
+		cmp.Compare(c.Followers, other.Followers),
+		cmp.Compare(c.Term, other.Term),
+		byFitness(other.Lead, c.Lead),
+	) > 0
+}
+
+// byFitness orders the candidates for lead, the same way at every node.
+func byFitness(a, b Member) int {
+	return cmp.Or(falseFirst(a.WideAddr == "", b.WideAddr == ""), falseFirst(a.Voter, b.Voter), cmp.Compare(a.Node, b.Node))
+}
+
+func (m *Mesh) claim() claim {
+	c := claim{From: m.Self()}
+	if r := m.currentReign(); r != nil {
+		c.Followers = r.followers()
+	}
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	c.Lead, c.Term = m.view.roster[m.view.lead].Member, m.view.term
+	return c
+}
+
+func (m *Mesh) answerWho(ctx context.Context, asker *claim) (*claim, error) {
+	own := m.claim()
+	if r := m.currentReign(); r != nil && Caller(ctx).Site() == m.Self().Site() && asker.leads() && asker.beats(own) {
+		r.end()
+		return &claim{From: m.Self(), Lead: asker.Lead, Term: asker.Term}, nil
+	}
+	return &own, nil
+}
+
+// takePart follows the site's lead, or is it, for as long as the mesh runs.
+func (m *Mesh) takePart() {
+	patience := time.Now().Add(startGrace)
+	var lost piece.Node // the last lead, once it has failed to answer
+	for m.ctx.Err() == nil {
+		former, _ := m.Lead(m.Self().Site())
+		lead, outranked := m.search(former, lost)
+		fittest := slices.MinFunc(m.Roster(), byFitness).Node == m.Self()
+		switch {
+		case lead != "":
+			m.follow(lead)
+			lost, patience = "", time.Time{}
+		case outranked || !fittest && time.Now().Before(patience):
+			lost = former
+			sleep(m.ctx, askAgain)
+		case m.ctx.Err() == nil:
+			m.lead(former)
+			lost = ""
+		}
+	}
+}
+
+// search returns a node that says it leads, or else whether a fitter candidate is alive.
+func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, outranked bool) {
+	candidates := slices.DeleteFunc(m.Roster(), func(c Member) bool { return c.Node == m.Self() || c.Node == lost })
+	slices.SortFunc(candidates, func(a, b Member) int {
+		return cmp.Or(falseFirst(a.Node != former, b.Node != former), falseFirst(!a.Alive, !b.Alive), byFitness(a, b))
+	})
+	fitter := func(c Member) bool { return byFitness(c, m.config.Self) < 0 }
+	asked, anyAnswer := 0, false
+	for size := firstWave; asked < len(candidates); size *= 2 {
+		wave := candidates[asked:min(asked+size, len(candidates))]
+		asked += len(wave)
+		found, answered := m.canvass(m.ctx, wave, former)
+		if found.leads() {
+			return found.From, false
+		}
+		if slices.ContainsFunc(answered, fitter) {
+			return "", true
+		}
+		anyAnswer = anyAnswer || len(answered) > 0
+		if anyAnswer && asked >= quorumAsked && !slices.ContainsFunc(candidates[asked:], fitter) {
+			break
+		}
+	}
+	return "", false
+}
+
+// canvass asks nodes who leads, and returns the first lead to say so itself.
+// Others' word that it is the suspect is not followed up.
+func (m *Mesh) canvass(ctx context.Context, nodes []Member, suspect piece.Node) (lead claim, answered []Member) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		from Member
+		claim
+	}
+	answers := make(chan answer, len(nodes))
+	for _, node := range nodes {
+		go func() {
+			c := m.ask(ctx, node.Node)
+			if named := c.Lead.Node; named != "" && !c.leads() && named != suspect && named != m.Self() {
+				m.view.meet(c.Lead)
+				if own := m.ask(ctx, named); own.leads() {
+					c = own
+				}
+			}
+			answers <- answer{node, c}
+		}()
+	}
+	for range nodes {
+		if a := <-answers; a.leads() {
+			return a.claim, nil
+		} else if a.From != "" {
+			answered = append(answered, a.from)
+		}
+	}
+	return claim{}, answered
+}
+
+// ask returns the zero claim if the node does not answer.
+func (m *Mesh) ask(ctx context.Context, node piece.Node) claim {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	own := m.claim()
+	answer, err := Call[claim, claim](ctx, m, node, whoMethod, &own)
+	if err != nil || answer.From != node {
+		return claim{}
+	}
+	return *answer
+}
+
+// meet adds a node that was not in the roster, or has moved.
+func (v *view) meet(member Member) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	member.Alive = v.roster[member.Node].Alive
+	v.putMember(member)
+}

@@ -1,0 +1,115 @@
+package mesh
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/internal/piece"
+)
+
+const (
+	httpService = "mesh.http"
+	// idleLimit closes unused connections. A new one to another site costs two
+	// round trips, so they are kept from one job to the next.
+	idleLimit = 2 * time.Minute
+	// compressAbove is the size from which calls between sites are compressed.
+	compressAbove = 512
+)
+
+type callerKey struct{}
+
+func (m *Mesh) startHTTP() {
+	m.nodeRoutes, m.publicRoutes, m.users = http.NewServeMux(), http.NewServeMux(), m.newListener()
+	m.publicRoutes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	m.serveHTTP(m.Listen(httpService), m.nodeRoutes)
+	m.serveHTTP(m.users, m.publicRoutes)
+	m.client = &http.Client{Transport: &http.Transport{
+		DialContext: func(ctx context.Context, _, addr string) (net.Conn, error) {
+			name, site, _ := strings.Cut(strings.TrimSuffix(addr, ":80"), ".")
+			return m.Dial(ctx, piece.Node(site+"/"+name), httpService)
+		},
+		DisableCompression:  true,
+		IdleConnTimeout:     idleLimit,
+		MaxIdleConns:        64, // each holds about 50 kB at both ends
+		MaxIdleConnsPerHost: 8,
+	}}
+}
+
+func (m *Mesh) serveHTTP(l net.Listener, routes http.Handler) {
+	server := &http.Server{
+		Handler:           routes,
+		ReadHeaderTimeout: handshakeLimit,
+		IdleTimeout:       idleLimit + handshakeLimit, // the client closes first, so no request is lost
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(m.log.Handler(), slog.LevelWarn),
+		BaseContext:       func(net.Listener) context.Context { return m.ctx },
+		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
+			return context.WithValue(ctx, callerKey{}, Peer(c))
+		},
+	}
+	m.tasks.Go(func() { _ = server.Serve(l) }) // it ends when the mesh closes the listener
+}
+
+// Handle serves HTTP/1.1 to other nodes. The pattern is http.ServeMux's.
+func (m *Mesh) Handle(pattern string, h http.Handler) { m.nodeRoutes.Handle(pattern, h) }
+
+// HandlePublic serves HTTP/1.1 and HTTP/2 to anyone who can reach the port. The
+// handler must check its caller's credentials.
+func (m *Mesh) HandlePublic(pattern string, h http.Handler) { m.publicRoutes.Handle(pattern, h) }
+
+// Caller is the node that made a request, as its certificate proves. It is
+// empty in a public handler.
+func Caller(ctx context.Context) piece.Node {
+	node, _ := ctx.Value(callerKey{}).(piece.Node)
+	return node
+}
+
+// Client makes requests to other nodes' handlers, at addresses that start with URL.
+func (m *Mesh) Client() *http.Client { return m.client }
+
+// URL is the root of a node's handlers, without a final slash. It says http
+// because TLS is below, in Dial.
+func (m *Mesh) URL(node piece.Node) string {
+	site, name, _ := strings.Cut(string(node), "/")
+	return "http://" + name + "." + site
+}
+
+func procedure(method string) string { return "/call/" + strings.TrimPrefix(method, "/") }
+
+// Serve answers other nodes' calls of a method. Only the text of an error
+// reaches the caller, and its code if it is a *connect.Error.
+func Serve[Req, Res any](m *Mesh, method string, answer func(context.Context, *Req) (*Res, error)) {
+	m.Handle(procedure(method), connect.NewUnaryHandler(procedure(method),
+		func(ctx context.Context, request *connect.Request[Req]) (*connect.Response[Res], error) {
+			response, err := answer(ctx, request.Msg)
+			if err != nil {
+				return nil, err
+			}
+			return connect.NewResponse(response), nil
+		},
+		connect.WithCodec(codec{}), connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(compressAbove),
+	))
+}
+
+// Call calls a method of a node, once. Give the context a deadline: a node
+// that is paused never answers.
+func Call[Req, Res any](ctx context.Context, m *Mesh, node piece.Node, method string, request *Req) (*Res, error) {
+	compression := connect.WithSendGzip()
+	if node.Site() == m.Self().Site() {
+		compression = connect.WithAcceptCompression("gzip", nil, nil)
+	}
+	client := connect.NewClient[Req, Res](m.client, m.URL(node)+procedure(method), compression,
+		connect.WithCodec(codec{}), connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(compressAbove))
+	response, err := client.CallUnary(ctx, connect.NewRequest(request))
+	if err != nil {
+		return nil, fmt.Errorf("call %s at %s: %w", method, node, err)
+	}
+	return response.Msg, nil
+}

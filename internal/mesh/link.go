@@ -1,0 +1,155 @@
+package mesh
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// A lead listens to one node of each other site. Silence may be that node's
+// failure or the link's, so it tries other nodes before it blames the link.
+const (
+	linkTick = 500 * time.Millisecond
+	// doubtTicks and downTicks are the silences after which other nodes are
+	// tried, and after which the link is called down.
+	doubtTicks = 4
+	downTicks  = 9
+	// probeLimit lets a handshake finish over a link with a second of queue.
+	probeLimit = 5 * time.Second
+)
+
+// watchLinks watches each other site, as it becomes known, until the reign ends.
+func (r *reign) watchLinks(tasks *sync.WaitGroup) {
+	watched := map[piece.Site]bool{r.mesh.Self().Site(): true}
+	for {
+		changed := r.mesh.Changed()
+		for _, site := range r.mesh.Sites() {
+			if !watched[site] {
+				watched[site] = true
+				w := &linkWatch{reign: r, site: site, probes: make(chan *conn)}
+				tasks.Go(w.run)
+			}
+		}
+		select {
+		case <-changed:
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+type linkWatch struct {
+	*reign
+	site   piece.Site
+	stream *Stream[news, news] // nil while there is none
+	quiet  int                 // ticks since the site was last heard
+	probes chan *conn          // nil for a probe that failed
+	// running counts probes under way, and turn all that were started.
+	running, turn int
+}
+
+func (w *linkWatch) run() {
+	ticks := time.NewTicker(linkTick)
+	defer ticks.Stop()
+	if !w.mesh.LinkUp(w.site) {
+		w.quiet = downTicks
+	}
+	for w.probe(); ; {
+		var broken <-chan struct{}
+		if w.stream != nil {
+			broken = w.stream.Done()
+		}
+		select {
+		case <-ticks.C:
+			w.tick()
+		case c := <-w.probes:
+			w.running--
+			w.adopt(c)
+		case <-broken:
+			w.stream = nil
+			if w.quiet > 0 {
+				w.probe()
+			}
+		case <-w.ctx.Done():
+			return
+		}
+	}
+}
+
+func (w *linkWatch) tick() {
+	w.quiet++
+	if w.stream != nil && w.stream.heard.Swap(false) {
+		w.quiet = 0
+	}
+	w.setDown(w.quiet >= downTicks)
+	// Fresh probes, because TCP's own retries are too far apart to see an outage end.
+	if w.quiet >= doubtTicks || w.stream == nil && w.running == 0 {
+		w.probe()
+	}
+}
+
+// probe dials the site's next contact, over the direct link.
+func (w *linkWatch) probe() {
+	v := w.mesh.view
+	v.mu.Lock()
+	contacts := v.contacts(w.site)
+	var exit []piece.Site
+	if v.self.WideAddr == "" {
+		exit = []piece.Site{v.site}
+	}
+	var p path
+	if len(contacts) > 0 {
+		p = v.pathThrough(exit, w.turn, contacts[w.turn%len(contacts)].Node)
+	}
+	v.mu.Unlock()
+	if p == nil {
+		return
+	}
+	w.turn++
+	w.running++
+	go func() {
+		ctx, cancel := context.WithTimeout(w.ctx, probeLimit)
+		defer cancel()
+		c, _ := w.mesh.connect(ctx, p, linkService)
+		select {
+		case w.probes <- c:
+		case <-w.ctx.Done():
+			if c != nil {
+				c.Close()
+			}
+		}
+	}()
+}
+
+// adopt listens to a probe's node from now on, unless the present one is doing well.
+func (w *linkWatch) adopt(c *conn) {
+	if c == nil {
+		return
+	}
+	if w.stream != nil && w.quiet < doubtTicks {
+		c.Close()
+		return
+	}
+	if w.stream != nil {
+		w.stream.fail(errSilent)
+	}
+	w.stream, w.quiet, w.turn = newStream[news, news](w.mesh, c), 0, 0
+	w.setDown(false)
+	go (&gossip{mesh: w.mesh, stream: w.stream}).run(w.ctx)
+}
+
+func (w *linkWatch) setDown(down bool) {
+	if w.mesh.LinkUp(w.site) != down {
+		return
+	}
+	w.mesh.log.Info("a link changed", "to", w.site, "up", !down)
+	w.edit(func(*view) {
+		w.down = slices.DeleteFunc(w.down, func(site piece.Site) bool { return site == w.site })
+		if down {
+			w.down = append(w.down, w.site)
+		}
+	})
+}

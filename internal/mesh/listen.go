@@ -1,0 +1,131 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"braid/internal/pki"
+)
+
+// handshakeLimit bounds what a silent stranger can hold.
+const handshakeLimit = 15 * time.Second
+
+// Listen offers a service to other nodes, until the listener is closed. It
+// replaces any earlier listener of that name.
+func (m *Mesh) Listen(service string) net.Listener {
+	l := m.newListener()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if old := m.services[service]; old != nil {
+		old.Close()
+	}
+	m.services[service] = l
+	return l
+}
+
+func (m *Mesh) service(name string) *listener {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l := m.services[name]; l != nil && l.closed.Err() == nil {
+		return l
+	}
+	return nil
+}
+
+// serveConns runs a handler, which must close its connection, for each caller of a service.
+func (m *Mesh) serveConns(service string, handle func(*conn)) {
+	l := m.Listen(service)
+	go func() {
+		for {
+			c, err := l.Accept()
+			if err != nil {
+				return
+			}
+			go handle(c.(*conn))
+		}
+	}()
+}
+
+func (m *Mesh) acceptAll() {
+	for {
+		raw, err := m.config.Listener.Accept()
+		if err == nil {
+			go m.admit(m.newSocket(raw))
+			continue
+		}
+		if errors.Is(err, net.ErrClosed) || !sleep(m.ctx, 100*time.Millisecond) {
+			return
+		}
+		m.log.Warn("cannot accept a connection", "error", err)
+	}
+}
+
+// admit does the server's handshake and hands the connection to its service.
+func (m *Mesh) admit(s *socket) {
+	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
+	defer cancel()
+	secure := tls.Server(s, &tls.Config{GetConfigForClient: m.answerHello, SessionTicketsDisabled: true})
+	if err := secure.HandshakeContext(ctx); err != nil {
+		m.log.Debug("handshake failed", "from", s.RemoteAddr(), "error", err)
+		s.Close()
+		return
+	}
+	state := secure.ConnectionState()
+	if !strings.HasPrefix(state.NegotiatedProtocol, anyVersion) {
+		m.users.offer(secure)
+		return
+	}
+	c := &conn{Conn: secure, socket: s, peer: pki.NodeOf(state.PeerCertificates[0])}
+	if state.NegotiatedProtocol == noVersion {
+		m.log.Warn("refused a node", "peer", c.peer, "error", ErrVersion)
+	}
+	if l := m.service(strings.TrimPrefix(state.NegotiatedProtocol, thisVersion)); l != nil {
+		l.offer(c)
+	} else {
+		c.Close()
+	}
+}
+
+// A listener is one service's share of the port.
+type listener struct {
+	addr   net.Addr
+	conns  chan net.Conn
+	closed context.Context
+	close  context.CancelFunc
+}
+
+func (m *Mesh) newListener() *listener {
+	l := &listener{addr: m.config.Listener.Addr(), conns: make(chan net.Conn)}
+	l.closed, l.close = context.WithCancel(m.ctx)
+	return l
+}
+
+func (l *listener) offer(c net.Conn) {
+	select {
+	case l.conns <- c:
+	case <-l.closed.Done():
+		c.Close()
+	case <-time.After(handshakeLimit):
+		c.Close()
+	}
+}
+
+func (l *listener) Accept() (net.Conn, error) {
+	select {
+	case c := <-l.conns:
+		return c, nil
+	case <-l.closed.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *listener) Close() error {
+	l.close()
+	return nil
+}
+
+func (l *listener) Addr() net.Addr { return l.addr }

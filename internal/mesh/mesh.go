@@ -1,0 +1,136 @@
+// Package mesh knows who is there and how to reach them.
+//
+// A node has one TLS port. Between nodes everything is mutual TLS, and the
+// handshake picks a service: a raw connection (Dial, Listen), HTTP (Client,
+// Handle), calls (Call, Serve) or ordered messages (OpenStream, AcceptStreams).
+// Users reach only the handlers given to HandlePublic.
+//
+// Each site chooses a lead without help from outside. Every node keeps one
+// stream to its lead, and each lead keeps one to every other site. Over those,
+// nodes learn their own site's roster and, for the other sites, only the lead,
+// a few gateways and the links that are down. Dial plans its path from that.
+//
+// All of it is a hint. Two nodes may both lead for a moment, a live node may
+// be called dead, and any connection may be broken when a path changes, so
+// callers reconnect and never rest correctness on what the mesh says.
+package mesh
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// A Member is a node and where it listens.
+type Member struct {
+	Node piece.Node
+	// Addr is the host:port that the node's own site dials.
+	Addr string `cbor:",omitempty"`
+	// WideAddr is the host:port that other sites dial. A node without one is
+	// private: its wide-area traffic passes a gateway, both ways.
+	WideAddr string `cbor:",omitempty"`
+	// Voter marks a founding voter of the ledger. It leads only if no other
+	// node can, so that one failure does not take both.
+	Voter bool `cbor:",omitempty"`
+	// Alive is set in Roster for the nodes that the lead hears.
+	Alive bool `cbor:",omitempty" json:"-"`
+}
+
+// Config says who a node is and whom it knows at first.
+type Config struct {
+	Identity *pki.Identity
+	// Self is this node. Its name must be the identity's.
+	Self Member
+	// Listener is the node's port. The mesh closes it.
+	Listener net.Listener
+	// Peers are nodes of this site, and a few of each other site.
+	Peers []Member
+	// PeersFile keeps the peers learned, for the next start. It may be empty.
+	PeersFile string
+	// DialTCP replaces the network in tests.
+	DialTCP func(ctx context.Context, addr string) (net.Conn, error)
+	Log     *slog.Logger
+}
+
+// A Mesh is one node's connection to all others. It is safe for concurrent use.
+type Mesh struct {
+	config Config
+	log    *slog.Logger
+	view   *view
+	ctx    context.Context
+	stop   context.CancelFunc
+	tasks  sync.WaitGroup
+
+	nodeRoutes, publicRoutes *http.ServeMux
+	client                   *http.Client
+	users                    *listener
+
+	mu       sync.Mutex
+	services map[string]*listener
+	routed   map[*conn]*routedConn
+	refusals map[piece.Node]refusal
+	reign    *reign // nil unless this node leads
+}
+
+// Start serves the node's port and looks for its lead. It does not wait for one.
+func Start(config Config) (*Mesh, error) {
+	if config.Self.Node != config.Identity.Node() {
+		return nil, fmt.Errorf("start %s: its certificate is that of %s", config.Self.Node, config.Identity.Node())
+	}
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	if config.DialTCP == nil {
+		config.DialTCP = dialTCP
+	}
+	m := &Mesh{
+		config:   config,
+		log:      config.Log,
+		services: map[string]*listener{},
+		routed:   map[*conn]*routedConn{},
+		refusals: map[piece.Node]refusal{},
+	}
+	m.view = newView(config.Self, m.recallPeers(), config.Peers)
+	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.startHTTP()
+	m.serveConns(tunnelService, m.relay)
+	Serve(m, whoMethod, m.answerWho)
+	AcceptStreams(m, followService, m.serveFollower)
+	AcceptStreams(m, linkService, m.serveLink)
+	m.tasks.Go(m.acceptAll)
+	m.tasks.Go(m.takePart)
+	m.tasks.Go(m.breakStuckConns)
+	m.tasks.Go(m.rememberPeers)
+	return m, nil
+}
+
+// Close ends every connection, as the death of the process would.
+func (m *Mesh) Close() error {
+	m.stop()
+	err := m.config.Listener.Close()
+	m.tasks.Wait()
+	return err
+}
+
+// Self is this node.
+func (m *Mesh) Self() piece.Node { return m.config.Self.Node }
+
+// Identity is this node's certificate.
+func (m *Mesh) Identity() *pki.Identity { return m.config.Identity }
+
+// sleep reports whether the time passed before the context ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,86 @@
+package mesh_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"braid/internal/mesh"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+)
+
+type greeting struct {
+	Text   string
+	Caller piece.Node
+}
+
+func serveEcho(m *mesh.Mesh) {
+	mesh.Serve(m, "test.Echo", func(ctx context.Context, g *greeting) (*greeting, error) {
+		if g.Text == "" {
+			return nil, connect.NewError(connect.CodeNotFound, errors.New("nothing to echo"))
+		}
+		return &greeting{Text: g.Text, Caller: mesh.Caller(ctx)}, nil
+	})
+	mesh.AcceptStreams(m, "test.echo", func(s *mesh.Stream[string, string]) {
+		for {
+			text, err := s.Recv()
+			if err != nil || text == "bye" {
+				return
+			}
+			s.Send(text)
+		}
+	})
+}
+
+func TestCallsNameTheCallerAndKeepErrorCodes(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "a/1", "b/0")
+	serveEcho(c.Mesh("a/0"))
+	long := strings.Repeat("\xff key", 1000)
+	for _, from := range []piece.Node{"a/0", "a/1", "b/0"} {
+		got, err := mesh.Call[greeting, greeting](t.Context(), c.Mesh(from), "a/0", "test.Echo", &greeting{Text: long})
+		if err != nil || got.Text != long || got.Caller != from {
+			t.Fatalf("from %s: got %.40v, %v", from, got, err)
+		}
+		_, err = mesh.Call[greeting, greeting](t.Context(), c.Mesh(from), "a/0", "test.Echo", &greeting{})
+		if connect.CodeOf(err) != connect.CodeNotFound || errors.Is(err, mesh.ErrUnreachable) {
+			t.Fatalf("from %s: got %v, want the handler's error", from, err)
+		}
+	}
+	c.Stop("a/1")
+	_, err := mesh.Call[greeting, greeting](t.Context(), c.Mesh("b/0"), "a/1", "test.Echo", &greeting{})
+	if !errors.Is(err, mesh.ErrUnreachable) {
+		t.Fatalf("a stopped node: got %v", err)
+	}
+}
+
+func TestStreamsKeepOrderAndDeliverAllBeforeClosing(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "a/1", "b/0")
+	serveEcho(c.Mesh("a/0"))
+	message := func(i int) string { return strings.Repeat(fmt.Sprint(i), i%700) }
+	for _, from := range []piece.Node{"a/1", "b/0"} {
+		s, err := mesh.OpenStream[string, string](t.Context(), c.Mesh(from), "a/0", "test.echo")
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i := range 2000 {
+			s.Send(message(i))
+		}
+		s.Send("bye")
+		for i := range 2000 {
+			if got, err := s.Recv(); err != nil || got != message(i) {
+				t.Fatalf("from %s, message %d: got %.20q, %v", from, i, got, err)
+			}
+		}
+		if _, err := s.Recv(); err != io.EOF {
+			t.Fatalf("from %s, at the end: got %v", from, err)
+		}
+	}
+}

@@ -1,0 +1,82 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"io/fs"
+	"os"
+	"time"
+
+	"braid/internal/pki"
+)
+
+const (
+	peersFormat = 1
+	// seedsKept is how many nodes of each other site are remembered.
+	seedsKept = 12
+	// saveGap bounds how often the file is written while a cluster starts.
+	saveGap = time.Second
+)
+
+// savedPeers is the contents of Config.PeersFile.
+type savedPeers struct {
+	Format int
+	Peers  []Member
+}
+
+// recallPeers ignores a file that it cannot read, since the configured peers may be enough.
+func (m *Mesh) recallPeers() []Member {
+	text, err := os.ReadFile(m.config.PeersFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var saved savedPeers
+	if err == nil {
+		err = json.Unmarshal(text, &saved)
+	}
+	if err != nil || saved.Format != peersFormat {
+		m.log.Warn("ignoring the remembered peers", "file", m.config.PeersFile, "format", saved.Format, "error", err)
+		return nil
+	}
+	return saved.Peers
+}
+
+func (m *Mesh) rememberPeers() {
+	if m.config.PeersFile == "" {
+		return
+	}
+	var last []byte
+	for sleep(m.ctx, saveGap) {
+		changed := m.Changed()
+		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers()})); !bytes.Equal(text, last) {
+			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
+				m.log.Warn("cannot remember the peers", "error", err)
+			}
+			last = text
+		}
+		select {
+		case <-changed:
+		case <-m.ctx.Done():
+		}
+	}
+}
+
+// Peers is what a node of this site needs to find the cluster: the roster, and
+// a few nodes of each other site.
+func (m *Mesh) Peers() []Member {
+	v := m.view
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	peers := v.members()
+	for _, site := range v.sites() {
+		if site == v.site {
+			continue
+		}
+		contacts := v.contacts(site)
+		for _, c := range contacts[:min(seedsKept, len(contacts))] {
+			peers = append(peers, Member{Node: c.Node, WideAddr: c.Addr})
+		}
+	}
+	return peers
+}

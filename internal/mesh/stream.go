@@ -1,0 +1,246 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+
+	"braid/internal/piece"
+)
+
+const (
+	// A stream that has nothing to say sends a heartbeat, and one that misses
+	// missLimit of them in a row is broken.
+	siteBeat  = 500 * time.Millisecond
+	linkBeat  = time.Second
+	missLimit = 5
+	// queueLimit is how far a peer may fall behind before its stream is broken.
+	queueLimit = 2 * MaxMessage
+	// window is how far back a message between sites may refer to earlier ones.
+	window = 256 << 10
+)
+
+var (
+	errSilent   = errors.New("the peer fell silent")
+	errOverfull = errors.New("the peer is too far behind")
+)
+
+// A Stream sends messages of type Out and receives those of type In, in order
+// and without gaps, until it breaks. What was sent last may then be lost.
+type Stream[Out, In any] struct {
+	conn  *conn
+	beat  time.Duration
+	inbox chan []byte
+	wake  chan struct{}
+	heard atomic.Bool // set whenever bytes arrive
+	ended context.Context
+	end   context.CancelCauseFunc
+
+	mu    sync.Mutex
+	queue []byte
+}
+
+// OpenStream connects to a service that AcceptStreams offers. The context
+// bounds only the opening.
+func OpenStream[Out, In any](ctx context.Context, m *Mesh, node piece.Node, service string) (*Stream[Out, In], error) {
+	c, err := m.Dial(ctx, node, service)
+	if err != nil {
+		return nil, err
+	}
+	return newStream[Out, In](m, c.(*conn)), nil
+}
+
+// AcceptStreams runs a handler in its own goroutine for each stream opened to
+// the service, and closes the stream when the handler returns.
+func AcceptStreams[Out, In any](m *Mesh, service string, handle func(*Stream[Out, In])) {
+	m.serveConns(service, func(c *conn) {
+		s := newStream[Out, In](m, c)
+		defer s.Close()
+		handle(s)
+	})
+}
+
+func newStream[Out, In any](m *Mesh, c *conn) *Stream[Out, In] {
+	s := &Stream[Out, In]{conn: c, beat: siteBeat, inbox: make(chan []byte, 16), wake: make(chan struct{}, 1)}
+	s.ended, s.end = context.WithCancelCause(context.Background())
+	wide := c.peer.Site() != m.Self().Site()
+	if wide {
+		s.beat = linkBeat
+	}
+	go s.readAll(wide)
+	go s.writeAll(wide)
+	return s
+}
+
+// Peer is the node at the other end.
+func (s *Stream[Out, In]) Peer() piece.Node { return s.conn.peer }
+
+// Done is closed when the stream has broken or been closed.
+func (s *Stream[Out, In]) Done() <-chan struct{} { return s.ended.Done() }
+
+// Send queues a message and returns at once; the caller may then change it.
+// Failures show in Recv.
+func (s *Stream[Out, In]) Send(message Out) {
+	body, err := encoding.Marshal(message)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch {
+	case s.ended.Err() != nil:
+	case err != nil:
+		s.fail(fmt.Errorf("encode %T: %w", message, err))
+	case len(body) > MaxMessage:
+		s.fail(fmt.Errorf("a %T of %d bytes is over the limit of %d", message, len(body), MaxMessage))
+	case len(s.queue)+len(body) > queueLimit:
+		s.fail(errOverfull)
+	default:
+		s.queue = appendFrame(s.queue, body)
+		select {
+		case s.wake <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Recv waits for the next message. After an error the stream is useless; the
+// error is io.EOF if the peer closed it or died.
+func (s *Stream[Out, In]) Recv() (In, error) {
+	var message In
+	var body []byte
+	select {
+	case body = <-s.inbox:
+	case <-s.Done():
+		select {
+		case body = <-s.inbox:
+		default:
+			return message, context.Cause(s.ended)
+		}
+	}
+	if err := decoding.Unmarshal(body, &message); err != nil {
+		err = fmt.Errorf("decode a %T from %s: %w", message, s.Peer(), err)
+		s.fail(err)
+		return message, err
+	}
+	return message, nil
+}
+
+// Close ends the stream without waiting. Queued messages are still sent, for a few seconds.
+func (s *Stream[Out, In]) Close() {
+	if s.ended.Err() == nil {
+		s.end(net.ErrClosed)
+		time.AfterFunc(lingerLimit, s.conn.socket.abort)
+	}
+}
+
+func (s *Stream[Out, In]) fail(err error) {
+	s.end(err)
+	s.conn.socket.abort()
+}
+
+func (s *Stream[Out, In]) readAll(compressed bool) {
+	var r io.Reader = patientReader{s.conn, s.beat, &s.heard}
+	if compressed {
+		decoder := must(zstd.NewReader(r,
+			zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(window)))
+		defer decoder.Close()
+		r = decoder
+	}
+	for {
+		body, err := readFrame(r, MaxMessage)
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			err = io.EOF // the compressed stream is never given an end
+		}
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		if body != nil && s.ended.Err() == nil {
+			select {
+			case s.inbox <- body:
+			case <-s.Done():
+			}
+		}
+	}
+}
+
+// writeAll leaves failures to readAll, which first delivers what has arrived.
+func (s *Stream[Out, In]) writeAll(compressed bool) {
+	write := func(frames []byte) error {
+		_, err := s.conn.Write(frames)
+		return err
+	}
+	if compressed {
+		write = compressTo(s.conn)
+	}
+	idle := time.NewTimer(s.beat)
+	defer idle.Stop()
+	for last := false; !last; {
+		var frames []byte
+		select {
+		case <-s.wake:
+			frames = s.takeQueue()
+		case <-idle.C:
+			frames = appendFrame(nil, nil)
+		case <-s.Done():
+			frames, last = s.takeQueue(), true
+		}
+		if len(frames) > 0 && write(frames) != nil {
+			return
+		}
+		idle.Reset(s.beat)
+	}
+	_ = s.conn.CloseWrite()
+}
+
+func (s *Stream[Out, In]) takeQueue() []byte {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	frames := s.queue
+	s.queue = nil
+	return frames
+}
+
+// compressTo returns a function that compresses a batch against the earlier ones and sends it.
+func compressTo(w io.Writer) func([]byte) error {
+	encoder := must(zstd.NewWriter(w, zstd.WithEncoderConcurrency(1), zstd.WithLowerEncoderMem(true),
+		zstd.WithWindowSize(window), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false)))
+	return func(frames []byte) error {
+		if _, err := encoder.Write(frames); err != nil {
+			return err
+		}
+		return encoder.Flush()
+	}
+}
+
+// A patientReader fails after several beats of silence. It counts beats, not
+// time, so that a process that was itself paused or starved blames no one.
+type patientReader struct {
+	conn  net.Conn
+	beat  time.Duration
+	heard *atomic.Bool
+}
+
+func (r patientReader) Read(b []byte) (int, error) {
+	// The first wait is longer, so that a heartbeat on time costs one wake-up.
+	wait := 2 * r.beat
+	for range missLimit - 1 {
+		_ = r.conn.SetReadDeadline(time.Now().Add(wait))
+		n, err := r.conn.Read(b)
+		if n > 0 {
+			r.heard.Store(true)
+			return n, nil
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, err
+		}
+		wait = r.beat
+	}
+	return 0, errSilent
+}

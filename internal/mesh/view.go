@@ -1,0 +1,199 @@
+package mesh
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// A contact is a node of any site, with the address that other sites dial, if it has one.
+type contact struct {
+	_    struct{} `cbor:",toarray"`
+	Node piece.Node
+	Addr string
+}
+
+// A notice is all that a site's lead tells the other sites. Notices are passed
+// on by everyone, and the highest version wins.
+type notice struct {
+	_        struct{} `cbor:",toarray"`
+	Version  version
+	Lead     contact
+	Gateways []contact
+	Down     []piece.Site // sites that it cannot reach directly
+}
+
+func (n notice) site() piece.Site { return n.Lead.Node.Site() }
+
+// A version needs no clock and no disk: a lead that meets a higher one for its
+// own site counts on from there.
+type version struct {
+	_     struct{} `cbor:",toarray"`
+	Count uint64
+	Draw  uint32 // orders two leads' notices of the same count
+}
+
+func (v version) after(other version) bool {
+	return cmp.Or(cmp.Compare(v.Count, other.Count), cmp.Compare(v.Draw, other.Draw)) > 0
+}
+
+func (v version) next() version { return version{Count: v.Count + 1, Draw: rand.Uint32()} }
+
+// A view is what a node believes about the cluster.
+type view struct {
+	self Member
+	site piece.Site
+
+	mu      sync.Mutex
+	changed chan struct{}
+	lead    piece.Node
+	term    uint64 // counts the site's leads
+	roster  map[piece.Node]rosterEntry
+	edits   uint64 // counts changes to the roster
+	notices map[piece.Site]notice
+	seeds   map[piece.Site][]contact // of other sites, from before this start
+	learned map[piece.Node]string    // wide addresses that gateways gave
+	shunned map[piece.Node]time.Time // first hops that lost a race, and until when
+}
+
+type rosterEntry struct {
+	Member
+	edit uint64
+}
+
+// newView starts from lists of peers. Where they differ, the later list is right.
+func newView(self Member, peers ...[]Member) *view {
+	v := &view{
+		self: self, site: self.Node.Site(), changed: make(chan struct{}),
+		roster:  map[piece.Node]rosterEntry{},
+		notices: map[piece.Site]notice{},
+		seeds:   map[piece.Site][]contact{},
+		learned: map[piece.Node]string{},
+		shunned: map[piece.Node]time.Time{},
+	}
+	for _, peer := range slices.Concat(peers...) {
+		if site := peer.Node.Site(); site == v.site {
+			v.putMember(peer)
+		} else if peer.WideAddr != "" {
+			others := slices.DeleteFunc(v.seeds[site], func(c contact) bool { return c.Node == peer.Node })
+			v.seeds[site] = append(others, contact{Node: peer.Node, Addr: peer.WideAddr})
+		}
+	}
+	v.self.Alive = true
+	v.putMember(v.self)
+	return v
+}
+
+// Methods in lower case that do not lock, here and in route.go, need v.mu held.
+
+func (v *view) signal() {
+	close(v.changed)
+	v.changed = make(chan struct{})
+}
+
+func (v *view) putMember(member Member) {
+	if member.Node == v.self.Node {
+		member = v.self
+	}
+	if member.Node.Site() == v.site && v.roster[member.Node].Member != member {
+		v.edits++
+		v.roster[member.Node] = rosterEntry{member, v.edits}
+		v.signal()
+	}
+}
+
+func (v *view) putNotice(n notice) {
+	old := v.notices[n.site()]
+	if !n.Version.after(old.Version) {
+		return
+	}
+	if n.site() == v.site && v.lead == v.self.Node {
+		old.Version = n.Version.next()
+		n = old
+	}
+	v.notices[n.site()] = n
+	v.signal()
+}
+
+func (v *view) members() []Member {
+	members := make([]Member, 0, len(v.roster))
+	for _, node := range slices.Sorted(maps.Keys(v.roster)) {
+		members = append(members, v.roster[node].Member)
+	}
+	return members
+}
+
+func (v *view) sites() []piece.Site {
+	sites := slices.AppendSeq(slices.AppendSeq([]piece.Site{v.site}, maps.Keys(v.seeds)), maps.Keys(v.notices))
+	slices.Sort(sites)
+	return slices.Compact(sites)
+}
+
+// Changed is closed at the next change of Sites, Lead, Gateways, Roster, LinkUp
+// or Reachable, and sometimes without one. Take it before reading those.
+func (m *Mesh) Changed() <-chan struct{} {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.changed
+}
+
+// Sites lists every site known, this one included, in order of name.
+func (m *Mesh) Sites() []piece.Site {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.sites()
+}
+
+// Lead is the last lead heard of at a site. It stays while the site is dark.
+func (m *Mesh) Lead(site piece.Site) (piece.Node, bool) {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	lead := m.view.notices[site].Lead.Node
+	if site == m.view.site {
+		lead = m.view.lead
+	}
+	return lead, lead != ""
+}
+
+// Gateways are a few live nodes of a site that other sites can dial. A node
+// stays one while it lives; the lead is one only at a small site.
+func (m *Mesh) Gateways(site piece.Site) []piece.Node {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return nodesOf(m.view.notices[site].Gateways)
+}
+
+// Roster lists every node that this site has known and not removed, in order of name.
+func (m *Mesh) Roster() []Member {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.members()
+}
+
+// LinkUp reports whether the direct link to a site works in both directions.
+func (m *Mesh) LinkUp(site piece.Site) bool {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.linked(m.view.site, site)
+}
+
+// Reachable reports whether any chain of links leads to a site.
+func (m *Mesh) Reachable(site piece.Site) bool {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	_, found := m.view.detour(site)
+	return found
+}
+
+func nodesOf(contacts []contact) []piece.Node {
+	nodes := make([]piece.Node, len(contacts))
+	for i, c := range contacts {
+		nodes[i] = c.Node
+	}
+	return nodes
+}

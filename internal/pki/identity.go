@@ -1,0 +1,84 @@
+package pki
+
+import (
+	"crypto/ecdsa"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"braid/internal/piece"
+)
+
+// An Identity is a node's key and certificate, with the authority that it
+// trusts. It is safe for concurrent use.
+type Identity struct {
+	node      piece.Node
+	authority *x509.Certificate
+	roots     *x509.CertPool
+	key       *ecdsa.PrivateKey
+	current   atomic.Pointer[tls.Certificate]
+}
+
+// NewIdentity checks that the three belong together.
+func NewIdentity(authority, cert *x509.Certificate, key *ecdsa.PrivateKey) (*Identity, error) {
+	id := &Identity{node: NodeOf(cert), authority: authority, roots: x509.NewCertPool(), key: key}
+	id.roots.AddCert(authority)
+	if err := id.Replace(cert); err != nil {
+		return nil, err
+	}
+	return id, nil
+}
+
+// NodeOf is the node that a certificate names. It checks nothing.
+func NodeOf(cert *x509.Certificate) piece.Node { return piece.Node(cert.Subject.CommonName) }
+
+// Node is whose identity this is.
+func (id *Identity) Node() piece.Node { return id.node }
+
+// Authority is the certificate of the cluster's authority.
+func (id *Identity) Authority() *x509.Certificate { return id.authority }
+
+// Certificate is what the node shows now.
+func (id *Identity) Certificate() *tls.Certificate { return id.current.Load() }
+
+// Replace makes new connections show a renewed certificate.
+func (id *Identity) Replace(cert *x509.Certificate) error {
+	node, err := id.Verify([]*x509.Certificate{cert})
+	if err != nil {
+		return err
+	}
+	if node != id.node || !id.key.PublicKey.Equal(cert.PublicKey) {
+		return fmt.Errorf("the certificate of %s does not match the key of %s", node, id.node)
+	}
+	id.current.Store(&tls.Certificate{Certificate: [][]byte{cert.Raw}, PrivateKey: id.key, Leaf: cert})
+	return nil
+}
+
+// Verify returns the node that a peer's certificates name, if it is of this cluster.
+func (id *Identity) Verify(chain []*x509.Certificate) (piece.Node, error) {
+	if len(chain) == 0 {
+		return "", errors.New("no certificate was shown")
+	}
+	node := NodeOf(chain[0])
+	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: id.roots, DNSName: ServerName}); err != nil {
+		return "", fmt.Errorf("check the certificate of %q against this cluster's authority: %w", node, err)
+	}
+	return node, CheckName(node)
+}
+
+// PublicTLS is the server's side of a user's connection.
+func (id *Identity) PublicTLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS12,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.Certificate(), nil },
+	}
+}
+
+// UserTLS is the user's side of a connection to any node of the authority's cluster.
+func UserTLS(authority *x509.Certificate) *tls.Config {
+	roots := x509.NewCertPool()
+	roots.AddCert(authority)
+	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: roots, ServerName: ServerName}
+}
