@@ -41,6 +41,8 @@ func (net *network) choose(demands []demand) (ways []way, market *Market) {
 	case net.Rule == Priced && len(demands) == 1:
 		w, market := net.lone(&demands[0])
 		return []way{w}, market
+	case net.Rule == Priced && len(demands) > 1:
+		return net.priced(demands)
 	default:
 		market = net.plainMarket(demands)
 		reducers = market.match(net.n)

@@ -1,0 +1,233 @@
+package place
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// This file solves the model as if groups were a fluid, by column generation:
+// find the ways that are cheapest at the present prices, pour each kind from its
+// dearer ways into its cheapest, and make strain steeper.
+
+// schedule is each round's steepness. It ends at the power 128, where a resource
+// that is 2% less full costs a thirteenth. Starting there would not converge.
+var schedule = [...]int{2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 6, 6, 7, 7, 7}
+
+// sweeps is how often a round pours every option. More gain under 1%.
+const sweeps = 8
+
+func newModel(net *network, demands []demand) *model {
+	m := &model{
+		network: net, kinds: net.sortKinds(demands), trees: map[string]*tree{},
+		load: make([]float64, len(net.pace)), price: make([]float64, len(net.pace)),
+		bundles: make([]bundle, net.n), tally: make([]float64, len(net.pace)),
+	}
+	for _, k := range m.kinds {
+		m.groups += float64(len(k.members))
+		m.weight += float64(len(k.members)) * k.weight()
+		unplaced := len(k.members)
+		start := func(site, count int) {
+			m.put(k, m.offer(k, net.withQuickestCopy(&k.demand, net.direct(site))), float64(count))
+		}
+		for site, count := range k.had {
+			if unplaced -= count; count > 0 {
+				start(site, count)
+			}
+		}
+		start(k.choices.least(func(s int) float64 { return -k.held[s] }), unplaced)
+	}
+	return m
+}
+
+// offer returns the kind's option for a way, which it adds if it is new.
+func (m *model) offer(k *kind, w way) *option {
+	for _, o := range k.options {
+		if o.way == w {
+			return o
+		}
+	}
+	m.buffer = m.uses(m.buffer[:0], &k.demand, w)
+	o := &option{way: w, uses: slices.Clone(m.buffer)}
+	k.options = append(k.options, o)
+	return o
+}
+
+// put adds members to an option, or takes them off it.
+func (m *model) put(k *kind, o *option, count float64) {
+	o.count += count
+	k.seated[o.root] += count
+	add(m.load, o.uses, count)
+}
+
+func (m *model) relax() {
+	paths := make([]*tree, m.n)
+	for round, steep := range schedule {
+		m.sharpen(steep)
+		for root := range m.up.all() {
+			paths[root] = m.cheapestPaths(m.posted, root, 1)
+		}
+		for _, k := range m.kinds {
+			m.explore(k, paths, round)
+		}
+		for range sweeps {
+			for _, k := range m.kinds {
+				m.level(k)
+			}
+		}
+	}
+}
+
+// cost is what a demand pays for a way.
+func (m *model) cost(t tariff, d *demand, w way) float64 {
+	m.buffer = m.uses(m.buffer[:0], d, w)
+	return t.total(m.buffer)
+}
+
+// quote is what one member pays for an option at the posted prices.
+func (m *model) quote(o *option) (cost float64) {
+	for _, u := range o.uses {
+		cost += m.price[u.resource] * u.bytes
+	}
+	return cost
+}
+
+// explore drops a kind's idle options, and offers it new ones that are cheaper
+// than one in use.
+func (m *model) explore(k *kind, paths []*tree, round int) {
+	var dearest float64
+	for _, o := range k.options {
+		if o.count > 0 {
+			dearest = max(dearest, m.quote(o))
+		}
+	}
+	k.options = slices.DeleteFunc(k.options, func(o *option) bool { return o.count == 0 && m.quote(o) > 1.1*dearest })
+	type lead struct {
+		way
+		cost float64
+	}
+	leads := make([]lead, 0, 64)
+	for root := range k.choices.all() {
+		w := m.finish(m.posted, &k.demand, paths[root], true)
+		leads = append(leads, lead{w, m.cost(m.posted, &k.demand, w)})
+	}
+	slices.SortStableFunc(leads, func(a, b lead) int { return cmp.Compare(a.cost, b.cost) })
+	// Regrafting is dear, so the less promising reducers take turns at it.
+	for i, l := range leads[:min(len(leads), 8)] {
+		if l.merges && (i < 2 || (i+round)%3 == 0) {
+			plain := way{tree: l.tree, copy: l.copy}
+			if m.cost(m.posted, &k.demand, plain) < min(l.cost, dearest) {
+				m.offer(k, plain)
+			}
+			l.tree = m.regraft(m.posted, &k.demand, l.tree)
+			l.cost = m.cost(m.posted, &k.demand, l.way)
+		}
+		if l.cost < dearest {
+			m.offer(k, l.way)
+		}
+	}
+}
+
+// slack is the share of a member below which counts are taken as equal.
+const slack = 1e-6
+
+// entry is the fee for one more member at a site. It is free while the site has
+// fewer than it had before.
+func (m *model) entry(k *kind, site int) float64 {
+	if k.seated[site] < float64(k.had[site])-slack {
+		return 0
+	}
+	return m.fee * k.weight()
+}
+
+// level pours each of a kind's options in turn into the one that is cheapest.
+func (m *model) level(k *kind) {
+	var best *option
+	for i, o := range k.options {
+		if o.count == 0 {
+			continue
+		}
+		if best == nil || i%4 == 0 { // finding it costs more than pouring
+			lowest := math.Inf(1)
+			for _, other := range k.options {
+				if cost := m.quote(other) + m.entry(k, other.root); cost < lowest || best == nil {
+					best, lowest = other, cost
+				}
+			}
+		}
+		if o != best {
+			m.pour(k, o, best)
+		}
+	}
+}
+
+// pour moves members from one option to another until the two cost the same.
+func (m *model) pour(k *kind, from, to *option) {
+	most, fee := from.count, 0.0
+	if from.root != to.root {
+		if fee = m.entry(k, to.root); fee == 0 {
+			most = min(most, float64(k.had[to.root])-k.seated[to.root])
+		}
+		if extra := k.seated[from.root] - float64(k.had[from.root]); extra > slack {
+			most, fee = min(most, extra), fee-m.fee*k.weight()
+		}
+	}
+	change := m.difference(from.uses, to.uses)
+	count := m.balance(change, fee, most)
+	if count == 0 {
+		return
+	}
+	m.put(k, from, -count)
+	m.put(k, to, count)
+	for _, u := range change {
+		m.price[u.resource], _ = m.slope(u.resource, m.load[u.resource])
+	}
+}
+
+func (m *model) difference(from, to []use) []use {
+	add(m.tally, to, 1)
+	add(m.tally, from, -1)
+	m.buffer = m.buffer[:0]
+	for _, uses := range [...][]use{from, to} {
+		for _, u := range uses {
+			if bytes := m.tally[u.resource]; bytes != 0 {
+				m.buffer, m.tally[u.resource] = append(m.buffer, use{u.resource, bytes}), 0
+			}
+		}
+	}
+	return m.buffer
+}
+
+// balance finds how many times, up to most, a change lowers the strain. Prices
+// grow about exponentially, so Newton's method runs on their logarithms.
+func (m *model) balance(change []use, fee, most float64) float64 {
+	low, high, count := 0.0, most, 0.0
+	for range 8 {
+		paid, saved := max(fee, 1e-300), max(-fee, 1e-300)
+		var paidRise, savedFall float64
+		for _, u := range change {
+			price, rise := m.slope(u.resource, m.load[u.resource]+count*u.bytes)
+			if u.bytes > 0 {
+				paid, paidRise = paid+price*u.bytes, paidRise+rise*u.bytes*u.bytes
+			} else {
+				saved, savedFall = saved-price*u.bytes, savedFall+rise*u.bytes*u.bytes
+			}
+		}
+		gap := math.Log(saved / paid)
+		switch {
+		case gap > 0 && count == most, gap < 0.001 && count == 0, math.Abs(gap) < 0.05 && count > 0:
+			return count
+		case gap > 0:
+			low = count
+		default:
+			high = count
+		}
+		count = min(most, count+gap/(paidRise/paid+savedFall/saved))
+		if !(count > low && (count < high || count == most && gap > 0 && high == most)) {
+			count = (low + high) / 2
+		} else if math.Abs(gap) < 0.3 {
+			return count
+		}
+	}
+	return low
+}

@@ -1,0 +1,89 @@
+package place
+
+import "math"
+
+// A kind is groups of about one size and shape, with the same choices. The
+// model sees only kinds, so its work does not grow with the number of groups.
+type kind struct {
+	demand            // of the mean member
+	members []int     // groups
+	had     []int     // by site: the members that were placed there before
+	seated  []float64 // by site: the members that the model has there now
+	options []*option
+}
+
+// An option is a way that a kind might take.
+type option struct {
+	way
+	uses  []use
+	count float64 // members on it; whole only after rounding
+}
+
+// sortKinds starts with one kind for each set of choices, and founds a new kind
+// on the worst-fitting group until all fit or there are too many.
+func (net *network) sortKinds(demands []demand) []*kind {
+	kindOf, misfit := make([]int, len(demands)), make([]float64, len(demands))
+	var kinds int
+	var weight float64
+	for _, members := range byChoices(demands) {
+		for _, g := range members {
+			kindOf[g], misfit[g] = kinds, demands[g].unlike(&demands[members[0]])
+			weight += demands[g].weight()
+		}
+		kinds++
+	}
+	// Among a few groups small differences decide the rounding. Among many they
+	// average out.
+	fits := min(0.25, float64(len(demands))/100) * weight / float64(len(demands))
+	for limit := kinds + net.n + 4; kinds < limit; kinds++ {
+		worst := 0
+		for g := range misfit {
+			if misfit[g] > misfit[worst] {
+				worst = g
+			}
+		}
+		if misfit[worst] <= fits {
+			break
+		}
+		for g := range demands {
+			if demands[g].choices != demands[worst].choices {
+				continue
+			}
+			if gap := demands[g].unlike(&demands[worst]); gap < misfit[g] {
+				kindOf[g], misfit[g] = kinds, gap
+			}
+		}
+	}
+	return net.gatherKinds(demands, kindOf, kinds)
+}
+
+func (net *network) gatherKinds(demands []demand, kindOf []int, count int) []*kind {
+	kinds := make([]*kind, count)
+	for i := range kinds {
+		kinds[i] = &kind{had: make([]int, net.n), seated: make([]float64, net.n)}
+	}
+	for g := range demands {
+		if d := &demands[g]; d.choices != 0 {
+			k := kinds[kindOf[g]]
+			k.members = append(k.members, g)
+			if d.choices.has(d.was) {
+				k.had[d.was]++
+			}
+		}
+	}
+	for _, k := range kinds {
+		k.demand = mean(demands, k.members)
+	}
+	return kinds
+}
+
+// unlike is about the bytes by which one demand misleads about another. Shape
+// counts for more than size, because sizes even out over a site's seats.
+func (d *demand) unlike(e *demand) float64 {
+	a, b := 1/d.weight(), 1/e.weight()
+	shape := math.Abs(d.out*a - e.out*b)
+	for s := range d.held {
+		shape += math.Abs(d.held[s]*a - e.held[s]*b)
+	}
+	return shape*min(d.weight(), e.weight()) + 0.3*math.Abs(d.weight()-e.weight())
+}

@@ -1,0 +1,90 @@
+package place
+
+import (
+	"cmp"
+	"math"
+	"slices"
+)
+
+// priced takes seats and prices from the model, matches the groups to the seats,
+// and gives each group one of the model's ways to its reducer.
+func (net *network) priced(demands []demand) (ways []way, market *Market) {
+	if net.Without.Prices {
+		market = net.plainMarket(demands)
+		for g, site := range market.match(net.n) {
+			if site >= 0 {
+				demands[g].choices = only(site)
+			}
+		}
+	}
+	m := newModel(net, demands)
+	m.relax()
+	priced := m.market(demands)
+	for _, k := range m.kinds {
+		m.round(k)
+	}
+	m.settle()
+	for _, k := range m.kinds {
+		seats := make([]int, net.n)
+		for site, count := range k.seated {
+			seats[site] = int(math.Round(count))
+		}
+		priced.Seats = append(priced.Seats, seats)
+	}
+	ways = m.deal(priced.match(net.n))
+	m.polish(demands, ways)
+	return ways, cmp.Or(market, priced)
+}
+
+// market makes the groups' bids at the present prices.
+func (m *model) market(demands []demand) *Market {
+	market := newMarket(len(demands), m.n)
+	var level float64
+	for r, bytes := range m.load {
+		level += m.price[r] * bytes
+	}
+	seconds := m.span(m.load) * inverse(level)
+	market.Prices = perLink(m.network, func(from, to int) float64 { return m.carry(m.posted, from, to, seconds) })
+	cost := make([]float64, m.n)
+	for i, k := range m.kinds {
+		fares := m.fares(k)
+		for _, g := range k.members {
+			d := &demands[g]
+			for root := range k.choices.all() {
+				cost[root] = d.out * fares[root][m.n]
+				for s, bytes := range d.held {
+					cost[root] += bytes * fares[root][s]
+				}
+			}
+			market.Bids[g].bid(i, d, cost)
+		}
+	}
+	return market
+}
+
+// fares is, by reducer, the price of a byte held at each site and then of a byte
+// of output, along the kind's cheapest way there.
+func (m *model) fares(k *kind) [][]float64 {
+	fares := make([][]float64, m.n)
+	for root := range k.choices.all() {
+		w := m.finish(m.posted, &k.demand, m.cheapestPaths(m.posted, root, 1), true)
+		for _, o := range k.options {
+			if o.root == root && m.quote(o) < m.cost(m.posted, &k.demand, w) {
+				w = o.way
+			}
+		}
+		fare, streams := make([]float64, m.n+1), m.flow(&k.demand, w)
+		fare[root] = m.price[m.compute(root)]
+		for _, s := range slices.Backward(w.order) {
+			fare[s] = m.carry(m.posted, s, w.next[s], 1) + fare[w.next[s]]
+			if streams[s].merged {
+				fare[s] = fare[s]*streams[s].sent/(k.held[s]+streams[s].received) + m.price[m.compute(s)]
+			}
+		}
+		if w.copy >= 0 {
+			fare[m.n] = m.carry(m.posted, root, w.copy, 1)
+		}
+		fares[root] = fare
+	}
+	return fares
+}

@@ -1,0 +1,145 @@
+package place
+
+import (
+	"cmp"
+	"slices"
+)
+
+// round makes a kind's counts whole, site by site first, so that a site whose
+// share has not changed keeps its seats.
+func (m *model) round(k *kind) {
+	for site, seats := range apportion(k.seated, len(k.members)) {
+		var options []*option
+		var counts []float64
+		for _, o := range k.options {
+			if o.root == site {
+				options, counts = append(options, o), append(counts, o.count)
+			}
+		}
+		for i, count := range apportion(counts, seats) {
+			m.put(k, options[i], float64(count)-options[i].count)
+			options[i].count = float64(count)
+		}
+	}
+}
+
+// apportion rounds shares to whole numbers with the given sum, which is within
+// one of theirs.
+func apportion(shares []float64, sum int) []int {
+	whole := make([]int, len(shares))
+	for i, share := range shares {
+		whole[i] = int(max(share-slack, 0))
+		sum -= whole[i]
+	}
+	for ; sum > 0; sum-- {
+		best := 0
+		for i := range shares {
+			if shares[i]-float64(whole[i]) > shares[best]-float64(whole[best]) {
+				best = i
+			}
+		}
+		whole[best]++
+	}
+	return whole
+}
+
+// repairs is the steepness of each pass that moves whole groups.
+var repairs = [...]int{5, 6, 7}
+
+// settle repairs the rounding. One group too many can double a slow link's time,
+// so members of the dearest ways move, by the strain that a whole one adds.
+func (m *model) settle() {
+	for _, steep := range repairs {
+		m.sharpen(steep)
+		for _, k := range m.kinds {
+			used := slices.DeleteFunc(slices.Clone(k.options), func(o *option) bool { return o.count == 0 })
+			slices.SortStableFunc(used, func(a, b *option) int { return cmp.Compare(m.quote(b), m.quote(a)) })
+			for _, o := range used[:min(len(used), 4+24/len(m.kinds))] {
+				m.put(k, o, -1)
+				m.put(k, m.offer(k, m.cheapest(k, &k.demand, o.way, k.choices)), 1)
+			}
+		}
+	}
+}
+
+// few is the most groups for which it pays to search afresh at every site.
+const few = 12
+
+// cheapest finds the way to one of the sites on which a whole group adds the
+// least strain. The group must be off the load.
+func (m *model) cheapest(k *kind, d *demand, now way, sites siteSet) way {
+	lump := tariff(m.lump)
+	best, lowest := now, 0.99*m.cost(lump, d, now)+m.entry(k, now.root)
+	try := func(w way, cost float64) {
+		if cost += m.entry(k, w.root); cost < lowest {
+			best, lowest = w, cost
+		}
+	}
+	afresh := func(t *tree) {
+		w := m.finish(lump, d, m.regraft(lump, d, t), true)
+		try(w, m.cost(lump, d, w))
+	}
+	for _, o := range k.options {
+		if sites.has(o.root) && d == &k.demand {
+			try(o.way, lump.total(o.uses))
+		} else if sites.has(o.root) {
+			try(o.way, m.cost(lump, d, o.way))
+		}
+	}
+	if m.groups <= few {
+		for site := range sites.all() {
+			afresh(m.cheapestPaths(lump, site, d.size/float64(m.n)))
+		}
+	}
+	if d == &k.demand || m.groups <= 64 {
+		afresh(best.tree)
+	}
+	return best
+}
+
+// deal gives each group a way to its reducer, so that the ways of a kind each get
+// their count, spread evenly over the keys.
+func (m *model) deal(reducers []int) []way {
+	ways := make([]way, len(reducers))
+	for _, k := range m.kinds {
+		k.options = slices.DeleteFunc(k.options, func(o *option) bool { return o.count == 0 })
+		dealt := make([]float64, len(k.options))
+		for _, g := range k.members {
+			best, least := -1, 0.0
+			for i, o := range k.options {
+				if o.root == reducers[g] && (best < 0 || (dealt[i]+0.5)/o.count < least) {
+					best, least = i, (dealt[i]+0.5)/o.count
+				}
+			}
+			ways[g] = k.options[best].way
+			dealt[best]++
+		}
+	}
+	return ways
+}
+
+// polish changes ways, but not reducers, where groups differ from their kind.
+func (m *model) polish(demands []demand, ways []way) {
+	put := func(g int, times float64) {
+		m.buffer = m.uses(m.buffer[:0], &demands[g], ways[g])
+		add(m.load, m.buffer, times)
+	}
+	clear(m.load)
+	for g := range ways {
+		if ways[g].tree != nil {
+			put(g, 1)
+		}
+	}
+	stride := min(1+len(ways)/100, 24) // among many groups, a few can make up for the rest
+	for pass, steep := range repairs {
+		m.sharpen(steep)
+		for _, k := range m.kinds {
+			for i := pass % stride; i < len(k.members); i += stride {
+				g := k.members[i]
+				put(g, -1)
+				ways[g] = m.cheapest(k, &demands[g], ways[g], only(ways[g].root))
+				put(g, 1)
+			}
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package place
+
+import "math"
+
+// A model finds the loads of least strain.
+//
+// Strain stands in for the time of the busiest resource, and is smooth: it is a
+// sum over resources that rises steeply as each nears the busiest. Its slope is
+// a resource's price. Unlike a plain maximum it still tells good from bad on
+// the other links when one is swamped, and drivers that each lower it for their
+// own job lower it together.
+type model struct {
+	*network
+	kinds []*kind
+	trees map[string]*tree // so that equal ways compare equal
+
+	load  []float64 // by resource, in bytes
+	price []float64 // by resource: the strain of one more byte
+
+	steep int     // the steep part of a price is fullness to the power 2^steep
+	scale float64 // 1 over the seconds at which a resource counts as full
+	toll  float64 // for a byte on any link, so that none is sent for nothing
+	fee   float64 // for a byte of a group that changes its reducer
+
+	weight, groups float64 // of all the demands
+	buffer         []use
+	tally          []float64 // by resource; all 0 between calls
+	bundles        []bundle
+}
+
+const (
+	// gentle weighs the part of the price that is felt well short of full.
+	gentle = 0.01
+	// thrift is the share of its time that a job gives to halve its bytes.
+	thrift = 0.02
+	// overfull is where the steep part stops steepening, lest it overflow.
+	overfull = 4
+)
+
+func (m *model) power(fullness float64) float64 {
+	x := min(fullness, overfull)
+	for range m.steep {
+		x *= x
+	}
+	return x
+}
+
+// slope is the price of a resource under a load, and how fast that rises.
+func (m *model) slope(r int, load float64) (price, rise float64) {
+	unit := m.pace[r] * m.scale
+	x := max(m.backlog[r]+load, crumb) * unit
+	steep := m.power(x)
+	price = (steep + gentle*x*x) * unit
+	rise = (steep*float64(int(1)<<m.steep) + 2*gentle*x*x) * unit / max(m.backlog[r]+load, crumb)
+	if m.isLink(r) {
+		price += m.toll
+	}
+	return price, rise
+}
+
+// lump is the strain that so many more bytes would add to a resource.
+func (m *model) lump(r int, bytes float64) float64 {
+	unit := m.pace[r] * m.scale
+	if unit == 0 {
+		return 0
+	}
+	from, step := max(m.backlog[r]+m.load[r], 0)*unit, bytes*unit
+	to, exponent := from+step, float64(int(1)<<m.steep)
+	strain := gentle * step * (from*to + step*step/3)
+	if step*exponent < from/4 || from >= overfull {
+		strain += step * m.power(from+step/2) // the difference below would cancel
+	} else {
+		strain += (to*m.power(to) - from*m.power(from)) / (exponent + 1)
+	}
+	if m.isLink(r) {
+		strain += m.toll * bytes
+	}
+	return strain
+}
+
+// sharpen sets how steep strain is, and fits its scale to the present load.
+func (m *model) sharpen(steep int) {
+	span := max(m.span(m.load), 1e-9)
+	m.steep, m.scale, m.toll = steep, 1/span, 0
+	var sum, level float64
+	for r, bytes := range m.load {
+		if bytes >= crumb {
+			sum += m.power(m.busy(r, bytes) * m.scale)
+		}
+	}
+	m.scale /= math.Pow(max(sum, 1), 1/float64(int(1)<<steep))
+	m.reprice()
+	for r, bytes := range m.load {
+		if bytes >= crumb {
+			level += bytes * m.price[r]
+		}
+	}
+	// A relay stores a piece before it passes it on. That costs little in a long
+	// exchange of many groups, and much in a short one of few.
+	relaying := min(1, 2*relaySeconds/span) + 0.5/m.groups
+	m.toll = (thrift + relaying) * level / m.weight
+	m.fee = switchCost * level / m.weight
+	m.reprice()
+}
+
+func (m *model) reprice() {
+	for r, pace := range m.pace {
+		if pace > 0 {
+			m.price[r], _ = m.slope(r, m.load[r])
+		}
+	}
+}
+
+// A tariff is what bytes on a resource cost.
+type tariff func(r int, bytes float64) float64
+
+// posted charges the present price, however many bytes there are.
+func (m *model) posted(r int, bytes float64) float64 { return m.price[r] * bytes }
+
+func (t tariff) total(uses []use) (cost float64) {
+	for _, u := range uses {
+		cost += t(u.resource, u.bytes)
+	}
+	return cost
+}

@@ -1,0 +1,158 @@
+package place
+
+import (
+	"math"
+	"slices"
+)
+
+// carry is the cost of bytes going from one site to the next.
+func (m *model) carry(t tariff, from, to int, bytes float64) float64 {
+	cost := t(m.link(from, to), bytes)
+	if out := m.out(from); m.pace[out] > 0 {
+		cost += t(out, bytes)
+	}
+	if in := m.in(to); m.pace[in] > 0 {
+		cost += t(in, bytes)
+	}
+	return cost
+}
+
+// intern returns the one tree with these edges.
+func (m *model) intern(root int, next []int) *tree {
+	var key [65]byte
+	for s, to := range next {
+		key[s] = byte(to)
+	}
+	key[m.n] = byte(root)
+	t, ok := m.trees[string(key[:m.n+1])]
+	if !ok {
+		t = newTree(root, slices.Clone(next))
+		m.trees[string(key[:m.n+1])] = t
+	}
+	return t
+}
+
+// cheapestPaths is the best tree for pieces of one size that do not merge.
+func (m *model) cheapestPaths(t tariff, root int, bytes float64) *tree {
+	if m.Without.Relays {
+		return m.direct(root)
+	}
+	next, _ := m.shortest(root, func(from, to int) float64 { return m.carry(t, from, to, bytes) })
+	return m.intern(root, next)
+}
+
+// finish adds to a tree the cheapest link for the second copy.
+func (m *model) finish(t tariff, d *demand, along *tree, merges bool) way {
+	w := way{tree: along, merges: merges && m.keys != nil, copy: -1}
+	if d.out > 0 {
+		w.copy = m.live[w.root].least(func(to int) float64 { return m.carry(t, w.root, to, d.out) })
+	}
+	return w
+}
+
+// regraft improves a tree by hanging one branch at a time where it is cheapest.
+// With merging this is a Steiner problem, so the result is good, not the best.
+func (m *model) regraft(t tariff, d *demand, start *tree) *tree {
+	if m.Without.Relays {
+		return start
+	}
+	var room [64]int
+	g := graft{model: m, tariff: t, demand: d, root: start.root, next: append(room[:0], start.next...)}
+	g.bundleUp()
+	for range 3 {
+		moved := false
+		for _, s := range start.order {
+			if m.bundles[s].all.bytes > 0 && g.move(s) {
+				moved = true
+			}
+		}
+		if !moved {
+			break
+		}
+	}
+	return m.intern(g.root, g.next)
+}
+
+// A graft is a tree that is being changed. The model's bundles hold what
+// passes through each of its sites.
+type graft struct {
+	*model
+	tariff tariff
+	demand *demand
+	root   int
+	next   []int
+}
+
+func (g *graft) bundleUp() {
+	clear(g.bundles)
+	for s, bytes := range g.demand.held {
+		if bytes > 0 {
+			b := g.bundle(g.demand, s)
+			for at := s; at >= 0; at = g.next[at] {
+				g.bundles[at].add(&b)
+			}
+		}
+	}
+}
+
+// move cuts off a site's branch, and hangs it where it adds the least.
+func (g *graft) move(s int) (moved bool) {
+	branch, was := g.bundles[s], g.next[s]
+	g.next[s] = -1
+	if was != g.root {
+		g.bundleUp()
+	}
+	onward := g.onward(&branch)
+	size := g.sent(&branch)
+	best, lowest := was, (g.carry(g.tariff, s, was, size)+onward.from(was))*0.999
+	for to := range (g.live[s] &^ only(was)).all() {
+		if cost := g.carry(g.tariff, s, to, size); cost < lowest {
+			if cost += onward.from(to); cost < lowest {
+				best, lowest = to, cost
+			}
+		}
+	}
+	g.next[s] = best
+	for at := best; at >= 0 && at != g.root; at = g.next[at] {
+		g.bundles[at].add(&branch)
+	}
+	return best != was
+}
+
+func (g *graft) sent(b *bundle) float64 {
+	if size := b.size(); size < worthMerging*b.all.bytes {
+		return size
+	}
+	return b.all.bytes
+}
+
+// onward remembers what a branch would add from each site to the root.
+type onward struct {
+	*graft
+	branch *bundle
+	known  siteSet
+	cost   [64]float64
+}
+
+func (g *graft) onward(branch *bundle) onward {
+	return onward{graft: g, branch: branch, known: only(g.root)}
+}
+
+func (o *onward) from(site int) float64 {
+	if o.known.has(site) {
+		return o.cost[site]
+	}
+	cost, to := math.Inf(1), o.next[site] // inside the branch, or cut off from the root
+	if to >= 0 {
+		with := o.bundles[site]
+		with.add(o.branch)
+		before, after := o.sent(&o.bundles[site]), o.sent(&with)
+		cost = o.from(to) + o.carry(o.tariff, site, to, after) - o.carry(o.tariff, site, to, before)
+		if after < with.all.bytes {
+			cost += o.tariff(o.compute(site), o.branch.all.bytes)
+		}
+	}
+	o.known |= only(site)
+	o.cost[site] = cost
+	return cost
+}
