@@ -1,0 +1,218 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strconv"
+
+	"github.com/dustin/go-humanize"
+	"sigs.k8s.io/yaml"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// A Peer is a node and where it can be reached.
+type Peer struct {
+	Name piece.Node `json:"name"`
+	// Address is the host:port that the node's own site dials.
+	Address string `json:"address"`
+	// WideAddress is the host:port that other sites dial, if it is not Address.
+	WideAddress string `json:"wide_address,omitempty"`
+	// Private says that the node has no way to or from other sites but its site's gateways.
+	Private bool `json:"private,omitempty"`
+	// Voter says that the node founded the ledger, so that another should lead its site.
+	Voter bool `json:"voter,omitempty"`
+}
+
+// Config is all that a node is told. Its file lives outside the data folder,
+// with the node's certificates, so that a lost disk does not lose them.
+type Config struct {
+	Peer
+	// Listen is the host:port to bind. The default is Address or, at a node with
+	// a WideAddress, that port on every interface.
+	Listen string `json:"listen,omitempty"`
+	// Identity is the folder of the node's certificates. The default is the file's own.
+	Identity string `json:"identity,omitempty"`
+	// Data is the folder for splits, outputs, scratch files and the ledger.
+	Data string `json:"data"`
+	// Slots is how many tasks run at once. The default is one a core.
+	Slots int `json:"slots,omitempty"`
+	// Memory is for all tasks together. The default is 2 GiB a slot.
+	Memory Bytes `json:"memory,omitempty"`
+	// AdminTokenHash admits the cluster's first administrator.
+	AdminTokenHash string `json:"admin_token_hash,omitempty"`
+	// Peers are some nodes to start from. The node learns the rest, and remembers them.
+	Peers []Peer `json:"peers,omitempty"`
+}
+
+// Bytes is a size, written as a number or like "8GiB". It can be a flag.
+type Bytes int64
+
+// Set reads a size.
+func (b *Bytes) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > 1<<62 {
+		return fmt.Errorf("memory: %q is not a size: write it like 8GiB", text)
+	}
+	*b = Bytes(size)
+	return nil
+}
+
+func (b *Bytes) String() string { return strconv.FormatInt(int64(*b), 10) }
+
+// Type names the kind of value in a flag's help.
+func (*Bytes) Type() string { return "size" }
+
+// UnmarshalJSON takes a number or a string.
+func (b *Bytes) UnmarshalJSON(text []byte) error {
+	if unquoted, err := strconv.Unquote(string(text)); err == nil {
+		return b.Set(unquoted)
+	}
+	return b.Set(string(text))
+}
+
+// ReadConfig reads a YAML file, whose folders are relative to its own. Call
+// Check once any flags have been applied.
+func ReadConfig(path string) (Config, error) {
+	text, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return Config{}, fmt.Errorf("no configuration at %s: make one with `braid init` or `braid join`, or name it with --config", path)
+	} else if err != nil {
+		return Config{}, fmt.Errorf("read the configuration: %w", err)
+	}
+	var c Config
+	if err := yaml.UnmarshalStrict(text, &c); err != nil {
+		for errors.Unwrap(err) != nil { // the outer errors speak of JSON
+			err = errors.Unwrap(err)
+		}
+		return Config{}, fmt.Errorf("read %s: %w (docs/operators.md lists the fields)", path, err)
+	}
+	dir, err := filepath.Abs(filepath.Dir(path))
+	if err != nil {
+		return Config{}, err
+	}
+	if !filepath.IsAbs(c.Identity) {
+		c.Identity = filepath.Join(dir, c.Identity)
+	}
+	if c.Data != "" && !filepath.IsAbs(c.Data) {
+		c.Data = filepath.Join(dir, c.Data)
+	}
+	return c, nil
+}
+
+// Write saves the configuration as YAML.
+func (c Config) Write(path string) error {
+	text, err := yaml.Marshal(c)
+	if err != nil {
+		return err
+	}
+	return pki.WriteSecret(path, text)
+}
+
+// Check fills in the defaults. Its error names each wrong field and the fix.
+func (c *Config) Check() error {
+	problems := []error{c.Peer.check("")}
+	if _, _, err := net.SplitHostPort(c.Listen); c.Listen != "" && err != nil {
+		problems = append(problems, fmt.Errorf("listen: %q is not an address: write HOST:PORT, or :PORT for every interface", c.Listen))
+	}
+	if c.Identity == "" {
+		problems = append(problems, errors.New("identity: missing: name the folder that `braid init` or `braid join` wrote"))
+	}
+	if c.Data == "" {
+		problems = append(problems, errors.New("data: missing: name a folder for this node alone, such as /var/lib/braid"))
+	}
+	if c.Slots < 0 {
+		problems = append(problems, fmt.Errorf("slots: %d is negative: leave it out for one a core", c.Slots))
+	}
+	c.Slots = cmp.Or(c.Slots, runtime.GOMAXPROCS(0))
+	if least := Bytes(c.Slots) * leastMemory; c.Memory != 0 && c.Memory < least {
+		problems = append(problems, fmt.Errorf("memory: %s is too little for %d slots: give at least %s, or fewer slots",
+			humanize.IBytes(uint64(c.Memory)), c.Slots, humanize.IBytes(uint64(least))))
+	}
+	for i, peer := range c.Peers {
+		problems = append(problems, peer.check(fmt.Sprintf("peers[%d].", i)))
+	}
+	return errors.Join(problems...)
+}
+
+// leastMemory, for one slot, catches a size that was written without its unit.
+const leastMemory = 16 << 20
+
+func (p Peer) check(prefix string) error {
+	var problems []error
+	if err := pki.CheckName(p.Name); err != nil {
+		problems = append(problems, fmt.Errorf("%sname: %w", prefix, err))
+	}
+	problems = append(problems, checkAddress(prefix+"address", p.Address))
+	if p.WideAddress != "" {
+		problems = append(problems, checkAddress(prefix+"wide_address", p.WideAddress))
+	}
+	if p.WideAddress != "" && p.Private {
+		problems = append(problems, fmt.Errorf("%swide_address: a private node has none: remove this or private", prefix))
+	}
+	return errors.Join(problems...)
+}
+
+func checkAddress(field, address string) error {
+	host, port, err := net.SplitHostPort(address)
+	if number, _ := strconv.ParseUint(port, 10, 32); err != nil || number == 0 || number > 65535 {
+		return fmt.Errorf("%s: %q is not an address: write HOST:PORT, such as 10.1.0.5:7400", field, address)
+	}
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		return fmt.Errorf("%s: others cannot dial %q: give the machine's own address, and use listen to bind every interface", field, address)
+	}
+	return nil
+}
+
+func (p Peer) member() mesh.Member {
+	m := mesh.Member{Node: p.Name, Addr: p.Address, Voter: p.Voter}
+	if !p.Private {
+		m.WideAddr = cmp.Or(p.WideAddress, p.Address)
+	}
+	return m
+}
+
+// StoreDir is the data folder's part for files.
+func (c Config) StoreDir() string { return filepath.Join(c.Data, "store") }
+
+// LedgerDir is the data folder's part for a voter's copy of the ledger.
+func (c Config) LedgerDir() string { return filepath.Join(c.Data, "ledger") }
+
+// TempDir is the data folder's part for tasks to spill into.
+func (c Config) TempDir() string { return filepath.Join(c.Data, "tmp") }
+
+// startMesh opens the node's port.
+func (c Config) startMesh(log *slog.Logger) (*mesh.Mesh, error) {
+	identity, err := pki.LoadIdentity(c.Identity)
+	if err != nil {
+		return nil, fmt.Errorf("identity: %w: run `braid join` to get this node a certificate", err)
+	}
+	listen := c.Address
+	if _, port, _ := net.SplitHostPort(c.Address); c.WideAddress != "" {
+		listen = ":" + port
+	}
+	listener, err := net.Listen("tcp", cmp.Or(c.Listen, listen))
+	if err != nil {
+		return nil, fmt.Errorf("%w: free the port, or set listen to an address of this machine", err)
+	}
+	config := mesh.Config{
+		Identity: identity, Self: c.member(), Listener: listener, Log: log,
+		PeersFile: filepath.Join(c.Identity, "peers.json"),
+	}
+	for _, peer := range c.Peers {
+		config.Peers = append(config.Peers, peer.member())
+	}
+	m, err := mesh.Start(config)
+	if err != nil {
+		listener.Close()
+	}
+	return m, err
+}

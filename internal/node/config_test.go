@@ -1,0 +1,81 @@
+package node
+
+import (
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestConfigErrorsNameTheFieldAndTheFix(t *testing.T) {
+	const good = "name: a/0\naddress: 10.0.0.1:7400\ndata: d\n"
+	for text, want := range map[string]string{
+		"name: a\n":                                 "name: \"a\" is not a node's name: write SITE/NAME",
+		"name: ../x\n":                              "is not a node's name",
+		"address: 10.0.0.1\n":                       "address: \"10.0.0.1\" is not an address: write HOST:PORT",
+		"address: 0.0.0.0:7400\n":                   "address: others cannot dial",
+		"name: a/0\n":                               "data: missing",
+		good + "slot: 4\n":                          "unknown field \"slot\"",
+		good + "memory: lots\n":                     "memory: \"lots\" is not a size: write it like 8GiB",
+		good + "memory: 8\nslots: 2\n":              "memory: 8 B is too little for 2 slots",
+		good + "peers: [{name: b/0}]\n":             "peers[0].address",
+		good + "private: true\nwide_address: h:1\n": "wide_address: a private node has none",
+	} {
+		path := filepath.Join(t.TempDir(), "node.yaml")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		c, err := ReadConfig(path)
+		if err == nil {
+			err = c.Check()
+		}
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestPreparedNodesCanStart(t *testing.T) {
+	cluster, err := Prepare(t.TempDir(), []Member{
+		{Node: "a/0", Addr: "127.0.0.1:1", Slots: 2, Memory: 1 << 30},
+		{Node: "b/0", Addr: "127.0.0.1:2"},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := ReadConfig(cluster.Config("a/0"))
+	if err != nil || c.Check() != nil || c.Memory != 1<<30 || c.Data != cluster.Data("a/0") {
+		t.Fatalf("got %+v, %v", c, err)
+	}
+	c.Listen = "127.0.0.1:0"
+	m, err := c.startMesh(slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer m.Close()
+	if sites := m.Sites(); len(sites) != 2 {
+		t.Fatalf("it knows the sites %v", sites)
+	}
+}
+
+func TestADataFolderServesOneNodeInOneFormat(t *testing.T) {
+	c := Config{Peer: Peer{Name: "a/0"}, Data: t.TempDir()}
+	refused := func(c Config, want string) {
+		t.Helper()
+		if _, err := c.claimData(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Fatalf("got %v, want %q", err, want)
+		}
+	}
+	lock, err := c.claimData()
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused(c, "another node is using")
+	lock.Close()
+	refused(Config{Peer: Peer{Name: "a/1"}, Data: c.Data}, "belongs to a/0")
+	if err := os.WriteFile(filepath.Join(c.Data, "label.yaml"), []byte("format: 2\nnode: a/0\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	refused(c, "is in format 2")
+}

@@ -1,0 +1,70 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+	"sigs.k8s.io/yaml"
+
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// dataFormat is the version of everything in a data folder.
+const dataFormat = 1
+
+// A dataLabel says what a data folder is, and whose.
+type dataLabel struct {
+	Format int        `json:"format"`
+	Node   piece.Node `json:"node"`
+}
+
+// claimData makes sure that the data folder is this node's, in a format that
+// it knows, and locks it until the result is closed.
+func (c Config) claimData() (io.Closer, error) {
+	if err := os.MkdirAll(c.Data, 0o700); err != nil {
+		return nil, fmt.Errorf("data: %w", err)
+	}
+	folder, err := os.Open(c.Data)
+	if err != nil {
+		return nil, fmt.Errorf("data: %w", err)
+	}
+	if err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		err = fmt.Errorf("another node is using %s (%w): give each node its own folder", c.Data, err)
+	} else {
+		err = c.checkLabel()
+	}
+	if err != nil {
+		folder.Close()
+		return nil, fmt.Errorf("data: %w", err)
+	}
+	return folder, nil
+}
+
+func (c Config) checkLabel() error {
+	path := filepath.Join(c.Data, "label.yaml")
+	text, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var label dataLabel
+	switch {
+	// A damaged label must not keep a node down: every file is checked when it is read.
+	case yaml.Unmarshal(text, &label) != nil || label.Format == 0 || pki.CheckName(label.Node) != nil:
+		text, err := yaml.Marshal(dataLabel{Format: dataFormat, Node: c.Name})
+		if err != nil {
+			return err
+		}
+		return pki.WriteSecret(path, text)
+	case label.Format != dataFormat:
+		return fmt.Errorf("%s is in format %d and this braid knows only %d: run the release that wrote it", c.Data, label.Format, dataFormat)
+	case label.Node != c.Name:
+		return fmt.Errorf("%s belongs to %s, not %s: name another folder, or empty this one", c.Data, label.Node, c.Name)
+	}
+	return nil
+}

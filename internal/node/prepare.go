@@ -1,0 +1,130 @@
+package node
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/client"
+	"braid/internal/ledger/voter"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// seedCount is how many nodes of each other site a configuration names, and
+// how many of its own site a profile does.
+const seedCount = 8
+
+// A Member is one node of a cluster that Prepare writes.
+type Member struct {
+	Node    piece.Node
+	Addr    string
+	Private bool
+	Slots   int
+	Memory  int64
+}
+
+// A Prepared is the folder of a cluster that Prepare wrote.
+type Prepared string
+
+// Config is the path of a node's configuration, for `braid node --config`.
+func (p Prepared) Config(node piece.Node) string {
+	return filepath.Join(string(p), "nodes", string(node), "node.yaml")
+}
+
+// Data is a node's data folder: its disk.
+func (p Prepared) Data(node piece.Node) string {
+	return filepath.Join(string(p), "nodes", string(node), "data")
+}
+
+// Profile is the path of an administrator's client profile for a site.
+func (p Prepared) Profile(site piece.Site) string {
+	return filepath.Join(string(p), "profiles", string(site)+".yaml")
+}
+
+// Prepare writes a whole new cluster into a folder, ready to start in any
+// order: what `braid init` and `braid join` would do one node at a time. The
+// first node of each of the first sites is a voter, and holds the authority's key.
+func Prepare(dir string, members []Member) (Prepared, error) {
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return "", err
+	}
+	var nodes []piece.Node
+	for _, m := range members {
+		if err := pki.CheckName(m.Node); err != nil {
+			return "", err
+		}
+		nodes = append(nodes, m.Node)
+	}
+	f := founding{
+		Prepared: Prepared(dir), authority: authority, token: client.NewToken(),
+		founders: voter.Founders(nodes), sites: map[piece.Site][]Peer{},
+	}
+	for _, m := range members {
+		f.sites[m.Node.Site()] = append(f.sites[m.Node.Site()], f.peer(m))
+	}
+	var writes errgroup.Group
+	writes.SetLimit(32) // each waits for the disk several times
+	for _, m := range members {
+		writes.Go(func() error { return f.writeNode(m) })
+	}
+	for site, peers := range f.sites {
+		writes.Go(func() error { return profile(authority, f.token, peers).Write(f.Profile(site)) })
+	}
+	if err := writes.Wait(); err != nil {
+		return "", fmt.Errorf("prepare a cluster in %s: %w", dir, err)
+	}
+	return f.Prepared, nil
+}
+
+type founding struct {
+	Prepared
+	authority *pki.Authority
+	token     string
+	founders  []piece.Node
+	sites     map[piece.Site][]Peer
+}
+
+func (f founding) peer(m Member) Peer {
+	return Peer{Name: m.Node, Address: m.Addr, Private: m.Private, Voter: slices.Contains(f.founders, m.Node)}
+}
+
+func (f founding) writeNode(m Member) error {
+	c := Config{Peer: f.peer(m), Data: "data", Slots: m.Slots, Memory: Bytes(m.Memory), AdminTokenHash: client.HashToken(f.token)}
+	for site, peers := range f.sites {
+		if site != m.Node.Site() {
+			peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Private })
+			peers = peers[:min(seedCount, len(peers))]
+		}
+		c.Peers = append(c.Peers, peers...)
+	}
+	identity, err := f.authority.Issue(m.Node)
+	if err != nil {
+		return err
+	}
+	dir := filepath.Dir(f.Config(m.Node))
+	if err := identity.Save(dir); err != nil {
+		return err
+	}
+	if c.Voter {
+		if err := f.authority.Save(dir); err != nil {
+			return err
+		}
+		if err := voter.Found(Config{Data: f.Data(m.Node)}.LedgerDir(), f.founders); err != nil {
+			return err
+		}
+	}
+	return c.Write(f.Config(m.Node))
+}
+
+// profile lets a client use the given nodes, all of one site.
+func profile(authority *pki.Authority, token string, peers []Peer) client.Profile {
+	p := client.Profile{Site: string(peers[0].Name.Site()), Authority: string(pki.PEM(authority.Certificate())), Token: token}
+	for _, peer := range peers[:min(seedCount, len(peers))] {
+		p.Addresses = append(p.Addresses, peer.Address)
+	}
+	return p
+}
