@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
 )
 
 // A Class says whose fault an error is, and so what to do about it.
@@ -63,7 +64,7 @@ func classify(err error) *Error {
 	case class != Other:
 	case fromDuckDB:
 		class = classifyMessage(string(message))
-	case errors.Is(err, fs.ErrNotExist):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, lane.ErrCorrupt):
 		class = Input
 	default:
 		class = Disk

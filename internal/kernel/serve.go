@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"braid/internal/kernel/duck"
+	"braid/internal/piece"
 )
 
 // childVariable holds a child's memory limit and its folder.
@@ -18,14 +19,18 @@ const childVariable = "BRAID_KERNEL_CHILD"
 
 // A request has one field set.
 type request struct {
+	Task       *Task
 	Statement  *statement
 	EndSession bool
 }
 
 type reply struct {
-	Err  *Error
-	More bool // another reply follows
-	Rows [][]string
+	Err     *Error
+	More    bool // another reply follows
+	Rows    [][]string
+	Text    string
+	Result  Result
+	Columns []piece.Column
 }
 
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
@@ -67,6 +72,7 @@ type worker struct {
 	memory  int64
 	replies *gob.Encoder
 	session *duck.DB
+	engine  *engine
 }
 
 // listen reads on during a task, to see the pipe close when the parent dies.
@@ -88,7 +94,9 @@ func (w *worker) exit() {
 func (w *worker) handle(req request, rep *reply) (err error) {
 	switch {
 	case req.Statement != nil:
-		rep.Rows, err = w.execute(req.Statement)
+		err = w.execute(req.Statement, rep)
+	case req.Task != nil:
+		rep.Result, err = w.run(req.Task)
 	case !req.EndSession:
 		err = errors.New("empty request")
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"braid/internal/kernel/duck"
+	"braid/internal/piece"
 )
 
 // A Session is an empty DuckDB that reaches no file, for planning. It is for
@@ -13,9 +14,10 @@ type Session struct {
 }
 
 type statement struct {
-	SQL    string
-	Args   []string
-	Script bool
+	SQL              string
+	Args             []string
+	Script, Describe bool
+	KeyOf            *piece.Side
 }
 
 // Session lends a new session to use. It never waits behind tasks. Sessions
@@ -47,16 +49,45 @@ func (s *Session) Exec(ctx context.Context, script string) error {
 	return err
 }
 
-func (w *worker) execute(s *statement) (rows [][]string, err error) {
+// Describe gives a query's columns as DESCRIBE does. But if the query's text
+// says COLLATE, a collated column's type is such as "VARCHAR COLLATE nocase",
+// which tasks honour and Cast writes as SQL. Collations inside lists and
+// structs are not seen, and so are lost between stages.
+func (s *Session) Describe(ctx context.Context, query string) ([]piece.Column, error) {
+	rep, err := s.child.call(ctx, request{Statement: &statement{SQL: query, Describe: true}}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return rep.Columns, nil
+}
+
+// KeySQL gives the BLOB expression, over a side's Columns, whose bytes are a
+// row's piece.Key. It reads only the side's Key and Columns.
+func (s *Session) KeySQL(ctx context.Context, side piece.Side) (string, error) {
+	rep, err := s.child.call(ctx, request{Statement: &statement{KeyOf: &side}}, nil)
+	if err != nil {
+		return "", err
+	}
+	return rep.Text, nil
+}
+
+func (w *worker) execute(s *statement, rep *reply) (err error) {
 	if w.session == nil {
 		if err := w.openSession(); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	if s.Script {
-		return nil, w.session.Exec(s.SQL)
+	switch {
+	case s.Script:
+		err = w.session.Exec(s.SQL)
+	case s.KeyOf != nil:
+		rep.Text, err = keySQL(w.session, s.KeyOf)
+	case s.Describe:
+		rep.Columns, err = describe(w.session, s.SQL)
+	default:
+		rep.Rows, err = w.session.Texts(s.SQL, s.Args...)
 	}
-	return w.session.Texts(s.SQL, s.Args...)
+	return err
 }
 
 func (w *worker) openSession() (err error) {

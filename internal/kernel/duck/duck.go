@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	c "github.com/duckdb/duckdb-go-bindings"
+
+	"braid/internal/kernel/lane"
 )
 
 // An Error is DuckDB's own message.
@@ -34,8 +36,12 @@ func List(texts []string) string {
 
 // A DB is an instance of DuckDB in memory, with one thread and one connection.
 type DB struct {
-	db   c.Database
-	conn c.Connection
+	db      c.Database
+	conn    c.Connection
+	types   map[string]*Type
+	handles []c.LogicalType
+	sources []*Source // of the running statement
+	failure error     // of a source
 }
 
 // Open starts an instance and runs the script that sets it up.
@@ -51,11 +57,12 @@ func Open(script string) (*DB, error) {
 			return nil, fmt.Errorf("open DuckDB: it has no setting %s", name)
 		}
 	}
-	db, message := new(DB), ""
+	db, message := &DB{types: map[string]*Type{}}, ""
 	if c.OpenExt("", &db.db, config, &message) == c.StateError {
 		return nil, fmt.Errorf("open DuckDB: %s", message)
 	}
 	c.Connect(db.db, &db.conn)
+	db.registerScan()
 	if err := db.Exec(script); err != nil {
 		db.Close()
 		return nil, fmt.Errorf("set up DuckDB: %w", err)
@@ -65,6 +72,9 @@ func Open(script string) (*DB, error) {
 
 // Close frees the instance.
 func (db *DB) Close() {
+	for _, handle := range db.handles {
+		c.DestroyLogicalType(&handle)
+	}
 	c.Disconnect(&db.conn)
 	c.Close(&db.db)
 }
@@ -145,4 +155,48 @@ func texts(result *c.Result, chunk c.DataChunk) [][]string {
 		}
 	}
 	return rows
+}
+
+// Stream runs one statement whose columns have the given types, and whose
+// Scan(i) reads sources[i]. It appends each chunk of rows to the block, then
+// calls each, which may reset the block.
+func (db *DB) Stream(sql string, sources []*Source, types []*Type, into *lane.Block, each func() error) error {
+	return db.stream(sql, sources, func(chunk c.DataChunk) error {
+		rows, lanes := int(c.DataChunkGetSize(chunk)), into.Lanes
+		for i, t := range types {
+			t.take(c.DataChunkGetVector(chunk, c.IdxT(i)), span{0, rows, into.Rows}, nil, lanes)
+			lanes = lanes[len(t.kinds):]
+		}
+		into.Rows += rows
+		return each()
+	})
+}
+
+// Run is Stream for a statement whose rows are not wanted.
+func (db *DB) Run(sql string, sources ...*Source) error {
+	return db.stream(sql, sources, func(c.DataChunk) error { return nil })
+}
+
+func (db *DB) stream(sql string, sources []*Source, each func(c.DataChunk) error) error {
+	db.sources, db.failure = sources, nil
+	defer func() { db.sources = nil }()
+	statement, err := db.prepare(sql, nil)
+	if err != nil {
+		return err
+	}
+	defer c.DestroyPrepare(&statement)
+	var result c.Result
+	defer c.DestroyResult(&result)
+	if c.ExecutePreparedStreaming(statement, &result) != c.StateError {
+		for chunk := c.FetchChunk(result); chunk.Ptr != nil; chunk = c.FetchChunk(result) {
+			err := each(chunk)
+			if c.DestroyDataChunk(&chunk); err != nil {
+				return err
+			}
+		}
+	}
+	if message := c.ResultError(&result); message != "" && db.failure == nil {
+		return Error(message)
+	}
+	return db.failure
 }

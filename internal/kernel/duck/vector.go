@@ -39,3 +39,24 @@ func (s *stringT) bytes() []byte {
 	}
 	return unsafe.Slice(*(**byte)(unsafe.Pointer(&s.body[4])), s.length)
 }
+
+func (s *stringT) address() *uintptr { return (*uintptr)(unsafe.Pointer(&s.body[4])) }
+
+func (v *vector) hasNull(lo, hi int) bool {
+	for row := lo; v.validity != nil && row < hi; row++ {
+		if *v.word(row) == ^uint64(0) {
+			row |= 63
+		} else if !v.valid(row) {
+			return true
+		}
+	}
+	return false
+}
+
+func (v *vector) setNulls(flags []int64) {
+	c.VectorEnsureValidityWritable(v.handle)
+	v.validity = c.VectorGetValidity(v.handle)
+	for row, flag := range flags {
+		*v.word(row) &^= uint64(flag&1) << (row % 64)
+	}
+}

@@ -1,0 +1,219 @@
+package lane
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+)
+
+// A file is the magic, a label, blocks, and a zero byte. A block is its coding,
+// tag, row count and length, and then the kinds and values of its lanes.
+const magic = "br\x01" // the last byte is the version
+
+const (
+	// MaxRows bounds a block, and so what a short damaged one can ask for.
+	MaxRows  = 1 << 18
+	maxBytes = 1 << 30
+	maxLanes = 1 << 15
+	// flushBytes is small because a task may write thousands of files at once.
+	flushBytes = 16 << 10
+)
+
+// A Coding trades time for size.
+type Coding byte
+
+const (
+	// Quick is for files that stay in their site.
+	Quick Coding = iota + 1
+	// Tight is for files that cross a link.
+	Tight
+)
+
+// Encode appends a block's lanes to out.
+func Encode(out []byte, b *Block, coding Coding) []byte {
+	out = appendCount(out, len(b.Lanes))
+	for i, l := range b.Lanes {
+		if i%4 == 0 {
+			out = append(out, 0)
+		}
+		out[len(out)-1] |= byte(l.Kind) << (i % 4 * 2)
+	}
+	if coding == Tight {
+		return appendTight(out, b)
+	}
+	return appendQuick(out, b)
+}
+
+// decode reads what Encode wrote. Lanes that are not wanted may stay empty.
+func decode(data []byte, rows int, coding Coding, wanted []bool, b *Block) error {
+	c := &cursor{rest: data}
+	lanes := c.count(maxLanes)
+	kinds := c.bytes((lanes + 3) / 4)
+	if c.bad || wanted != nil && len(wanted) > lanes {
+		return ErrCorrupt
+	}
+	if len(b.Lanes) != lanes {
+		b.Lanes = make([]Lane, lanes)
+	}
+	b.Reset()
+	b.Rows = rows
+	for i := range b.Lanes {
+		b.Lanes[i].Kind = Kind(kinds[i/4] >> (i % 4 * 2) & 3)
+	}
+	if wanted != nil {
+		wanted = append(wanted[:len(wanted):len(wanted)], make([]bool, lanes-len(wanted))...)
+	}
+	if coding == Tight {
+		readTight(c, b, wanted)
+	} else {
+		readQuick(c, b, wanted)
+	}
+	return c.err()
+}
+
+// A Writer makes a file. It holds it open only while it writes.
+type Writer struct {
+	Path string
+	Rows int64
+
+	pending []byte
+	flags   int
+}
+
+// NewWriter starts a file, whose label is for the caller's own use.
+func NewWriter(path string, label []byte) *Writer {
+	return &Writer{Path: path, pending: appendSized([]byte(magic), label), flags: os.O_CREATE | os.O_EXCL}
+}
+
+// scratch is where blocks are coded, shared by all of a task's files.
+var scratch = sync.Pool{New: func() any { return new([]byte) }}
+
+// Write adds a block of at most MaxRows. Its tag says which rows they are.
+func (w *Writer) Write(tag int, b *Block, coding Coding) error {
+	if b.Rows == 0 {
+		return nil
+	}
+	room := scratch.Get().(*[]byte)
+	defer scratch.Put(room)
+	body := Encode((*room)[:0], b, coding)
+	*room = body
+	w.Rows += int64(b.Rows)
+	w.pending = appendCount(appendCount(appendCount(append(w.pending, byte(coding)), tag), b.Rows), len(body))
+	if len(w.pending)+len(body) < flushBytes {
+		w.pending = append(w.pending, body...)
+		return nil
+	}
+	return w.flush(body)
+}
+
+// Close ends the file. It does not sync it.
+func (w *Writer) Close() error {
+	w.pending = append(w.pending, 0)
+	return w.flush(nil)
+}
+
+func (w *Writer) flush(more []byte) error {
+	f, err := os.OpenFile(w.Path, os.O_WRONLY|w.flags, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(w.pending); err == nil && len(more) > 0 {
+		_, err = f.Write(more)
+	}
+	w.pending, w.flags = w.pending[:0], os.O_APPEND
+	return errors.Join(err, f.Close())
+}
+
+// A File is the index of a file.
+type File struct {
+	Label  []byte
+	Blocks []Extent
+}
+
+// An Extent is where a block lies.
+type Extent struct {
+	Tag, Rows int
+
+	path   string
+	coding Coding
+	offset int64
+	size   int
+}
+
+// Open reads a file's index.
+func Open(path string) (*File, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	size, err := f.Seek(0, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	file, err := index(f, size, path)
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", path, err)
+	}
+	return file, nil
+}
+
+func index(r io.ReaderAt, size int64, path string) (*File, error) {
+	var head [4 * binary.MaxVarintLen32]byte
+	n, _ := r.ReadAt(head[:], 0) // too few bytes fail below
+	c := cursor{rest: head[:n]}
+	if !bytes.Equal(c.bytes(len(magic)), []byte(magic)) {
+		return nil, fmt.Errorf("%w, or rows from another version of braid", ErrCorrupt)
+	}
+	file := &File{Label: make([]byte, c.count(int(min(size, maxBytes))))}
+	at := int64(n - len(c.rest))
+	if got, _ := r.ReadAt(file.Label, at); got < len(file.Label) {
+		c.fail()
+	}
+	for at += int64(len(file.Label)); !c.bad; {
+		n, _ = r.ReadAt(head[:], at)
+		if c.rest = head[:n]; n == 1 && head[0] == 0 {
+			return file, nil
+		}
+		e := Extent{path: path, coding: Coding(c.byte()), Tag: c.count(maxLanes), Rows: c.count(MaxRows), size: c.count(maxBytes)}
+		if e.coding != Quick && e.coding != Tight {
+			c.fail()
+		}
+		e.offset = at + int64(n-len(c.rest))
+		at = e.offset + int64(e.size)
+		file.Blocks = append(file.Blocks, e)
+	}
+	return nil, ErrCorrupt
+}
+
+// A Reader reads blocks into memory that it reuses.
+type Reader struct {
+	// Wanted says which of the first lanes are needed. Nil means all lanes.
+	Wanted []bool
+
+	raw   []byte
+	block Block
+}
+
+// Read gives a block that is good until the next call.
+func (r *Reader) Read(e Extent) (*Block, error) {
+	f, err := os.Open(e.path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	if cap(r.raw) < e.size {
+		r.raw = make([]byte, e.size+e.size/4)
+	}
+	if _, err = f.ReadAt(r.raw[:e.size], e.offset); err == nil {
+		err = decode(r.raw[:e.size], e.Rows, e.coding, r.Wanted, &r.block)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", e.path, err)
+	}
+	return &r.block, nil
+}

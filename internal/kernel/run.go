@@ -1,0 +1,247 @@
+package kernel
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+const (
+	// A block is large enough to code well, and small enough that a few of them
+	// are nothing beside the memory limit.
+	blockRows  = 1 << 16
+	blockBytes = 8 << 20
+	// engineLife bounds what an engine gathers from tasks: types and key terms.
+	engineLife = 5000
+)
+
+// Run waits for a slot and does the task. Cancelling kills its child.
+func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
+	rep, err := p.ask(ctx, request{Task: &task}, nil)
+	if err != nil {
+		return Result{}, err
+	}
+	return rep.Result, nil
+}
+
+func (p *Pool) ask(ctx context.Context, req request, each func(*reply) error) (rep *reply, err error) {
+	err = p.with(ctx, p.slots, func(c *child) error {
+		rep, err = c.call(ctx, req, each)
+		return err
+	})
+	return rep, err
+}
+
+func (w *worker) run(t *Task) (result Result, err error) {
+	if t.Op == Cut {
+		return cut(t)
+	}
+	if w.engine != nil && w.engine.tasks >= engineLife {
+		w.engine.db.Close()
+		w.engine = nil
+	}
+	if w.engine == nil {
+		if w.engine, err = w.openEngine(); err != nil {
+			return Result{}, err
+		}
+	}
+	w.engine.tasks++
+	result, err = w.engine.run(t)
+	if problem := w.engine.emptyJail(); problem != nil {
+		return Result{}, errorf(Disk, "clean up after a task: %v", problem)
+	}
+	return result, w.engine.explain(err)
+}
+
+func (e *engine) run(t *Task) (Result, error) {
+	switch {
+	case t.Stage == nil:
+	case t.Op == Map && t.Side >= 0 && t.Side < len(t.Stage.Sides):
+		return e.mapSide(t)
+	case t.Op == Combine:
+		return e.combine(t)
+	case t.Op == Reduce:
+		return e.reduce(t)
+	}
+	return Result{}, errorf(Query, "a task has no stage, or an unknown op (%d) or side (%d)", t.Op, t.Side)
+}
+
+// explain drops DuckDB's quotation of SQL that the user never wrote, and tells
+// a bad split from a bad query.
+func (e *engine) explain(err error) error {
+	failure := classify(err)
+	if failure == nil {
+		return nil
+	}
+	failure.Text, _, _ = strings.Cut(failure.Text, "\n\nLINE ")
+	if failure.Class == Query && strings.HasPrefix(failure.Text, "Invalid") && strings.Contains(failure.Text, e.jail) {
+		failure.Class = Input
+	}
+	return failure
+}
+
+func (t *Task) output(i int) string { return filepath.Join(t.Dir, fmt.Sprint(i, ".rows")) }
+
+func isFull(b *lane.Block) bool { return b.Rows >= blockRows || b.Size() >= blockBytes }
+
+// counted marks the lanes that go into a fingerprint.
+func counted(columns []piece.Column, types []*duck.Type) (counts []bool) {
+	for i, c := range columns {
+		counts = append(counts, slices.Repeat([]bool{!c.Loose}, len(duck.Kinds(types[i])))...)
+	}
+	return counts
+}
+
+// keyed is a side's columns and then its key, which takes two lanes: a flag
+// that is never set, and the bytes.
+type keyed struct {
+	key   string // SQL
+	types []*duck.Type
+	block *lane.Block
+}
+
+func (e *engine) newKeyed(side *piece.Side) (k keyed, err error) {
+	if k.key, err = e.keySQL(side); err != nil {
+		return k, err
+	}
+	k.types, err = typesOf(e.db, append(slices.Clip(side.Columns), piece.Column{Type: "BLOB"}))
+	k.block = lane.NewBlock(duck.Kinds(k.types...))
+	return k, err
+}
+
+func keysOf(b *lane.Block) *lane.Lane { return &b.Lanes[len(b.Lanes)-1] }
+
+func withoutKeys(b *lane.Block) *lane.Block { return lane.NewBlock(b.Kinds()[:len(b.Lanes)-2]) }
+
+func (e *engine) mapSide(t *Task) (Result, error) {
+	side := &t.Stage.Sides[t.Side]
+	k, err := e.newKeyed(side)
+	if err != nil {
+		return Result{}, err
+	}
+	file, counts, sample := lane.NewWriter(t.output(0), nil), counted(side.Columns, k.types), newSampler(t.Side)
+	var sum uint64
+	flush := func() error {
+		defer k.block.Reset()
+		sum += k.block.Sum(counts)
+		sample.add(k.block)
+		return file.Write(t.Side, k.block, lane.Quick)
+	}
+	if side.Scan != nil || len(t.Inputs) > 0 {
+		s, err := e.mapScope(t, side)
+		if err == nil {
+			err = s.fill("SELECT *, "+k.key+" FROM ("+shaped(side.Columns, side.Map)+")", k.types, k.block, flush)
+		}
+		if err != nil {
+			return Result{}, err
+		}
+	}
+	result := Result{Outputs: []Output{{file.Path, file.Rows, piece.Fingerprint(sum)}}}
+	result.Sample, result.Tight = sample.finish()
+	return result, file.Close()
+}
+
+// fill streams a query into the block, and calls flush when it is full and at the end.
+func (s *scope) fill(query string, types []*duck.Type, block *lane.Block, flush func() error) error {
+	err := s.stream(query, types, block, func() error {
+		if isFull(block) {
+			return flush()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func (e *engine) mapScope(t *Task, side *piece.Side) (*scope, error) {
+	if strings.Contains(fmt.Sprint(side.Map, side.Key), "braid_") {
+		if err := e.db.Exec(fmt.Sprintf(`CREATE OR REPLACE TEMP MACRO braid_share() AS %d;
+			CREATE OR REPLACE TEMP MACRO braid_batch() AS %d`, t.Share, t.Batch)); err != nil {
+			return nil, err
+		}
+	}
+	s := &scope{engine: e}
+	if err := s.defineWholes(side.Wholes, t.Wholes); err != nil {
+		return nil, err
+	}
+	if side.Scan == nil {
+		return s, s.defineParts("input", t.Inputs)
+	}
+	splits, err := e.admit(t.Inputs)
+	s.define("input", readParquet(splits, side.Scan.Columns))
+	return s, err
+}
+
+func newFiles(t *Task) []*lane.Writer {
+	files := make([]*lane.Writer, len(t.Bounds)+1)
+	for g := range files {
+		files[g] = lane.NewWriter(t.output(g), nil)
+	}
+	return files
+}
+
+func closeAll(files []*lane.Writer) (result Result, err error) {
+	for _, file := range files {
+		if err := file.Close(); err != nil {
+			return Result{}, err
+		}
+		result.Outputs = append(result.Outputs, Output{Path: file.Path, Rows: file.Rows})
+	}
+	return result, nil
+}
+
+func (e *engine) reduce(t *Task) (Result, error) {
+	s, err := e.reduceScope(t)
+	if err != nil {
+		return Result{}, err
+	}
+	columns := t.Stage.Columns
+	types, err := typesOf(e.db, columns)
+	if err != nil {
+		return Result{}, err
+	}
+	label, _ := json.Marshal(columns) // strings and booleans cannot fail
+	file, coding := lane.NewWriter(t.output(0), label), lane.Tight
+	if t.Publish {
+		coding = lane.Quick
+	}
+	block, counts := lane.NewBlock(duck.Kinds(types...)), counted(columns, types)
+	var sum uint64
+	err = s.fill(shaped(columns, t.Stage.Reduce), types, block, func() error {
+		defer block.Reset()
+		sum += block.Sum(counts)
+		return file.Write(0, block, coding)
+	})
+	if err == nil {
+		err = file.Close()
+	}
+	out := Output{file.Path, file.Rows, piece.Fingerprint(sum)}
+	if err == nil && t.Publish {
+		out.Path = filepath.Join(t.Dir, "part.parquet")
+		err = e.publish(file.Path, columns, out.Path)
+	}
+	return Result{Outputs: []Output{out}}, err
+}
+
+func (e *engine) reduceScope(t *Task) (*scope, error) {
+	files, err := openAll(t.Inputs)
+	if err != nil {
+		return nil, err
+	}
+	s := &scope{engine: e}
+	for i, side := range t.Stage.Sides {
+		if err := s.defineRows(fmt.Sprint("side", i), side.Columns, blocksOf(files, i)); err != nil {
+			return nil, err
+		}
+	}
+	return s, s.defineWholes(t.Stage.Wholes, t.Wholes)
+}
