@@ -1,0 +1,181 @@
+package lead
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// The catalog knows which node holds which file, and what each file contains.
+// The two are kept apart: a label outlives the loss of its file, and is good
+// again if the file comes back.
+type catalog struct {
+	files  map[piece.Hash]*file
+	owners map[piece.Owner]int // holds of each
+	labels map[piece.Owner]*labels
+}
+
+type file struct {
+	size    int64
+	holders []holder
+}
+
+type holder struct {
+	node    *node
+	owner   piece.Owner
+	durable bool
+}
+
+type holdKey struct {
+	owner piece.Owner
+	hash  piece.Hash
+}
+
+// labels are one attempt's products.
+type labels struct {
+	byPlace map[Label][]*Product // by label without its cover, oldest first
+	byFile  map[piece.Hash][]Label
+}
+
+func newCatalog() catalog {
+	return catalog{files: map[piece.Hash]*file{}, owners: map[piece.Owner]int{}, labels: map[piece.Owner]*labels{}}
+}
+
+func (l *Lead) gain(n *node, h Hold) {
+	key := holdKey{h.Owner, h.File.Hash}
+	l.drop(n, key)
+	f := l.catalog.files[key.hash]
+	if f == nil {
+		f = &file{size: h.File.Size}
+		l.catalog.files[key.hash] = f
+	}
+	f.holders = append(f.holders, holder{n, h.Owner, h.Durable})
+	n.holds[key] = true
+	l.catalog.owners[h.Owner]++
+	l.changed(key, h.Durable)
+}
+
+func (l *Lead) drop(n *node, key holdKey) {
+	if !n.holds[key] {
+		return
+	}
+	delete(n.holds, key)
+	f := l.catalog.files[key.hash]
+	at := slices.IndexFunc(f.holders, func(h holder) bool { return h.node == n && h.owner == key.owner })
+	durable := f.holders[at].durable
+	if f.holders = slices.Delete(f.holders, at, at+1); len(f.holders) == 0 {
+		delete(l.catalog.files, key.hash)
+	}
+	if l.catalog.owners[key.owner]--; l.catalog.owners[key.owner] == 0 {
+		delete(l.catalog.owners, key.owner)
+	}
+	l.changed(key, durable)
+}
+
+// changed notes that a file gained or lost a holder.
+func (l *Lead) changed(key holdKey, durable bool) {
+	if durable {
+		l.suspect(key)
+	}
+	if known := l.catalog.labels[key.owner]; known != nil {
+		for _, label := range known.byFile[key.hash] {
+			l.touch(label)
+		}
+	}
+}
+
+func (l *Lead) label(p Product) {
+	known := l.catalog.labels[p.Label.Attempt]
+	if known == nil {
+		known = &labels{byPlace: map[Label][]*Product{}, byFile: map[piece.Hash][]Label{}}
+		l.catalog.labels[p.Label.Attempt] = known
+	}
+	place := p.Label
+	place.Cover = 0
+	if slices.ContainsFunc(known.byPlace[place], func(q *Product) bool { return q.Label == p.Label && q.File == p.File }) {
+		return
+	}
+	known.byPlace[place] = append(known.byPlace[place], &p)
+	known.byFile[p.File.Hash] = append(known.byFile[p.File.Hash], place)
+	l.touch(place)
+}
+
+func (c *catalog) unlabel(owner piece.Owner) { delete(c.labels, owner) }
+
+// held lists the products with this label, whatever their cover, that a live
+// node holds.
+func (c *catalog) held(place Label) []*Product {
+	known := c.labels[place.Attempt]
+	if known == nil {
+		return nil
+	}
+	all := known.byPlace[place]
+	lost := func(p *Product) bool {
+		f := c.files[p.File.Hash]
+		return f == nil || !slices.ContainsFunc(f.holders, func(h holder) bool { return h.owner == place.Attempt })
+	}
+	if !slices.ContainsFunc(all, lost) {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), lost)
+}
+
+// holders lists the nodes that have a file, for any owner.
+func (c *catalog) holders(hash piece.Hash) (nodes []*node) {
+	if f := c.files[hash]; f != nil {
+		for _, h := range f.holders {
+			if !slices.Contains(nodes, h.node) {
+				nodes = append(nodes, h.node)
+			}
+		}
+	}
+	return nodes
+}
+
+// keepers lists the nodes that have a file synced for one owner.
+func (c *catalog) keepers(key holdKey) (nodes []*node) {
+	if f := c.files[key.hash]; f != nil {
+		for _, h := range f.holders {
+			if h.durable && h.owner == key.owner {
+				nodes = append(nodes, h.node)
+			}
+		}
+	}
+	return nodes
+}
+
+func (c *catalog) inputs(files []piece.File) []Input {
+	const sources = 3 // enough to ride out a failure; a popular file has hundreds
+	inputs := make([]Input, len(files))
+	for i, f := range files {
+		nodes := c.holders(f.Hash)
+		inputs[i] = Input{File: f, From: names(nodes[max(0, len(nodes)-sources):])}
+	}
+	return inputs
+}
+
+func names(nodes []*node) []piece.Node {
+	out := make([]piece.Node, len(nodes))
+	for i, n := range nodes {
+		out[i] = n.name
+	}
+	return out
+}
+
+// Locate lists the live nodes that hold a file.
+func (l *Lead) Locate(hash piece.Hash) []piece.Node { return names(l.catalog.holders(hash)) }
+
+// Owners lists everyone for whom the site holds or does anything.
+func (l *Lead) Owners() []piece.Owner {
+	owners := slices.Collect(maps.Keys(l.catalog.owners))
+	owners = slices.AppendSeq(owners, maps.Keys(l.catalog.labels))
+	owners = slices.AppendSeq(owners, maps.Keys(l.byOwner))
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+func compareKeys(a, b holdKey) int {
+	return cmp.Or(cmp.Compare(a.owner, b.owner), slices.Compare(a.hash[:], b.hash[:]))
+}

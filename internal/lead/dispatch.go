@@ -1,0 +1,277 @@
+package lead
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+)
+
+const (
+	// resendAfter is how long a delivery may go unseen by the driver before it is
+	// offered again. The receiver may have died with it.
+	resendAfter = 4 * time.Second
+	retryAfter  = 300 * time.Millisecond
+	// fullFor is how long a node with a full disk is spared tasks.
+	fullFor = 5 * time.Second
+	// maxCrashes is enough that killed nodes do not fail a job, yet a query that
+	// crashes the kernel ends.
+	maxCrashes = 6
+	// patience is how long a task waits for a node that has its input. Fetching
+	// a split costs more than a small job's whole map of it.
+	patience = 300 * time.Millisecond
+	// One task in so many goes to the oldest job, so that no rank starves.
+	fairShare = 16
+)
+
+// Work is a task that is wanted, and whose inputs all exist.
+type work struct {
+	key    workKey
+	stage  *stage
+	inputs []piece.File
+	fill   func(*Task)
+}
+
+type workKey struct {
+	op    Op
+	of    piece.ID
+	index int
+	cover piece.Cover
+	file  piece.Hash
+	to    piece.Site
+}
+
+// tries is the history of some work, for as long as it is wanted.
+type tries struct {
+	since     time.Duration
+	notBefore time.Duration
+	started   int
+	crashes   int
+	failedOn  *node
+	runs      []*run
+}
+
+// A run is a task on a node.
+type run struct {
+	id        uint64
+	op        Op
+	node      *node
+	started   time.Duration
+	cancelled bool
+	attempt   *attempt
+	ended     func(*run, Outcome)
+}
+
+func compareRuns(a, b *run) int { return cmp.Compare(a.id, b.id) }
+
+func (l *Lead) sortedRuns(match func(*run) bool) (runs []*run) {
+	for _, r := range l.runs {
+		if match(r) {
+			runs = append(runs, r)
+		}
+	}
+	slices.SortFunc(runs, compareRuns)
+	return runs
+}
+
+// dispatch fills free slots by rank, starts every send, and then races
+// stragglers on the slots that are left.
+func (l *Lead) dispatch() {
+	free := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return n.busy >= n.slots || l.now < n.fullUntil })
+	if l.sinceFair >= fairShare && len(free) > 0 {
+		l.sinceFair = 0
+		waiting := slices.DeleteFunc(slices.Clone(l.attempts), func(a *attempt) bool { return len(a.wanted) == 0 })
+		if len(waiting) > 0 {
+			oldest := slices.MinFunc(waiting, func(a, b *attempt) int { return cmp.Compare(a.rank.Seq, b.rank.Seq) })
+			free = append(l.offer(oldest, slices.Clone(free[:1]), l.anyNode), free[1:]...)
+		}
+	}
+	for _, a := range l.attempts {
+		l.startSends(a)
+		free = l.offer(a, free, l.localNode)
+		free = l.offer(a, free, l.anyNode)
+	}
+	for _, a := range l.attempts {
+		free = l.offer(a, free, l.rival)
+	}
+}
+
+// offer starts each of the attempt's tasks for which choose finds a node, and
+// returns the nodes that are still free.
+func (l *Lead) offer(a *attempt, free []*node, choose func(work, *tries, []*node) *node) []*node {
+	for _, w := range a.wanted {
+		if len(free) == 0 {
+			break
+		}
+		if !w.key.op.Computes() {
+			continue
+		}
+		t := l.triesOf(a, w)
+		if l.now < t.notBefore {
+			continue
+		}
+		if n := choose(w, t, free); n != nil {
+			l.startWork(a, w, t, n)
+			l.sinceFair++
+			if n.busy >= n.slots {
+				free = slices.DeleteFunc(free, func(m *node) bool { return m == n })
+			}
+		}
+	}
+	return free
+}
+
+func (l *Lead) triesOf(a *attempt, w work) *tries {
+	t := a.tries[w.key]
+	if t == nil {
+		t = &tries{since: l.now}
+		a.tries[w.key] = t
+	}
+	return t
+}
+
+// localNode picks a free node that holds the task's largest input.
+func (l *Lead) localNode(w work, t *tries, _ []*node) *node {
+	if len(t.runs) > 0 || len(w.inputs) == 0 || w.key.op > Cut {
+		return nil
+	}
+	largest := slices.MaxFunc(w.inputs, func(a, b piece.File) int { return cmp.Compare(a.Size, b.Size) })
+	return l.idlest(l.catalog.holders(largest.Hash), t.failedOn)
+}
+
+func (l *Lead) anyNode(w work, t *tries, free []*node) *node {
+	if len(t.runs) > 0 {
+		return nil
+	}
+	var size int64
+	for _, f := range w.inputs {
+		size += f.Size
+	}
+	if w.key.op <= Cut && size > 1<<20 && l.now-t.since < patience {
+		return nil
+	}
+	// A task that failed on a node goes back there only if no other comes free.
+	if l.now-t.notBefore > time.Second {
+		return l.idlest(free, nil)
+	}
+	return l.idlest(free, t.failedOn)
+}
+
+// rival picks a node to race a task that has taken far longer than its fellows.
+func (l *Lead) rival(w work, t *tries, free []*node) *node {
+	if len(t.runs) == 0 || len(t.runs) > 2 {
+		return nil
+	}
+	usual := 3 * time.Second
+	if took := w.stage.took[w.key.op]; len(took) > 0 {
+		usual = slices.Sorted(slices.Values(took))[len(took)/2]
+	}
+	if l.now-t.runs[len(t.runs)-1].started < time.Duration(len(t.runs))*(1500*time.Millisecond+3*usual) {
+		return nil
+	}
+	others := slices.DeleteFunc(slices.Clone(free), func(n *node) bool {
+		return slices.ContainsFunc(t.runs, func(r *run) bool { return r.node == n })
+	})
+	return l.idlest(others, nil)
+}
+
+// idlest picks the node with the most free slots, and of those the one that has
+// waited longest for a task.
+func (l *Lead) idlest(nodes []*node, but *node) (best *node) {
+	for _, n := range nodes {
+		if n == but || n.busy >= n.slots || l.now < n.fullUntil {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(n.busy-n.slots, best.busy-best.slots), cmp.Compare(n.lastRun, best.lastRun)) < 0 {
+			best = n
+		}
+	}
+	return best
+}
+
+func (l *Lead) startSends(a *attempt) {
+	for _, w := range a.wanted {
+		if w.key.op != Send {
+			continue
+		}
+		t, carrier := l.triesOf(a, w), l.links.carriers[w.key.to]
+		if len(t.runs) == 0 && l.now >= t.notBefore && carrier != nil {
+			l.startWork(a, w, t, carrier)
+		}
+	}
+}
+
+func (l *Lead) startWork(a *attempt, w work, t *tries, n *node) {
+	task := Task{Op: w.key.op, Owner: a.owner, Inputs: l.catalog.inputs(w.inputs), Rank: a.rank, Again: t.started > 0}
+	if task.Op.Computes() {
+		task.Stage = w.stage.feed.Stage
+	}
+	w.fill(&task)
+	t.started++
+	t.runs = append(t.runs, l.start(n, task, a, func(r *run, o Outcome) {
+		t.runs = slices.DeleteFunc(t.runs, func(s *run) bool { return s == r })
+		if !r.cancelled {
+			l.judge(w, t, r, o)
+		}
+	}))
+}
+
+// judge decides what the end of a task means for its work. Success needs no
+// bookkeeping: the work stops being wanted once its outputs are in the catalog.
+func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
+	t.notBefore = l.now + retryAfter
+	switch {
+	case o.Fault == None && r.op == Send:
+		t.notBefore = l.now + resendAfter
+	case o.Fault == None:
+		took := &w.stage.took[r.op]
+		*took = append((*took)[max(0, len(*took)-14):], l.now-r.started)
+	case o.Fault == Refused:
+		r.attempt.report.Failure = o.Error
+	case o.Fault == Crashed:
+		if t.crashes++; t.crashes >= maxCrashes {
+			r.attempt.report.Failure = fmt.Sprintf("%v of %q failed %d times, last on %s: %s",
+				r.op, w.stage.feed.Stage.Title, t.crashes, r.node.name, o.Error)
+		}
+	}
+	if o.Fault != None {
+		t.failedOn = r.node
+	}
+}
+
+func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) *run {
+	l.lastRun++
+	task.ID = l.lastRun
+	r := &run{id: task.ID, op: task.Op, node: n, started: l.now, attempt: a, ended: ended}
+	l.runs[r.id] = r
+	if task.Op.Computes() {
+		n.busy, n.lastRun = n.busy+1, r.id
+	}
+	n.directive.Start = append(n.directive.Start, task)
+	return r
+}
+
+// cancel asks a node to stop a task. Its slot is free once the node says so.
+func (l *Lead) cancel(r *run) {
+	if !r.cancelled {
+		r.cancelled = true
+		r.node.directive.Cancel = append(r.node.directive.Cancel, r.id)
+	}
+}
+
+func (l *Lead) finish(r *run, o Outcome) {
+	delete(l.runs, r.id)
+	if r.op.Computes() {
+		r.node.busy--
+	}
+	if o.Fault == Full {
+		r.node.fullUntil = l.now + fullFor
+		l.touchAll()
+	}
+	if r.attempt != nil {
+		r.attempt.dirty = true
+	}
+	r.ended(r, o)
+}

@@ -1,0 +1,118 @@
+package lead
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+const (
+	probeEvery = 2 * time.Second
+	// probeAbove is the size of a map task's output that announces a large
+	// exchange. Small jobs are over before a probe would be.
+	probeAbove = 1 << 20
+)
+
+// links has the site's outgoing links. One node carries all of a link's traffic,
+// so that one queue can order it and one pacer can time it.
+type links struct {
+	sites    []piece.Site
+	gateways []piece.Node
+	carriers map[piece.Site]*node
+	measured map[piece.Site]order.Link
+	probeAt  time.Duration
+}
+
+func (k *links) hear(n *node, measured map[piece.Site]order.Link) {
+	for to, link := range measured {
+		if k.carriers[to] == n {
+			k.measured[to] = link
+		}
+	}
+}
+
+// chooseCarriers gives each link without a usable carrier to the gateway that
+// has the fewest.
+func (l *Lead) chooseCarriers() {
+	k := &l.links
+	var usable []*node
+	for _, name := range k.gateways {
+		if at, ok := l.find(name); ok && l.now >= l.nodes[at].fullUntil {
+			usable = append(usable, l.nodes[at])
+		}
+	}
+	carries := func(n *node) (count int) {
+		for _, c := range k.carriers {
+			if c == n {
+				count++
+			}
+		}
+		return count
+	}
+	for _, to := range k.sites {
+		if to == l.Site || slices.Contains(usable, k.carriers[to]) {
+			continue
+		}
+		delete(k.carriers, to)
+		if len(usable) == 0 {
+			continue
+		}
+		n := slices.MinFunc(usable, func(a, b *node) int { return carries(a) - carries(b) })
+		k.carriers[to] = n
+		if n.directive.Carry == nil {
+			n.directive.Carry = map[piece.Site]order.Link{}
+		}
+		n.directive.Carry[to] = k.measured[to]
+	}
+}
+
+// probe keeps idle links measured while a large exchange is coming or under way.
+func (l *Lead) probe() {
+	if l.now < l.links.probeAt {
+		return
+	}
+	for _, a := range l.attempts {
+		if slices.ContainsFunc(a.stages, (*stage).large) {
+			l.links.probeAt = l.now + probeEvery
+			for _, n := range l.links.carriers {
+				n.directive.Probe = true
+			}
+			return
+		}
+	}
+}
+
+func (st *stage) large() bool {
+	if st.layout != nil {
+		return !st.resting && st.layout.Groups() > 4
+	}
+	return slices.ContainsFunc(st.batches, func(b *batch) bool { return b.output != nil && b.output.Tight > probeAbove })
+}
+
+// Bulletin describes the site to drivers.
+func (l *Lead) Bulletin() order.Bulletin {
+	b := order.Bulletin{Links: maps.Clone(l.links.measured)}
+	for _, n := range l.nodes {
+		b.Slots += n.slots
+	}
+	return b
+}
+
+// A NodeView is one connected node, for people.
+type NodeView struct {
+	Node        piece.Node
+	Slots, Busy int
+	Full        bool
+}
+
+// Nodes lists the connected nodes.
+func (l *Lead) Nodes() []NodeView {
+	views := make([]NodeView, len(l.nodes))
+	for i, n := range l.nodes {
+		views[i] = NodeView{n.name, n.slots, n.busy, l.now < n.fullUntil}
+	}
+	return views
+}

@@ -1,0 +1,192 @@
+package lead
+
+import (
+	"slices"
+	"time"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// An attempt is what one job wants of this site.
+type attempt struct {
+	owner    piece.Owner
+	driver   piece.Site
+	epoch    int64
+	rank     piece.Rank
+	stages   []*stage
+	observed []order.Observation
+	confirm  *confirmation
+
+	dirty  bool
+	wake   time.Duration // when to look again, though nothing has changed
+	wanted []work        // the most pressing first
+	tries  map[workKey]*tries
+	report order.Report // not yet sent
+}
+
+// A stage is one feed and, later, its layout.
+type stage struct {
+	feed   *order.Feed
+	share  int // -1 if none of the input lies here
+	layout *order.Layout
+	steps  map[int]order.Steps
+
+	resolved bool
+	batches  []*batch
+	// made has the bands that were whole once. They are made again only if a
+	// step needs them, so that a lost node costs only what is still wanted.
+	made    []bool
+	resting bool
+	took    [Reduce + 1][]time.Duration // by finished tasks, the latest few
+
+	progress      progress
+	unreported    map[int]bool // groups whose holdings may have changed
+	unreportedAll bool
+	reported      map[int]order.Holding
+}
+
+// Ordered takes orders from the driver at a site.
+func (l *Lead) Ordered(from piece.Site, o order.Orders) {
+	a := l.byOwner[o.Attempt]
+	if a == nil && o.Fresh {
+		a = &attempt{owner: o.Attempt, tries: map[workKey]*tries{}}
+		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
+	}
+	if a == nil || o.Epoch < a.epoch {
+		return
+	}
+	if o.Fresh {
+		a.restart(from, o)
+	}
+	if from != a.driver || o.Epoch != a.epoch {
+		return
+	}
+	a.rank, a.dirty = o.Rank, true
+	a.observed = append(a.observed, o.Observed...)
+	a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool { return slices.Contains(o.Forget, st.feed.Stage.ID) })
+	for _, feed := range o.Feeds {
+		l.feed(a, feed)
+	}
+	for _, layout := range o.Layouts {
+		if st := a.stage(layout.Stage); st != nil && st.feed.ID == layout.Feed {
+			st.lay(layout)
+		}
+	}
+	for _, steps := range o.Steps {
+		if st := a.stage(steps.Stage); st != nil {
+			st.step(steps)
+		}
+	}
+	for _, id := range o.Rest {
+		if st := a.stage(id); st != nil {
+			st.resting = true
+		}
+	}
+	if o.Confirm != nil {
+		l.startConfirming(a, o.Confirm)
+	}
+}
+
+// restart begins a new conversation with a driver.
+func (a *attempt) restart(from piece.Site, o order.Orders) {
+	a.driver, a.epoch, a.confirm = from, o.Epoch, nil
+	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
+	if o.Recall {
+		a.report.Recalled = a.memo()
+	} else {
+		a.observed = nil
+		a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool {
+			return !slices.ContainsFunc(o.Feeds, func(f *order.Feed) bool { return f.ID == st.feed.ID })
+		})
+	}
+	for _, st := range a.stages {
+		clear(st.steps)
+		st.resting = o.Recall
+	}
+}
+
+func (a *attempt) memo() *order.Memo {
+	memo := &order.Memo{Observed: a.observed}
+	for _, st := range a.stages {
+		memo.Feeds = append(memo.Feeds, st.feed)
+		if st.layout != nil {
+			memo.Layouts = append(memo.Layouts, st.layout)
+		}
+	}
+	return memo
+}
+
+func (a *attempt) stage(id piece.ID) *stage {
+	for _, st := range a.stages {
+		if st.feed.Stage.ID == id {
+			return st
+		}
+	}
+	return nil
+}
+
+func (l *Lead) feed(a *attempt, feed *order.Feed) {
+	if st := a.stage(feed.Stage.ID); st != nil && st.feed.ID == feed.ID {
+		// The driver knows nothing of this stage yet, not even its layout.
+		st.progress, st.layout, st.resting = progress{}, nil, false
+		return
+	}
+	a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool { return st.feed.Stage.ID == feed.Stage.ID })
+	st := &stage{feed: feed, share: slices.Index(feed.Sites, l.Site), steps: map[int]order.Steps{}}
+	a.stages = append(a.stages, st)
+	scans := slices.ContainsFunc(feed.Stage.Sides, func(s piece.Side) bool { return s.Scan != nil })
+	if st.share >= 0 && scans {
+		l.out.Resolve = append(l.out.Resolve, Resolve{a.owner, feed})
+	} else if st.share >= 0 {
+		st.divide(nil)
+	}
+}
+
+// Resolved answers a Resolve with the splits of each side, or with an error that
+// no second try would mend. Every lead must be given the same splits.
+func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
+	a := l.byOwner[r.Attempt]
+	if a == nil {
+		return
+	}
+	a.dirty = true
+	if err != nil {
+		a.report.Failure = err.Error()
+	} else if st := a.stage(r.Feed.Stage.ID); st != nil && st.feed.ID == r.Feed.ID && !st.resolved {
+		st.divide(splits)
+	}
+}
+
+func (st *stage) lay(layout *order.Layout) {
+	st.layout, st.resting = layout, false
+	st.reported, st.unreported, st.unreportedAll = map[int]order.Holding{}, map[int]bool{}, true
+	clear(st.steps)
+	if st.share >= 0 {
+		st.made = make([]bool, len(layout.Bands[st.share])+1)
+	}
+}
+
+func (st *stage) step(steps order.Steps) {
+	if steps.Idle() || st.layout == nil || steps.Group < 0 || steps.Group >= st.layout.Groups() {
+		delete(st.steps, steps.Group)
+	} else {
+		st.steps[steps.Group] = steps
+	}
+}
+
+// touch notes that a product came or went.
+func (l *Lead) touch(label Label) {
+	a := l.byOwner[label.Attempt]
+	if a == nil {
+		return
+	}
+	a.dirty = true
+	if label.Kind == Piece || label.Kind == Part {
+		for _, st := range a.stages {
+			if st.layout != nil && st.layout.ID == label.Of {
+				st.unreported[label.Group] = true
+			}
+		}
+	}
+}

@@ -1,0 +1,111 @@
+package lead
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+)
+
+const (
+	// repairAfter lets a load finish its own copies, and a restarted node return,
+	// before any file is copied.
+	repairAfter = 5 * time.Second
+	// maxCopying keeps repair from crowding out a node's tasks.
+	maxCopying = 4
+)
+
+// repairs tracks synced files that may be on too few nodes.
+type repairs struct {
+	due     map[holdKey]time.Duration
+	running map[holdKey]bool
+	next    time.Duration // no repair is due before this
+	recount bool          // the set of nodes changed, and with it what is enough
+}
+
+func (l *Lead) suspect(key holdKey) {
+	due := l.now + repairAfter
+	if l.byOwner[key.owner] != nil {
+		due = l.now // a job is waiting for it
+	}
+	if was, ok := l.repairs.due[key]; !ok || due < was {
+		l.repairs.due[key] = due
+	}
+	l.repairs.next = min(l.repairs.next, due)
+}
+
+// kept reports whether a file is synced on as many nodes as it can be.
+func (l *Lead) kept(key holdKey) bool {
+	keepers := l.catalog.keepers(key)
+	return len(keepers) >= l.Copies(key.owner) || len(keepers) > 0 && !slices.ContainsFunc(l.nodes, func(n *node) bool {
+		return l.now >= n.fullUntil && !slices.Contains(keepers, n)
+	})
+}
+
+func (l *Lead) repair() {
+	r := &l.repairs
+	if l.now < r.next && !r.recount {
+		return
+	}
+	r.next, r.recount = l.now+time.Second, false
+	var due []holdKey
+	for key, at := range r.due {
+		if n := len(l.catalog.keepers(key)); n == 0 || n >= l.Copies(key.owner) {
+			delete(r.due, key)
+		} else if !r.running[key] && (l.now >= at || l.byOwner[key.owner] != nil) && n < len(l.nodes) {
+			due = append(due, key)
+		}
+	}
+	slices.SortFunc(due, compareKeys)
+	// Output that a job is waiting for goes before old files.
+	for _, urgent := range []bool{true, false} {
+		for _, key := range due {
+			if (l.byOwner[key.owner] != nil) == urgent {
+				l.copy(key, urgent)
+			}
+		}
+	}
+}
+
+// copy gives the file to the node with the best lot for it, which spreads copies
+// evenly without counting anyone's bytes.
+func (l *Lead) copy(key holdKey, urgent bool) {
+	keepers := l.catalog.keepers(key)
+	var best *node
+	var bestLot uint64
+	for _, n := range l.nodes {
+		if slices.Contains(keepers, n) || l.now < n.fullUntil || n.copying >= maxCopying && !urgent {
+			continue
+		}
+		lot := fnv.New64a()
+		lot.Write([]byte(n.name))
+		lot.Write(key.hash[:])
+		if lot.Sum64() >= bestLot {
+			best, bestLot = n, lot.Sum64()
+		}
+	}
+	if best == nil {
+		return
+	}
+	input := Input{File: piece.File{Hash: key.hash, Size: l.catalog.files[key.hash].size}, From: names(keepers)}
+	l.repairs.running[key] = true
+	best.copying++
+	l.start(best, Task{Op: Copy, Owner: key.owner, Inputs: []Input{input}, Durable: true}, nil, func(_ *run, o Outcome) {
+		best.copying--
+		delete(l.repairs.running, key)
+		if o.Fault == None {
+			l.repairs.next = l.now
+		}
+	})
+}
+
+// Short counts the synced files that are on fewer nodes than they could be.
+func (l *Lead) Short() (n int) {
+	for key := range l.repairs.due {
+		if len(l.catalog.keepers(key)) > 0 && !l.kept(key) {
+			n++
+		}
+	}
+	return n
+}

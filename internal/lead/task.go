@@ -1,0 +1,143 @@
+package lead
+
+import (
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A Kind is a sort of file that a job makes.
+type Kind uint8
+
+const (
+	Mapped Kind = iota + 1 // one batch's rows
+	Slice                  // those of them in one band
+	Piece
+	Part
+)
+
+// A Label says what a file contains. It never says who made it.
+type Label struct {
+	_       struct{} `cbor:",toarray"`
+	Attempt piece.Owner
+	Kind    Kind
+	Of      piece.ID          // the feed for Mapped, otherwise the layout
+	Batch   int               // Mapped, Slice
+	Run     piece.Fingerprint // Slice: of the file that it was cut from
+	Group   int               // Piece, Part; for a Slice, its band
+	Cover   piece.Cover       // Piece
+}
+
+// A Product is a labelled file. Reruns may give one label several.
+type Product struct {
+	Label Label
+	File  piece.File
+	Rows  int64             `cbor:",omitempty"`
+	Sum   piece.Fingerprint `cbor:",omitempty"` // Mapped, Part
+	// Tight and Sample describe a Mapped file as the kernel does.
+	Tight  int64        `cbor:",omitempty"`
+	Sample []piece.Mark `cbor:",omitempty"`
+}
+
+// A Hold is one node's copy of a file, for one owner.
+type Hold struct {
+	Owner   piece.Owner
+	File    piece.File
+	Durable bool
+}
+
+// An Op is a sort of task. The first four take a slot.
+type Op uint8
+
+const (
+	Map     Op = iota + 1 // a batch
+	Cut                   // a batch's rows into bands
+	Combine               // a band into pieces, or pieces into one
+	Reduce                // pieces into a part
+	Send                  // one file over a link
+	Copy                  // one file onto this node, synced
+	Confirm               // that files are on this node, synced
+)
+
+func (op Op) String() string {
+	return [...]string{"idle", "map", "cut", "combine", "reduce", "send", "copy", "confirm"}[op]
+}
+
+// Computes reports whether the task runs in the kernel.
+func (op Op) Computes() bool { return op <= Reduce }
+
+// A Task is one thing for one node to do. The node fetches the inputs that it
+// lacks, announces what it makes, and then says how the task ended.
+type Task struct {
+	ID     uint64
+	Op     Op
+	Owner  piece.Owner
+	Inputs []Input
+	// Durable says that outputs, or the file sent, must be synced.
+	Durable bool `cbor:",omitempty"`
+
+	Stage   *piece.Stage `cbor:",omitempty"`
+	Wholes  []Whole      `cbor:",omitempty"`
+	Side    int          `cbor:",omitempty"`
+	Share   int          `cbor:",omitempty"`
+	Bounds  piece.Bounds `cbor:",omitempty"`
+	Outputs []Label      `cbor:",omitempty"` // one for each file that the kernel writes
+
+	// Product is what a Send carries; its receiver announces it.
+	Product *Product   `cbor:",omitempty"`
+	To      piece.Site `cbor:",omitempty"`
+	Rank    piece.Rank
+	Seq     int64 `cbor:",omitempty"`
+	Again   bool  `cbor:",omitempty"` // the receiver may have it already
+}
+
+// An Input is a file, and nodes of this site that hold it.
+type Input struct {
+	File piece.File
+	From []piece.Node
+}
+
+// A Whole is every part of an earlier stage.
+type Whole struct {
+	Stage piece.ID
+	Parts []Input
+}
+
+// A Fault says how a task ended, and so what to do about it.
+type Fault uint8
+
+const (
+	None    Fault = iota
+	Lost          // an input, a peer or a link failed: try again, for ever
+	Full          // the node's disk is full: try elsewhere
+	Crashed       // the kernel died or ran out of memory: try a few times
+	Refused       // the query is at fault: fail the job
+)
+
+// An Outcome ends a task.
+type Outcome struct {
+	Task  uint64
+	Fault Fault  `cbor:",omitempty"`
+	Error string `cbor:",omitempty"`
+}
+
+// News is what a node tells its lead. The first on a connection has Slots, and
+// everything that the node holds.
+type News struct {
+	Slots    int                       `cbor:",omitempty"`
+	Gained   []Hold                    `cbor:",omitempty"`
+	Dropped  []Hold                    `cbor:",omitempty"`
+	Products []Product                 `cbor:",omitempty"`
+	Outcomes []Outcome                 `cbor:",omitempty"`
+	Links    map[piece.Site]order.Link `cbor:",omitempty"` // that it carries
+}
+
+// A Directive is what a lead tells a node.
+type Directive struct {
+	Node   piece.Node `cbor:"-"`
+	Start  []Task     `cbor:",omitempty"`
+	Cancel []uint64   `cbor:",omitempty"`
+	// Carry gives the node links, each with what its last carrier had learned.
+	Carry map[piece.Site]order.Link `cbor:",omitempty"`
+	// Probe asks it to measure those of its links that traffic has not.
+	Probe bool `cbor:",omitempty"`
+}

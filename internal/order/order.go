@@ -1,0 +1,133 @@
+// Package order is what a job's driver and a site's lead say to each other.
+//
+// Orders say what should exist and reports say what does. Neither side keeps a
+// history: each message changes a picture that can be sent again whole, which
+// is all that a new driver, a new lead or a new connection needs. Messages
+// arrive in order or the connection breaks.
+//
+// Every order is a hint (rule 7). Whatever a lead is told, it labels a file only
+// with what the file contains.
+package order
+
+import (
+	"braid/internal/piece"
+	"braid/internal/sample"
+)
+
+// Orders are the changes to what one attempt wants of one site.
+type Orders struct {
+	Attempt piece.Owner
+	Epoch   int64 // of the driver; a lead ignores older ones
+	Rank    piece.Rank
+	// Fresh says that these orders replace all earlier ones, and asks for a
+	// fresh report.
+	Fresh bool `cbor:",omitempty"`
+	// Recall comes from a driver that has taken over. It keeps the feeds and
+	// layouts of the driver before, and asks for them.
+	Recall bool `cbor:",omitempty"`
+
+	Memo
+	Steps []Steps `cbor:",omitempty"`
+	// Rest lists stages that need nothing more unless steps ask for it.
+	Rest []piece.ID `cbor:",omitempty"`
+	// Forget lists stages that the job no longer has. It applies first.
+	Forget  []piece.ID `cbor:",omitempty"`
+	Confirm *Confirm   `cbor:",omitempty"`
+}
+
+// A Memo holds the choices that give pieces their meaning. Every site gets all
+// of them, so any site can tell a new driver.
+type Memo struct {
+	Feeds    []*Feed       `cbor:",omitempty"`
+	Layouts  []*Layout     `cbor:",omitempty"`
+	Observed []Observation `cbor:",omitempty"`
+}
+
+// An Observation is something that the plan was made with.
+type Observation struct {
+	Stage piece.ID
+	piece.Observed
+}
+
+// A Feed is a stage with its exact input, divided into shares.
+type Feed struct {
+	ID    piece.ID // of everything below
+	Stage *piece.Stage
+	// Sites has, for each share, the site where its rows lie.
+	Sites   []piece.Site
+	Sources []Source `cbor:",omitempty"`
+	// Publish marks the last stage, whose parts are the job's output.
+	Publish bool
+}
+
+// A Source is one run of an earlier stage's output.
+type Source struct {
+	Stage, Layout piece.ID
+	Rows          int64
+	Sums          []piece.Fingerprint // by group
+	// Homes has each group's share. It is empty if the stage is only read whole.
+	Homes []int
+}
+
+// Source finds what the feed reads of an earlier stage.
+func (f *Feed) Source(stage piece.ID) *Source {
+	for i := range f.Sources {
+		if f.Sources[i].Stage == stage {
+			return &f.Sources[i]
+		}
+	}
+	return nil
+}
+
+// A Layout cuts one run of a feed into groups.
+type Layout struct {
+	// ID is derived from Feed, Bounds, Runs and Bands. A rerun that differs makes
+	// a new layout, so its pieces never meet the old ones (rule 4).
+	ID     piece.ID
+	Stage  piece.ID
+	Feed   piece.ID
+	Bounds piece.Bounds
+	Runs   []piece.Fingerprint // by share, of all that its map wrote
+	// Bands has, for each share, the first group of each combine task but the first.
+	Bands    [][]int
+	Overlaps []sample.Overlap `cbor:",omitempty"`
+}
+
+// Groups counts the groups.
+func (l *Layout) Groups() int { return len(l.Bounds) + 1 }
+
+// Whole is the cover of a final group.
+func (l *Layout) Whole() piece.Cover { return piece.Whole(len(l.Runs)) }
+
+// Steps are all that one site should do for one group. They replace that
+// group's earlier steps, and wait until what they need is there.
+type Steps struct {
+	_     struct{} `cbor:",toarray"`
+	Stage piece.ID
+	Group int
+	Seq   int64 // the lower goes first, within the job
+	Sends []Send
+	// Reduce asks for the part, unless the site has one.
+	Reduce bool
+	// PartTo lists sites to send the part to. If there are rival parts, Part
+	// says which.
+	PartTo []piece.Site
+	Part   *piece.Hash
+}
+
+// Idle reports whether the steps ask for nothing.
+func (s Steps) Idle() bool { return len(s.Sends) == 0 && !s.Reduce && len(s.PartTo) == 0 }
+
+// A Send asks for one piece to go over one link. The site merges it from
+// smaller ones if it must.
+type Send struct {
+	_     struct{} `cbor:",toarray"`
+	Cover piece.Cover
+	To    piece.Site
+}
+
+// Confirm asks a site to check that these files are on its disks now, synced.
+type Confirm struct {
+	Round int
+	Files []piece.File
+}

@@ -1,0 +1,98 @@
+package order
+
+import (
+	"time"
+
+	"braid/internal/piece"
+	"braid/internal/sample"
+)
+
+// A Report is the changes to what one site has for one attempt.
+type Report struct {
+	Attempt piece.Owner
+	Epoch   int64
+	// Fresh says that this report replaces all earlier ones.
+	Fresh    bool       `cbor:",omitempty"`
+	Recalled *Memo      `cbor:",omitempty"`
+	Progress []Progress `cbor:",omitempty"`
+	Holdings []Holding  `cbor:",omitempty"`
+	// Failure is an error that no rerun can mend, such as a bad row.
+	Failure   string     `cbor:",omitempty"`
+	Confirmed *Confirmed `cbor:",omitempty"`
+}
+
+// Progress is how far the map of the site's share has come.
+type Progress struct {
+	Feed            piece.ID
+	Mapped, Batches int
+	Bytes           int64 // written so far
+	// Run and Sample are set once all batches are mapped.
+	Run     piece.Fingerprint `cbor:",omitempty"`
+	Sample  sample.Share      `cbor:",omitempty"`
+	Missing *Missing          `cbor:",omitempty"`
+}
+
+// Missing names a split that no live node holds.
+type Missing struct {
+	Table string
+	Split piece.Hash
+	// Absent lists the site's nodes that are down, and so might bring it back.
+	Absent []piece.Node
+}
+
+// A Holding is all that the site has of one group.
+type Holding struct {
+	_      struct{} `cbor:",toarray"`
+	Layout piece.ID
+	Group  int
+	Pieces []HeldPiece
+	Parts  []HeldPart
+}
+
+// A HeldPiece needs no hash: any two with one cover are as good as each other.
+type HeldPiece struct {
+	_     struct{} `cbor:",toarray"`
+	Cover piece.Cover
+	Size  int64
+}
+
+// A HeldPart is one run of a group's final rows.
+type HeldPart struct {
+	_    struct{} `cbor:",toarray"`
+	File piece.File
+	Rows int64
+	Sum  piece.Fingerprint
+	Kept bool // synced, on two nodes if the site has two
+}
+
+// Confirmed answers a Confirm.
+type Confirmed struct {
+	Round int
+	All   bool
+}
+
+// A Bulletin is what a site tells every driver about itself, when it changes.
+type Bulletin struct {
+	Slots int
+	Links map[piece.Site]Link // outgoing
+	// Out and In are the bytes a second that its links share, if they seem to.
+	Out, In float64 `cbor:",omitempty"`
+	// Loads is the traffic that the jobs driven from there still plan.
+	Loads []Load `cbor:",omitempty"`
+}
+
+// A Link is as its carrier has measured it.
+type Link struct {
+	_    struct{} `cbor:",toarray"`
+	Rate int64    // bytes a second; 0 until it is known
+	RTT  time.Duration
+	Down bool
+}
+
+// A Load is one attempt's unsent bytes.
+type Load struct {
+	Attempt piece.Owner
+	Rank    piece.Rank
+	Sites   []piece.Site
+	KiB     [][]int64 // by sender, then receiver
+}

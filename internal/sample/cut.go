@@ -1,0 +1,144 @@
+package sample
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// A Share is the sample of each side of one share.
+type Share []Side
+
+// Bytes is the expected size of all the share's pieces.
+func (s Share) Bytes() (n int64) {
+	for _, side := range s {
+		n += side.Bytes
+	}
+	return n
+}
+
+// Groups says how many groups so many bytes should make. More groups use more
+// paths at once and end with a shorter tail; each costs a few tasks.
+func Groups(size int64) int {
+	const (
+		smallest = 384 << 10 // below this a task's fixed cost outweighs its work
+		largest  = 64 << 20  // above this a reduce strains a small node's memory
+	)
+	balanced := int64(math.Sqrt(float64(size) / (8 << 10)))
+	return int(max(1, min(size/smallest, balanced), size/largest))
+}
+
+// Cut returns the bounds of at most n groups, and the bytes that each share is
+// expected to hold of each group.
+func Cut(shares []Share, n int) (bounds piece.Bounds, held [][]int64) {
+	type entry struct {
+		Mark
+		share int
+	}
+	var all []entry
+	var left int64
+	for i, share := range shares {
+		for _, side := range share {
+			for _, m := range side.Marks {
+				all = append(all, entry{m, i})
+				left += m.Bytes
+			}
+		}
+	}
+	slices.SortStableFunc(all, func(a, b entry) int { return bytes.Compare(a.Key, b.Key) })
+
+	held = [][]int64{make([]int64, len(shares))}
+	target := left / int64(n)
+	var filled int64
+	for len(all) > 0 {
+		same, size := 0, int64(0)
+		for ; same < len(all) && bytes.Equal(all[same].Key, all[0].Key); same++ {
+			size += all[same].Bytes
+		}
+		if filled > 0 && filled+size/2 > target && len(held) < n {
+			bounds, held, filled = append(bounds, all[0].Key), append(held, make([]int64, len(shares))), 0
+		}
+		for _, e := range all[:same] {
+			held[len(held)-1][e.share] += e.Bytes
+		}
+		all, filled = all[same:], filled+size
+	}
+	return bounds, held
+}
+
+// An Overlap is the bytes of the keys that lie in exactly these shares, once
+// they are merged.
+type Overlap struct {
+	_     struct{} `cbor:",toarray"`
+	Cover piece.Cover
+	Bytes int64
+}
+
+// Overlaps tells how far merging the shares will shrink them.
+func Overlaps(stage *piece.Stage, shares []Share) []Overlap {
+	sizes := map[piece.Cover]float64{}
+	for s, side := range stage.Sides {
+		// Only a key that every share would have marked shows where it is absent.
+		var floor float64
+		for _, share := range shares {
+			floor = max(floor, share[s].Floor)
+		}
+		covers := map[string]piece.Cover{}
+		var merging, marked float64
+		for i, share := range shares {
+			for _, m := range share[s].Marks {
+				if side.Combine == "" || m.Rows > 1 {
+					sizes[piece.Share(i)] += float64(m.Bytes)
+					continue
+				}
+				merging += float64(m.Bytes)
+				if priority(1, m.Lot) >= floor {
+					covers[string(m.Key)] |= piece.Share(i)
+					marked++
+				}
+			}
+		}
+		for _, cover := range covers {
+			sizes[cover] += merging / marked
+		}
+	}
+	var overlaps []Overlap
+	for _, cover := range slices.Sorted(maps.Keys(sizes)) {
+		overlaps = append(overlaps, Overlap{Cover: cover, Bytes: int64(sizes[cover])})
+	}
+	return overlaps
+}
+
+// Observe sums up each side over all shares, for the planner.
+func Observe(sides int, shares []Share) []piece.ObservedSide {
+	var total int64
+	for _, share := range shares {
+		total += share.Bytes()
+	}
+	// A hot key is worth a new plan only if it dwarfs a group and is not tiny.
+	overfull := max(4*total/int64(Groups(total)), 2<<20)
+
+	observed := make([]piece.ObservedSide, sides)
+	for s := range observed {
+		o := &observed[s]
+		byKey := map[string]piece.Mark{}
+		for _, share := range shares {
+			o.Rows += share[s].Rows
+			o.Bytes += share[s].Bytes
+			for _, m := range share[s].Marks {
+				byKey[string(m.Key)] = piece.Mark{Key: m.Key, Side: s, Lot: m.Lot, Rows: byKey[string(m.Key)].Rows + m.Rows}
+			}
+		}
+		for _, m := range byKey {
+			if float64(m.Rows)*float64(o.Bytes) > float64(overfull)*float64(o.Rows) {
+				o.Hot = append(o.Hot, m)
+			}
+		}
+		slices.SortFunc(o.Hot, func(a, b piece.Mark) int { return cmp.Or(cmp.Compare(b.Rows, a.Rows), bytes.Compare(a.Key, b.Key)) })
+	}
+	return observed
+}

@@ -1,0 +1,137 @@
+// Package sample cuts a stage's keys into groups of about equal bytes.
+//
+// Every map task samples its whole output, so no stretch of keys can be missed,
+// however narrow. A site merges its tasks' samples with Merge, and the driver
+// cuts the sites' samples with Cut. All nodes draw the same lot for a key, so
+// the samples also show how far combining will shrink the rows, and which
+// sites have keys in common. Everything here is an estimate: a bad one costs
+// time, never an answer.
+package sample
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// A File is what one map task wrote.
+type File struct {
+	Rows, Bytes int64
+	Marks       []piece.Mark
+}
+
+// A Side sums up one side of one share.
+type Side struct {
+	Mapped      int64 // bytes before combining
+	Rows, Bytes int64 // after
+	// Floor is the priority that a key needed to be marked; 0 if all were.
+	Floor float64
+	Marks []Mark
+}
+
+// A Mark is a sampled key, standing for itself and for keys that were left out.
+type Mark struct {
+	_     struct{} `cbor:",toarray"`
+	Key   piece.Key
+	Lot   uint32
+	Rows  int64 // its own, once combined
+	Bytes int64 // that it stands for
+}
+
+// tally gathers one key's marks from several files.
+type tally struct {
+	piece.Mark       // with the most Rows in any one file
+	sum        int64 // Rows in all files
+}
+
+func priority(rows int64, lot uint32) float64 {
+	return float64(rows) * (1 << 32) / (float64(lot) + 1)
+}
+
+// Merge sums up a side's files. If the side combines, a key that has one row in
+// each file will have one row in all.
+func Merge(files []File, combines bool) Side {
+	var side Side
+	var mappedRows int64
+	for _, f := range files {
+		side.Mapped += f.Bytes
+		mappedRows += f.Rows
+	}
+	if mappedRows == 0 {
+		return side
+	}
+	keys, floor := gather(files)
+	own := func(t tally) int64 {
+		if combines && t.Rows == 1 {
+			return 1
+		}
+		return t.sum
+	}
+	standsFor := func(t tally, floor float64) float64 { return float64(own(t)) * max(1, floor/float64(t.Rows)) }
+
+	side.Rows = mappedRows
+	if combines && len(keys) > 0 {
+		var rows float64
+		for _, t := range keys {
+			rows += standsFor(t, floor)
+		}
+		side.Rows = min(mappedRows, int64(rows))
+	}
+	side.Bytes = int64(float64(side.Mapped) * float64(side.Rows) / float64(mappedRows))
+
+	if n := marksFor(side.Bytes); len(keys) > n {
+		keys, floor = keys[:n], priority(keys[n].Rows, keys[n].Lot)
+	}
+	var total float64
+	for _, t := range keys {
+		total += standsFor(t, floor)
+	}
+	side.Floor = floor
+	for _, t := range keys {
+		share := standsFor(t, floor) / total
+		side.Marks = append(side.Marks, Mark{Key: t.Key, Lot: t.Lot, Rows: own(t), Bytes: int64(share * float64(side.Bytes))})
+	}
+	return side
+}
+
+// marksFor keeps a sample near a thousandth of the bytes that it describes,
+// since it crosses a link while that link has nothing else to do.
+func marksFor(size int64) int {
+	return int(max(8, min(size/(24<<10), 1536), size/(8<<20)))
+}
+
+// gather lists, best first, the keys that every file holding them must have
+// marked, and returns the priority that this took.
+func gather(files []File) (keys []tally, floor float64) {
+	for _, f := range files {
+		lowest, rows := 0.0, int64(0)
+		for i, m := range f.Marks {
+			if p := priority(m.Rows, m.Lot); i == 0 || p < lowest {
+				lowest = p
+			}
+			rows += m.Rows
+		}
+		if rows < f.Rows {
+			floor = max(floor, lowest)
+		}
+	}
+	byKey := map[string]tally{}
+	for _, f := range files {
+		for _, m := range f.Marks {
+			t := byKey[string(m.Key)]
+			if m.Rows > t.Rows {
+				t.Mark = m
+			}
+			t.sum += m.Rows
+			byKey[string(m.Key)] = t
+		}
+	}
+	keys = slices.DeleteFunc(slices.Collect(maps.Values(byKey)), func(t tally) bool { return priority(t.Rows, t.Lot) < floor })
+	slices.SortFunc(keys, func(a, b tally) int {
+		return cmp.Or(cmp.Compare(priority(b.Rows, b.Lot), priority(a.Rows, a.Lot)), bytes.Compare(a.Key, b.Key))
+	})
+	return keys, floor
+}
