@@ -4,12 +4,15 @@ import (
 	"time"
 
 	"braid/internal/piece"
+	"braid/internal/place"
 )
 
 // Status is what a driver knows of its job. The last one is kept with the
 // manifest, so that a finished job can still be explained.
 type Status struct {
 	Driver piece.Site
+	// Sites names the sites that a Market numbers.
+	Sites []piece.Site
 	// Waiting is one sentence on what holds the job up, if anything does.
 	Waiting string
 	// Left is the expected time to the end; zero until there is an estimate.
@@ -23,9 +26,12 @@ type StageStatus struct {
 	Title  string
 	Single bool
 	Sites  []SiteProgress
-	// Groups is empty until every site has mapped.
+	// Total counts the groups, and is 0 until every site has mapped.
+	Total  int
 	Groups []GroupStatus
 	Done   int // groups that are final and, in the last stage, copied
+	// Market is the stage's first matching, if its rule makes one.
+	Market *Market
 }
 
 // SiteProgress is one site's part in a stage.
@@ -52,4 +58,73 @@ type Move struct {
 	After    time.Duration // since the driver began
 	From, To piece.Site
 	Why      string
+}
+
+// A Market is one matching with all that it went by, so that anyone can check
+// that it was stable. Groups that were committed later were matched again.
+type Market struct {
+	place.Market
+	Reducers []int // by group
+}
+
+func newMarket(p place.Placement) *Market {
+	m := &Market{Market: *p.Market}
+	for _, r := range p.Routes {
+		m.Reducers = append(m.Reducers, r.Reducer)
+	}
+	return m
+}
+
+// Status describes the job. Without groups it is small, whatever the job's size.
+func (d *Driver) Status(withGroups bool) Status {
+	status := Status{Driver: d.Self}
+	for _, s := range d.sites {
+		status.Sites = append(status.Sites, s.name)
+	}
+	for _, st := range d.stages {
+		status.Stages = append(status.Stages, d.stageStatus(st, withGroups))
+		status.Left = max(status.Left, st.left)
+		if st.last {
+			status.Waiting, _ = d.holdUp(st)
+		}
+	}
+	return status
+}
+
+func (d *Driver) stageStatus(st *stage, withGroups bool) StageStatus {
+	status := StageStatus{ID: st.spec.ID, Title: st.spec.Title, Single: st.spec.Single, Done: st.done}
+	for _, s := range d.sites {
+		status.Sites = append(status.Sites, SiteProgress{Site: s.name})
+	}
+	for _, sh := range st.shares {
+		status.Sites[sh.site].Mapped, status.Sites[sh.site].Batches = sh.Mapped, sh.Batches
+	}
+	if status.Total = len(st.groups); withGroups && len(st.groups) > 1 {
+		status.Market = st.market
+	}
+	for _, g := range st.groups {
+		gs := GroupStatus{Range: st.layout.Bounds.Range(g.number), Held: make([]int64, len(d.sites)), Why: g.why, Moves: g.moves, Done: g.done}
+		for i, sh := range st.shares {
+			gs.Held[sh.site] = st.sizes.own(g, i)
+			status.Sites[sh.site].Held += gs.Held[sh.site]
+		}
+		reducer := g.reducer
+		if g.holders != 0 {
+			reducer = g.home()
+			status.Sites[reducer].Reduced++
+		}
+		if reducer >= 0 {
+			gs.Reducer = d.sites[reducer].name
+			status.Sites[reducer].Placed++
+		}
+		for i, s := range d.sites {
+			if st.last && i != reducer && g.holders.has(i) {
+				gs.Copy = s.name
+			}
+		}
+		if withGroups {
+			status.Groups = append(status.Groups, gs)
+		}
+	}
+	return status
 }

@@ -64,7 +64,6 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	}
 	a.rank, a.dirty = o.Rank, true
 	a.observed = append(a.observed, o.Observed...)
-	a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool { return slices.Contains(o.Forget, st.feed.Stage.ID) })
 	for _, feed := range o.Feeds {
 		l.feed(a, feed)
 	}

@@ -29,9 +29,7 @@ type Orders struct {
 	Memo
 	Steps []Steps `cbor:",omitempty"`
 	// Rest lists stages that need nothing more unless steps ask for it.
-	Rest []piece.ID `cbor:",omitempty"`
-	// Forget lists stages that the job no longer has. It applies first.
-	Forget  []piece.ID `cbor:",omitempty"`
+	Rest    []piece.ID `cbor:",omitempty"`
 	Confirm *Confirm   `cbor:",omitempty"`
 }
 

@@ -1,0 +1,196 @@
+package job
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+	"braid/internal/place"
+)
+
+const (
+	// darkAfter is how long a site may be out of touch before work moves away
+	// from it. A change of lead takes less.
+	darkAfter = 4 * time.Second
+	// slotRate is about the bytes of pieces that one task slot reduces in a second.
+	slotRate = 20 << 20
+	// guessedRate stands for every link until one has been measured.
+	guessedRate = 10e6 / 8
+)
+
+// An Atlas is what the drivers at one site know of all sites and links.
+type Atlas struct {
+	sites       map[piece.Site]*atlasSite
+	connections int
+}
+
+type atlasSite struct {
+	connection int           // 0 while there is none
+	since      time.Duration // when the last one broke
+	order.Bulletin
+}
+
+// NewAtlas returns an atlas that knows of no site.
+func NewAtlas() *Atlas { return &Atlas{sites: map[piece.Site]*atlasSite{}} }
+
+// Add names a site, which is not connected yet.
+func (a *Atlas) Add(name piece.Site, now time.Duration) {
+	if a.sites[name] == nil {
+		a.sites[name] = &atlasSite{since: now}
+	}
+}
+
+// Remove forgets a site that has left the cluster.
+func (a *Atlas) Remove(name piece.Site) { delete(a.sites, name) }
+
+// Connected says that there is a new connection to an added site's lead.
+func (a *Atlas) Connected(name piece.Site) {
+	a.connections++
+	a.sites[name].connection = a.connections
+}
+
+// Disconnected says that the connection broke.
+func (a *Atlas) Disconnected(name piece.Site, now time.Duration) {
+	if s := a.sites[name]; s.connection != 0 {
+		s.connection, s.since = 0, now
+	}
+}
+
+// Heard takes a site's bulletin. A new lead's has no rates yet, so the old ones stay.
+func (a *Atlas) Heard(name piece.Site, b order.Bulletin) {
+	s := a.sites[name]
+	b.Links = maps.Clone(b.Links)
+	for to, link := range b.Links {
+		if link.Rate == 0 {
+			link.Rate = s.Links[to].Rate
+			b.Links[to] = link
+		}
+	}
+	s.Bulletin = b
+}
+
+// Sites lists the sites by name.
+func (a *Atlas) Sites() []piece.Site { return slices.Sorted(maps.Keys(a.sites)) }
+
+// Silent says for how long a site has been out of touch, or 0.
+func (a *Atlas) Silent(name piece.Site, now time.Duration) time.Duration {
+	switch s := a.sites[name]; {
+	case s == nil:
+		return now + darkAfter
+	case s.connection == 0:
+		return max(now-s.since, 1)
+	}
+	return 0
+}
+
+func (a *Atlas) live(name piece.Site, now time.Duration) bool { return a.Silent(name, now) < darkAfter }
+
+func (a *Atlas) connection(name piece.Site) int {
+	if s := a.sites[name]; s != nil {
+		return s.connection
+	}
+	return 0
+}
+
+func (a *Atlas) bulletin(name piece.Site) order.Bulletin {
+	if s := a.sites[name]; s != nil {
+		return s.Bulletin
+	}
+	return order.Bulletin{}
+}
+
+// A matrix has bytes by sender, then receiver.
+type matrix [][]int64
+
+func newMatrix(n int) matrix {
+	m := make(matrix, n)
+	for i := range m {
+		m[i] = make([]int64, n)
+	}
+	return m
+}
+
+// A network is the atlas as one driver sees it at one moment.
+type network struct {
+	sites []place.Site
+	links [][]place.Link // Backlog is other jobs' alone
+}
+
+func (d *Driver) network() *network {
+	n := &network{}
+	var known []float64
+	for _, s := range d.sites {
+		b := d.Atlas.bulletin(s.name)
+		n.sites = append(n.sites, place.Site{Up: s.live, Compute: float64(max(b.Slots, 1)) * slotRate, Out: b.Out, In: b.In})
+		n.links = append(n.links, make([]place.Link, len(d.sites)))
+		for _, link := range b.Links {
+			if link.Rate > 0 {
+				known = append(known, float64(link.Rate))
+			}
+		}
+	}
+	guess := float64(guessedRate)
+	if slices.Sort(known); len(known) > 0 {
+		guess = known[len(known)/2]
+	}
+	for i, from := range d.sites {
+		b := d.Atlas.bulletin(from.name)
+		for j, to := range d.sites {
+			link := b.Links[to.name]
+			if i == j || link.Down || !from.live || !to.live {
+				continue
+			}
+			n.links[i][j].Rate, n.links[i][j].Delay = float64(link.Rate), link.RTT/2
+			if link.Rate == 0 {
+				n.links[i][j].Rate = guess
+			}
+		}
+		if from.live {
+			d.addBacklog(n, b.Loads)
+		}
+	}
+	return n
+}
+
+// addBacklog counts the jobs that go before this one, and those of about its
+// size: they share the links for most of its life, so they should be placed as
+// one. Far larger jobs only get what it leaves.
+func (d *Driver) addBacklog(n *network, loads []order.Load) {
+	near := d.rank
+	near.Work += 3
+	for _, load := range loads {
+		if load.Attempt == d.Attempt || load.Rank.Compare(near) > 0 {
+			continue
+		}
+		for a, row := range load.KiB {
+			for b, kib := range row {
+				if i, j := d.number(load.Sites[a]), d.number(load.Sites[b]); kib > 0 && i >= 0 && j >= 0 {
+					n.links[i][j].Backlog += kib << 10
+				}
+			}
+		}
+	}
+}
+
+// Load returns the traffic that the attempt still plans, if it is enough for
+// other drivers to reckon with.
+func (d *Driver) Load() (order.Load, bool) {
+	load := order.Load{Attempt: d.Attempt, Rank: d.rank, KiB: newMatrix(len(d.sites))}
+	var total int64
+	for i, s := range d.sites {
+		load.Sites = append(load.Sites, s.name)
+		for j := range d.sites {
+			size := d.owed[i][j]
+			for _, st := range d.stages {
+				if st.planned != nil {
+					size += max(0, st.planned[i][j])
+				}
+			}
+			load.KiB[i][j] = size >> 10
+			total += size
+		}
+	}
+	return load, total > 4<<20
+}

@@ -1,0 +1,180 @@
+package job
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/place"
+)
+
+// This file binds groups to routes as late as it can. All uncommitted groups are
+// matched again every second, and only enough are committed to keep the links
+// busy for the horizon.
+const (
+	// horizon must cover a group's whole way (hops, merges, reduce and copy), or
+	// links would run dry waiting for one another.
+	horizon    = 6 * time.Second
+	placeEvery = time.Second
+	// lookAhead is how many groups may be passed over because a link of theirs is
+	// full. More would stray from the mix of routes that the placement chose.
+	lookAhead = 12
+	// slowed is the share of its rate below which a link's hops are thought over.
+	// Gentler swings are left to later groups, so that none bounces.
+	slowed = 0.6
+	// fewGroups are committed before their pieces exist, to save a round trip.
+	fewGroups = 4
+)
+
+func (g *group) uncommitted() bool { return g.route == nil && g.holders == 0 }
+
+func (d *Driver) commit(st *stage, view func() *network) {
+	if !st.needed || st.isFinal() {
+		st.queue, st.planned, st.left = nil, nil, 0
+		return
+	}
+	if d.now >= st.placeAt {
+		d.place(st, view())
+	}
+	passed := 0
+	st.queue = slices.DeleteFunc(st.queue, func(g *group) bool {
+		if !g.uncommitted() {
+			return true
+		}
+		// Room on the links goes to groups that can use it at once.
+		if passed > lookAhead || g.seen != st.layout.Whole() && len(st.groups) > fewGroups && !st.rested {
+			return false
+		}
+		if d.tryCommit(st, g, view()) {
+			return true
+		}
+		passed++
+		return false
+	})
+}
+
+// place matches all uncommitted groups.
+func (d *Driver) place(st *stage, net *network) {
+	st.placeAt = d.now + placeEvery
+	if d.Frozen && len(st.queue) > 0 {
+		return
+	}
+	problem := place.Problem{Rule: d.Rule, Without: d.Without, Sites: net.sites, Copy: st.last && len(d.sites) > 1, Home: d.number(d.Self)}
+	var groups []*group
+	for _, g := range st.groups {
+		if !g.uncommitted() {
+			continue
+		}
+		tiles, ok := d.tiles(st, g)
+		if !ok {
+			continue
+		}
+		want := place.Group{Held: make([]int64, len(d.sites)), Out: st.sizes.part(g), Was: g.reducer}
+		if g.offer != nil && g.reducer < 0 {
+			want.Was = g.offer.Reducer
+		}
+		for _, t := range tiles {
+			want.Held[t.site] += t.size
+		}
+		g.offer = &offer{tiles: tiles}
+		groups, problem.Groups = append(groups, g), append(problem.Groups, want)
+	}
+	st.queue, st.planned, st.left = nil, nil, 0
+	if len(groups) == 0 {
+		return
+	}
+	problem.Overlap = st.sizes.presences(st.shares)
+	for from, links := range net.links {
+		problem.Links = append(problem.Links, slices.Clone(links))
+		for to := range links {
+			problem.Links[from][to].Backlog += d.owed[from][to]
+		}
+	}
+	placement := place.Solve(problem)
+	st.planned, st.left = placement.Load, placement.Time
+	if st.market == nil && placement.Market != nil && len(groups) == len(st.groups) {
+		st.market = newMarket(placement)
+	}
+	for i, g := range groups {
+		g.offer.Route = placement.Routes[i]
+	}
+	for _, i := range placement.Order {
+		if groups[i].offer.Reducer >= 0 {
+			st.queue = append(st.queue, groups[i])
+		}
+	}
+}
+
+// tryCommit commits a group to its offer, if every link on the way has room.
+func (d *Driver) tryCommit(st *stage, g *group, net *network) bool {
+	o := g.offer
+	hops := o.hops(st, g, net)
+	var copying []hop
+	for _, to := range o.Copy {
+		copying = append(copying, hop{from: o.Reducer, to: to, size: st.sizes.part(g), rate: net.links[o.Reducer][to].Rate})
+	}
+	all := slices.Concat(hops, copying)
+	for _, h := range all {
+		if float64(d.owed[h.from][h.to]) >= h.rate*horizon.Seconds() {
+			return false
+		}
+	}
+	for _, h := range all {
+		st.planned[h.from][h.to] -= h.size
+	}
+	if g.reducer >= 0 && g.reducer != o.Reducer {
+		g.moves = append(g.moves, Move{d.now - d.began, d.sites[g.reducer].name, d.sites[o.Reducer].name, g.why})
+	}
+	if g.seq == 0 {
+		d.committed++
+		g.seq = d.committed
+	}
+	g.route, g.spread, g.reducer, g.why, g.offer = &route{hops}, copying, o.Reducer, o.Why, nil
+	d.owe(g, all)
+	st.touch(g)
+	return true
+}
+
+// uncommit sends a group back to be matched again, from wherever its pieces have got to.
+func (d *Driver) uncommit(st *stage, g *group, why string) {
+	g.route, g.spread, g.why = nil, nil, why
+	d.owe(g, nil)
+	st.touch(g)
+	st.placeAt = min(st.placeAt, d.now)
+}
+
+// review looks again at the groups under way, in the order in which the links
+// will carry them, and takes back those that a slowed link would make late.
+func (d *Driver) review(st *stage, view func() *network) {
+	var moving []*group
+	for _, g := range st.groups {
+		if g.route != nil || len(g.owes) > 0 || g.holders != 0 && !g.done {
+			st.touch(g) // a link may have been cut, or healed
+			moving = append(moving, g)
+		}
+	}
+	if len(moving) == 0 || d.Frozen {
+		return
+	}
+	slices.SortFunc(moving, func(a, b *group) int { return cmp.Compare(a.seq, b.seq) })
+	net, ahead := view(), newMatrix(len(d.sites))
+	bearable := max(2*time.Second, min(horizon, st.left)).Seconds()
+	for _, g := range moving {
+		late := slices.IndexFunc(g.owes, func(h hop) bool {
+			rate := net.links[h.from][h.to].Rate
+			return rate < slowed*h.rate && float64(ahead[h.from][h.to]+h.size) > rate*bearable
+		})
+		switch {
+		case late >= 0 && g.route != nil:
+			h := g.owes[late]
+			d.uncommit(st, g, fmt.Sprintf("the link from %s to %s slowed", d.sites[h.from].name, d.sites[h.to].name))
+		case late >= 0:
+			g.spread = nil
+			d.owe(g, nil)
+		}
+		for _, h := range g.owes {
+			ahead[h.from][h.to] += h.size
+		}
+	}
+}

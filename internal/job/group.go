@@ -1,0 +1,225 @@
+package job
+
+import (
+	"math/bits"
+	"slices"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A group is one range of a stage's keys. What sites hold of it is the truth;
+// everything else here is worked out from that.
+type group struct {
+	number      int
+	held        []order.Holding // by site
+	guess, real []int64         // by share: the size of its own piece
+	seen        piece.Cover     // shares that have been in some piece
+	dirty       bool
+
+	// part is the run of the group's output that the job goes by. It is kept even
+	// while no site has it, since later stages may have read it.
+	part    *order.HeldPart
+	holders siteSet // live ones
+	done    bool
+
+	offer   *offer // from the last placement, while uncommitted
+	route   *route // once committed
+	spread  []hop  // the part's way to where it is wanted
+	owes    []hop  // those of both that have yet to be made
+	changed bool   // since orders were last given
+	ordered []order.Steps
+
+	reducer int   // of the latest route, or -1
+	seq     int64 // its place among the job's groups, from when it was first committed
+	why     string
+	moves   []Move
+}
+
+// A siteSet has a bit for each site.
+type siteSet uint64
+
+func (s siteSet) has(site int) bool { return s&(1<<site) != 0 }
+func (s siteSet) count() int        { return bits.OnesCount64(uint64(s)) }
+
+func newGroup(number, sites int, guess []int64) *group {
+	return &group{number: number, held: make([]order.Holding, sites), guess: guess, real: make([]int64, len(guess)), reducer: -1}
+}
+
+func (st *stage) touch(g *group) {
+	if !g.dirty {
+		g.dirty, st.dirty = true, append(st.dirty, g)
+	}
+}
+
+func (st *stage) touchAll() {
+	for _, g := range st.groups {
+		st.touch(g)
+	}
+}
+
+func (st *stage) hold(g *group, site int, h order.Holding) {
+	g.held[site] = h
+	st.touch(g)
+	for _, p := range h.Pieces {
+		g.seen |= p.Cover
+		if share := bits.TrailingZeros64(uint64(p.Cover)); p.Cover.Len() == 1 && share < len(g.real) && g.real[share] == 0 {
+			g.real[share] = p.Size
+			st.sizes.pieces.add(p.Size, g.guess[share])
+		}
+	}
+}
+
+// covers lists the pieces at a site.
+func (g *group) covers(site int) []piece.Cover {
+	covers := make([]piece.Cover, len(g.held[site].Pieces))
+	for i, p := range g.held[site].Pieces {
+		covers[i] = p.Cover
+	}
+	return covers
+}
+
+// home is the site where the next stage maps a final group.
+func (g *group) home() int {
+	if g.reducer >= 0 && g.holders.has(g.reducer) {
+		return g.reducer
+	}
+	return bits.TrailingZeros64(uint64(g.holders))
+}
+
+// copyAt finds the group's chosen part at a site. Copies of the job's output
+// must be the very same file (rule 3); a later stage only needs the same rows.
+func (g *group) copyAt(site int, last bool) *order.HeldPart {
+	for i, p := range g.held[site].Parts {
+		if g.part != nil && p.Sum == g.part.Sum && (!last || p.File == g.part.File) {
+			return &g.held[site].Parts[i]
+		}
+	}
+	return nil
+}
+
+// reconcile brings the groups whose facts have changed up to date.
+func (d *Driver) reconcile(st *stage, view func() *network) {
+	for _, g := range st.dirty {
+		g.dirty, g.changed = false, true
+		wasFinal, wasDone := g.holders != 0, g.done
+		d.choosePart(st, g)
+		var owes []hop
+		if g.holders != 0 || !st.needed {
+			g.route = nil
+		} else if g.route != nil {
+			var sound bool
+			if owes, sound = d.unmade(st, g, view()); !sound {
+				d.uncommit(st, g, "its way is cut, or a piece was lost")
+			}
+		}
+		g.spread = d.spread(st, g, view)
+		d.owe(g, append(owes, g.spread...))
+		g.done = g.holders != 0 && (!st.last || d.keepers(g).count() >= min(2, len(d.sites)))
+		st.final += count(g.holders != 0) - count(wasFinal)
+		st.done += count(g.done) - count(wasDone)
+	}
+	st.dirty = st.dirty[:0]
+}
+
+func count(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}
+
+// choosePart finds who holds the group's part. If nobody does, and a rival run
+// exists, the job goes by that one and redoes whatever read the other (rule 4).
+func (d *Driver) choosePart(st *stage, g *group) {
+	find := func() {
+		g.holders = 0
+		for i, s := range d.sites {
+			if p := g.copyAt(i, st.last); p != nil && s.live {
+				g.holders |= 1 << i
+				g.part = new(*p)
+			}
+		}
+	}
+	if find(); g.holders != 0 || !st.needed {
+		return
+	}
+	for i, s := range d.sites {
+		if parts := g.held[i].Parts; s.live && len(parts) > 0 {
+			if g.part != nil {
+				d.resetAfter(st)
+			} else {
+				st.sizes.parts.add(parts[0].File.Size, st.sizes.merged(g, st.layout.Whole()))
+			}
+			g.part = new(parts[0])
+			find()
+			return
+		}
+	}
+}
+
+// keepers are the live sites that have the job's output for this group safely.
+func (d *Driver) keepers(g *group) (sites siteSet) {
+	for i := range d.sites {
+		if g.holders.has(i) && g.copyAt(i, true).Kept {
+			sites |= 1 << i
+		}
+	}
+	return sites
+}
+
+// owe records the hops that a group has yet to make.
+func (d *Driver) owe(g *group, hops []hop) {
+	for _, h := range g.owes {
+		d.owed[h.from][h.to] -= h.size
+	}
+	for _, h := range hops {
+		d.owed[h.from][h.to] += h.size
+	}
+	g.owes = hops
+}
+
+// order tells sites of any change to their steps for a group.
+func (d *Driver) order(st *stage, g *group) {
+	if !g.changed {
+		return
+	}
+	g.changed = false
+	if g.ordered == nil && g.route == nil && len(g.owes) == 0 {
+		return
+	}
+	steps := make([]order.Steps, len(d.sites))
+	if g.route != nil {
+		steps[g.reducer].Reduce = true
+	}
+	for _, h := range g.owes {
+		s, to := &steps[h.from], d.sites[h.to].name
+		if h.cover != 0 {
+			s.Sends = append(s.Sends, order.Send{Cover: h.cover, To: to})
+			continue
+		}
+		switch mine, parts := g.copyAt(h.from, st.last), len(g.held[h.from].Parts); {
+		case parts == 0, parts == 1 && mine != nil:
+			s.PartTo = append(s.PartTo, to)
+		case mine != nil:
+			s.PartTo, s.Part = append(s.PartTo, to), &mine.File.Hash
+		}
+	}
+	for i := range steps {
+		s := &steps[i]
+		s.Stage, s.Group, s.Seq = st.spec.ID, g.number, g.seq
+		var was order.Steps
+		if g.ordered != nil {
+			was = g.ordered[i]
+		}
+		if !sameSteps(was, *s) {
+			d.sites[i].orders.Steps = append(d.sites[i].orders.Steps, *s)
+		}
+	}
+	g.ordered = steps
+}
+
+func sameSteps(a, b order.Steps) bool {
+	return a.Reduce == b.Reduce && slices.Equal(a.Sends, b.Sends) && slices.Equal(a.PartTo, b.PartTo) &&
+		(a.Part == b.Part || a.Part != nil && b.Part != nil && *a.Part == *b.Part)
+}

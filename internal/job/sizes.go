@@ -1,0 +1,87 @@
+package job
+
+import (
+	"braid/internal/order"
+	"braid/internal/piece"
+	"braid/internal/place"
+	"braid/internal/sample"
+)
+
+// sizes estimates a stage's pieces and parts from its sample, and corrects
+// itself as real ones appear.
+type sizes struct {
+	overlaps []sample.Overlap
+	total    int64 // of all shares' own pieces, by the sample
+	shrinks  map[piece.Cover]float64
+	pieces   ratio // real bytes to the sample's
+	parts    ratio // a part's bytes to its merged pieces'
+}
+
+// A ratio starts as a guess, which a little evidence outweighs.
+type ratio struct{ over, under float64 }
+
+func guessed(r float64) ratio { return ratio{r * (16 << 10), 16 << 10} }
+
+func (r *ratio) add(over, under int64) {
+	r.over, r.under = r.over+float64(over), r.under+float64(under)
+}
+
+func (r ratio) of(n int64) int64 { return max(1, int64(float64(n)*r.over/r.under)) }
+
+func newSizes(layout *order.Layout, yield float64) sizes {
+	s := sizes{overlaps: layout.Overlaps, shrinks: map[piece.Cover]float64{}, pieces: guessed(1), parts: guessed(yield)}
+	for _, o := range s.overlaps {
+		s.total += o.Bytes * int64(o.Cover.Len())
+	}
+	return s
+}
+
+// own is the size of one share's piece of a group.
+func (s *sizes) own(g *group, share int) int64 {
+	if g.real[share] > 0 {
+		return g.real[share]
+	}
+	return s.pieces.of(g.guess[share])
+}
+
+// merged is the size of the group's piece with this cover.
+func (s *sizes) merged(g *group, cover piece.Cover) (size int64) {
+	for share := range cover.Shares() {
+		size += s.own(g, share)
+	}
+	shrink, known := s.shrinks[cover]
+	if !known {
+		apart, together := 1.0, 1.0
+		for _, o := range s.overlaps {
+			if n := (o.Cover & cover).Len(); n > 0 {
+				apart, together = apart+float64(o.Bytes)*float64(n), together+float64(o.Bytes)
+			}
+		}
+		shrink = together / apart
+		s.shrinks[cover] = shrink
+	}
+	return max(1, int64(float64(size)*shrink))
+}
+
+func (s *sizes) part(g *group) int64 {
+	if g.part != nil && g.part.File.Size > 0 {
+		return g.part.File.Size
+	}
+	return s.parts.of(s.merged(g, piece.Whole(len(g.guess))))
+}
+
+// presences restates the overlaps by site.
+func (s *sizes) presences(shares []*share) (presences []place.Presence) {
+	var total float64
+	for _, o := range s.overlaps {
+		total += float64(o.Bytes)
+	}
+	for _, o := range s.overlaps {
+		p := place.Presence{Share: float64(o.Bytes) / max(total, 1)}
+		for i := range o.Cover.Shares() {
+			p.Sites |= 1 << shares[i].site
+		}
+		presences = append(presences, p)
+	}
+	return presences
+}

@@ -1,0 +1,374 @@
+package job
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+	"braid/internal/sample"
+)
+
+// A stage goes through three states: unfed, fed, and laid out in groups.
+type stage struct {
+	spec *piece.Stage
+	last bool
+	// needed says that the output is wanted: by the job, or by a stage that is
+	// itself needed and not final.
+	needed bool
+	rested bool // it was final once
+
+	feed   *order.Feed
+	shares []*share
+
+	layout *order.Layout
+	groups []*group
+	dirty  []*group
+	final  int // groups whose part a live site holds
+	done   int // groups whose part is everywhere that it is wanted
+	sizes  sizes
+
+	queue   []*group // uncommitted, in the order of the last placement
+	planned matrix   // their bytes
+	placeAt time.Duration
+	left    time.Duration // as the last placement expected
+	market  *Market       // of the first placement
+}
+
+// A share is one site's input to a stage.
+type share struct {
+	site int
+	order.Progress
+	sample  sample.Share
+	missing time.Duration // since when Missing has been as it is
+}
+
+func (sh *share) mapped() bool { return sh.Feed != piece.ID{} && sh.Mapped == sh.Batches }
+
+func (st *stage) isFinal() bool { return st.layout != nil && st.final == len(st.groups) }
+
+// reads lists the stages that it takes as input, and says how.
+func (st *stage) reads(earlier piece.ID) (asSide, whole bool) {
+	whole = slices.Contains(st.spec.Wholes, earlier)
+	for _, side := range st.spec.Sides {
+		asSide = asSide || side.Scan == nil && side.From == earlier
+		whole = whole || slices.Contains(side.Wholes, earlier)
+	}
+	return asSide, whole
+}
+
+func (st *stage) follows(earlier *stage) bool {
+	asSide, whole := st.reads(earlier.spec.ID)
+	return asSide || whole
+}
+
+func (st *stage) hear(from piece.Site, s int, r order.Report, now time.Duration) {
+	if st.feed == nil {
+		return
+	}
+	if i := slices.Index(st.feed.Sites, from); i >= 0 {
+		sh := st.shares[i]
+		if r.Fresh {
+			sh.Missing = nil
+		}
+		for _, p := range r.Progress {
+			if p.Feed != st.feed.ID {
+				continue
+			}
+			if p.Missing != nil && (sh.Missing == nil || len(sh.Missing.Absent) != len(p.Missing.Absent)) {
+				sh.missing = now
+			}
+			if sh.Progress = p; p.Sample != nil {
+				sh.sample = p.Sample
+			}
+		}
+	}
+	if r.Fresh {
+		for _, g := range st.groups {
+			st.hold(g, s, order.Holding{})
+		}
+	}
+	for _, h := range r.Holdings {
+		if st.layout != nil && h.Layout == st.layout.ID && h.Group >= 0 && h.Group < len(st.groups) {
+			st.hold(st.groups[h.Group], s, h)
+		}
+	}
+}
+
+// advance takes every stage as far as it can go.
+func (d *Driver) advance(review bool) {
+	var net *network // made only if something has to be routed
+	view := func() *network {
+		if net == nil {
+			net = d.network()
+		}
+		return net
+	}
+	for _, st := range d.stages {
+		d.markNeeded()
+		d.feed(st)
+		d.lay(st)
+		if st.layout == nil {
+			continue
+		}
+		if review {
+			d.review(st, view)
+		}
+		d.reconcile(st, view)
+		d.commit(st, view)
+		d.reconcile(st, view)
+		d.conclude(st)
+	}
+	d.markNeeded()
+	for _, st := range d.stages {
+		d.reconcile(st, view) // a stage just fed may want earlier parts somewhere new
+		for _, g := range st.groups {
+			d.order(st, g)
+		}
+	}
+	d.rerank()
+}
+
+func (d *Driver) markNeeded() {
+	for i, st := range slices.Backward(d.stages) {
+		needed := st.last || slices.ContainsFunc(d.stages[i+1:], func(later *stage) bool {
+			return later.needed && !later.isFinal() && later.follows(st)
+		})
+		if needed != st.needed {
+			st.needed = needed
+			st.touchAll()
+		}
+	}
+}
+
+// feed gives a stage its input, once all of that is final. A stage that is held
+// up by a dark site is fed again if its input has been remade elsewhere.
+func (d *Driver) feed(st *stage) {
+	if !st.needed || d.planning || d.replan || st.feed != nil && len(d.darkShares(st)) == 0 {
+		return
+	}
+	feed := &order.Feed{Stage: st.spec, Publish: st.last}
+	for _, side := range st.spec.Sides {
+		if side.Scan != nil {
+			feed.Sites = append(feed.Sites, d.Holders[side.Scan.Table]...)
+		}
+	}
+	var sources []*stage
+	for _, earlier := range d.stages {
+		if !st.follows(earlier) {
+			continue
+		}
+		if !earlier.isFinal() {
+			return
+		}
+		sources = append(sources, earlier)
+		if asSide, _ := st.reads(earlier.spec.ID); asSide {
+			for _, g := range earlier.groups {
+				feed.Sites = append(feed.Sites, d.sites[g.home()].name)
+			}
+		}
+	}
+	slices.Sort(feed.Sites)
+	feed.Sites = slices.Clip(slices.Compact(feed.Sites))
+	if st.feed != nil && slices.ContainsFunc(feed.Sites, func(name piece.Site) bool { return !d.sites[d.number(name)].live }) {
+		return
+	}
+	for _, earlier := range sources {
+		feed.Sources = append(feed.Sources, d.source(st, earlier, feed.Sites))
+	}
+	feed.ID = piece.Name(st.spec.ID, feed.Sites, feed.Sources, feed.Publish)
+	d.reset(st)
+	d.setFeed(st, feed)
+}
+
+func (d *Driver) source(st, earlier *stage, sites []piece.Site) order.Source {
+	source := order.Source{Stage: earlier.spec.ID, Layout: earlier.layout.ID}
+	asSide, _ := st.reads(earlier.spec.ID)
+	for _, g := range earlier.groups {
+		source.Rows += g.part.Rows
+		source.Sums = append(source.Sums, g.part.Sum)
+		if asSide {
+			source.Homes = append(source.Homes, slices.Index(sites, d.sites[g.home()].name))
+		}
+	}
+	return source
+}
+
+func (d *Driver) setFeed(st *stage, feed *order.Feed) {
+	st.feed = feed
+	for _, name := range feed.Sites {
+		st.shares = append(st.shares, &share{site: d.number(name)})
+	}
+	for _, source := range feed.Sources {
+		d.stage(source.Stage).touchAll()
+	}
+	d.tellAll(func(o *order.Orders) { o.Feeds = append(o.Feeds, feed) })
+}
+
+// reset takes a stage back to unfed, with all that descends from it (rule 4).
+func (d *Driver) reset(st *stage) {
+	if st.feed != nil {
+		d.unlay(st)
+		st.feed, st.shares = nil, nil
+	}
+}
+
+func (d *Driver) unlay(st *stage) {
+	for _, g := range st.groups {
+		d.owe(g, nil)
+	}
+	*st = stage{spec: st.spec, last: st.last, needed: st.needed, feed: st.feed, shares: st.shares}
+	d.resetAfter(st)
+	d.startOver()
+}
+
+func (d *Driver) resetAfter(st *stage) {
+	for _, later := range d.stages {
+		if later.follows(st) {
+			d.reset(later)
+		}
+	}
+}
+
+// lay cuts a stage into groups once every share is mapped, and again if a share
+// is mapped anew with a different result.
+func (d *Driver) lay(st *stage) {
+	if st.feed == nil || !st.needed || st.isFinal() {
+		return
+	}
+	if st.layout != nil {
+		d.layAgain(st)
+		return
+	}
+	layout := &order.Layout{Stage: st.spec.ID, Feed: st.feed.ID}
+	var samples []sample.Share
+	var total int64
+	for _, sh := range st.shares {
+		if !sh.mapped() || len(sh.sample) != len(st.spec.Sides) {
+			return
+		}
+		layout.Runs, samples = append(layout.Runs, sh.Run), append(samples, sh.sample)
+		total += sh.sample.Bytes()
+	}
+	if _, seen := d.observed[st.spec.ID]; !seen {
+		sides := sample.Observe(len(st.spec.Sides), samples)
+		// A lone rollup leaves the planner no choice to think over.
+		if len(d.stages) > 1 || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
+			d.observe(st, piece.Observed{Sides: sides})
+		}
+	}
+	if d.planning || d.replan {
+		return
+	}
+	groups := sample.Groups(total)
+	if st.spec.Single {
+		groups = 1
+	}
+	var held [][]int64
+	layout.Bounds, held = sample.Cut(samples, groups)
+	layout.Overlaps = sample.Overlaps(st.spec, samples)
+	for i, sh := range st.shares {
+		layout.Bands = append(layout.Bands, bands(sh, d.Atlas.bulletin(st.feed.Sites[i]).Slots, held, i))
+	}
+	d.setLayout(st, layout, held)
+}
+
+func (d *Driver) layAgain(st *stage) {
+	runs := slices.Clone(st.layout.Runs)
+	for i, sh := range st.shares {
+		if sh.mapped() {
+			runs[i] = sh.Run
+		}
+	}
+	if slices.Equal(runs, st.layout.Runs) {
+		return
+	}
+	layout := *st.layout
+	layout.Runs = runs
+	var held [][]int64
+	for _, g := range st.groups {
+		held = append(held, g.guess)
+	}
+	d.unlay(st)
+	d.setLayout(st, &layout, held)
+}
+
+// bands divides a share's groups among combine tasks. Each task makes many
+// groups, or a site would handle a file for every batch and every group.
+func bands(sh *share, slots int, held [][]int64, i int) (edges []int) {
+	const usual, least = 12 << 20, 1536 << 10 // bytes for one task
+	n := max(1, sh.Bytes/usual, min(int64(slots), sh.Bytes/least))
+	var total, filled int64
+	for _, h := range held {
+		total += h[i] + 1
+	}
+	for g, h := range held {
+		if filled*n >= total*int64(len(edges)+1) {
+			edges = append(edges, g)
+		}
+		filled += h[i] + 1
+	}
+	return edges
+}
+
+// setLayout takes the bytes that each share is expected to hold of each group.
+func (d *Driver) setLayout(st *stage, layout *order.Layout, held [][]int64) {
+	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands)
+	st.layout, st.sizes = layout, newSizes(layout, st.spec.Yield)
+	for i := range layout.Groups() {
+		st.groups = append(st.groups, newGroup(i, len(d.sites), held[i]))
+	}
+	st.touchAll()
+	d.tellAll(func(o *order.Orders) { o.Layouts = append(o.Layouts, layout) })
+}
+
+// conclude notes, once, that a stage is final.
+func (d *Driver) conclude(st *stage) {
+	if !st.isFinal() || st.rested {
+		return
+	}
+	st.rested = true
+	if st.last {
+		return // the job's end rests it, and saves a message
+	}
+	d.tellAll(func(o *order.Orders) { o.Rest = append(o.Rest, st.spec.ID) })
+	for _, earlier := range d.stages {
+		if st.follows(earlier) {
+			earlier.touchAll()
+		}
+	}
+	if seen := d.observed[st.spec.ID]; !seen.Reduced {
+		seen.Reduced = true
+		for _, g := range st.groups {
+			seen.Rows += g.part.Rows
+			seen.Bytes += g.part.File.Size
+		}
+		d.observe(st, seen)
+	}
+}
+
+func (d *Driver) observe(st *stage, seen piece.Observed) {
+	d.observed[st.spec.ID], d.replan = seen, true
+	d.tellAll(func(o *order.Orders) {
+		o.Observed = append(o.Observed, order.Observation{Stage: st.spec.ID, Observed: seen})
+	})
+}
+
+// rerank sets the job's rank by the bytes that it has left to exchange. A job
+// begins as a small one, until its first maps show otherwise; and it gains on
+// smaller ones as it waits.
+func (d *Driver) rerank() {
+	left := int64(4 << 20) // all jobs below this are alike, and go in their order
+	for _, st := range d.stages {
+		if st.layout != nil {
+			left += st.sizes.total / int64(len(st.groups)) * int64(len(st.groups)-st.done)
+			continue
+		}
+		for _, sh := range st.shares {
+			left += sh.Bytes / int64(max(sh.Mapped, 1)) * int64(sh.Batches)
+		}
+	}
+	d.rank = d.Rank
+	d.rank.Work = bits.Len64(uint64(left)) - bits.Len64(uint64((d.now-d.began)/(2*time.Minute)))
+}
