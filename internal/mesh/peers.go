@@ -47,14 +47,18 @@ func (m *Mesh) rememberPeers() {
 		return
 	}
 	var last []byte
-	for sleep(m.ctx, saveGap) {
-		changed := m.Changed()
+	save := func() {
 		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers()})); !bytes.Equal(text, last) {
 			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
 				m.log.Warn("cannot remember the peers", "error", err)
 			}
 			last = text
 		}
+	}
+	defer save()
+	for sleep(m.ctx, saveGap) {
+		changed := m.Changed()
+		save()
 		select {
 		case <-changed:
 		case <-m.ctx.Done():
