@@ -34,6 +34,7 @@ func Open(dir string) (*Store, error) {
 		dir:      dir,
 		free:     func() int64 { return freeBytes(dir) },
 		suspect:  make(chan struct{}, 1),
+		fetches:  fetches{running: map[piece.Hash]chan struct{}{}},
 		files:    map[piece.Hash]*entry{},
 		owned:    map[piece.Owner]map[piece.Hash]Hold{},
 		watchers: map[*watcher]bool{},

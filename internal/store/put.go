@@ -12,7 +12,7 @@ import (
 
 // Put stores what the reader yields, which must be the hold's file.
 func (s *Store) Put(h Hold, r io.Reader) error {
-	draft, err := s.Draft(h)
+	draft, err := s.Draft(h.File)
 	if err != nil {
 		return err
 	}
@@ -21,31 +21,28 @@ func (s *Store) Put(h Hold, r io.Reader) error {
 	if _, err := copyBytes(draft, io.LimitReader(r, h.Size+1)); err != nil {
 		return fmt.Errorf("store %v: %w", h.Hash, err)
 	}
-	return draft.Commit()
+	return draft.Commit(h.Owner, h.Durable)
 }
 
 // A Draft is a file that is being written, and that nobody can read yet. It is
 // not safe for concurrent use.
 type Draft struct {
 	store *Store
-	hold  Hold
+	want  piece.File
 	file  *os.File
 	sum   *summer
 }
 
-// Draft begins the hold's file. The caller must call Discard in the end.
-func (s *Store) Draft(h Hold) (*Draft, error) {
-	if err := h.Check(); err != nil {
-		return nil, err
-	}
-	if h.Size > s.Free() {
-		return nil, fmt.Errorf("store %v (%d bytes): %w", h.Hash, h.Size, ErrFull)
+// Draft begins a file. The caller must call Discard in the end.
+func (s *Store) Draft(want piece.File) (*Draft, error) {
+	if want.Size > s.Free() {
+		return nil, fmt.Errorf("store %v (%d bytes): %w", want.Hash, want.Size, ErrFull)
 	}
 	file, err := os.CreateTemp(filepath.Join(s.dir, tmpDir), "")
 	if err != nil {
-		return nil, fmt.Errorf("store %v: %w", h.Hash, classify(err))
+		return nil, fmt.Errorf("store %v: %w", want.Hash, classify(err))
 	}
-	return &Draft{store: s, hold: h, file: file, sum: newSummer()}, nil
+	return &Draft{store: s, want: want, file: file, sum: newSummer()}, nil
 }
 
 // Write appends to the file.
@@ -55,15 +52,22 @@ func (d *Draft) Write(p []byte) (int, error) {
 	return n, classify(err)
 }
 
-// Commit checks the file against its hash, and makes the hold.
-func (d *Draft) Commit() error {
+// Written counts the bytes so far.
+func (d *Draft) Written() int64 { return d.sum.size }
+
+// Commit checks the file against its hash, and holds it for the owner.
+func (d *Draft) Commit(owner piece.Owner, durable bool) error {
+	h := Hold{Owner: owner, File: d.want, Durable: durable}
+	if err := h.Check(); err != nil {
+		return err
+	}
 	if err := d.file.Close(); err != nil {
-		return fmt.Errorf("store %v: %w", d.hold.Hash, classify(err))
+		return fmt.Errorf("store %v: %w", h.Hash, classify(err))
 	}
-	if d.sum.file() != d.hold.File {
-		return fmt.Errorf("store %v: %w", d.hold.Hash, ErrCorrupt)
+	if d.sum.file() != h.File {
+		return fmt.Errorf("store %v: %w", h.Hash, ErrCorrupt)
 	}
-	return d.store.admit(d.hold, d.file.Name(), d.sum.digest())
+	return d.store.admit(h, d.file.Name(), d.sum.digest())
 }
 
 // Discard removes whatever has not been committed.

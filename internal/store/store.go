@@ -61,6 +61,7 @@ type Store struct {
 	dir     string
 	free    func() int64
 	suspect chan struct{} // tells Scrub that a bad file was found
+	fetches fetches
 
 	// A file's lock orders all changes to it, syncs included. It is taken before mu.
 	fileLocks [1024]sync.Mutex
