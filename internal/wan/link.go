@@ -1,0 +1,225 @@
+package wan
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+const (
+	idlePing = time.Second
+	// A session ends when a ping has gone unanswered for this long, and two round trips.
+	silence = 1500 * time.Millisecond
+	// A link is down when it has had no session for four round trips and this
+	// long. If the mesh still gets through, the fault may be one gateway's.
+	downAfter     = time.Second
+	downAfterSlow = 6 * time.Second
+)
+
+var (
+	errSilent = errors.New("the gateway fell silent")
+	errMoving = errors.New("the gateway could not store a file")
+)
+
+// A link is the sending end of one link. One goroutine owns its state; others
+// reach it through do.
+type link struct {
+	ctx    context.Context
+	dialer dialer
+	events chan func()
+	start  time.Time
+	wg     sync.WaitGroup
+
+	queue    *queue
+	pacer    *pacer
+	session  *session // nil while connecting
+	lostAt   stamp    // when the last session ended
+	down     bool
+	pinged   stamp
+	awaiting stamp // since when a reply is due; 0 if none is
+
+	mu      sync.Mutex
+	shown   LinkStats
+	shownAt stamp
+}
+
+func newLink(ctx context.Context, m *mesh.Mesh, to piece.Site) *link {
+	return &link{
+		ctx: ctx, dialer: dialer{m, to}, events: make(chan func()), start: time.Now(),
+		queue: newQueue(), pacer: newPacer(),
+	}
+}
+
+func (l *link) now() stamp { return time.Since(l.start) }
+
+// do runs the event in the link's goroutine, unless that has ended.
+func (l *link) do(event func()) bool {
+	select {
+	case l.events <- event:
+		return true
+	case <-l.ctx.Done():
+		return false
+	}
+}
+
+func (l *link) run() {
+	defer l.wg.Wait()
+	l.connect("", "")
+	timer := time.NewTimer(0)
+	for {
+		timer.Reset(l.step())
+		select {
+		case event := <-l.events:
+			event()
+		case <-timer.C:
+		case <-l.ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *link) add(t *transfer) {
+	if l.down {
+		t.result <- ErrDown
+		return
+	}
+	l.queue.add(l.now(), t)
+}
+
+func (l *link) connect(prefer, avoid piece.Node) {
+	l.wg.Go(func() {
+		if s := l.dialer.connect(l.ctx, prefer, avoid); s != nil && !l.do(func() { l.begin(s) }) {
+			s.close()
+		}
+	})
+}
+
+func (l *link) begin(s *session) {
+	if l.down {
+		slog.Info("link is up again", "to", l.dialer.to)
+	}
+	l.session, l.down, l.awaiting, l.pinged = s, false, 0, -idlePing
+	l.pacer.restart(l.now(), s.handshake/2)
+	l.wg.Go(func() {
+		err := s.run(func(r reply) { l.do(func() { l.hear(s, r) }) }, func() { l.do(func() {}) })
+		l.do(func() { l.lose(s, err) })
+	})
+}
+
+func (l *link) lose(s *session, why error) {
+	if l.session != s {
+		return
+	}
+	slog.Info("link is reconnecting", "gateway", s.gateway, "why", why)
+	s.close()
+	l.session, l.lostAt = nil, l.now()
+	l.queue.restart()
+	if errors.Is(why, errMoving) {
+		l.connect("", s.gateway)
+	} else {
+		l.connect(s.gateway, "") // it has the beginnings of our files
+	}
+}
+
+func (l *link) hear(s *session, r reply) {
+	if l.session != s {
+		return
+	}
+	l.awaiting = 0
+	if r.Report != nil {
+		l.pacer.hear(l.now(), *r.Report)
+	}
+	moveOn := false
+	for _, a := range r.Answers {
+		moveOn = l.queue.hear(a, len(l.dialer.mesh.Gateways(l.dialer.to))) || moveOn
+	}
+	if moveOn {
+		l.lose(s, errMoving)
+	}
+}
+
+// step does whatever is due, and says when to come back.
+func (l *link) step() time.Duration {
+	now := l.now()
+	defer l.show(now)
+	rtt := l.pacer.roundTrip()
+	if l.session != nil && l.awaiting > 0 && now-l.awaiting > silence+2*rtt {
+		l.lose(l.session, errSilent)
+	}
+	if l.session == nil {
+		without := now - l.lostAt - 4*rtt
+		if !l.down && (without > downAfterSlow || without > downAfter && !l.dialer.mesh.LinkUp(l.dialer.to)) {
+			slog.Warn("link is down", "to", l.dialer.to)
+			l.down = true
+			l.queue.failAll(ErrDown)
+		}
+		return redialEvery / 2
+	}
+	l.session.widen(l.pacer.lanes())
+	return l.pump(now)
+}
+
+// pump sends what the pacer allows. A ping goes just ahead of a batch where it
+// can, so that it meets the queue at its shortest.
+func (l *link) pump(now stamp) time.Duration {
+	for !l.queue.empty() || l.pacer.probing(now) {
+		tick, weight := l.pacer.tick(), l.pacer.batchWeight()
+		l.pacer.wake(now)
+		wait := l.pacer.wait(now)
+		lane := (*lane)(nil)
+		if wait == 0 {
+			lane = l.session.freeLane(weight)
+		}
+		if lane == nil {
+			if wait == 0 {
+				wait = tick // a lane that falls free wakes the link
+			}
+			return min(wait, l.ping(now, tick+tick/2))
+		}
+		l.ping(now, tick)
+		b := l.queue.next(now, weight)
+		if l.pacer.probing(now) && l.queue.empty() {
+			b.Filler = max(0, weight-b.weight())
+		}
+		l.session.send(lane, b, now)
+		l.pacer.spend(b.weight())
+		now = l.now()
+	}
+	if l.pacer.rest(now); l.pacer.inFlight() > 0 {
+		return l.ping(now, l.pacer.tick())
+	}
+	return min(l.ping(now, idlePing), idlePing/4)
+}
+
+// ping sends one if the last is older than the interval, and says when the next is due.
+func (l *link) ping(now stamp, interval time.Duration) time.Duration {
+	if due := l.pinged + interval - now; due > 0 {
+		return due
+	}
+	l.session.ping(ping{Sent: now, Next: l.pacer.tick()})
+	if l.pinged = now; l.awaiting == 0 {
+		l.awaiting = now
+	}
+	return interval
+}
+
+func (l *link) show(now stamp) {
+	stats := l.pacer.stats(now)
+	stats.Queued, stats.Down = l.queue.unsent, l.down
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.shown, l.shownAt = stats, now
+}
+
+func (l *link) stats() LinkStats {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	stats := l.shown
+	stats.Age += l.now() - l.shownAt
+	return stats
+}

@@ -1,0 +1,227 @@
+package wan
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	firstRate = 250_000 // bytes a second: twice the slowest link
+	leastRate = 16_000
+	firstTrip = 400 * time.Millisecond // until one has been timed
+
+	// The queue to keep: enough to ride out a late wake-up, and a few packets. It
+	// does not depend on the round trip, or far sites would crowd near ones out of
+	// an uplink that they share.
+	targetDelay = 12 * time.Millisecond
+	targetBytes = 3000
+
+	rampGain = 2.5 // each round trip, while the rate is unknown
+	// When the queue runs dry, the pace goes this much over the rate, and twice as
+	// much with each further round trip.
+	firstStep  = 0.05
+	probeLimit = 4 * time.Second
+
+	segment   = 1448 // what a packet usually holds
+	tlsRecord = 22
+	burst     = 8 * segment // lets a small parcel go at once
+
+	leastLanes = 4
+	maxLanes   = 48
+	laneBytes  = 3 << 19 // in flight; half of what the kernel's default limit allows
+)
+
+// A pacer decides when a link may send, and learns its rate. It is pure.
+//
+// While a queue stands at the link's narrowest point, bytes arrive at exactly the
+// link's rate. The pacer sends at that rate, a little more or less to steer the
+// queue to its target. While there is no queue, it sends faster and faster.
+type pacer struct {
+	limit float64 // the operator's cap, or 0
+	path  path
+
+	rate       float64 // the best guess, even while it is not known
+	known      bool
+	measuredAt stamp
+	pace       float64
+	dryFor     time.Duration // spent sending without meeting a queue
+	plateau    float64       // the best flow since the queue ran dry
+	plateauAt  time.Duration // the dryFor at which it was reached
+	last       sample
+
+	probeWanted bool
+	probeFrom   stamp
+
+	credit   float64 // bytes that may go now
+	creditAt stamp
+	sent     int64 // in this session
+	earlier  int64 // delivered in those before
+}
+
+func newPacer() *pacer { return &pacer{rate: firstRate, pace: firstRate} }
+
+// restart begins a session, whose receiver has a clock of its own.
+func (p *pacer) restart(now stamp, roundTrip time.Duration) {
+	p.earlier += p.path.latest.Received
+	p.path = newPath(now, roundTrip)
+	p.sent, p.dryFor, p.plateau, p.last = 0, 0, 0, sample{}
+	p.pace, p.probeFrom = p.rate, now
+}
+
+func (p *pacer) seed(now stamp, rate float64, age time.Duration) {
+	if rate > 0 && (!p.known || now-age > p.measuredAt) {
+		p.rate, p.pace, p.known, p.measuredAt = rate, rate, true, now-age
+	}
+}
+
+func (p *pacer) probe(now stamp) {
+	if !p.probing(now) {
+		p.probeWanted, p.probeFrom = true, now
+		p.dryFor = max(p.dryFor, 2*p.lag())
+	}
+}
+
+func (p *pacer) probing(now stamp) bool { return p.probeWanted && now-p.probeFrom < probeLimit }
+
+func (p *pacer) hear(now stamp, r report) {
+	elapsed := r.At - p.path.latest.At
+	s, ok := p.path.hear(now, r, p.target(), max(p.roundTrip()/3, p.tick()*3/2))
+	if !ok {
+		return
+	}
+	p.last = s
+	p.learn(now, s, elapsed)
+	p.path.recalibrate(now, p.target(), p.rate, p.inFlight() > p.window())
+	p.pace = max(leastRate, p.rate*p.gain(now))
+}
+
+func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
+	weight := min(1, float64(elapsed)/float64(p.lag()))
+	// With gaps in the sending, a queue is taken for ours only if it holds many of our bytes.
+	ours := s.busy || s.queue > 2*p.target() && s.flow*s.queue.Seconds() > 2*burst
+	if !p.path.dry(p.target()) {
+		p.dryFor, p.plateau = 0, 0
+	} else if s.busy {
+		p.dryFor += min(elapsed, p.lag())
+	}
+	if s.flow > 1.15*p.plateau {
+		p.plateau, p.plateauAt = s.flow, p.dryFor
+	}
+	switch {
+	case s.full && ours:
+		if !p.known || now-p.measuredAt > 2*p.lag() || s.flow < 0.7*p.rate {
+			weight = 1
+		}
+		p.measure(now, s.flow, weight)
+	case s.busy && p.dryFor-p.plateauAt > max(time.Second, 5*p.lag()):
+		// Something without a queue holds the flow back: a cap, a policer, a processor.
+		p.measure(now, s.flow, weight/2)
+	default:
+		p.rate = max(p.rate, s.flow)
+	}
+}
+
+func (p *pacer) measure(now stamp, flow, weight float64) {
+	p.rate = max(leastRate, p.rate+(flow-p.rate)*weight)
+	p.known, p.measuredAt, p.probeWanted = true, now, false
+}
+
+// gain is the pace as a multiple of the rate.
+func (p *pacer) gain(now stamp) float64 {
+	target := p.target()
+	switch {
+	case p.path.draining(now):
+		target = -target
+	case !p.path.dry(target):
+	case !p.known:
+		return rampGain
+	default:
+		return 1 + min(1, firstStep*math.Exp2(float64(p.dryFor)/float64(p.lag())))
+	}
+	// Closing the gap over twice the time that it takes to see the effect keeps it from swinging.
+	return max(0.5, 1+float64(target-p.path.queue)/float64(2*p.lag()))
+}
+
+func (p *pacer) target() time.Duration { return targetDelay + timeFor(targetBytes, p.rate) }
+
+func (p *pacer) roundTrip() time.Duration {
+	if p.path.trip.value() == 0 {
+		return firstTrip
+	}
+	return p.path.trip.value()
+}
+
+// tick is the time between pings. On a slow link it stretches to keep their cost near 1%.
+func (p *pacer) tick() time.Duration {
+	tick := max(10*time.Millisecond, p.roundTrip()/6)
+	if p.known {
+		tick = max(tick, timeFor(16_000, p.rate))
+	}
+	return min(tick, 150*time.Millisecond)
+}
+
+// lag is how long a change of pace takes to show.
+func (p *pacer) lag() time.Duration { return p.roundTrip() + p.target() + p.tick() }
+
+func (p *pacer) speed() float64 {
+	if p.limit > 0 {
+		return min(p.pace, p.limit)
+	}
+	return p.pace
+}
+
+// batchWeight is 5 ms of sending, in whole packets.
+func (p *pacer) batchWeight() int {
+	const headroom = 8 // weights are rough
+	return min(maxBatch, max(2, int(p.speed()/200)/segment)*segment-tlsRecord-headroom)
+}
+
+func (p *pacer) lanes() int {
+	return min(maxLanes, leastLanes+int(p.speed()*p.roundTrip().Seconds())/laneBytes)
+}
+
+// window bounds the bytes in flight, for when the link slows or reports stop.
+func (p *pacer) window() int64 {
+	trip := max(p.roundTrip(), p.path.lastTrip-p.path.queue) + p.target() + 2*p.tick()
+	return int64(1.25*p.speed()*trip.Seconds()) + burst
+}
+
+func (p *pacer) inFlight() int64 { return p.sent - p.path.latest.Received }
+
+// wait is how long the next batch must wait, unless a report comes first.
+func (p *pacer) wait(now stamp) time.Duration {
+	const lateness = 20 * time.Millisecond // that is made up for
+	p.credit = min(p.credit+p.speed()*(now-p.creditAt).Seconds(), max(burst, p.speed()*lateness.Seconds()))
+	p.creditAt = now
+	switch {
+	case p.inFlight() >= p.window(), p.inFlight()+p.path.latest.Waiting >= maxUnapplied:
+		return p.tick()
+	case p.credit < 0:
+		return timeFor(-p.credit, p.speed()) + time.Microsecond
+	}
+	return 0
+}
+
+func (p *pacer) spend(weight int) {
+	p.credit -= float64(weight)
+	p.sent += int64(weight)
+}
+
+// rest and wake mark the times at which there is nothing to send.
+func (p *pacer) rest(now stamp) { p.path.rest(now) }
+func (p *pacer) wake(now stamp) { p.path.wake(now) }
+
+func (p *pacer) stats(now stamp) LinkStats {
+	stats := LinkStats{RTT: p.path.trip.value(), Delivered: p.earlier + p.path.latest.Received}
+	if p.known {
+		stats.Rate, stats.Age = p.rate, now-p.measuredAt
+	}
+	if p.inFlight() > 0 {
+		stats.Flow, stats.Full = p.last.flow, p.last.busy && p.known && stats.Age < 2*p.lag()
+	}
+	return stats
+}
+
+func timeFor(bytes, rate float64) time.Duration {
+	return time.Duration(bytes / rate * float64(time.Second))
+}

@@ -1,0 +1,223 @@
+package wan
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+const (
+	// One batch in fairTurn goes to the parcel that has waited longest, once that
+	// is longer than starvingAfter.
+	fairTurn      = 16
+	starvingAfter = 5 * time.Second
+	// A file that was begun before is asked about, if that may save this many bytes.
+	worthAsking = 32 << 10
+	maxBegun    = 1 << 14
+)
+
+var errSpoiled = errors.New("the file was spoiled on its way")
+
+type phase int
+
+const (
+	fresh   phase = iota // the receiver knows nothing of it
+	cleared              // its question was answered, so it is offered from its offset
+	sending
+	waiting // for an answer
+)
+
+// A transfer is one parcel's progress.
+type transfer struct {
+	Parcel
+	file   io.ReaderAt
+	result chan error
+
+	id       uint64
+	since    stamp
+	phase    phase
+	offset   int64
+	refusals int
+}
+
+func newTransfer(p Parcel, file io.ReaderAt) *transfer {
+	return &transfer{Parcel: p, file: file, result: make(chan error, 1)}
+}
+
+// A queue decides what a link sends next. It has no clock and no socket.
+type queue struct {
+	ready     []*transfer // with something to send, best first
+	all       map[uint64]*transfer
+	questions []*transfer // go before any bytes, so their answers are back in time
+	withdrawn []uint64
+	begun     map[piece.Hash]bool
+	lastID    uint64
+	turn      int
+	unsent    int64
+}
+
+func newQueue() *queue {
+	return &queue{all: map[uint64]*transfer{}, begun: map[piece.Hash]bool{}}
+}
+
+func (q *queue) add(now stamp, t *transfer) {
+	q.lastID++
+	t.id, t.since = q.lastID, now
+	q.all[t.id] = t
+	q.unsent += t.Size
+	q.begin(t)
+}
+
+func (q *queue) begin(t *transfer) {
+	if q.seek(t, 0); t.Again || q.begun[t.Hash] {
+		t.phase = waiting
+		q.questions = append(q.questions, t)
+		return
+	}
+	q.makeReady(t, fresh)
+}
+
+func (q *queue) makeReady(t *transfer, phase phase) {
+	t.phase = phase
+	at, _ := slices.BinarySearchFunc(q.ready, t, func(a, b *transfer) int {
+		return cmp.Or(a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
+	})
+	q.ready = slices.Insert(q.ready, at, t)
+}
+
+func (q *queue) seek(t *transfer, offset int64) {
+	q.unsent -= offset - t.offset
+	t.offset = offset
+}
+
+func (q *queue) setAside(t *transfer) {
+	is := func(u *transfer) bool { return u == t }
+	q.ready, q.questions = slices.DeleteFunc(q.ready, is), slices.DeleteFunc(q.questions, is)
+	t.phase = waiting
+}
+
+func (q *queue) finish(t *transfer, err error) {
+	if q.all[t.id] != t {
+		return
+	}
+	if t.phase == sending {
+		q.withdrawn = append(q.withdrawn, t.id)
+	}
+	q.setAside(t)
+	q.seek(t, t.Size)
+	delete(q.all, t.id)
+	t.result <- err
+}
+
+func (q *queue) withdraw(t *transfer) { q.finish(t, nil) }
+
+func (q *queue) failAll(err error) {
+	for _, t := range q.all {
+		q.finish(t, err)
+	}
+}
+
+// restart forgets what a broken session's receiver was told.
+func (q *queue) restart() {
+	q.ready, q.questions, q.withdrawn = nil, nil, nil
+	for _, t := range q.all {
+		q.begin(t)
+	}
+}
+
+// hear takes the receiver's answer. It reports whether to try another of the
+// site's gateways, because this one could not store the file.
+func (q *queue) hear(a answer, gateways int) (moveOn bool) {
+	t := q.all[a.Transfer]
+	switch {
+	case t == nil:
+	case a.Verdict == held:
+		q.finish(t, nil)
+	case a.Verdict == resume && a.Offset >= 0 && a.Offset <= t.Size:
+		q.setAside(t)
+		q.seek(t, a.Offset)
+		q.makeReady(t, cleared)
+	case a.Verdict == spoiled:
+		q.finish(t, errSpoiled)
+	case t.refusals+1 < gateways:
+		t.refusals++
+		return true
+	case a.Verdict == full:
+		q.finish(t, store.ErrFull)
+	default:
+		q.finish(t, fmt.Errorf("the receiver could not store it: %s", a.Reason))
+	}
+	return false
+}
+
+func (q *queue) empty() bool { return len(q.ready)+len(q.questions)+len(q.withdrawn) == 0 }
+
+// next makes a batch of about the given weight, or less if the queue runs out.
+func (q *queue) next(now stamp, weight int) *batch {
+	b := new(batch)
+	q.turn++
+	for !q.empty() && len(b.Records) < maxRecords && (len(b.Records) == 0 || b.weight() < weight) {
+		switch {
+		case len(q.withdrawn) > 0:
+			b.Records = append(b.Records, record{Transfer: q.withdrawn[0], Withdraw: true})
+			q.withdrawn = q.withdrawn[1:]
+		case len(q.questions) > 0:
+			question := offerOf(q.questions[0].Parcel)
+			question.Ask = true
+			b.Records = append(b.Records, record{Transfer: q.questions[0].id, Offer: question})
+			q.questions = q.questions[1:]
+		default:
+			q.load(b, q.choose(now), weight-b.weight())
+		}
+	}
+	return b
+}
+
+func (q *queue) choose(now stamp) *transfer {
+	if q.turn%fairTurn == 0 {
+		oldest := slices.MinFunc(q.ready, func(a, b *transfer) int { return cmp.Compare(a.id, b.id) })
+		if now-oldest.since > starvingAfter {
+			return oldest
+		}
+	}
+	return q.ready[0]
+}
+
+// load adds the transfer's next bytes to the batch.
+func (q *queue) load(b *batch, t *transfer, room int) {
+	if t.phase == fresh && q.begun[t.Hash] { // for another owner, while this one waited
+		q.setAside(t)
+		q.begin(t)
+		return
+	}
+	r := record{Transfer: t.id}
+	if t.phase != sending {
+		r.Offer = offerOf(t.Parcel)
+		r.Offer.Offset = t.offset
+	}
+	r.Size = int(min(t.Size-t.offset, int64(max(1, room-r.weight()))))
+	start := len(b.bytes)
+	b.bytes = slices.Grow(b.bytes, r.Size)[:start+r.Size]
+	if n, err := t.file.ReadAt(b.bytes[start:], t.offset); n < r.Size {
+		b.bytes = b.bytes[:start]
+		q.finish(t, fmt.Errorf("%w: %w", errSpoiled, err))
+		return
+	}
+	b.Records = append(b.Records, r)
+	t.phase = sending
+	if q.seek(t, t.offset+int64(r.Size)); t.offset == t.Size {
+		q.setAside(t)
+	}
+	if t.Size >= worthAsking {
+		if len(q.begun) >= maxBegun {
+			clear(q.begun)
+		}
+		q.begun[t.Hash] = true
+	}
+}

@@ -1,0 +1,237 @@
+package wan
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"braid/internal/mesh"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// An end is one node's carrier and store.
+type end struct {
+	*Carrier
+	t testing.TB
+
+	mu      sync.Mutex
+	arrived []Parcel
+}
+
+func newEnd(t testing.TB, m *mesh.Mesh) *end {
+	s, err := store.Open(t.TempDir())
+	must(t, err)
+	e := &end{t: t}
+	e.Carrier = New(m, s, func(p Parcel) {
+		e.mu.Lock()
+		defer e.mu.Unlock()
+		e.arrived = append(e.arrived, p)
+	})
+	t.Cleanup(e.Close)
+	return e
+}
+
+func pair(t *testing.T) (c *meshtest.Cluster, from, to *end) {
+	t.Parallel()
+	c = meshtest.Start(t, "a/0", "b/0")
+	return c, newEnd(t, c.Mesh("a/0")), newEnd(t, c.Mesh("b/0"))
+}
+
+// parcel stores a new file, bound for site b.
+func (e *end) parcel(size int) Parcel {
+	raw := make([]byte, size)
+	_, _ = rand.NewChaCha8(sha256.Sum256([]byte{byte(rand.Int()), byte(rand.Int()), byte(rand.Int()), byte(rand.Int())})).Read(raw)
+	h := store.Hold{Owner: "job", File: piece.File{Hash: sha256.Sum256(raw), Size: int64(size)}}
+	must(e.t, e.store.Put(h, bytes.NewReader(raw)))
+	return Parcel{Hold: h, To: "b"}
+}
+
+func (e *end) start(ctx context.Context, p Parcel) <-chan error {
+	result := make(chan error, 1)
+	go func() { result <- e.Send(ctx, p) }()
+	return result
+}
+
+func (e *end) arrivals() []Parcel {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return slices.Clone(e.arrived)
+}
+
+// crawl gets a parcel well under way, and then all but stops the link.
+func (e *end) crawl(ctx context.Context, p Parcel) <-chan error {
+	e.Cap("b", 200_000)
+	result := e.start(ctx, p)
+	meshtest.Eventually(e.t, "the parcel is under way", func() bool { return e.Stats()["b"].Delivered > 400_000 })
+	e.Cap("b", 20_000)
+	return result
+}
+
+// requireSentOnce lifts the cap, and checks that the parcel's beginning is not sent again.
+func (e *end) requireSentOnce(p Parcel, result <-chan error) {
+	e.t.Helper()
+	e.Cap("b", 0)
+	must(e.t, <-result)
+	meshtest.Eventually(e.t, "all is reported", func() bool { return e.Stats()["b"].Delivered > p.Size*98/100 })
+	if sent := e.Stats()["b"].Delivered; sent > p.Size*102/100 {
+		e.t.Errorf("%d bytes were sent for a file of %d", sent, p.Size)
+	}
+}
+
+func TestParcelsOfEverySizeArriveWhole(t *testing.T) {
+	_, from, to := pair(t)
+	want := map[int64]Parcel{}
+	var results []<-chan error
+	for i := range 60 {
+		p := from.parcel(i * i * i * 7)
+		p.Seq, p.Label, p.Durable, p.Rank = int64(i), []byte{byte(i)}, i%5 == 0, piece.Rank{Priority: i % 3, Deadline: 5, Work: 6, Seq: 7}
+		want[p.Seq] = p
+		results = append(results, from.start(t.Context(), p))
+	}
+	for _, result := range results {
+		must(t, <-result)
+	}
+	got := map[int64]Parcel{}
+	held, _ := to.store.Watch(func(store.Hold, bool) {})
+	for _, p := range to.arrivals() {
+		got[p.Seq] = p
+		if must(t, to.store.Verify(p.Hash)); !slices.Contains(held, p.Hold) {
+			t.Errorf("%v is not held", p.Hold)
+		}
+	}
+	if !reflect.DeepEqual(got, want) {
+		t.Errorf("arrived: %v\nsent: %v", got, want)
+	}
+}
+
+func TestAnUrgentParcelOvertakes(t *testing.T) {
+	_, from, to := pair(t)
+	from.crawl(t.Context(), from.parcel(8<<20))
+	urgent := from.parcel(20_000)
+	urgent.Rank.Priority = 1
+	must(t, from.Send(t.Context(), urgent))
+	if got := to.arrivals(); got[0].Hash != urgent.Hash {
+		t.Errorf("the order of arrival was %v", got)
+	}
+}
+
+func TestAWithdrawnParcelResumes(t *testing.T) {
+	_, from, _ := pair(t)
+	p := from.parcel(8 << 20)
+	ctx, withdraw := context.WithCancel(t.Context())
+	result := from.crawl(ctx, p)
+	withdraw()
+	if err := <-result; !errors.Is(err, context.Canceled) {
+		t.Fatalf("withdrawing gave %v", err)
+	}
+	from.requireSentOnce(p, from.start(t.Context(), p))
+}
+
+func TestAParcelResumesOnANewSession(t *testing.T) {
+	_, from, _ := pair(t)
+	p := from.parcel(8 << 20)
+	result, l := from.crawl(t.Context(), p), from.link("b")
+	l.do(func() { l.lose(l.session, errSilent) })
+	from.requireSentOnce(p, result)
+}
+
+func TestAFileThatIsThereIsNotSentAgain(t *testing.T) {
+	_, from, to := pair(t)
+	p := from.parcel(1 << 20)
+	file, err := from.store.Open(p.Hash)
+	must(t, err)
+	must(t, errors.Join(to.store.Put(p.Hold, file), file.Close()))
+	p.Owner, p.Durable, p.Again = "second", true, true
+	must(t, from.Send(t.Context(), p))
+	must(t, to.store.Release("job", nil))
+	must(t, to.store.Verify(p.Hash))
+	if sent := from.Stats()["b"].Delivered; sent > 1000 || len(to.arrivals()) == 0 {
+		t.Errorf("%d bytes were sent, and %v arrived", sent, to.arrivals())
+	}
+}
+
+func TestACutLinkFailsItsParcelsAndRecovers(t *testing.T) {
+	c, from, _ := pair(t)
+	p := from.parcel(8 << 20)
+	result := from.crawl(t.Context(), p)
+	c.Cut("a", "b")
+	if err := <-result; !errors.Is(err, ErrDown) {
+		t.Fatalf("a cut gave %v", err)
+	}
+	if err := from.Send(t.Context(), p); !errors.Is(err, ErrDown) || !from.Stats()["b"].Down {
+		t.Fatalf("a link that is down gave %v and %+v", err, from.Stats())
+	}
+	c.Heal()
+	meshtest.Eventually(t, "the link is up", func() bool { return !from.Stats()["b"].Down })
+	from.Cap("b", 0)
+	must(t, from.Send(t.Context(), p))
+}
+
+func TestAnIdleLinkNoticesACut(t *testing.T) {
+	c, from, _ := pair(t)
+	from.Open("b")
+	meshtest.Eventually(t, "the link is open", func() bool { return from.Stats()["b"].RTT > 0 })
+	c.Cut("a", "b")
+	meshtest.Eventually(t, "the link is down", func() bool { return from.Stats()["b"].Down })
+}
+
+func TestAPausedGatewayIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "b/0", "b/1")
+	from, first, second := newEnd(t, c.Mesh("a/0")), newEnd(t, c.Mesh("b/0")), newEnd(t, c.Mesh("b/1"))
+	must(t, from.Send(t.Context(), from.parcel(10)))
+	paused := piece.Node("b/0")
+	if len(first.arrivals()) == 0 {
+		paused, second = "b/1", first
+	}
+	p := from.parcel(2 << 20)
+	result := from.crawl(t.Context(), p)
+	c.Isolate(paused)
+	from.Cap("b", 0)
+	must(t, <-result)
+	must(t, second.store.Verify(p.Hash))
+}
+
+func TestAFileThatIsNotWhatItClaimsIsNeverHeld(t *testing.T) {
+	_, from, to := pair(t)
+	p := from.parcel(1000)
+	p.Size--
+	if err := from.Send(t.Context(), p); !errors.Is(err, errSpoiled) || len(to.arrivals()) > 0 {
+		t.Errorf("a cut-off file gave %v, and %v arrived", err, to.arrivals())
+	}
+	p.Hash[0]++
+	if err := from.Send(t.Context(), p); !errors.Is(err, store.ErrMissing) {
+		t.Errorf("a missing file gave %v", err)
+	}
+}
+
+func TestAFileTooLargeForTheReceiverIsRefused(t *testing.T) {
+	_, from, _ := pair(t)
+	p := from.parcel(8 << 20)
+	p.Size = 1 << 60
+	from.Cap("b", 20_000)
+	if err := from.Send(t.Context(), p); !errors.Is(err, store.ErrFull) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAProbeFindsARate(t *testing.T) {
+	_, from, _ := pair(t)
+	from.Cap("b", 1e6)
+	meshtest.Eventually(t, "a rate is known", func() bool { from.Probe("b"); return from.Stats()["b"].Rate > 0 })
+}
