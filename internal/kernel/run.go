@@ -39,25 +39,22 @@ func (p *Pool) ask(ctx context.Context, req request, each func(*reply) error) (r
 	return rep, err
 }
 
-func (w *worker) run(t *Task) (result Result, err error) {
-	if t.Op == Cut {
-		return cut(t)
-	}
+func (w *worker) withEngine(use func(*engine) error) (err error) {
 	if w.engine != nil && w.engine.tasks >= engineLife {
 		w.engine.db.Close()
 		w.engine = nil
 	}
 	if w.engine == nil {
 		if w.engine, err = w.openEngine(); err != nil {
-			return Result{}, err
+			return err
 		}
 	}
 	w.engine.tasks++
-	result, err = w.engine.run(t)
+	err = use(w.engine)
 	if problem := w.engine.emptyJail(); problem != nil {
-		return Result{}, errorf(Disk, "clean up after a task: %v", problem)
+		return errorf(Disk, "clean up after a task: %v", problem)
 	}
-	return result, w.engine.explain(err)
+	return w.engine.explain(err)
 }
 
 func (e *engine) run(t *Task) (Result, error) {

@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"encoding/gob"
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -11,6 +10,7 @@ import (
 	"syscall"
 
 	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 )
 
@@ -19,15 +19,20 @@ const childVariable = "BRAID_KERNEL_CHILD"
 
 // A request has one field set.
 type request struct {
-	Task       *Task
-	Statement  *statement
-	EndSession bool
+	Task         *Task
+	Statement    *statement
+	Infer        []Source
+	Convert      *Conversion
+	Export, Read *export
+	EndSession   bool
 }
 
 type reply struct {
 	Err     *Error
 	More    bool // another reply follows
 	Rows    [][]string
+	Splits  []Converted
+	Block   *lane.Block
 	Text    string
 	Result  Result
 	Columns []piece.Column
@@ -68,11 +73,12 @@ func inherit(fd int) *os.File {
 
 // A worker is the child's end.
 type worker struct {
-	dir     string
-	memory  int64
-	replies *gob.Encoder
-	session *duck.DB
-	engine  *engine
+	dir      string
+	memory   int64
+	replies  *gob.Encoder
+	session  *duck.DB
+	engine   *engine
+	unlocked *duck.DB
 }
 
 // listen reads on during a task, to see the pipe close when the parent dies.
@@ -95,10 +101,18 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	switch {
 	case req.Statement != nil:
 		err = w.execute(req.Statement, rep)
+	case req.Task != nil && req.Task.Op == Cut:
+		rep.Result, err = cut(req.Task)
 	case req.Task != nil:
-		rep.Result, err = w.run(req.Task)
-	case !req.EndSession:
-		err = errors.New("empty request")
+		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task); return err })
+	case req.Read != nil:
+		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
+	case req.Infer != nil:
+		return w.withClerk(func(c clerk) error { rep.Columns, err = c.infer(req.Infer); return err })
+	case req.Convert != nil:
+		return w.withClerk(func(c clerk) error { rep.Splits, err = c.convert(req.Convert); return err })
+	case req.Export != nil:
+		return w.withClerk(func(c clerk) error { return c.export(req.Export) })
 	}
 	return err
 }

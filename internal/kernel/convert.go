@@ -1,0 +1,231 @@
+package kernel
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"braid/internal/kernel/duck"
+	"braid/internal/piece"
+)
+
+const (
+	// A split of about half a million rows is one short task. Its row groups let
+	// a filter skip most of it.
+	splitRowGroups = 8
+	splitOptions   = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}'"
+	maxSplitBytes  = 128 << 20
+	// maxStatLength keeps long strings out of the ledger.
+	maxStatLength = 48
+)
+
+// A Conversion turns some sources of one partition into splits.
+type Conversion struct {
+	Sources []Source
+	// Columns are the table's. They must include the sources', in types as wide.
+	Columns []piece.Column
+	Dir     string // an empty folder for the splits
+}
+
+// A Converted is one split, not yet named by its hash.
+type Converted struct {
+	Path  string
+	Rows  int64
+	Stats []piece.Stats
+}
+
+// Convert gathers small sources and cuts large ones, keeping the order of rows.
+// No split is empty. Errors name the file, the line or column, and the remedy.
+func (p *Pool) Convert(ctx context.Context, conversion Conversion) ([]Converted, error) {
+	rep, err := p.ask(ctx, request{Convert: &conversion}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return rep.Splits, nil
+}
+
+func (c clerk) convert(v *Conversion) (splits []Converted, err error) {
+	all, err := batches(v.Sources)
+	if err != nil || len(all) == 0 {
+		return nil, err
+	}
+	fixed, err := c.partitionValues(v.Sources)
+	if err != nil {
+		return nil, err
+	}
+	// A split may lack a column, and so one without values is left out.
+	columns := slices.DeleteFunc(slices.Clone(v.Columns), func(c piece.Column) bool { return c.Type == unknownType })
+	if len(columns) == 0 {
+		columns = v.Columns
+	}
+	for i, b := range all {
+		dir := filepath.Join(v.Dir, strconv.Itoa(i))
+		if err := c.writeSplits(b, columns, fixed, dir); err != nil {
+			return nil, blame(b.paths, err, func(path string) error {
+				return c.writeSplits(batch{b.reader, []string{path}}, columns, fixed, dir)
+			})
+		}
+		written, err := c.measureAll(dir, columns)
+		if err != nil {
+			return nil, err
+		}
+		splits = append(splits, written...)
+	}
+	return splits, nil
+}
+
+// partitionValues gives SQL for each of the partition's columns, by its name in lower case.
+func (c clerk) partitionValues(sources []Source) (map[string]string, error) {
+	partition := sources[0].Partition
+	if slices.ContainsFunc(sources, func(s Source) bool { return s.Partition != partition }) {
+		return nil, errorf(Input, "convert %s: its batch spans several partitions", sources[0].Path)
+	}
+	if partition == "" {
+		return nil, nil
+	}
+	query, err := c.readPartitions([]string{partition}, ", hive_types_autocast = false")
+	if err != nil {
+		return nil, err
+	}
+	rows, err := c.db.Texts("SELECT lower(name), value IS NULL, value FROM (" + query + ") UNPIVOT INCLUDE NULLS (value FOR name IN (COLUMNS(*)))")
+	values := map[string]string{}
+	for _, row := range rows {
+		if values[row[0]] = duck.Quote(row[2]); row[1] == "true" {
+			values[row[0]] = "NULL"
+		}
+	}
+	return values, err
+}
+
+func (c clerk) writeSplits(b batch, columns []piece.Column, fixed map[string]string, dir string) error {
+	rows, present, err := c.read(b, slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return fixed[strings.ToLower(c.Name)] != "" }))
+	if err != nil {
+		return err
+	}
+	query := "SELECT " + join(columns, func(_ int, column piece.Column) string {
+		value := "NULL"
+		if find(present, column.Name) >= 0 {
+			value = duck.Name(column.Name)
+		}
+		return Cast(cmp.Or(fixed[strings.ToLower(column.Name)], value), column.Type)
+	}) + " FROM (" + rows + ")"
+	return exactly(columns, func(stored []piece.Column) error {
+		write := func(limit string) error {
+			if err := os.RemoveAll(dir); err != nil {
+				return err
+			}
+			return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), duck.Quote(dir), splitOptions, limit))
+		}
+		// DuckDB takes one limit at a time, and few rows are so wide as to need the second.
+		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", splitRowGroups)); err != nil || largestFile(dir) <= maxSplitBytes {
+			return err
+		}
+		return write(fmt.Sprint("FILE_SIZE_BYTES ", maxSplitBytes/2))
+	})
+}
+
+func largestFile(dir string) (size int64) {
+	entries, _ := os.ReadDir(dir) // measureAll reports what cannot be read
+	for _, entry := range entries {
+		if info, err := entry.Info(); err == nil {
+			size = max(size, info.Size())
+		}
+	}
+	return size
+}
+
+// read is a query for a batch's rows, and its columns. Text is parsed straight
+// into the table's types where those are not what it looks like.
+func (c clerk) read(b batch, columns []piece.Column) (query string, present []piece.Column, err error) {
+	if b.reader == parquetReader && len(columns) > 0 {
+		return readParquet(literally(b.paths), columns), columns, nil
+	}
+	if present, err = describe(c.db, b.query("")); err != nil {
+		return "", nil, err
+	}
+	var differing []piece.Column
+	for i, column := range present {
+		if j := find(columns, column.Name); j >= 0 && column.Type != columns[j].Type && column.Type != unknownType {
+			present[i].Type = columns[j].Type
+			differing = append(differing, present[i])
+		}
+	}
+	spell := func(_ int, c piece.Column) string { return duck.Quote(c.Name) + ": " + duck.Quote(c.Type) }
+	switch {
+	case len(differing) == 0:
+		return b.query(""), present, nil
+	case b.reader == csvReader:
+		return b.query(", types = {" + join(differing, spell) + "}"), present, nil
+	}
+	return b.query(", auto_detect = true, columns = {" + join(present, spell) + "}"), present, nil
+}
+
+func (c clerk) measureAll(dir string, columns []piece.Column) (splits []Converted, err error) {
+	for i := 0; ; i++ {
+		path := filepath.Join(dir, fmt.Sprint(i, ".parquet"))
+		if _, err := os.Stat(path); os.IsNotExist(err) {
+			return splits, nil
+		}
+		split, err := c.measure(path, columns)
+		if err != nil {
+			return nil, err
+		}
+		if split.Rows > 0 {
+			splits = append(splits, split)
+		}
+	}
+}
+
+// extremes is SQL for text that bounds a column, or empty if its type has none.
+func extremes(column piece.Column) string {
+	name := duck.Name(column.Name)
+	switch t := column.Type; {
+	case t == "VARCHAR":
+		return fmt.Sprintf("left(min(%s), %d), if(length(max(%[1]s)) > %[2]d, left(max(%[1]s), %[2]d) || chr(1114111), max(%[1]s))", name, maxStatLength)
+	case t == "FLOAT": // its text must still bound it if the column widens
+		return fmt.Sprintf("min(%s)::DOUBLE, max(%[1]s)::DOUBLE", name)
+	case ordered.MatchString(t):
+		return fmt.Sprintf("min(%s), max(%[1]s)", name)
+	}
+	return ""
+}
+
+var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
+
+func (c clerk) measure(path string, columns []piece.Column) (Converted, error) {
+	paths := literally([]string{path})
+	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
+	query, from := "SELECT count(*)", "FROM read_parquet("+duck.List(paths)+")"
+	for _, column := range columns {
+		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s)", extremes(column), duck.Name(column.Name))
+		from = readParquet(paths, columns)
+	}
+	rows, err := c.db.Texts(query + " " + from)
+	if err != nil {
+		return Converted{}, err
+	}
+	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + duck.List(paths) + ") GROUP BY 1")
+	split := Converted{Path: path, Rows: number(rows[0][0])}
+	for i, column := range columns {
+		row := rows[0][1+4*i:]
+		values := number(row[2])
+		stats := piece.Stats{Column: column.Name, Min: row[0], Max: row[1], Nulls: split.Rows - values, Distinct: min(number(row[3]), values)}
+		if j := slices.IndexFunc(sizes, func(size []string) bool { return size[0] == column.Name }); j >= 0 {
+			stats.Bytes = number(sizes[j][1])
+		}
+		split.Stats = append(split.Stats, stats)
+	}
+	return split, err
+}
+
+// number reads a count that DuckDB wrote.
+func number(text string) int64 {
+	n, _ := strconv.ParseInt(text, 10, 64)
+	return n
+}

@@ -1,0 +1,97 @@
+package kernel
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+// A Format is a kind of file that Export writes.
+type Format string
+
+// The formats. CSV has a header line.
+const (
+	Parquet   Format = "parquet"
+	CSV       Format = "csv"
+	JSONLines Format = "jsonl"
+)
+
+// An export is a job's published parts, in order, and where they go.
+type export struct {
+	Parts   []string
+	Columns []piece.Column
+	Format  Format
+	Path    string
+}
+
+// Export writes the rows of one or more published parts as one file.
+func (p *Pool) Export(ctx context.Context, parts []string, columns []piece.Column, format Format, path string) error {
+	_, err := p.ask(ctx, request{Export: &export{parts, columns, format, path}}, nil)
+	return err
+}
+
+// Read calls each for the rows of one or more published parts, in order. A value
+// is its column's type cast to VARCHAR, or nil for NULL. It holds a slot meanwhile.
+func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column, each func(row []*string) error) error {
+	_, err := p.ask(ctx, request{Read: &export{Parts: parts, Columns: columns}}, func(rep *reply) error {
+		for i := range rep.Block.Rows {
+			row := make([]*string, len(columns))
+			for c := range row {
+				if !rep.Block.Lanes[2*c].Set(i) {
+					row[c] = new(string(rep.Block.Lanes[2*c+1].At(i)))
+				}
+			}
+			if err := each(row); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// readParts goes by position, as a job's columns may share a name.
+func readParts(paths []string, columns []piece.Column) string {
+	return shaped(columns, "FROM read_parquet("+duck.List(paths)+", hive_partitioning = false, union_by_name = true)")
+}
+
+func (c clerk) export(x *export) error {
+	path, err := filepath.Abs(x.Path)
+	if err != nil {
+		return err
+	}
+	write := func(columns []piece.Column, options string) error {
+		return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", readParts(literally(x.Parts), columns), duck.Quote(path), options))
+	}
+	switch x.Format {
+	case Parquet:
+		return exactly(x.Columns, func(stored []piece.Column) error { return write(stored, "FORMAT parquet, COMPRESSION zstd") })
+	case CSV:
+		return write(x.Columns, "FORMAT csv, HEADER true")
+	case JSONLines:
+		return write(x.Columns, "FORMAT json")
+	}
+	return errorf(Query, "cannot write %q; choose %s, %s or %s", x.Format, Parquet, CSV, JSONLines)
+}
+
+// read sends the rows as text, a chunk at a time.
+func (e *engine) read(x *export, send func(reply) error) error {
+	parts, err := e.admit(x.Parts)
+	if err != nil {
+		return err
+	}
+	types, err := e.db.Types(slices.Repeat([]string{"VARCHAR"}, len(x.Columns)))
+	if err != nil {
+		return err
+	}
+	block := lane.NewBlock(duck.Kinds(types...))
+	return e.db.Stream("SELECT COLUMNS(*)::VARCHAR FROM ("+readParts(parts, x.Columns)+")", nil, types, block, func() error {
+		defer block.Reset()
+		return send(reply{More: true, Block: block})
+	})
+}

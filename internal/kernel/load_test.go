@@ -1,0 +1,129 @@
+package kernel
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"braid/internal/kernel/duck"
+	"braid/internal/piece"
+)
+
+// source writes a file, from text or from a query.
+func (r *rig) source(name, content string) Source {
+	r.Helper()
+	path := filepath.Join(r.dir, name)
+	check(r, os.MkdirAll(filepath.Dir(path), 0o700))
+	if strings.HasPrefix(content, "SELECT") {
+		check(r, r.db.Exec(fmt.Sprintf("COPY (%s) TO '%s'", content, path)))
+	} else {
+		check(r, os.WriteFile(path, []byte(content), 0o600))
+	}
+	partition, _ := filepath.Split(name)
+	return Source{path, strings.TrimSuffix(partition, "/")}
+}
+
+func (r *rig) load(batches ...[]Source) (columns []piece.Column, splits []Converted, err error) {
+	var all []Source
+	for _, batch := range batches {
+		all = append(all, batch...)
+	}
+	if columns, err = r.pool.Infer(r.Context(), all); err != nil {
+		return nil, nil, err
+	}
+	for _, batch := range batches {
+		some, err := r.pool.Convert(r.Context(), Conversion{batch, columns, r.folder()})
+		if err != nil {
+			return nil, nil, err
+		}
+		splits = append(splits, some...)
+	}
+	return columns, splits, nil
+}
+
+func TestLoadEqualsDuckDBReadingByName(t *testing.T) {
+	r := newRig(t, Config{})
+	first := []Source{
+		r.source("day=2027-01-04/at=a%20b/1.csv", "n,gap,on,code\n1,,13/02/2020,1.50\n"),
+		r.source("day=2027-01-04/at=a%20b/[2].jsonl", `{"n": 2, "s": {"x": 1}, "never": null, "t": "2020-01-01"}`),
+		r.source("day=2027-01-04/at=a%20b/3.parquet", "SELECT 3::TINYINT AS n, 'x' AS day"),
+	}
+	second := []Source{
+		r.source("day=__HIVE_DEFAULT_PARTITION__/at=7/4.csv.gz", "SELECT 4.5 AS n, 5 AS gap, 'x' AS code"),
+		r.source("day=__HIVE_DEFAULT_PARTITION__/at=7/5.jsonl.zst", "SELECT 5 AS n, {y: 'z'} AS s, 'soon' AS t"),
+	}
+	columns, splits, err := r.load(first, second, []Source{r.source("day=2027-01-05/at=7/empty.csv", ""), r.source("day=2027-01-05/at=7/head.csv", "n\n")})
+	check(t, err)
+	var files []string
+	for _, split := range splits {
+		files = append(files, split.Path)
+	}
+	whole := fmt.Sprintf(`FROM read_csv('%s/*/*/[14].csv*', union_by_name = true) UNION ALL BY NAME
+		FROM read_json('%[1]s/*/*/*.jsonl*', union_by_name = true) UNION ALL BY NAME FROM read_parquet('%[1]s/*/at*/*.parquet')`, r.dir)
+	for _, want := range r.columns(whole) {
+		equal(t, columns[find(columns, want.Name)], want)
+		const values = "SELECT %s FROM (%s) ORDER BY n"
+		equal(t, r.rows(values, duck.Name(want.Name), readParquet(files, columns)), r.rows(values, duck.Name(want.Name), whole))
+	}
+}
+
+func TestLargeSourceIsCutInOrder(t *testing.T) {
+	r := newRig(t, Config{})
+	_, splits, err := r.load([]Source{r.source("big.parquet", "SELECT range AS i, nullif(repeat('z', 60 * (range % 2)), '') AS s, [1] AS l FROM range(1200000)")})
+	check(t, err)
+	equal(t, len(splits), 3)
+	var rows int64
+	for _, split := range splits {
+		i, s := split.Stats[0], split.Stats[1]
+		equal(t, []int64{number(i.Min), number(i.Max) + 1, s.Nulls}, []int64{rows, rows + split.Rows, split.Rows / 2})
+		if value := strings.Repeat("z", 60); s.Min > value || s.Max < value || len(s.Max) > 60 || i.Bytes == 0 || len(split.Stats) != 2 {
+			t.Errorf("stats %v", split.Stats)
+		}
+		rows += split.Rows
+	}
+	equal(t, rows, int64(1200000))
+}
+
+func TestBadSourceIsNamed(t *testing.T) {
+	r := newRig(t, Config{})
+	good := r.source("good.csv", "a,b\n1,2\n")
+	for name, c := range map[string]struct{ content, want string }{
+		"late.csv":    {"a,b\n" + strings.Repeat("1,2\n", 30000) + "1,oops\n", `Line: 30002; Original Line: 1,oops; Error when converting column "b"`},
+		"short.csv":   {"a,b\n" + strings.Repeat("1,2\n", 30000) + "1\n", "Line: 30002"},
+		"bad.jsonl":   {"{\"a\": 1}\n{\"a\": }\n", "Malformed JSON"},
+		"bad.parquet": {"this is no Parquet file", "magic bytes"},
+		"bad.csv.gz":  {"a,b\n1,2\n3,4\n5,6\n", "GZIP"},
+		"notes.txt":   {"hello", "unknown format"},
+	} {
+		bad := r.source(name, c.content)
+		_, _, err := r.load([]Source{good, bad})
+		if ClassOf(err) != Input || !strings.HasPrefix(err.Error(), bad.Path+": ") || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("%s: got %v, want %s", name, err, c.want)
+		}
+	}
+}
+
+func TestExportAndReadGiveTheJobsTypes(t *testing.T) {
+	r := newRig(t, Config{})
+	small := r.literal("SELECT 1::HUGEINT AS a, '' AS a, INTERVAL 2000 HOURS AS i")
+	large := r.literal("SELECT 1::HUGEINT << 126 | (1::HUGEINT << 125) AS a, NULL::VARCHAR AS a, INTERVAL 1 DAY AS i")
+	parts := paths(r.through(small, true), r.through(large, true))
+	const huge = "127605887595351923798765477786913079296"
+	var got [][]*string
+	check(t, r.pool.Read(t.Context(), parts, small.Columns, func(row []*string) error {
+		got = append(got, row)
+		return nil
+	}))
+	equal(t, got, [][]*string{{new("1"), new(""), new("2000:00:00")}, {new(huge), nil, new("1 day")}})
+	for _, format := range []Format{CSV, Parquet, JSONLines} {
+		path := filepath.Join(r.dir, "out."+string(format))
+		check(t, r.pool.Export(t.Context(), parts, small.Columns, format, path))
+		if format == Parquet {
+			equal(t, r.rows("SELECT #1, i FROM '%s'", path), [][]string{{"1", "2000:00:00"}, {huge, "1 day"}})
+		} else if text := string(r.read(path)); !strings.Contains(text, huge) || !strings.Contains(text, "2000:00:00") {
+			t.Errorf("%s: got %s", format, text)
+		}
+	}
+}
