@@ -1,0 +1,226 @@
+package voter
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/rpc"
+	"net/url"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3rpc"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"google.golang.org/grpc"
+
+	"braid/internal/piece"
+)
+
+const (
+	childEnv     = "BRAID_LEDGER_CHILD"
+	peerSocket   = "peer:0"
+	clientSocket = "client:0"
+
+	// A leader's death costs 3 to 6 s. Shorter timeouts caused elections on a
+	// saturated link.
+	heartbeat     = 300 * time.Millisecond
+	electionBeats = 10
+
+	maxRequest = 8 << 20
+	// Past revisions serve only reads in progress and watches that reconnect.
+	keptRevisions = "5000"
+	changeTimeout = 10 * time.Second
+)
+
+// childOrders is what a child is told at its start.
+type childOrders struct {
+	Dir       string
+	Self      Member
+	Roll      Roll
+	Heartbeat time.Duration
+}
+
+// RunChildIfAsked must come first in main and in TestMain. In a process that a
+// node started to run its etcd member, it never returns.
+func RunChildIfAsked() {
+	text := os.Getenv(childEnv)
+	if text == "" {
+		return
+	}
+	// A signal to the whole group is for the parent, which then ends the child.
+	signal.Ignore(os.Interrupt, syscall.SIGTERM)
+	fmt.Fprintln(os.Stderr, runChild(text))
+	os.Exit(1)
+}
+
+func runChild(text string) error {
+	var orders childOrders
+	if err := json.Unmarshal([]byte(text), &orders); err != nil {
+		return err
+	}
+	control := &Control{started: make(chan struct{})}
+	calls := rpc.NewServer()
+	if err := calls.Register(control); err != nil {
+		return err
+	}
+	go calls.ServeConn(pipes{orphanReader{os.Stdin}, os.Stdout})
+
+	wal.SegmentSizeBytes = 8 << 20 // etcd would set aside twice 64 MB
+	etcd, err := embed.StartEtcd(orders.config())
+	if err != nil {
+		return err
+	}
+	control.server = etcd.Server
+	close(control.started)
+	failed := make(chan error, 1)
+	go func() { failed <- serveClients(etcd.Server) }()
+	select {
+	case err = <-failed:
+	case err = <-etcd.Err():
+	case <-etcd.Server.StopNotify():
+		err = fmt.Errorf("etcd stopped itself")
+	}
+	return err
+}
+
+// orphanReader ends the process when its parent is gone. Every write that etcd
+// has acknowledged is synced, so there is nothing to close.
+type orphanReader struct{ io.Reader }
+
+func (r orphanReader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if err != nil {
+		os.Exit(0)
+	}
+	return n, nil
+}
+
+type pipes struct {
+	io.Reader
+	io.WriteCloser
+}
+
+func (o childOrders) config() *embed.Config {
+	cfg := embed.NewConfig()
+	cfg.Name, cfg.Dir = o.Self.name(), o.Dir
+	cfg.ListenPeerUrls = []url.URL{{Scheme: "unix", Host: peerSocket}}
+	cfg.AdvertisePeerUrls = []url.URL{{Scheme: "unix", Host: o.Self.Seat.socket()}}
+	cfg.ListenClientUrls = []url.URL{}
+	cfg.AdvertiseClientUrls = []url.URL{{Scheme: "unix", Host: clientSocket}}
+	var peers []string
+	for _, m := range o.Roll.Members {
+		peers = append(peers, m.name()+"="+m.Seat.url())
+	}
+	cfg.InitialCluster = strings.Join(peers, ",")
+	if o.Roll.Index > 0 {
+		cfg.ClusterState = embed.ClusterStateFlagExisting
+	}
+	cfg.TickMs = uint(o.Heartbeat.Milliseconds())
+	cfg.ElectionMs = cfg.TickMs * electionBeats
+	// The steward judges which changes are safe. Etcd's own check refuses to
+	// replace one member while another is down.
+	cfg.StrictReconfigCheck = false
+	cfg.MaxLearners = 2 * piece.MaxShares
+	cfg.MaxRequestBytes, cfg.MaxTxnOps = maxRequest, 1<<16
+	cfg.QuotaBackendBytes = 8 << 30
+	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 2000, 2000
+	cfg.WarningApplyDuration = time.Minute
+	cfg.LogLevel = "error"
+	return cfg
+}
+
+// serveClients waits until the member has applied a write of its own, and so has
+// caught up. It leaves out etcd's interceptors, which let learners only read.
+func serveClients(s *etcdserver.EtcdServer) error {
+	<-s.ReadyNotify()
+	listener, err := net.Listen("unix", clientSocket)
+	if err != nil {
+		return err
+	}
+	server := grpc.NewServer(grpc.MaxRecvMsgSize(2 * maxRequest))
+	pb.RegisterKVServer(server, v3rpc.NewQuotaKVServer(s))
+	pb.RegisterWatchServer(server, v3rpc.NewWatchServer(s))
+	return server.Serve(listener)
+}
+
+// Control answers the parent. It and its messages are exported for net/rpc.
+type Control struct {
+	server  *etcdserver.EtcdServer
+	started chan struct{}
+}
+
+// A Report is what a child knows.
+type Report struct {
+	Roll        Roll
+	Ready       bool
+	Led, Leader bool
+}
+
+// Report waits until etcd has made or read its log.
+func (c *Control) Report(_ struct{}, r *Report) error {
+	<-c.started
+	select {
+	case <-c.server.ReadyNotify():
+		r.Ready = true
+	default:
+	}
+	r.Led, r.Leader = c.server.Leader() != 0, c.server.Leader() == c.server.MemberID()
+	// Read first, so that the members are never older than the index.
+	index := c.server.AppliedIndex()
+	var members []Member
+	for _, m := range c.server.Cluster().Members() {
+		member, err := parseName(m.Name)
+		if err != nil {
+			return err
+		}
+		member.Learner = m.IsLearner
+		members = append(members, member)
+	}
+	r.Roll = newRoll(index, members)
+	return nil
+}
+
+// Change makes one change of membership.
+func (c *Control) Change(step Step, r *Report) (err error) {
+	<-c.started
+	ctx, cancel := context.WithTimeout(context.Background(), changeTimeout)
+	defer cancel()
+	var id uint64
+	for _, m := range c.server.Cluster().Members() {
+		if m.Name == step.Member.name() {
+			id = uint64(m.ID)
+		}
+	}
+	switch step.Act {
+	case add:
+		now := time.Now()
+		urls := types.MustNewURLs([]string{step.Member.Seat.url()})
+		_, err = c.server.AddMember(ctx, *membership.NewMemberAsLearner(step.Member.name(), urls, "", &now))
+	case promote:
+		_, err = c.server.PromoteMember(ctx, id)
+	case remove:
+		_, err = c.server.RemoveMember(ctx, id)
+	}
+	if err != nil {
+		return err
+	}
+	committed := c.server.CommittedIndex()
+	err = c.Report(struct{}{}, r)
+	// Etcd answers just before it counts the change as applied.
+	for r.Roll.Index < committed && err == nil && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+		err = c.Report(struct{}{}, r)
+	}
+	return err
+}

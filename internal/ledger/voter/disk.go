@@ -1,0 +1,175 @@
+package voter
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// In the ledger's folder:
+const (
+	seatFile  = "seat.json" // without it the node holds no seat
+	marksFile = "marks"
+	etcdDir   = "etcd"
+	socketDir = "run"
+)
+
+// MemoFile, in the folder that outlives the data, repeats the node's own mark.
+const MemoFile = "ledger-mark"
+
+const diskVersion = 1
+
+var errVersion = errors.New("was written by another release of braid: run that release, or empty the folder if other voters are up")
+
+// seated is the content of the seat file.
+type seated struct {
+	Version int
+	// Seat is 0 in a founder's file until its first start.
+	Seat Seat
+	Roll Roll
+}
+
+// Found lets the node that owns the folder start a new ledger with the other
+// founders. Nothing else does, so a voter with a wiped disk never starts one.
+func Found(dir string, founders []piece.Node) error {
+	if _, err := os.Stat(filepath.Join(dir, seatFile)); err == nil {
+		return fmt.Errorf("found a ledger in %s: there is one already", dir)
+	}
+	return writeSeat(dir, 0, foundingRoll(founders))
+}
+
+func readSeat(dir string, self piece.Node) (Seat, Roll, error) {
+	path := filepath.Join(dir, seatFile)
+	var s seated
+	text, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(text, &s)
+	}
+	if err == nil && s.Version != diskVersion {
+		err = errVersion
+	}
+	if err != nil {
+		return 0, Roll{}, fmt.Errorf("%s: %w", path, err)
+	}
+	for _, m := range s.Roll.Members {
+		if m.Node == self && (s.Seat == 0 || s.Seat == m.Seat) {
+			return m.Seat, s.Roll, nil
+		}
+	}
+	return 0, s.Roll, nil
+}
+
+func writeSeat(dir string, seat Seat, roll Roll) error {
+	text, err := json.Marshal(seated{diskVersion, seat, roll})
+	if err == nil {
+		err = os.MkdirAll(dir, 0o700)
+	}
+	if err == nil {
+		err = replace(filepath.Join(dir, seatFile), text)
+	}
+	if err == nil {
+		err = syncDir(filepath.Dir(dir))
+	}
+	if err != nil {
+		return fmt.Errorf("record the ledger's voters: %w", err)
+	}
+	return nil
+}
+
+func replace(path string, content []byte) error {
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(content)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(f.Name(), path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+func syncDir(dir string) error {
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+// vacate forgets the seat first, so that a crash leaves no seat with half a log.
+func vacate(dir string) error {
+	if err := os.Remove(filepath.Join(dir, seatFile)); errors.Is(err, os.ErrNotExist) {
+		return os.RemoveAll(dir)
+	} else if err != nil {
+		return err
+	}
+	if err := syncDir(dir); err != nil {
+		return err
+	}
+	return os.RemoveAll(dir)
+}
+
+// marks hold the highest count known of each seat. A running member raises its
+// own on its disk first, and only then tells others. So a disk with a lower
+// count than anyone remembers is an old copy.
+type marks map[Seat]uint64
+
+const (
+	// The file is one sector, which a disk writes whole or not at all.
+	marksSize = 512
+	markSize  = 16
+)
+
+func (m marks) encode() []byte {
+	b := make([]byte, 4, marksSize)
+	for _, seat := range slices.Sorted(maps.Keys(m)) {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(seat)), m[seat])
+	}
+	b = b[:marksSize]
+	binary.BigEndian.PutUint32(b, crc32.ChecksumIEEE(b[4:]))
+	return b
+}
+
+// decodeMarks gives none for a damaged file, which can only make a disk seem older.
+func decodeMarks(b []byte) marks {
+	m := marks{}
+	if len(b) != marksSize || binary.BigEndian.Uint32(b) != crc32.ChecksumIEEE(b[4:]) {
+		return m
+	}
+	for b = b[4:]; len(b) >= markSize && binary.BigEndian.Uint64(b) != 0; b = b[markSize:] {
+		m[Seat(binary.BigEndian.Uint64(b))] = binary.BigEndian.Uint64(b[8:])
+	}
+	return m
+}
+
+func readMarks(path string) marks {
+	b, _ := os.ReadFile(path) // absent is the same as none
+	return decodeMarks(b)
+}
+
+// writeMarks overwrites in place, which costs a slow disk one write.
+func writeMarks(path string, m marks, durable bool) error {
+	_, missing := os.Stat(path)
+	if missing != nil && durable {
+		return replace(path, m.encode())
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(m.encode()); err == nil && durable {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}

@@ -1,0 +1,83 @@
+package voter
+
+import (
+	"bufio"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/rpc"
+	"os"
+	"os/exec"
+)
+
+// A process is the parent's handle on a child. Etcd panics in goroutines of its
+// own, for instance on a damaged log, and must not take the node with it.
+type process struct {
+	calls *rpc.Client
+	stop  func()
+	ended chan struct{}
+}
+
+func startProcess(orders childOrders, workDir string, log *slog.Logger) (*process, error) {
+	self, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	text, err := json.Marshal(orders)
+	if err != nil {
+		return nil, err
+	}
+	cmd := exec.Command(self)
+	cmd.Args = append(cmd.Args, "ledger-member") // for ps
+	cmd.Dir, cmd.Env = workDir, append(os.Environ(), childEnv+"="+string(text))
+	in, errIn := cmd.StdinPipe()
+	out, errOut := cmd.StdoutPipe()
+	complaints, errComplaints := cmd.StderrPipe()
+	for _, err := range []error{errIn, errOut, errComplaints} {
+		if err != nil {
+			return nil, err
+		}
+	}
+	if err := cmd.Start(); err != nil {
+		return nil, fmt.Errorf("start the ledger's process: %w", err)
+	}
+	p := &process{calls: rpc.NewClient(pipes{out, in}), ended: make(chan struct{})}
+	p.stop = func() {
+		_ = cmd.Process.Kill() // it may have ended already
+		<-p.ended
+	}
+	go func() {
+		defer close(p.ended)
+		relay(complaints, log)
+		log.Debug("ledger: member ended", "how", cmd.Wait())
+	}()
+	return p, nil
+}
+
+// relay logs the child's errors until it ends.
+func relay(complaints io.Reader, log *slog.Logger) {
+	for lines := bufio.NewReader(complaints); ; {
+		line, _, err := lines.ReadLine()
+		if err != nil {
+			return
+		}
+		var entry struct{ Level, Msg, Error string }
+		if json.Unmarshal(line, &entry) != nil {
+			log.Warn("ledger: etcd says", "line", string(line))
+		} else {
+			log.Info("ledger: etcd says", "level", entry.Level, "what", entry.Msg, "err", entry.Error)
+		}
+	}
+}
+
+func (p *process) call(ctx context.Context, method string, arg any) (Report, error) {
+	report := new(Report)
+	select {
+	case call := <-p.calls.Go("Control."+method, arg, report, nil).Done:
+		return *report, call.Error
+	case <-ctx.Done():
+		return Report{}, ctx.Err()
+	}
+}

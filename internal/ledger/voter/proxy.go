@@ -1,0 +1,226 @@
+package voter
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"braid/internal/mesh"
+)
+
+const (
+	peerService   = "ledger.peer"
+	clientService = "ledger.client"
+
+	dialTimeout = 4 * time.Second
+	// Etcd redials ten times a second, which would fill a slow link with handshakes.
+	redialPause = 250 * time.Millisecond
+	// A silent connection is broken after twice this.
+	pingPause = 4 * time.Second
+)
+
+// A proxy joins a child's Unix sockets to the mesh. Etcd cannot be given a
+// dialer, so each other member has a socket here that leads to it.
+type proxy struct {
+	mesh    *mesh.Mesh
+	self    Seat
+	dir     *os.File
+	inbound *http.Server
+	clients net.Listener
+	routes  map[Seat]io.Closer
+}
+
+func startProxy(m *mesh.Mesh, self Seat, dir string) (*proxy, error) {
+	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
+		return nil, err
+	}
+	d, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	p := &proxy{mesh: m, self: self, dir: d, routes: map[Seat]io.Closer{}, clients: m.Listen(clientService)}
+	toChild := forward(self, &http.Transport{
+		DisableKeepAlives: true, // etcd closes idle connections without warning
+		DialContext:       func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", p.path(peerSocket)) },
+	})
+	p.inbound = serve(m.Listen(peerService), onlyHTTP2(), func(w http.ResponseWriter, r *http.Request) {
+		// Etcd would tell the sender of a message for an earlier seat on this
+		// node that the sender itself had been removed, and it would stop.
+		if r.Host != self.socket() {
+			panic(http.ErrAbortHandler)
+		}
+		toChild.ServeHTTP(w, r)
+	})
+	go p.spliceClients()
+	return p, nil
+}
+
+// path gets round the limit on the length of a socket's name.
+func (p *proxy) path(socket string) string {
+	if path := filepath.Join(p.dir.Name(), socket); len(path) < 100 {
+		return path
+	}
+	return fmt.Sprintf("/proc/self/fd/%d/%s", p.dir.Fd(), socket)
+}
+
+func onlyHTTP2() *http.Protocols {
+	var p http.Protocols
+	p.SetUnencryptedHTTP2(true) // TLS is below, in the mesh
+	return &p
+}
+
+var quiet = log.New(io.Discard, "", 0)
+
+func serve(listener net.Listener, protocols *http.Protocols, handle http.HandlerFunc) *http.Server {
+	server := &http.Server{Handler: handle, Protocols: protocols, ErrorLog: quiet, ReadHeaderTimeout: time.Minute}
+	go server.Serve(listener) //nolint:errcheck // it ends only by Close
+	return server
+}
+
+func forward(to Seat, via http.RoundTripper) *httputil.ReverseProxy {
+	return &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", to.socket(), to.socket()
+		},
+		Transport:     via,
+		FlushInterval: -1,
+		ErrorLog:      quiet,
+		// Etcd gives meanings of its own to status codes.
+		ErrorHandler: func(http.ResponseWriter, *http.Request, error) { panic(http.ErrAbortHandler) },
+	}
+}
+
+// route keeps one socket for each other member of the roll.
+func (p *proxy) route(roll Roll) error {
+	for seat, route := range p.routes {
+		if !roll.has(seat) {
+			delete(p.routes, seat)
+			_ = route.Close() // the member is gone
+		}
+	}
+	for _, m := range roll.Members {
+		if m.Seat == p.self || p.routes[m.Seat] != nil {
+			continue
+		}
+		listener, err := net.Listen("unix", p.path(m.Seat.socket()))
+		if err != nil {
+			return err
+		}
+		p.routes[m.Seat] = p.newRoute(m, listener)
+	}
+	return nil
+}
+
+// A route has two connections, so that heartbeats never queue behind entries.
+type route struct {
+	server       *http.Server
+	urgent, bulk *dialer
+}
+
+func (p *proxy) newRoute(to Member, listener net.Listener) route {
+	r := route{urgent: &dialer{mesh: p.mesh, to: to}, bulk: &dialer{mesh: p.mesh, to: to}}
+	urgent, bulk := forward(to.Seat, r.urgent.transport()), forward(to.Seat, r.bulk.transport())
+	r.server = serve(listener, nil, func(w http.ResponseWriter, req *http.Request) {
+		switch path := req.URL.Path; {
+		case path == rafthttp.ProbingPrefix: // only for etcd's metrics, and not worth a link's bytes
+			_ = json.NewEncoder(w).Encode(map[string]any{"OK": true, "Now": time.Now()})
+		case path == rafthttp.RaftSnapshotPrefix, strings.HasPrefix(path, rafthttp.RaftStreamPrefix+"/msgapp"):
+			bulk.ServeHTTP(w, req)
+		default:
+			urgent.ServeHTTP(w, req)
+		}
+	})
+	return r
+}
+
+func (r route) Close() error { return errors.Join(r.server.Close(), r.urgent.Close(), r.bulk.Close()) }
+
+// A dialer makes one connection to a member at a time.
+type dialer struct {
+	mesh *mesh.Mesh
+	to   Member
+
+	mu     sync.Mutex
+	last   net.Conn
+	failed time.Time
+	closed bool
+}
+
+func (d *dialer) transport() *http.Transport {
+	return &http.Transport{
+		Protocols:          onlyHTTP2(),
+		HTTP2:              &http.HTTP2Config{SendPingTimeout: pingPause, PingTimeout: pingPause},
+		MaxConnsPerHost:    1,
+		DisableCompression: true,
+		DialContext:        d.dial,
+	}
+}
+
+func (d *dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
+	d.mu.Lock()
+	resting := d.closed || time.Since(d.failed) < redialPause
+	d.mu.Unlock()
+	if resting {
+		return nil, mesh.ErrUnreachable
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := d.mesh.Dial(ctx, d.to.Node, peerService)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.last = conn; err != nil {
+		d.failed = time.Now()
+	} else if d.closed {
+		return nil, errors.Join(net.ErrClosed, conn.Close())
+	}
+	return conn, err
+}
+
+func (d *dialer) Close() error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.closed = true; d.last != nil {
+		return d.last.Close()
+	}
+	return nil
+}
+
+// spliceClients passes clients to the child. Its end breaks their connections.
+func (p *proxy) spliceClients() {
+	for {
+		client, err := p.clients.Accept()
+		if err != nil {
+			return
+		}
+		go func() {
+			defer client.Close()
+			child, err := net.Dial("unix", p.path(clientSocket))
+			if err != nil {
+				return
+			}
+			go func() {
+				defer child.Close()
+				_, _ = io.Copy(child, client) // either side's end is the end
+			}()
+			_, _ = io.Copy(client, child)
+		}()
+	}
+}
+
+func (p *proxy) close() {
+	_ = p.route(Roll{}) // only closes
+	_ = errors.Join(p.inbound.Close(), p.clients.Close(), p.dir.Close())
+}

@@ -1,0 +1,117 @@
+package voter
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+)
+
+const (
+	// A member that is silent for deadAfter is replaced from its own site. One
+	// that comes back before its successor has caught up keeps its seat.
+	deadAfter = 5 * time.Second
+	// After lostAfter, a learner at another site takes its vote.
+	lostAfter = time.Minute
+	// Catching up may take long on a slow link, but not for ever.
+	stuckAfter = 15 * time.Minute
+)
+
+type act int
+
+const (
+	add act = iota + 1
+	promote
+	remove
+)
+
+func (a act) String() string { return [...]string{"", "add", "promote", "remove"}[a] }
+
+// A Step is one change of membership. Etcd makes one at a time.
+type Step struct {
+	Act    act
+	Member Member
+}
+
+// health is what the leader knows of a member.
+type health struct {
+	Standing
+	For    time.Duration // in this phase
+	Leader bool
+}
+
+func (h health) gone() bool {
+	switch h.Phase {
+	case Silent:
+		return h.For >= deadAfter
+	case Checking, Learning:
+		return h.For >= stuckAfter
+	}
+	return h.Phase != Serving
+}
+
+func (h health) lost() bool { return h.gone() && h.For >= lostAfter }
+
+// prefer sorts members by the first of the traits that tells them apart.
+func prefer(members []health, traits func(health) []bool) []health {
+	return slices.SortedStableFunc(slices.Values(members), func(a, b health) int {
+		return slices.CompareFunc(traits(a), traits(b), func(x, y bool) int { return cmp.Compare(rank(x), rank(y)) })
+	})
+}
+
+func rank(good bool) int {
+	if good {
+		return 0
+	}
+	return 1
+}
+
+// seating decides the next change, if one is due, and which sites lack a live
+// member. It never takes a live voter away while another is in doubt, and never
+// removes a dead one before its successor can vote.
+func seating(sites []piece.Site, members []health) (step Step, short []piece.Site) {
+	quota := perSite(len(sites))
+	kept, live := keep(sites, members, quota)
+	for _, site := range sites {
+		if live[site] < quota {
+			short = append(short, site)
+		}
+	}
+	able := slices.DeleteFunc(slices.Clone(kept), func(h health) bool { return h.Learner && h.Phase != Serving })
+	able = prefer(able, func(h health) []bool { return []bool{h.Leader, !h.lost(), !h.Learner, !h.gone()} })
+	voters := able[:votersAmong(len(able))]
+	calm := !slices.ContainsFunc(members, func(h health) bool { return !h.Learner && h.Phase != Serving })
+
+	first := func(act act, among []health, due func(health) bool) {
+		if i := slices.IndexFunc(among, due); i >= 0 && step.Act == 0 {
+			step = Step{act, among[i].Member}
+		}
+	}
+	first(remove, members, func(h health) bool { return !h.Learner && h.gone() && !slices.Contains(voters, h) })
+	first(promote, voters, func(h health) bool { return h.Learner })
+	first(remove, members, func(h health) bool { return !h.Learner && calm && !slices.Contains(voters, h) })
+	first(remove, members, func(h health) bool {
+		surplus := !slices.Contains(kept, h) && (h.gone() || live[h.Node.Site()] > quota)
+		return h.Learner && (surplus || h.Phase == Vacant || h.Phase == Unfit)
+	})
+	return step, short
+}
+
+// keep picks each site's best members, and counts its live ones.
+func keep(sites []piece.Site, members []health, quota int) (kept []health, live map[piece.Site]int) {
+	live, taken := map[piece.Site]int{}, map[piece.Site]int{}
+	for _, h := range prefer(members, func(h health) []bool {
+		return []bool{h.Leader, !h.gone() && (!h.Learner || h.Phase == Serving), !h.Learner, !h.gone()}
+	}) {
+		site := h.Node.Site()
+		if !h.gone() {
+			live[site]++
+		}
+		if retired := h.gone() && !slices.Contains(sites, site); !retired && taken[site] < quota {
+			kept = append(kept, h)
+			taken[site]++
+		}
+	}
+	return kept, live
+}

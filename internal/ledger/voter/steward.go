@@ -1,0 +1,108 @@
+package voter
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+// A node that could not hold a seat is not asked again for so long.
+const inviteAgainAfter = 10 * time.Second
+
+// A steward does what seating says, for as long as its member leads.
+type steward struct {
+	*tenure
+	child   *process
+	since   map[Seat]phaseStart
+	invited map[piece.Node]time.Time
+}
+
+type phaseStart struct {
+	phase Phase
+	at    time.Time
+}
+
+func newSteward(t *tenure, child *process) *steward {
+	return &steward{tenure: t, child: child, invited: map[piece.Node]time.Time{}}
+}
+
+// act makes at most one change, and reports whether another may soon be due.
+func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) {
+	report, err := s.child.call(ctx, "Report", struct{}{})
+	if err != nil || !report.Leader {
+		return false
+	}
+	members := s.assess(report.Roll, answers)
+	step, short := seating(s.mesh.Sites(), members)
+	for _, site := range short {
+		if step.Act != 0 {
+			break
+		}
+		if node, ok := s.candidate(ctx, site, members); ok {
+			step = Step{add, Member{Seat: Seat(rand.Uint64() | 1), Node: node, Learner: true}}
+		}
+	}
+	if step.Act == 0 {
+		return slices.ContainsFunc(members, func(h health) bool { return h.Phase == Learning && h.For < deadAfter })
+	}
+	if report, err = s.child.call(ctx, "Change", step); err == nil {
+		s.learn(report.Roll)
+	}
+	if err == nil && step.Act == add {
+		s.invited[step.Member.Node] = time.Now()
+		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
+		defer cancel()
+		_, err = mesh.Call[invitation, struct{}](ctx, s.mesh, step.Member.Node, joinMethod, &invitation{step.Member.Seat, report.Roll})
+	}
+	s.log.Info("ledger: change of members", "act", step.Act.String(), "member", step.Member.name(), "err", err)
+	return true
+}
+
+func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) {
+	since := map[Seat]phaseStart{}
+	for _, m := range roll.Members {
+		phase := answers[m.Seat].phaseOf(m.Seat)
+		if m.Seat == s.seat {
+			phase = Serving
+		}
+		start, known := s.since[m.Seat]
+		if !known || start.phase != phase {
+			start = phaseStart{phase, time.Now()}
+		}
+		since[m.Seat] = start
+		members = append(members, health{Standing{m, phase}, time.Since(start.at), m.Seat == s.seat})
+	}
+	s.since = since
+	return members
+}
+
+// candidate finds a node at the site that answers and has no live member. The
+// site's lead comes last, so that one failure does not take both.
+func (s *steward) candidate(ctx context.Context, site piece.Site, members []health) (piece.Node, bool) {
+	if !s.mesh.Reachable(site) {
+		return "", false
+	}
+	nodes := slices.Clone(s.mesh.Gateways(site))
+	if lead, ok := s.mesh.Lead(site); ok {
+		nodes = append(slices.DeleteFunc(nodes, func(n piece.Node) bool { return n == lead }), lead)
+	}
+	nodes = slices.DeleteFunc(nodes, func(n piece.Node) bool {
+		return time.Since(s.invited[n]) < inviteAgainAfter ||
+			slices.ContainsFunc(members, func(h health) bool { return h.Node == n && h.Phase != Vacant && h.Phase != Unfit })
+	})
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	answers := s.greet(ctx, nodes, greeting{}, nil)
+	// A node that has been tried goes after those that have not.
+	slices.SortStableFunc(nodes, func(a, b piece.Node) int { return s.invited[a].Compare(s.invited[b]) })
+	for _, node := range nodes {
+		if answers[node].Phase != Silent {
+			return node, true
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,295 @@
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// A copy of a disk taken within markEvery of the node's end passes for current.
+	markEvery    = 500 * time.Millisecond
+	greetEvery   = 2 * time.Second
+	greetTimeout = 3 * time.Second
+	hurry        = 100 * time.Millisecond
+	// ledFor outlasts an election, so that clients do not leave during one.
+	ledFor = 7 * time.Second
+	// After so many short runs in a row, a member asks to be replaced.
+	maxCrashes = 3
+	shortRun   = 30 * time.Second
+)
+
+var (
+	errOld     = errors.New("this disk is older than the last one that held the seat")
+	errRemoved = errors.New("the seat has been removed")
+)
+
+// A tenure is a node's holding of one seat.
+type tenure struct {
+	*Voter
+	seat Seat
+	log  *slog.Logger
+	end  func()
+
+	state  sync.Mutex
+	phase  Phase
+	unfit  bool
+	marks  marks // its own is the one on disk
+	led    time.Time
+	leader bool
+}
+
+// sit begins a tenure. A seat that was just made has no past to check.
+func (v *Voter) sit(seat Seat, invited bool) {
+	ctx, cancel := context.WithCancel(v.ctx)
+	ended := make(chan struct{})
+	t := &tenure{Voter: v, seat: seat, log: v.config.Log.With("seat", seat.String()), phase: Checking}
+	t.marks = readMarks(filepath.Join(v.config.Dir, marksFile))
+	t.end = func() {
+		cancel()
+		<-ended
+	}
+	v.mu.Lock()
+	v.tenure = t
+	v.mu.Unlock()
+	if !v.spawn(func() { defer close(ended); t.hold(ctx, invited) }) {
+		close(ended)
+	}
+}
+
+func (t *tenure) set(change func()) {
+	t.state.Lock()
+	defer t.state.Unlock()
+	change()
+}
+
+func (t *tenure) fit() (fit bool) {
+	t.set(func() { fit = !t.unfit })
+	return fit
+}
+
+func (t *tenure) mark() (mark uint64) {
+	t.set(func() { mark = t.marks[t.seat] })
+	return mark
+}
+
+// hear notes another voter's mark, and answers its greeting.
+func (t *tenure) hear(g greeting, roll Roll) answer {
+	t.state.Lock()
+	defer t.state.Unlock()
+	if g.Seat != t.seat && slices.Contains(roll.voters(), Member{Seat: g.Seat, Node: g.from}) {
+		t.marks[g.Seat] = max(t.marks[g.Seat], g.Mark)
+	}
+	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat]}
+	if t.unfit {
+		a.Phase = Unfit
+	}
+	return a
+}
+
+// hold runs the member, again and again, until the seat is lost.
+func (t *tenure) hold(ctx context.Context, invited bool) {
+	for crashes := 0; ctx.Err() == nil; invited = false {
+		var err error
+		if !invited {
+			err = t.check(ctx)
+		}
+		began := time.Now()
+		if err == nil {
+			err = t.run(ctx)
+		}
+		if time.Since(began) > shortRun {
+			crashes = 0
+		}
+		crashes++
+		lost := errors.Is(err, errOld) || errors.Is(err, errRemoved)
+		t.set(func() { t.phase, t.leader, t.unfit = Checking, false, lost || crashes >= maxCrashes })
+		switch {
+		case ctx.Err() != nil:
+		case errors.Is(err, errRemoved):
+			t.log.Info("ledger: this node's seat has been removed", "cleanup", vacate(t.config.Dir))
+			return
+		case lost:
+			// The files stay: if no quorum is left, they are all that there is.
+			t.log.Warn("ledger: not voting until the other voters give this site a new seat", "err", err)
+			return
+		default:
+			t.log.Warn("ledger: this node's member stopped, and will start again", "err", err)
+			sleep(ctx, min(time.Duration(crashes)*markEvery, 5*time.Second))
+		}
+	}
+}
+
+// check waits until most voters have said that they know no later mark than the
+// one on this disk. They answer from their own disks, whether or not etcd runs,
+// so a cluster that has lost power comes back when most of its voters do.
+func (t *tenure) check(ctx context.Context) error {
+	mark := t.mark()
+	if mark > 0 && !wal.Exist(filepath.Join(t.config.Dir, etcdDir, "member", "wal")) {
+		return fmt.Errorf("%w: its log is missing", errOld)
+	}
+	if t.config.MemoDir != "" {
+		memo := filepath.Join(t.config.MemoDir, MemoFile)
+		if last := readMarks(memo)[t.seat]; last > mark {
+			return fmt.Errorf("%w: it has mark %d, and %s has %d", errOld, mark, memo, last)
+		}
+	}
+	for ; ctx.Err() == nil; sleep(ctx, 2*hurry) {
+		roll, answers := t.round(ctx)
+		if clear, err := judge(t.seat, mark, roll, answers); clear || err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// judge decides whether a disk with the mark may take up its seat.
+func judge(seat Seat, mark uint64, roll Roll, answers map[Seat]answer) (clear bool, err error) {
+	if !roll.has(seat) {
+		return false, errRemoved
+	}
+	witnesses := 0
+	for _, m := range roll.voters() {
+		a := answers[m.Seat]
+		if m.Seat != seat && a.Seat != m.Seat {
+			continue
+		}
+		if witnesses++; a.Mark > mark {
+			return false, fmt.Errorf("%w: it has mark %d, and %s has seen %d", errOld, mark, m.Node, a.Mark)
+		}
+	}
+	return witnesses > len(roll.voters())/2, nil
+}
+
+// round greets the other members, and the site's lead, whom other nodes ask for them.
+func (t *tenure) round(ctx context.Context) (Roll, map[Seat]answer) {
+	ctx, cancel := context.WithTimeout(ctx, greetTimeout)
+	defer cancel()
+	roll, _ := t.known()
+	nodes := append(roll.nodes(), t.tipped()...)
+	if lead, ok := t.mesh.Lead(t.mesh.Self().Site()); ok {
+		nodes = append(nodes, lead)
+	}
+	byNode := t.greet(ctx, nodes, greeting{Seat: t.seat, Mark: t.mark()}, nil)
+	answers := map[Seat]answer{}
+	for _, m := range roll.Members {
+		answers[m.Seat] = byNode[m.Node]
+	}
+	roll, _ = t.known()
+	return roll, answers
+}
+
+// run runs etcd until something goes wrong.
+func (t *tenure) run(ctx context.Context) error {
+	sockets := filepath.Join(t.config.Dir, socketDir)
+	proxy, err := startProxy(t.mesh, t.seat, sockets)
+	if err != nil {
+		return err
+	}
+	defer proxy.close()
+	roll, _ := t.known()
+	if err := proxy.route(roll); err != nil {
+		return err
+	}
+	self := Member{Seat: t.seat, Node: t.mesh.Self()}
+	child, err := startProcess(childOrders{filepath.Join(t.config.Dir, etcdDir), self, roll, t.config.Heartbeat}, sockets, t.log)
+	if err != nil {
+		return err
+	}
+	defer child.stop()
+	t.set(func() { t.phase = Learning })
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return t.follow(ctx, child, proxy) })
+	group.Go(func() error { return t.keepMarks(ctx, child) })
+	group.Go(func() error { return t.keepInTouch(ctx, child) })
+	return group.Wait()
+}
+
+// follow keeps the phase, the roll and the routes up to date with the child.
+func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error {
+	var saved Roll
+	for ; ; sleep(ctx, hurry) {
+		report, err := child.call(ctx, "Report", struct{}{})
+		if err != nil {
+			return err
+		}
+		if roll, _ := t.known(); report.Ready && !slices.Equal(report.Roll.Members, roll.Members) {
+			t.learn(report.Roll)
+		}
+		roll, _ := t.known()
+		if !roll.has(t.seat) {
+			return errRemoved
+		}
+		if roll.edition() != saved.edition() {
+			if err := errors.Join(proxy.route(roll), writeSeat(t.config.Dir, t.seat, roll)); err != nil {
+				return err
+			}
+			saved = roll
+		}
+		t.set(func() {
+			if t.leader = report.Ready && report.Leader; report.Ready {
+				t.phase, t.unfit = Serving, false
+			}
+			if report.Led {
+				t.led = time.Now()
+			}
+		})
+	}
+}
+
+// keepMarks raises the member's mark for as long as it runs.
+func (t *tenure) keepMarks(ctx context.Context, child *process) error {
+	// Only once there is a log: a mark without one means that it was lost.
+	if _, err := child.call(ctx, "Report", struct{}{}); err != nil {
+		return err
+	}
+	for ; ctx.Err() == nil; sleep(ctx, markEvery) {
+		roll, _ := t.known()
+		var next marks
+		t.set(func() {
+			maps.DeleteFunc(t.marks, func(seat Seat, _ uint64) bool { return !roll.has(seat) })
+			next = maps.Clone(t.marks)
+		})
+		next[t.seat]++
+		if err := writeMarks(filepath.Join(t.config.Dir, marksFile), next, true); err != nil {
+			return err
+		}
+		t.set(func() { t.marks[t.seat] = next[t.seat] })
+		if t.config.MemoDir != "" {
+			if err := writeMarks(filepath.Join(t.config.MemoDir, MemoFile), marks{t.seat: next[t.seat]}, false); err != nil {
+				t.log.Debug("ledger: only other voters will be able to tell an old disk", "err", err)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+// keepInTouch spreads the member's mark. At the leader it runs the steward too.
+func (t *tenure) keepInTouch(ctx context.Context, child *process) error {
+	var s *steward
+	for ctx.Err() == nil {
+		began := time.Now()
+		_, answers := t.round(ctx)
+		var leader bool
+		if t.set(func() { leader = t.leader }); !leader {
+			s = nil
+		} else if s == nil {
+			s = newSteward(t, child)
+		}
+		if s != nil && s.act(ctx, answers) {
+			sleep(ctx, 3*hurry)
+		} else {
+			sleep(ctx, greetEvery-time.Since(began))
+		}
+	}
+	return ctx.Err()
+}

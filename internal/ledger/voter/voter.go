@@ -1,0 +1,304 @@
+// Package voter runs the ledger's etcd members, and finds them for other nodes.
+//
+// Start runs on every node. Each site keeps one member, so that its reads are
+// local, and up to seven of them vote. A member runs in a child process, and all
+// its traffic passes through the mesh.
+//
+// Etcd lets a member vote that has forgotten what it acknowledged, and then
+// loses writes. So a seat is held only as long as its log is whole. A node with
+// an empty disk holds no seat. One with an old disk is found out by its marks
+// before etcd starts. The steward, at the ledger's leader, then gives the site a
+// new seat, which learns until it has caught up. It does the same for a dead
+// member, and for a new site.
+package voter
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+const (
+	greetMethod = "ledger.greet"
+	joinMethod  = "ledger.join"
+)
+
+// Config says where a node keeps its part of the ledger.
+type Config struct {
+	Dir string
+	// MemoDir is a folder that is not restored together with Dir, such as that of
+	// the node's identity. If it is empty, only other voters can tell an old disk.
+	MemoDir string
+	Log     *slog.Logger
+	// Heartbeat is for tests. An election takes ten to twenty.
+	Heartbeat time.Duration
+}
+
+// A Voter is one node's part in the ledger, whether or not it holds a seat.
+type Voter struct {
+	config Config
+	mesh   *mesh.Mesh
+	ledger *ledger.Ledger
+	ctx    context.Context
+	cancel func()
+	tasks  sync.WaitGroup
+
+	seating sync.Mutex // held while one tenure gives way to the next
+
+	mu     sync.Mutex
+	roll   Roll
+	tip    greeting // from a member that knows a newer roll
+	tenure *tenure
+}
+
+// Start takes up the node's seat, if it has one. It does not wait for the ledger.
+func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
+	if config.Dir, err = filepath.Abs(config.Dir); err != nil {
+		return nil, err
+	}
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	if config.Heartbeat == 0 {
+		config.Heartbeat = heartbeat
+	}
+	seat, roll, err := readSeat(config.Dir, m.Self())
+	if errors.Is(err, errVersion) {
+		return nil, err
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		config.Log.Warn("ledger: giving up this node's seat", "err", err)
+	}
+	v := &Voter{config: config, mesh: m, roll: roll}
+	v.ctx, v.cancel = context.WithCancel(context.Background())
+	v.ledger = ledger.New(newFinder(v), func() int { return len(m.Sites()) })
+	if seat != 0 {
+		v.sit(seat, false)
+	}
+	mesh.Serve(m, greetMethod, v.answer)
+	mesh.Serve(m, joinMethod, v.join)
+	return v, nil
+}
+
+// Ledger is this node's handle. It connects when first used.
+func (v *Voter) Ledger() *ledger.Ledger { return v.ledger }
+
+// Close ends the node's member, if it has one. The seat stays on disk.
+func (v *Voter) Close() {
+	v.seating.Lock()
+	defer v.seating.Unlock()
+	v.mu.Lock()
+	v.cancel()
+	v.mu.Unlock()
+	v.tasks.Wait()
+}
+
+// spawn runs a task that Close waits for.
+func (v *Voter) spawn(task func()) (started bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.ctx.Err() == nil {
+		v.tasks.Go(task)
+	}
+	return v.ctx.Err() == nil
+}
+
+func (v *Voter) known() (Roll, *tenure) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.roll, v.tenure
+}
+
+func (v *Voter) learn(roll Roll) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if roll.Index > v.roll.Index || len(v.roll.Members) == 0 {
+		v.roll = roll
+	}
+}
+
+// A Phase is how far a node is from serving the ledger.
+type Phase int
+
+// The zero Phase is that of a node that did not answer.
+const (
+	Silent   Phase = iota
+	Vacant         // it does not hold the seat
+	Unfit          // its disk is old, or etcd keeps failing on it
+	Checking       // it is asking others whether its disk is old
+	Learning       // it runs, and has not caught up
+	Serving
+)
+
+func (p Phase) String() string {
+	return [...]string{"not answering", "without its data", "unfit", "checking its disk", "catching up", "serving"}[p]
+}
+
+// A greeting asks how a node is. From a member, it also gives its mark.
+type greeting struct {
+	Seat  Seat   `cbor:",omitempty"`
+	Mark  uint64 `cbor:",omitempty"`
+	Index uint64 `cbor:",omitempty"` // of the caller's roll, plus one
+	from  piece.Node
+}
+
+type answer struct {
+	Seat  Seat   `cbor:",omitempty"`
+	Phase Phase  `cbor:",omitempty"`
+	Led   bool   `cbor:",omitempty"` // it has had a leader lately
+	Mark  uint64 `cbor:",omitempty"` // the highest that it has heard from the caller
+	Roll  *Roll  `cbor:",omitempty"` // if newer than the caller's
+}
+
+// phaseOf is the phase of a seat, by the answer of its node.
+func (a answer) phaseOf(seat Seat) Phase {
+	if a.Phase < Silent || a.Phase > Serving || a.Phase != Silent && a.Seat != seat {
+		return Vacant
+	}
+	return a.Phase
+}
+
+// edition tells no roll from the founders' roll, whose index is 0.
+func (r Roll) edition() uint64 {
+	if len(r.Members) == 0 {
+		return 0
+	}
+	return r.Index + 1
+}
+
+func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
+	g.from = mesh.Caller(ctx)
+	v.mu.Lock()
+	roll, tenure := v.roll, v.tenure
+	if g.Index > roll.edition() && g.Index >= v.tip.Index {
+		v.tip = *g
+	}
+	v.mu.Unlock()
+	a := answer{Phase: Vacant}
+	if tenure != nil {
+		a = tenure.hear(*g, roll)
+	}
+	if roll.edition() > g.Index {
+		a.Roll = &roll
+	}
+	return &a, nil
+}
+
+// tipped names a node that knows a newer roll, if one has called.
+func (v *Voter) tipped() []piece.Node {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.tip.Index > v.roll.edition() {
+		return []piece.Node{v.tip.from}
+	}
+	return nil
+}
+
+// greet calls the nodes at once, and gathers answers until enough says to stop.
+func (v *Voter) greet(ctx context.Context, nodes []piece.Node, g greeting, enough func(answer) bool) map[piece.Node]answer {
+	type result struct {
+		node piece.Node
+		answer
+	}
+	roll, _ := v.known()
+	g.Index = roll.edition()
+	answers, results := map[piece.Node]answer{}, make(chan result, len(nodes))
+	for _, node := range nodes {
+		if _, twice := answers[node]; twice {
+			continue
+		}
+		answers[node] = answer{}
+		go func() {
+			a, err := mesh.Call[greeting, answer](ctx, v.mesh, node, greetMethod, &g)
+			if err != nil {
+				a = &answer{}
+			}
+			results <- result{node, *a}
+		}()
+	}
+	for range len(answers) {
+		r := <-results
+		if answers[r.node] = r.answer; r.Roll != nil {
+			v.learn(*r.Roll)
+		}
+		if enough != nil && enough(r.answer) {
+			break
+		}
+	}
+	return answers
+}
+
+func (r Roll) nodes() (nodes []piece.Node) {
+	for _, m := range r.Members {
+		nodes = append(nodes, m.Node)
+	}
+	return nodes
+}
+
+// A Standing is one member's health.
+type Standing struct {
+	Member
+	Phase Phase
+}
+
+// Standings asks every member how it is, for an operator.
+func (v *Voter) Standings(ctx context.Context) []Standing {
+	ctx, cancel := context.WithTimeout(ctx, 2*greetTimeout)
+	defer cancel()
+	if roll, _ := v.known(); len(roll.Members) == 0 {
+		v.greet(ctx, v.informants(), greeting{}, func(a answer) bool { return a.Roll != nil })
+	}
+	roll, _ := v.known()
+	answers := v.greet(ctx, roll.nodes(), greeting{}, nil)
+	standings := make([]Standing, len(roll.Members))
+	for i, m := range roll.Members {
+		standings[i] = Standing{m, answers[m.Node].phaseOf(m.Seat)}
+	}
+	return standings
+}
+
+// An invitation is sent once, just after its seat was added to the roll.
+type invitation struct {
+	Seat Seat
+	Roll Roll
+}
+
+func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
+	v.seating.Lock()
+	defer v.seating.Unlock()
+	roll, old := v.known()
+	if v.ctx.Err() != nil || !in.Roll.has(in.Seat) || roll.Index > in.Roll.Index && !roll.has(in.Seat) {
+		return nil, fmt.Errorf("the invitation to seat %v is out of date", in.Seat)
+	}
+	if old != nil {
+		if old.seat == in.Seat || old.fit() && in.Roll.has(old.seat) {
+			return nil, fmt.Errorf("%s holds seat %v already", v.mesh.Self(), old.seat)
+		}
+		old.end()
+	}
+	if err := vacate(v.config.Dir); err != nil {
+		return nil, err
+	}
+	if err := writeSeat(v.config.Dir, in.Seat, in.Roll); err != nil {
+		return nil, err
+	}
+	v.learn(in.Roll)
+	v.sit(in.Seat, true)
+	return &struct{}{}, nil
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(d):
+	}
+}

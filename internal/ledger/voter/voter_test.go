@@ -1,0 +1,153 @@
+package voter
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// loseAWrite plays the story in which etcd loses an acknowledged write: one voter
+// lags, the leader dies, and the only other holder comes back with an old disk.
+func loseAWrite(c *cluster, spoil func(old piece.Node, rewind func())) (leader, old, lagging piece.Node) {
+	leader, others := c.roles()
+	old, lagging = others[0], others[1]
+	rewind := c.copyDisk(old)
+	_, held := c.voters[old].known()
+	copied := held.mark()
+	c.until("the third voter's disk has a later mark", func() bool {
+		return readMarks(filepath.Join(c.data(lagging), marksFile))[held.seat] > copied+1
+	})
+	c.kill(lagging)
+	c.write(leader, "acknowledged")
+	c.kill(leader, old)
+	spoil(old, rewind)
+	c.start(old, lagging)
+	return leader, old, lagging
+}
+
+func TestWithoutMarksAnOldDiskLosesAWrite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	_, _, lagging := loseAWrite(c, func(old piece.Node, rewind func()) {
+		path := filepath.Join(c.data(old), marksFile)
+		current := readMarks(path)
+		rewind()
+		c.check(writeMarks(path, current, true))
+	})
+	if _, err := c.shelf(lagging).Get(c.ctx, "acknowledged"); !errors.Is(err, ledger.ErrNotFound) {
+		t.Fatalf("got %v: this story no longer shows the fault that marks prevent", err)
+	}
+}
+
+func TestASpoiltDiskWaitsForTheLeader(t *testing.T) {
+	t.Parallel()
+	for name, spoil := range map[string]func(c *cluster, old piece.Node, rewind func()){
+		"old":   func(_ *cluster, _ piece.Node, rewind func()) { rewind() },
+		"empty": func(c *cluster, old piece.Node, _ func()) { c.check(os.RemoveAll(c.data(old))) },
+		"without its log": func(c *cluster, old piece.Node, _ func()) {
+			c.check(os.RemoveAll(filepath.Join(c.data(old), etcdDir)))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "a/0", "b/0", "c/0")
+			leader, old, lagging := loseAWrite(c, func(old piece.Node, rewind func()) { spoil(c, old, rewind) })
+			c.until("the disk is refused", func() bool { return c.status(old).Phase <= Unfit })
+			c.start(leader)
+			c.read(lagging, "acknowledged")
+			c.settle(leader, 3)
+			c.kill(leader)
+			c.read(old, "acknowledged")
+			c.write(old, "later")
+		})
+	}
+}
+
+func TestTheMemoTellsAnOldDiskThatNoVoterCould(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a/0")
+	c.memo = true
+	c.start("a/0")
+	c.write("a/0", "first")
+	rewind := c.copyDisk("a/0")
+	_, held := c.voters["a/0"].known()
+	copied := held.mark()
+	c.until("the mark has risen", func() bool { return held.mark() > copied+2 })
+	c.kill("a/0")
+	rewind()
+	c.start("a/0")
+	c.until("the disk is refused", func() bool { return c.status("a/0").Phase == Unfit })
+}
+
+func TestPowerLossWithOneSiteStayingDown(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "b/0", "c/0"}
+	c := newCluster(t, nodes...)
+	c.memo = true
+	c.start(nodes...)
+	c.settle("a/0", 3)
+	c.write("a/0", "before")
+	_, others := c.roles()
+	c.kill(nodes...)
+	c.start(others...)
+	c.read(others[0], "before")
+	c.write(others[1], "after")
+}
+
+func TestADeadVoterIsReplacedFromItsSite(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "a/1", "b/0", "c/0")
+	c.write("a/1", "before")
+	c.kill("a/0")
+	c.write("a/1", "meanwhile")
+	standings := c.settle("b/0", 3)
+	if !slices.ContainsFunc(standings, func(s Standing) bool { return s.Node == "a/1" }) {
+		t.Fatalf("members are %v", standings)
+	}
+	c.start("a/0")
+	c.until("the old voter deletes its copy", func() bool {
+		_, err := os.Stat(c.data("a/0"))
+		return err != nil
+	})
+	c.kill("b/0")
+	c.read("a/0", "meanwhile")
+}
+
+func TestSitesThatJoinGetVoters(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "b/0", "c/0", "d/0"}
+	c := newCluster(t, nodes...)
+	for _, node := range nodes {
+		c.check(os.RemoveAll(c.data(node)))
+	}
+	c.check(Found(c.data("a/0"), nodes[:1]))
+	c.start(nodes...)
+	c.write("d/0", "early")
+	var standings []Standing
+	c.until("each site has a member", func() bool {
+		standings = c.settle("a/0", 3)
+		return len(standings) == 4
+	})
+	learner := standings[slices.IndexFunc(standings, func(s Standing) bool { return s.Learner })].Node
+	c.kill("a/0")
+	c.read(learner, "early")
+	c.write(learner, "late")
+}
+
+func TestACutLinkIsGoneRound(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	leader, others := c.roles()
+	c.Cut(leader.Site(), others[0].Site())
+	c.write(leader, "far")
+	local := ledger.NewShelf[string](c.voters[others[0]].Ledger().Local(), "note")
+	c.until("the voter behind the cut has the write", func() bool {
+		all, err := local.All(c.ctx)
+		return err == nil && len(all) == 1
+	})
+}
