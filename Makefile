@@ -8,8 +8,9 @@ AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 build:
 	go build -o bin/braid ./cmd/braid
 
+# -count=1, because the test cache cannot see what goes into the binary that clusters run.
 test: lint
-	go test -race -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./...
+	go test -race -count=1 -timeout 60m -p $(AT_ONCE) -parallel $(AT_ONCE) ./...
 
 lint:
 	@unformatted=$$(gofmt -l .); test -z "$$unformatted" || { echo "run gofmt -w on:" $$unformatted; exit 1; }

@@ -60,7 +60,7 @@ func startDelayLine(sites []*site, delays [][]time.Duration) (*delayLine, error)
 	cmd := exec.Command("/proc/self/exe")
 	cmd.Args = []string{"braid-delay-line"}
 	cmd.Env = append(os.Environ(), delayLineEnv+"="+string(text))
-	cmd.Stderr = os.Stderr
+	cmd.Stderr = io.MultiWriter(os.Stderr)                // by a pipe of its own, so that it holds none of the lab's open
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // out of reach of Ctrl-C
 	for _, site := range sites {
 		cmd.ExtraFiles = append(cmd.ExtraFiles, site.tun)

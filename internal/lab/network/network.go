@@ -19,6 +19,7 @@ import (
 	"io/fs"
 	"net"
 	"net/netip"
+	"os"
 	"sync"
 	"time"
 
@@ -116,6 +117,21 @@ func (n *Network) Within(site piece.Site, do func() error) error {
 	return s.inside.within(do)
 }
 
+// Path names the site's namespace for other processes, which can Enter it.
+func (n *Network) Path(site piece.Site) string {
+	return fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), n.sites[site].inside.Fd())
+}
+
+// Enter is Within, for a Path of another process's network.
+func Enter(path string, do func() error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return namespace{file}.within(do)
+}
+
 // Dialer returns a function that connects from inside the site, to a numeric address.
 func (n *Network) Dialer(site piece.Site) func(ctx context.Context, network, address string) (net.Conn, error) {
 	return func(ctx context.Context, network, address string) (conn net.Conn, err error) {
@@ -147,6 +163,13 @@ func (n *Network) Cut(site piece.Site) error { return n.addCuts(site, 1) }
 
 // Mend ends one Cut. The site's links get the rates that they would have had.
 func (n *Network) Mend(site piece.Site) error { return n.addCuts(site, -1) }
+
+// IsCut reports whether a Cut of the site has yet to be mended.
+func (n *Network) IsCut(site piece.Site) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.cuts[site] > 0
+}
 
 func (n *Network) addCuts(site piece.Site, cuts int) error {
 	n.mu.Lock()

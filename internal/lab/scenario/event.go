@@ -86,14 +86,14 @@ func (s *Scenario) CheckEvent(e Event) error {
 	}
 	switch kind, target := e.What(); kind {
 	case Reshape:
-		if len(e.Link) != 2 || !s.hasSite(e.Link[0]) || !s.hasSite(e.Link[1]) || e.Link[0] == e.Link[1] {
+		if len(e.Link) != 2 || !s.HasSite(e.Link[0]) || !s.HasSite(e.Link[1]) || e.Link[0] == e.Link[1] {
 			return fmt.Errorf("link: %s is not a pair of listed sites", target)
 		}
 		if e.Mbps == nil || *e.Mbps < 0 {
 			return fmt.Errorf("link: %s needs mbps, 0 or more", target)
 		}
 	case Cut:
-		if !s.hasSite(piece.Site(target)) {
+		if !s.HasSite(piece.Site(target)) {
 			return fmt.Errorf("cut: there is no site %s", target)
 		}
 	case Cancel, Retry:

@@ -172,7 +172,7 @@ func (s *Scenario) Data() ([]Folder, error) {
 		if len(folder.Files) == 0 {
 			continue
 		}
-		if !s.hasSite(folder.Site) {
+		if !s.HasSite(folder.Site) {
 			return nil, fmt.Errorf("%s holds data, but scenario.yaml has no site %s", folder.Dir, folder.Site)
 		}
 		folders = append(folders, folder)
@@ -193,7 +193,8 @@ func (s *Scenario) Nodes(target string) []piece.Node {
 	return nodes
 }
 
-func (s *Scenario) hasSite(name piece.Site) bool {
+// HasSite reports whether the site is listed.
+func (s *Scenario) HasSite(name piece.Site) bool {
 	return slices.ContainsFunc(s.Sites, func(site Site) bool { return site.Name == name })
 }
 
@@ -236,7 +237,7 @@ func (s *Scenario) checkLinks() error {
 	linked := map[[2]piece.Site]bool{}
 	for _, link := range s.Links {
 		a, b := link.Between[0], link.Between[1]
-		if !s.hasSite(a) || !s.hasSite(b) || a == b || link.Mbps < 0 || link.RTTms < 0 {
+		if !s.HasSite(a) || !s.HasSite(b) || a == b || link.Mbps < 0 || link.RTTms < 0 {
 			return fmt.Errorf("the link %v must join two listed sites, with no negative number", link.Between)
 		}
 		linked[link.Between], linked[[2]piece.Site{b, a}] = true, true

@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/client"
+	"braid/internal/lab/scenario"
+	"braid/internal/piece"
+)
+
+// Command prepares `braid ARGS...` with the client pointed at the site. Start
+// or run it by way of Within.
+func (c *Cluster) Command(ctx context.Context, site piece.Site, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, c.Program, args...)
+	cmd.Env = c.environment(client.ProfileEnv + "=" + c.Profile(site))
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// Braid runs `braid ARGS...` at the site, and returns what it printed. An error
+// wraps an *exec.ExitError, and has the command's own complaint.
+func (c *Cluster) Braid(ctx context.Context, site piece.Site, args ...string) (string, error) {
+	var out, complaint bytes.Buffer
+	cmd := c.Command(ctx, site, args...)
+	cmd.Stdout, cmd.Stderr = &out, &complaint
+	err := c.Within(site, cmd.Start)
+	if err == nil {
+		err = cmd.Wait()
+	}
+	if err != nil {
+		err = fmt.Errorf("braid %s at %s: %w: %s", strings.Join(args, " "), site, err, bytes.TrimSpace(complaint.Bytes()))
+	}
+	return out.String(), err
+}
+
+// Load loads each folder at its site: the sites at once, and each one's tables in turn.
+func (c *Cluster) Load(ctx context.Context, folders []scenario.Folder) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, site := range c.Sites {
+		group.Go(func() error {
+			for _, folder := range folders {
+				if folder.Site != site.Name {
+					continue
+				}
+				if _, err := c.Braid(ctx, site.Name, "load", folder.Table, folder.Dir); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,247 @@
+package lab
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"braid/api"
+	"braid/client"
+	"braid/internal/lab/cluster"
+	"braid/internal/lab/scenario"
+)
+
+// A night is one playing of a scenario's jobs and events.
+type night struct {
+	*scenario.Scenario
+	Options
+	cluster *cluster.Cluster
+	report  *Report
+	user    *cluster.User
+	zero    time.Time
+}
+
+// until waits for a time of the night, and reports whether the context lasted.
+func (n *night) until(ctx context.Context, at time.Duration) bool {
+	return cluster.Sleep(ctx, time.Until(n.zero.Add(at)))
+}
+
+// play returns when the night is over, a site is lost and the shaping is lifted.
+func (n *night) play(ctx context.Context) (err error) {
+	if n.user, err = n.cluster.NewUser(); err != nil {
+		return err
+	}
+	defer n.user.Close()
+	meter, err := startMeter(n.cluster)
+	if err != nil {
+		return err
+	}
+	n.zero = time.Now()
+	running, end := context.WithTimeout(ctx, n.Timeout)
+	faults := n.startFaults(running)
+	n.report.Jobs = make([]JobReport, len(n.Jobs))
+	var jobs sync.WaitGroup
+	for i := range n.Jobs {
+		jobs.Go(func() { n.report.Jobs[i] = (&follower{night: n, Job: n.Jobs[i], turn: i}).follow(running) })
+	}
+	jobs.Wait()
+	end()
+	err = errors.Join(meter.stop(n.report), faults.wait(), ctx.Err())
+	if err != nil {
+		return err
+	}
+	if n.report.SiteKilled, err = loseSite(n.cluster); err != nil {
+		return err
+	}
+	slog.Info("the night is over", "seconds", secondsSince(n.zero), "site_killed", n.report.SiteKilled)
+	if n.cluster.Network != nil {
+		err = n.cluster.Network.Lift()
+	}
+	return errors.Join(err, faults.endEarly(), meter.usage(n.report))
+}
+
+// events lists those that keep accepts, in order of time and then as written.
+func (n *night) events(keep func(scenario.Event) bool) []scenario.Event {
+	events := slices.DeleteFunc(slices.Clone(n.Events), func(e scenario.Event) bool { return !keep(e) })
+	slices.SortStableFunc(events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+	return events
+}
+
+// A follower is the user of one job: it submits, cancels, retries and waits.
+type follower struct {
+	*night
+	scenario.Job
+	turn int
+	seen JobReport
+}
+
+func (f *follower) follow(ctx context.Context) JobReport {
+	f.seen = JobReport{Name: f.Name, State: unfinished, Reason: "not submitted"}
+	due := f.until(ctx, f.At)
+	f.seen.SubmittedS = secondsSince(f.zero)
+	if due && f.submit(ctx) {
+		// There is nothing to cancel or retry before the submission.
+		for _, event := range f.events(func(e scenario.Event) bool { return cmp.Or(e.Cancel, e.Retry) == f.Name && e.At >= f.At }) {
+			before, cancel := context.WithDeadline(ctx, f.zero.Add(event.At))
+			f.wait(before)
+			cancel()
+			if f.until(ctx, event.At) {
+				f.change(ctx, event)
+			}
+		}
+		f.wait(ctx)
+	}
+	if f.seen.State == unfinished {
+		f.seen.EndedS = secondsSince(f.zero)
+		f.askWhy()
+	}
+	if f.seen.State != finished {
+		slog.Warn("a job did not finish", "job", f.Name, "state", f.seen.State, "reason", f.seen.Reason)
+	}
+	return f.seen
+}
+
+// submit reports whether there is a job now.
+func (f *follower) submit(ctx context.Context) bool {
+	request := &api.SubmitRequest{RequestId: rand.Text(), Name: f.Name, Sql: f.SQL, Priority: int32(f.Priority), Placement: f.Placement}
+	if f.Deadline > 0 {
+		request.Deadline = durationpb.New(f.Deadline)
+	}
+	err := f.call(ctx, func(ctx context.Context, c *client.Client) (*api.Job, error) { return c.Submit(ctx, request) })
+	var refusal *connect.Error
+	if ctx.Err() == nil && errors.As(err, &refusal) {
+		f.seen.State, f.seen.Reason, f.seen.EndedS = failed, refusal.Message(), secondsSince(f.zero)
+	}
+	return err == nil
+}
+
+func (f *follower) wait(ctx context.Context) {
+	for f.seen.State == unfinished && ctx.Err() == nil {
+		err := f.call(ctx, func(ctx context.Context, c *client.Client) (*api.Job, error) { return c.Wait(ctx, f.seen.ID, nil) })
+		if err != nil && cluster.Sleep(ctx, time.Second) {
+			slog.Warn("cannot wait for a job", "job", f.Name, "err", err)
+		}
+	}
+}
+
+func (f *follower) change(ctx context.Context, event scenario.Event) {
+	err := f.call(ctx, func(ctx context.Context, c *client.Client) (*api.Job, error) { return change(ctx, c, event, f.seen.ID) })
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("cannot change a job", "job", f.Name, "err", err)
+	}
+}
+
+// change cancels or retries the job, as the event says.
+func change(ctx context.Context, c *client.Client, event scenario.Event, job string) (*api.Job, error) {
+	do := c.Cancel
+	if event.Retry != "" {
+		do = c.Retry
+	}
+	changed, err := do(ctx, job)
+	return changed.GetJob(), err
+}
+
+// call notes what the cluster answers about the job.
+func (f *follower) call(ctx context.Context, ask func(context.Context, *client.Client) (*api.Job, error)) error {
+	return f.user.Do(ctx, f.turn, func(ctx context.Context, c *client.Client) error {
+		job, err := ask(ctx, c)
+		if err != nil {
+			return err
+		}
+		state := unfinished
+		if job.State.Ended() {
+			state = job.State.Word()
+		}
+		if state != f.seen.State {
+			f.seen.EndedS = secondsSince(f.zero)
+		}
+		f.seen.ID, f.seen.State, f.seen.Reason = job.Id, state, job.Reason
+		return nil
+	})
+}
+
+// askWhy notes what held an unfinished job up, if the cluster says so promptly.
+func (f *follower) askWhy() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second/2)
+	defer cancel()
+	f.user.Do(ctx, f.turn, func(ctx context.Context, c *client.Client) error {
+		status, err := c.Status(ctx, f.seen.ID)
+		f.seen.Reason = cmp.Or(status.GetWaiting(), f.seen.Reason)
+		return err
+	})
+}
+
+// faults are the events of a night that are not a client's.
+type faults struct {
+	running sync.WaitGroup
+	mu      sync.Mutex
+	errs    []error
+	pending []func() error // ends those whose time had not come when the night was over
+}
+
+func (n *night) startFaults(ctx context.Context) *faults {
+	f := new(faults)
+	ofLinks := func(e scenario.Event) bool { return e.Link != nil || e.Cut != "" }
+	ofNodes := func(e scenario.Event) bool { return !ofLinks(e) && e.Cancel == "" && e.Retry == "" }
+	// Work on a disk takes a while, and must not make a link's change late.
+	for _, events := range [][]scenario.Event{n.events(ofLinks), n.events(ofNodes)} {
+		f.running.Go(func() {
+			for _, event := range events {
+				if n.until(ctx, event.At) {
+					n.inject(ctx, event, f)
+				}
+			}
+		})
+	}
+	return f
+}
+
+func (n *night) inject(ctx context.Context, event scenario.Event, f *faults) {
+	kind, target := event.What()
+	if kind != scenario.Reshape {
+		slog.Info("event", "at", event.At, string(kind), target)
+	}
+	undo, err := n.cluster.Inject(event)
+	if err != nil {
+		f.note(fmt.Errorf("%s: %s at %v: %w", kind, target, event.At, err), nil)
+	} else if event.For != nil {
+		f.running.Go(func() {
+			if n.until(ctx, event.At+*event.For) {
+				f.note(undo(), nil)
+			} else {
+				f.note(nil, undo)
+			}
+		})
+	}
+}
+
+func (f *faults) note(err error, pending func() error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.errs = append(f.errs, err)
+	if pending != nil {
+		f.pending = append(f.pending, pending)
+	}
+}
+
+func (f *faults) wait() error {
+	f.running.Wait()
+	return errors.Join(f.errs...)
+}
+
+// endEarly spares the fetch the wait for faults that were going to end.
+func (f *faults) endEarly() (err error) {
+	for _, undo := range f.pending {
+		err = errors.Join(err, undo())
+	}
+	return err
+}
