@@ -63,8 +63,6 @@ const (
 	BraidSealProcedure = "/braid.v1.Braid/Seal"
 	// BraidDropProcedure is the fully-qualified name of the Braid's Drop RPC.
 	BraidDropProcedure = "/braid.v1.Braid/Drop"
-	// BraidFindSourcesProcedure is the fully-qualified name of the Braid's FindSources RPC.
-	BraidFindSourcesProcedure = "/braid.v1.Braid/FindSources"
 	// BraidBeginLoadProcedure is the fully-qualified name of the Braid's BeginLoad RPC.
 	BraidBeginLoadProcedure = "/braid.v1.Braid/BeginLoad"
 	// BraidPutSplitProcedure is the fully-qualified name of the Braid's PutSplit RPC.
@@ -73,6 +71,12 @@ const (
 	BraidCommitLoadProcedure = "/braid.v1.Braid/CommitLoad"
 	// BraidAbortLoadProcedure is the fully-qualified name of the Braid's AbortLoad RPC.
 	BraidAbortLoadProcedure = "/braid.v1.Braid/AbortLoad"
+	// BraidUsersProcedure is the fully-qualified name of the Braid's Users RPC.
+	BraidUsersProcedure = "/braid.v1.Braid/Users"
+	// BraidSetUserProcedure is the fully-qualified name of the Braid's SetUser RPC.
+	BraidSetUserProcedure = "/braid.v1.Braid/SetUser"
+	// BraidRevokeUserProcedure is the fully-qualified name of the Braid's RevokeUser RPC.
+	BraidRevokeUserProcedure = "/braid.v1.Braid/RevokeUser"
 )
 
 // BraidClient is a client for the braid.v1.Braid service.
@@ -105,9 +109,7 @@ type BraidClient interface {
 	Seal(context.Context, *SealRequest) (*Done, error)
 	// Drop removes an output, a table or a table's partition.
 	Drop(context.Context, *DropRequest) (*Done, error)
-	// FindSources says which input files a site has loaded already.
-	FindSources(context.Context, *FindSourcesRequest) (*FindSourcesResponse, error)
-	// BeginLoad opens a load, and agrees its columns' types with the table's.
+	// BeginLoad opens a load of those input files that the site does not have.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context) (*connect.ClientStreamForClientSimple[PutSplitRequest, PutSplitResponse], error)
@@ -115,6 +117,12 @@ type BraidClient interface {
 	CommitLoad(context.Context, *CommitLoadRequest) (*Done, error)
 	// AbortLoad gives up a load that was not committed, and frees its splits.
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
+	// Users lists the users, without their tokens.
+	Users(context.Context, *UsersRequest) (*UsersResponse, error)
+	// SetUser adds a user, or replaces a user's token and roles.
+	SetUser(context.Context, *SetUserRequest) (*Done, error)
+	// RevokeUser makes a user's token worthless.
+	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
 }
 
 // NewBraidClient constructs a client for the braid.v1.Braid service. By default, it uses the
@@ -212,12 +220,6 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Drop")),
 			connect.WithClientOptions(opts...),
 		),
-		findSources: connect.NewClient[FindSourcesRequest, FindSourcesResponse](
-			httpClient,
-			baseURL+BraidFindSourcesProcedure,
-			connect.WithSchema(braidMethods.ByName("FindSources")),
-			connect.WithClientOptions(opts...),
-		),
 		beginLoad: connect.NewClient[BeginLoadRequest, BeginLoadResponse](
 			httpClient,
 			baseURL+BraidBeginLoadProcedure,
@@ -242,30 +244,50 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("AbortLoad")),
 			connect.WithClientOptions(opts...),
 		),
+		users: connect.NewClient[UsersRequest, UsersResponse](
+			httpClient,
+			baseURL+BraidUsersProcedure,
+			connect.WithSchema(braidMethods.ByName("Users")),
+			connect.WithClientOptions(opts...),
+		),
+		setUser: connect.NewClient[SetUserRequest, Done](
+			httpClient,
+			baseURL+BraidSetUserProcedure,
+			connect.WithSchema(braidMethods.ByName("SetUser")),
+			connect.WithClientOptions(opts...),
+		),
+		revokeUser: connect.NewClient[RevokeUserRequest, Done](
+			httpClient,
+			baseURL+BraidRevokeUserProcedure,
+			connect.WithSchema(braidMethods.ByName("RevokeUser")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // braidClient implements BraidClient.
 type braidClient struct {
-	submit      *connect.Client[SubmitRequest, Job]
-	jobs        *connect.Client[JobsRequest, Job]
-	getJob      *connect.Client[JobRequest, Job]
-	status      *connect.Client[JobRequest, JobStatus]
-	watch       *connect.Client[WatchRequest, JobStatus]
-	explain     *connect.Client[ExplainRequest, Explanation]
-	cancel      *connect.Client[ChangeRequest, Change]
-	retry       *connect.Client[ChangeRequest, Change]
-	getOutput   *connect.Client[JobRequest, Output]
-	readPart    *connect.Client[ReadPartRequest, Chunk]
-	tables      *connect.Client[TablesRequest, TablesResponse]
-	declare     *connect.Client[DeclareRequest, Done]
-	seal        *connect.Client[SealRequest, Done]
-	drop        *connect.Client[DropRequest, Done]
-	findSources *connect.Client[FindSourcesRequest, FindSourcesResponse]
-	beginLoad   *connect.Client[BeginLoadRequest, BeginLoadResponse]
-	putSplit    *connect.Client[PutSplitRequest, PutSplitResponse]
-	commitLoad  *connect.Client[CommitLoadRequest, Done]
-	abortLoad   *connect.Client[AbortLoadRequest, Done]
+	submit     *connect.Client[SubmitRequest, Job]
+	jobs       *connect.Client[JobsRequest, Job]
+	getJob     *connect.Client[JobRequest, Job]
+	status     *connect.Client[JobRequest, JobStatus]
+	watch      *connect.Client[WatchRequest, JobStatus]
+	explain    *connect.Client[ExplainRequest, Explanation]
+	cancel     *connect.Client[ChangeRequest, Change]
+	retry      *connect.Client[ChangeRequest, Change]
+	getOutput  *connect.Client[JobRequest, Output]
+	readPart   *connect.Client[ReadPartRequest, Chunk]
+	tables     *connect.Client[TablesRequest, TablesResponse]
+	declare    *connect.Client[DeclareRequest, Done]
+	seal       *connect.Client[SealRequest, Done]
+	drop       *connect.Client[DropRequest, Done]
+	beginLoad  *connect.Client[BeginLoadRequest, BeginLoadResponse]
+	putSplit   *connect.Client[PutSplitRequest, PutSplitResponse]
+	commitLoad *connect.Client[CommitLoadRequest, Done]
+	abortLoad  *connect.Client[AbortLoadRequest, Done]
+	users      *connect.Client[UsersRequest, UsersResponse]
+	setUser    *connect.Client[SetUserRequest, Done]
+	revokeUser *connect.Client[RevokeUserRequest, Done]
 }
 
 // Submit calls braid.v1.Braid.Submit.
@@ -382,15 +404,6 @@ func (c *braidClient) Drop(ctx context.Context, req *DropRequest) (*Done, error)
 	return nil, err
 }
 
-// FindSources calls braid.v1.Braid.FindSources.
-func (c *braidClient) FindSources(ctx context.Context, req *FindSourcesRequest) (*FindSourcesResponse, error) {
-	response, err := c.findSources.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
 // BeginLoad calls braid.v1.Braid.BeginLoad.
 func (c *braidClient) BeginLoad(ctx context.Context, req *BeginLoadRequest) (*BeginLoadResponse, error) {
 	response, err := c.beginLoad.CallUnary(ctx, connect.NewRequest(req))
@@ -417,6 +430,33 @@ func (c *braidClient) CommitLoad(ctx context.Context, req *CommitLoadRequest) (*
 // AbortLoad calls braid.v1.Braid.AbortLoad.
 func (c *braidClient) AbortLoad(ctx context.Context, req *AbortLoadRequest) (*Done, error) {
 	response, err := c.abortLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Users calls braid.v1.Braid.Users.
+func (c *braidClient) Users(ctx context.Context, req *UsersRequest) (*UsersResponse, error) {
+	response, err := c.users.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SetUser calls braid.v1.Braid.SetUser.
+func (c *braidClient) SetUser(ctx context.Context, req *SetUserRequest) (*Done, error) {
+	response, err := c.setUser.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RevokeUser calls braid.v1.Braid.RevokeUser.
+func (c *braidClient) RevokeUser(ctx context.Context, req *RevokeUserRequest) (*Done, error) {
+	response, err := c.revokeUser.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -453,9 +493,7 @@ type BraidHandler interface {
 	Seal(context.Context, *SealRequest) (*Done, error)
 	// Drop removes an output, a table or a table's partition.
 	Drop(context.Context, *DropRequest) (*Done, error)
-	// FindSources says which input files a site has loaded already.
-	FindSources(context.Context, *FindSourcesRequest) (*FindSourcesResponse, error)
-	// BeginLoad opens a load, and agrees its columns' types with the table's.
+	// BeginLoad opens a load of those input files that the site does not have.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error)
@@ -463,6 +501,12 @@ type BraidHandler interface {
 	CommitLoad(context.Context, *CommitLoadRequest) (*Done, error)
 	// AbortLoad gives up a load that was not committed, and frees its splits.
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
+	// Users lists the users, without their tokens.
+	Users(context.Context, *UsersRequest) (*UsersResponse, error)
+	// SetUser adds a user, or replaces a user's token and roles.
+	SetUser(context.Context, *SetUserRequest) (*Done, error)
+	// RevokeUser makes a user's token worthless.
+	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
 }
 
 // NewBraidHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -556,12 +600,6 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("Drop")),
 		connect.WithHandlerOptions(opts...),
 	)
-	braidFindSourcesHandler := connect.NewUnaryHandlerSimple(
-		BraidFindSourcesProcedure,
-		svc.FindSources,
-		connect.WithSchema(braidMethods.ByName("FindSources")),
-		connect.WithHandlerOptions(opts...),
-	)
 	braidBeginLoadHandler := connect.NewUnaryHandlerSimple(
 		BraidBeginLoadProcedure,
 		svc.BeginLoad,
@@ -584,6 +622,24 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		BraidAbortLoadProcedure,
 		svc.AbortLoad,
 		connect.WithSchema(braidMethods.ByName("AbortLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidUsersHandler := connect.NewUnaryHandlerSimple(
+		BraidUsersProcedure,
+		svc.Users,
+		connect.WithSchema(braidMethods.ByName("Users")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidSetUserHandler := connect.NewUnaryHandlerSimple(
+		BraidSetUserProcedure,
+		svc.SetUser,
+		connect.WithSchema(braidMethods.ByName("SetUser")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidRevokeUserHandler := connect.NewUnaryHandlerSimple(
+		BraidRevokeUserProcedure,
+		svc.RevokeUser,
+		connect.WithSchema(braidMethods.ByName("RevokeUser")),
 		connect.WithHandlerOptions(opts...),
 	)
 	return "/braid.v1.Braid/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -616,8 +672,6 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidSealHandler.ServeHTTP(w, r)
 		case BraidDropProcedure:
 			braidDropHandler.ServeHTTP(w, r)
-		case BraidFindSourcesProcedure:
-			braidFindSourcesHandler.ServeHTTP(w, r)
 		case BraidBeginLoadProcedure:
 			braidBeginLoadHandler.ServeHTTP(w, r)
 		case BraidPutSplitProcedure:
@@ -626,6 +680,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidCommitLoadHandler.ServeHTTP(w, r)
 		case BraidAbortLoadProcedure:
 			braidAbortLoadHandler.ServeHTTP(w, r)
+		case BraidUsersProcedure:
+			braidUsersHandler.ServeHTTP(w, r)
+		case BraidSetUserProcedure:
+			braidSetUserHandler.ServeHTTP(w, r)
+		case BraidRevokeUserProcedure:
+			braidRevokeUserHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -691,10 +751,6 @@ func (UnimplementedBraidHandler) Drop(context.Context, *DropRequest) (*Done, err
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Drop is not implemented"))
 }
 
-func (UnimplementedBraidHandler) FindSources(context.Context, *FindSourcesRequest) (*FindSourcesResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.FindSources is not implemented"))
-}
-
 func (UnimplementedBraidHandler) BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.BeginLoad is not implemented"))
 }
@@ -709,4 +765,16 @@ func (UnimplementedBraidHandler) CommitLoad(context.Context, *CommitLoadRequest)
 
 func (UnimplementedBraidHandler) AbortLoad(context.Context, *AbortLoadRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.AbortLoad is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Users(context.Context, *UsersRequest) (*UsersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Users is not implemented"))
+}
+
+func (UnimplementedBraidHandler) SetUser(context.Context, *SetUserRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.SetUser is not implemented"))
+}
+
+func (UnimplementedBraidHandler) RevokeUser(context.Context, *RevokeUserRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.RevokeUser is not implemented"))
 }

@@ -132,12 +132,15 @@ type Job struct {
 	Priority  int32  `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
 	Placement string `protobuf:"bytes,8,opt,name=placement,proto3" json:"placement,omitempty"`
 	// The site that drives the job.
-	Driver        string                 `protobuf:"bytes,9,opt,name=driver,proto3" json:"driver,omitempty"`
-	Attempt       string                 `protobuf:"bytes,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	RequestId     string                 `protobuf:"bytes,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Submitted     *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
-	Deadline      *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Ended         *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=ended,proto3" json:"ended,omitempty"`
+	Driver    string                 `protobuf:"bytes,9,opt,name=driver,proto3" json:"driver,omitempty"`
+	Attempt   string                 `protobuf:"bytes,10,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	RequestId string                 `protobuf:"bytes,11,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Submitted *timestamppb.Timestamp `protobuf:"bytes,12,opt,name=submitted,proto3" json:"submitted,omitempty"`
+	Deadline  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Ended     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=ended,proto3" json:"ended,omitempty"`
+	// The size of a finished job's output.
+	Rows          int64 `protobuf:"varint,15,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes         int64 `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +271,20 @@ func (x *Job) GetEnded() *timestamppb.Timestamp {
 		return x.Ended
 	}
 	return nil
+}
+
+func (x *Job) GetRows() int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Job) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type SubmitRequest struct {
@@ -695,7 +712,9 @@ type StageStatus struct {
 	GroupCount int32                  `protobuf:"varint,4,opt,name=group_count,json=groupCount,proto3" json:"group_count,omitempty"`
 	GroupsDone int32                  `protobuf:"varint,5,opt,name=groups_done,json=groupsDone,proto3" json:"groups_done,omitempty"`
 	// Only Explain lists the groups.
-	Groups        []*Group `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	Groups []*Group `protobuf:"bytes,6,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The stage's first matching, if its placement makes one. Only Explain gives it.
+	Market        *Market `protobuf:"bytes,7,opt,name=market,proto3" json:"market,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -772,6 +791,240 @@ func (x *StageStatus) GetGroups() []*Group {
 	return nil
 }
 
+func (x *StageStatus) GetMarket() *Market {
+	if x != nil {
+		return x.Market
+	}
+	return nil
+}
+
+// A Market is a matching with all that it went by. It is stable: no group wishes
+// for a site more than for its reducer while that site has a seat of its kind
+// that is free, or taken by a group with a weaker claim. Sites are numbered by
+// their place in the stage's sites.
+type Market struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By group.
+	Bids []*Bid `protobuf:"bytes,1,rep,name=bids,proto3" json:"bids,omitempty"`
+	// By kind of group.
+	Seats []*Seats `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`
+	// By sender. Empty where prices played no part.
+	Prices        []*Prices `protobuf:"bytes,3,rep,name=prices,proto3" json:"prices,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Market) Reset() {
+	*x = Market{}
+	mi := &file_braid_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Market) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Market) ProtoMessage() {}
+
+func (x *Market) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Market.ProtoReflect.Descriptor instead.
+func (*Market) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Market) GetBids() []*Bid {
+	if x != nil {
+		return x.Bids
+	}
+	return nil
+}
+
+func (x *Market) GetSeats() []*Seats {
+	if x != nil {
+		return x.Seats
+	}
+	return nil
+}
+
+func (x *Market) GetPrices() []*Prices {
+	if x != nil {
+		return x.Prices
+	}
+	return nil
+}
+
+type Bid struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  int32                  `protobuf:"varint,1,opt,name=kind,proto3" json:"kind,omitempty"`
+	// The sites that could reduce the group, best first.
+	Wishes []int32 `protobuf:"varint,2,rep,packed,name=wishes,proto3" json:"wishes,omitempty"`
+	// By site: the higher, the more that site wants the group.
+	Claims []float64 `protobuf:"fixed64,3,rep,packed,name=claims,proto3" json:"claims,omitempty"`
+	// The site that it was matched to, or -1.
+	Reducer       int32 `protobuf:"varint,4,opt,name=reducer,proto3" json:"reducer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bid) Reset() {
+	*x = Bid{}
+	mi := &file_braid_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bid) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bid) ProtoMessage() {}
+
+func (x *Bid) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bid.ProtoReflect.Descriptor instead.
+func (*Bid) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Bid) GetKind() int32 {
+	if x != nil {
+		return x.Kind
+	}
+	return 0
+}
+
+func (x *Bid) GetWishes() []int32 {
+	if x != nil {
+		return x.Wishes
+	}
+	return nil
+}
+
+func (x *Bid) GetClaims() []float64 {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *Bid) GetReducer() int32 {
+	if x != nil {
+		return x.Reducer
+	}
+	return 0
+}
+
+type Seats struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BySite        []int32                `protobuf:"varint,1,rep,packed,name=by_site,json=bySite,proto3" json:"by_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Seats) Reset() {
+	*x = Seats{}
+	mi := &file_braid_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Seats) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Seats) ProtoMessage() {}
+
+func (x *Seats) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Seats.ProtoReflect.Descriptor instead.
+func (*Seats) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Seats) GetBySite() []int32 {
+	if x != nil {
+		return x.BySite
+	}
+	return nil
+}
+
+type Prices struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The seconds that one more byte on the link would add.
+	ByReceiver    []float64 `protobuf:"fixed64,1,rep,packed,name=by_receiver,json=byReceiver,proto3" json:"by_receiver,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prices) Reset() {
+	*x = Prices{}
+	mi := &file_braid_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prices) ProtoMessage() {}
+
+func (x *Prices) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prices.ProtoReflect.Descriptor instead.
+func (*Prices) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Prices) GetByReceiver() []float64 {
+	if x != nil {
+		return x.ByReceiver
+	}
+	return nil
+}
+
 type SiteProgress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -787,7 +1040,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +1052,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +1065,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{10}
+	return file_braid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SiteProgress) GetSite() string {
@@ -874,7 +1127,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1139,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1152,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{11}
+	return file_braid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Group) GetFromKey() []byte {
@@ -970,7 +1223,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1235,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1248,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{12}
+	return file_braid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetAfter() *durationpb.Duration {
@@ -1039,7 +1292,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1304,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1317,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{13}
+	return file_braid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExplainRequest) GetSubject() isExplainRequest_Subject {
@@ -1121,7 +1374,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1133,7 +1386,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1146,7 +1399,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{14}
+	return file_braid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Explanation) GetStages() []*Stage {
@@ -1191,7 +1444,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1456,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1469,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{15}
+	return file_braid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Stage) GetId() string {
@@ -1270,7 +1523,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1535,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1548,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{16}
+	return file_braid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Side) GetInput() isSide_Input {
@@ -1371,7 +1624,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1383,7 +1636,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1396,7 +1649,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{17}
+	return file_braid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Column) GetName() string {
@@ -1425,7 +1678,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1690,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1703,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{18}
+	return file_braid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Output) GetJob() *Job {
@@ -1485,7 +1738,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1497,7 +1750,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1510,7 +1763,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{19}
+	return file_braid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *File) GetHash() []byte {
@@ -1538,7 +1791,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1550,7 +1803,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1563,7 +1816,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{20}
+	return file_braid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Part) GetFile() *File {
@@ -1599,7 +1852,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1864,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1877,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{21}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -1657,7 +1910,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1669,7 +1922,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1682,7 +1935,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{22}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1700,7 +1953,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1965,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +1978,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{23}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 type TablesResponse struct {
@@ -1737,7 +1990,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +2002,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +2015,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -1778,14 +2031,14 @@ type Table struct {
 	Columns       []*Column              `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
 	Sites         []*TableSite           `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	DeclaredSites []string               `protobuf:"bytes,4,rep,name=declared_sites,json=declaredSites,proto3" json:"declared_sites,omitempty"`
-	NeedsSeals    bool                   `protobuf:"varint,5,opt,name=needs_seals,json=needsSeals,proto3" json:"needs_seals,omitempty"`
+	SealBy        []string               `protobuf:"bytes,5,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1797,7 +2050,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1810,7 +2063,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Table) GetName() string {
@@ -1841,11 +2094,11 @@ func (x *Table) GetDeclaredSites() []string {
 	return nil
 }
 
-func (x *Table) GetNeedsSeals() bool {
+func (x *Table) GetSealBy() []string {
 	if x != nil {
-		return x.NeedsSeals
+		return x.SealBy
 	}
-	return false
+	return nil
 }
 
 type TableSite struct {
@@ -1861,7 +2114,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1873,7 +2126,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1886,7 +2139,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TableSite) GetSite() string {
@@ -1925,17 +2178,18 @@ func (x *TableSite) GetSealed() []string {
 }
 
 type DeclareRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Sites         []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
-	NeedsSeals    bool                   `protobuf:"varint,3,opt,name=needs_seals,json=needsSeals,proto3" json:"needs_seals,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Sites []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
+	// The partition columns that seals go by, such as "day". Empty needs no seals.
+	SealBy        []string `protobuf:"bytes,3,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2201,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2214,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -1977,11 +2231,11 @@ func (x *DeclareRequest) GetSites() []string {
 	return nil
 }
 
-func (x *DeclareRequest) GetNeedsSeals() bool {
+func (x *DeclareRequest) GetSealBy() []string {
 	if x != nil {
-		return x.NeedsSeals
+		return x.SealBy
 	}
-	return false
+	return nil
 }
 
 type SealRequest struct {
@@ -1997,7 +2251,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2263,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2276,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -2061,7 +2315,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2327,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2340,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -2149,7 +2403,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2161,7 +2415,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,7 +2428,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Source) GetId() []byte {
@@ -2191,132 +2445,19 @@ func (x *Source) GetPartition() string {
 	return ""
 }
 
-type FindSourcesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Sources       []*Source              `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindSourcesRequest) Reset() {
-	*x = FindSourcesRequest{}
-	mi := &file_braid_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindSourcesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindSourcesRequest) ProtoMessage() {}
-
-func (x *FindSourcesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindSourcesRequest.ProtoReflect.Descriptor instead.
-func (*FindSourcesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *FindSourcesRequest) GetTable() string {
-	if x != nil {
-		return x.Table
-	}
-	return ""
-}
-
-func (x *FindSourcesRequest) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
-}
-
-func (x *FindSourcesRequest) GetSources() []*Source {
-	if x != nil {
-		return x.Sources
-	}
-	return nil
-}
-
-type FindSourcesResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// For each source of the request.
-	Loaded []bool `protobuf:"varint,1,rep,packed,name=loaded,proto3" json:"loaded,omitempty"`
-	// The table's columns, if it has any yet.
-	Columns       []*Column `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FindSourcesResponse) Reset() {
-	*x = FindSourcesResponse{}
-	mi := &file_braid_proto_msgTypes[32]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FindSourcesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FindSourcesResponse) ProtoMessage() {}
-
-func (x *FindSourcesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FindSourcesResponse.ProtoReflect.Descriptor instead.
-func (*FindSourcesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
-}
-
-func (x *FindSourcesResponse) GetLoaded() []bool {
-	if x != nil {
-		return x.Loaded
-	}
-	return nil
-}
-
-func (x *FindSourcesResponse) GetColumns() []*Column {
-	if x != nil {
-		return x.Columns
-	}
-	return nil
-}
-
 type BeginLoadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Columns       []*Column              `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The site that the caller means. A node at another site refuses.
+	Site          string    `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Sources       []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2469,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2482,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -2358,25 +2499,30 @@ func (x *BeginLoadRequest) GetSite() string {
 	return ""
 }
 
-func (x *BeginLoadRequest) GetColumns() []*Column {
+func (x *BeginLoadRequest) GetSources() []*Source {
 	if x != nil {
-		return x.Columns
+		return x.Sources
 	}
 	return nil
 }
 
 type BeginLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Load  string                 `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
-	// The table's columns, to which the splits must be converted.
-	Columns       []*Column `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	// Unset if the site has every source already.
+	Load *Load `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	// The sources to load.
+	Sources []*Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The table's columns, if it has any yet.
+	Columns []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
+	// How many nodes the site has, to spread the splits over.
+	Nodes         int32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2388,7 +2534,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2401,14 +2547,21 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
-func (x *BeginLoadResponse) GetLoad() string {
+func (x *BeginLoadResponse) GetLoad() *Load {
 	if x != nil {
 		return x.Load
 	}
-	return ""
+	return nil
+}
+
+func (x *BeginLoadResponse) GetSources() []*Source {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
 }
 
 func (x *BeginLoadResponse) GetColumns() []*Column {
@@ -2418,22 +2571,88 @@ func (x *BeginLoadResponse) GetColumns() []*Column {
 	return nil
 }
 
+func (x *BeginLoadResponse) GetNodes() int32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return 0
+}
+
+type Load struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_braid_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *Load) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Load) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Load) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 type PutSplitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The first message names the load, the site and the file.
-	Load string `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
-	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	File *File  `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	// The first message has all but the data.
+	Load *Load `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	File *File `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	// The split's number in its load. Splits are dealt to nodes by it.
-	Index         int32  `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Data          []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	Index         int32  `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2664,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,21 +2677,14 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
-func (x *PutSplitRequest) GetLoad() string {
+func (x *PutSplitRequest) GetLoad() *Load {
 	if x != nil {
 		return x.Load
 	}
-	return ""
-}
-
-func (x *PutSplitRequest) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
+	return nil
 }
 
 func (x *PutSplitRequest) GetFile() *File {
@@ -2506,7 +2718,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2730,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2743,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -2542,18 +2754,19 @@ func (x *PutSplitResponse) GetNodes() []string {
 }
 
 type CommitLoadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Load          string                 `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
-	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Sources       []*Source              `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
-	Splits        []*Split               `protobuf:"bytes,4,rep,name=splits,proto3" json:"splits,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Load    *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	Sources []*Source              `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The splits' own. The table's types widen to hold them.
+	Columns       []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
+	Splits        []*Split  `protobuf:"bytes,4,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2778,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,26 +2791,26 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
-func (x *CommitLoadRequest) GetLoad() string {
+func (x *CommitLoadRequest) GetLoad() *Load {
 	if x != nil {
 		return x.Load
 	}
-	return ""
-}
-
-func (x *CommitLoadRequest) GetSite() string {
-	if x != nil {
-		return x.Site
-	}
-	return ""
+	return nil
 }
 
 func (x *CommitLoadRequest) GetSources() []*Source {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *CommitLoadRequest) GetColumns() []*Column {
+	if x != nil {
+		return x.Columns
 	}
 	return nil
 }
@@ -2611,14 +2824,14 @@ func (x *CommitLoadRequest) GetSplits() []*Split {
 
 type AbortLoadRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Load          string                 `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	Load          *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2630,7 +2843,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2643,14 +2856,14 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
-func (x *AbortLoadRequest) GetLoad() string {
+func (x *AbortLoadRequest) GetLoad() *Load {
 	if x != nil {
 		return x.Load
 	}
-	return ""
+	return nil
 }
 
 type Split struct {
@@ -2665,7 +2878,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2890,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2903,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Split) GetFile() *File {
@@ -2735,7 +2948,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2960,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2973,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -2805,12 +3018,242 @@ func (x *ColumnStats) GetBytes() int64 {
 	return 0
 }
 
+type User struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Any of read, submit, load and administer. None if the user is revoked.
+	Roles         []string `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *User) Reset() {
+	*x = User{}
+	mi := &file_braid_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *User) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*User) ProtoMessage() {}
+
+func (x *User) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use User.ProtoReflect.Descriptor instead.
+func (*User) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *User) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *User) GetRoles() []string {
+	if x != nil {
+		return x.Roles
+	}
+	return nil
+}
+
+type UsersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsersRequest) Reset() {
+	*x = UsersRequest{}
+	mi := &file_braid_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsersRequest) ProtoMessage() {}
+
+func (x *UsersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
+func (*UsersRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{45}
+}
+
+type UsersResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Users         []*User                `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsersResponse) Reset() {
+	*x = UsersResponse{}
+	mi := &file_braid_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsersResponse) ProtoMessage() {}
+
+func (x *UsersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
+func (*UsersResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *UsersResponse) GetUsers() []*User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+type SetUserRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  *User                  `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// The SHA-256 of the token, in hex. The caller draws the token and keeps it.
+	TokenHash     string `protobuf:"bytes,2,opt,name=token_hash,json=tokenHash,proto3" json:"token_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetUserRequest) Reset() {
+	*x = SetUserRequest{}
+	mi := &file_braid_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetUserRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetUserRequest) ProtoMessage() {}
+
+func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
+func (*SetUserRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *SetUserRequest) GetUser() *User {
+	if x != nil {
+		return x.User
+	}
+	return nil
+}
+
+func (x *SetUserRequest) GetTokenHash() string {
+	if x != nil {
+		return x.TokenHash
+	}
+	return ""
+}
+
+type RevokeUserRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevokeUserRequest) Reset() {
+	*x = RevokeUserRequest{}
+	mi := &file_braid_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeUserRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeUserRequest) ProtoMessage() {}
+
+func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
+func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *RevokeUserRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 var File_braid_proto protoreflect.FileDescriptor
 
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xbd\x03\n" +
+	"\x04Done\"\xe7\x03\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -2827,7 +3270,9 @@ const file_braid_proto_rawDesc = "" +
 	"request_id\x18\v \x01(\tR\trequestId\x128\n" +
 	"\tsubmitted\x18\f \x01(\v2\x1a.google.protobuf.TimestampR\tsubmitted\x126\n" +
 	"\bdeadline\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x120\n" +
-	"\x05ended\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\"\xc5\x01\n" +
+	"\x05ended\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x12\x12\n" +
+	"\x04rows\x18\x0f \x01(\x03R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\"\xc5\x01\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -2855,7 +3300,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12-\n" +
 	"\x04left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04left\x12-\n" +
-	"\x06stages\x18\x04 \x03(\v2\x15.braid.v1.StageStatusR\x06stages\"\xcc\x01\n" +
+	"\x06stages\x18\x04 \x03(\v2\x15.braid.v1.StageStatusR\x06stages\"\xf6\x01\n" +
 	"\vStageStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12,\n" +
@@ -2864,7 +3309,22 @@ const file_braid_proto_rawDesc = "" +
 	"groupCount\x12\x1f\n" +
 	"\vgroups_done\x18\x05 \x01(\x05R\n" +
 	"groupsDone\x12'\n" +
-	"\x06groups\x18\x06 \x03(\v2\x0f.braid.v1.GroupR\x06groups\"\xce\x01\n" +
+	"\x06groups\x18\x06 \x03(\v2\x0f.braid.v1.GroupR\x06groups\x12(\n" +
+	"\x06market\x18\a \x01(\v2\x10.braid.v1.MarketR\x06market\"|\n" +
+	"\x06Market\x12!\n" +
+	"\x04bids\x18\x01 \x03(\v2\r.braid.v1.BidR\x04bids\x12%\n" +
+	"\x05seats\x18\x02 \x03(\v2\x0f.braid.v1.SeatsR\x05seats\x12(\n" +
+	"\x06prices\x18\x03 \x03(\v2\x10.braid.v1.PricesR\x06prices\"c\n" +
+	"\x03Bid\x12\x12\n" +
+	"\x04kind\x18\x01 \x01(\x05R\x04kind\x12\x16\n" +
+	"\x06wishes\x18\x02 \x03(\x05R\x06wishes\x12\x16\n" +
+	"\x06claims\x18\x03 \x03(\x01R\x06claims\x12\x18\n" +
+	"\areducer\x18\x04 \x01(\x05R\areducer\" \n" +
+	"\x05Seats\x12\x17\n" +
+	"\aby_site\x18\x01 \x03(\x05R\x06bySite\")\n" +
+	"\x06Prices\x12\x1f\n" +
+	"\vby_receiver\x18\x01 \x03(\x01R\n" +
+	"byReceiver\"\xce\x01\n" +
 	"\fSiteProgress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x18\n" +
 	"\abatches\x18\x02 \x01(\x05R\abatches\x12%\n" +
@@ -2933,14 +3393,13 @@ const file_braid_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x0f\n" +
 	"\rTablesRequest\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xba\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xb2\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +
 	"\x05sites\x18\x03 \x03(\v2\x13.braid.v1.TableSiteR\x05sites\x12%\n" +
-	"\x0edeclared_sites\x18\x04 \x03(\tR\rdeclaredSites\x12\x1f\n" +
-	"\vneeds_seals\x18\x05 \x01(\bR\n" +
-	"needsSeals\"\x81\x01\n" +
+	"\x0edeclared_sites\x18\x04 \x03(\tR\rdeclaredSites\x12\x17\n" +
+	"\aseal_by\x18\x05 \x03(\tR\x06sealBy\"\x81\x01\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -2948,12 +3407,11 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\tR\n" +
 	"partitions\x12\x16\n" +
-	"\x06sealed\x18\x05 \x03(\tR\x06sealed\"]\n" +
+	"\x06sealed\x18\x05 \x03(\tR\x06sealed\"U\n" +
 	"\x0eDeclareRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
-	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x1f\n" +
-	"\vneeds_seals\x18\x03 \x01(\bR\n" +
-	"needsSeals\"U\n" +
+	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x17\n" +
+	"\aseal_by\x18\x03 \x03(\tR\x06sealBy\"U\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
@@ -2965,36 +3423,34 @@ const file_braid_proto_rawDesc = "" +
 	"\asubject\"6\n" +
 	"\x06Source\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\tR\tpartition\"j\n" +
-	"\x12FindSourcesRequest\x12\x14\n" +
-	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
-	"\asources\x18\x03 \x03(\v2\x10.braid.v1.SourceR\asources\"Y\n" +
-	"\x13FindSourcesResponse\x12\x16\n" +
-	"\x06loaded\x18\x01 \x03(\bR\x06loaded\x12*\n" +
-	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\"h\n" +
+	"\tpartition\x18\x02 \x01(\tR\tpartition\"h\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
-	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\"S\n" +
-	"\x11BeginLoadResponse\x12\x12\n" +
-	"\x04load\x18\x01 \x01(\tR\x04load\x12*\n" +
-	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\"\x87\x01\n" +
-	"\x0fPutSplitRequest\x12\x12\n" +
-	"\x04load\x18\x01 \x01(\tR\x04load\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12\"\n" +
-	"\x04file\x18\x03 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
-	"\x05index\x18\x04 \x01(\x05R\x05index\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"(\n" +
+	"\asources\x18\x03 \x03(\v2\x10.braid.v1.SourceR\asources\"\xa5\x01\n" +
+	"\x11BeginLoadResponse\x12\"\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
+	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
+	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x14\n" +
+	"\x05nodes\x18\x04 \x01(\x05R\x05nodes\"@\n" +
+	"\x04Load\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
+	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\x83\x01\n" +
+	"\x0fPutSplitRequest\x12\"\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
+	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x05R\x05index\x12\x12\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"(\n" +
 	"\x10PutSplitResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x90\x01\n" +
-	"\x11CommitLoadRequest\x12\x12\n" +
-	"\x04load\x18\x01 \x01(\tR\x04load\x12\x12\n" +
-	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
-	"\asources\x18\x03 \x03(\v2\x10.braid.v1.SourceR\asources\x12'\n" +
-	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splits\"&\n" +
-	"\x10AbortLoadRequest\x12\x12\n" +
-	"\x04load\x18\x01 \x01(\tR\x04load\"\x8a\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\xb8\x01\n" +
+	"\x11CommitLoadRequest\x12\"\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
+	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
+	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12'\n" +
+	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splits\"6\n" +
+	"\x10AbortLoadRequest\x12\"\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\"\x8a\x01\n" +
 	"\x05Split\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1c\n" +
@@ -3006,7 +3462,19 @@ const file_braid_proto_rawDesc = "" +
 	"\x03max\x18\x03 \x01(\fR\x03max\x12\x14\n" +
 	"\x05nulls\x18\x04 \x01(\x03R\x05nulls\x12\x1a\n" +
 	"\bdistinct\x18\x05 \x01(\x03R\bdistinct\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x03R\x05bytes*a\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"0\n" +
+	"\x04User\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05roles\x18\x02 \x03(\tR\x05roles\"\x0e\n" +
+	"\fUsersRequest\"5\n" +
+	"\rUsersResponse\x12$\n" +
+	"\x05users\x18\x01 \x03(\v2\x0e.braid.v1.UserR\x05users\"S\n" +
+	"\x0eSetUserRequest\x12\"\n" +
+	"\x04user\x18\x01 \x01(\v2\x0e.braid.v1.UserR\x04user\x12\x1d\n" +
+	"\n" +
+	"token_hash\x18\x02 \x01(\tR\ttokenHash\"'\n" +
+	"\x11RevokeUserRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -3014,7 +3482,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xb4\b\n" +
+	"\tCANCELLED\x10\x052\x92\t\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -3029,13 +3497,16 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x123\n" +
 	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Seal\x12\x15.braid.v1.SealRequest\x1a\x0e.braid.v1.Done\x12-\n" +
-	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x12J\n" +
-	"\vFindSources\x12\x1c.braid.v1.FindSourcesRequest\x1a\x1d.braid.v1.FindSourcesResponse\x12D\n" +
+	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x129\n" +
 	"\n" +
 	"CommitLoad\x12\x1b.braid.v1.CommitLoadRequest\x1a\x0e.braid.v1.Done\x127\n" +
-	"\tAbortLoad\x12\x1a.braid.v1.AbortLoadRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
+	"\tAbortLoad\x12\x1a.braid.v1.AbortLoadRequest\x1a\x0e.braid.v1.Done\x128\n" +
+	"\x05Users\x12\x16.braid.v1.UsersRequest\x1a\x17.braid.v1.UsersResponse\x123\n" +
+	"\aSetUser\x12\x18.braid.v1.SetUserRequest\x1a\x0e.braid.v1.Done\x129\n" +
+	"\n" +
+	"RevokeUser\x12\x1b.braid.v1.RevokeUserRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
 
 var (
 	file_braid_proto_rawDescOnce sync.Once
@@ -3050,7 +3521,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -3063,117 +3534,139 @@ var file_braid_proto_goTypes = []any{
 	(*Change)(nil),                // 8: braid.v1.Change
 	(*JobStatus)(nil),             // 9: braid.v1.JobStatus
 	(*StageStatus)(nil),           // 10: braid.v1.StageStatus
-	(*SiteProgress)(nil),          // 11: braid.v1.SiteProgress
-	(*Group)(nil),                 // 12: braid.v1.Group
-	(*Move)(nil),                  // 13: braid.v1.Move
-	(*ExplainRequest)(nil),        // 14: braid.v1.ExplainRequest
-	(*Explanation)(nil),           // 15: braid.v1.Explanation
-	(*Stage)(nil),                 // 16: braid.v1.Stage
-	(*Side)(nil),                  // 17: braid.v1.Side
-	(*Column)(nil),                // 18: braid.v1.Column
-	(*Output)(nil),                // 19: braid.v1.Output
-	(*File)(nil),                  // 20: braid.v1.File
-	(*Part)(nil),                  // 21: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 22: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 23: braid.v1.Chunk
-	(*TablesRequest)(nil),         // 24: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 25: braid.v1.TablesResponse
-	(*Table)(nil),                 // 26: braid.v1.Table
-	(*TableSite)(nil),             // 27: braid.v1.TableSite
-	(*DeclareRequest)(nil),        // 28: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 29: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 30: braid.v1.DropRequest
-	(*Source)(nil),                // 31: braid.v1.Source
-	(*FindSourcesRequest)(nil),    // 32: braid.v1.FindSourcesRequest
-	(*FindSourcesResponse)(nil),   // 33: braid.v1.FindSourcesResponse
-	(*BeginLoadRequest)(nil),      // 34: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 35: braid.v1.BeginLoadResponse
-	(*PutSplitRequest)(nil),       // 36: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 37: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 38: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 39: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 40: braid.v1.Split
-	(*ColumnStats)(nil),           // 41: braid.v1.ColumnStats
-	(*timestamppb.Timestamp)(nil), // 42: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 43: google.protobuf.Duration
+	(*Market)(nil),                // 11: braid.v1.Market
+	(*Bid)(nil),                   // 12: braid.v1.Bid
+	(*Seats)(nil),                 // 13: braid.v1.Seats
+	(*Prices)(nil),                // 14: braid.v1.Prices
+	(*SiteProgress)(nil),          // 15: braid.v1.SiteProgress
+	(*Group)(nil),                 // 16: braid.v1.Group
+	(*Move)(nil),                  // 17: braid.v1.Move
+	(*ExplainRequest)(nil),        // 18: braid.v1.ExplainRequest
+	(*Explanation)(nil),           // 19: braid.v1.Explanation
+	(*Stage)(nil),                 // 20: braid.v1.Stage
+	(*Side)(nil),                  // 21: braid.v1.Side
+	(*Column)(nil),                // 22: braid.v1.Column
+	(*Output)(nil),                // 23: braid.v1.Output
+	(*File)(nil),                  // 24: braid.v1.File
+	(*Part)(nil),                  // 25: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 26: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 27: braid.v1.Chunk
+	(*TablesRequest)(nil),         // 28: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 29: braid.v1.TablesResponse
+	(*Table)(nil),                 // 30: braid.v1.Table
+	(*TableSite)(nil),             // 31: braid.v1.TableSite
+	(*DeclareRequest)(nil),        // 32: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 33: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 34: braid.v1.DropRequest
+	(*Source)(nil),                // 35: braid.v1.Source
+	(*BeginLoadRequest)(nil),      // 36: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 37: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 38: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 39: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 40: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 41: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 42: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 43: braid.v1.Split
+	(*ColumnStats)(nil),           // 44: braid.v1.ColumnStats
+	(*User)(nil),                  // 45: braid.v1.User
+	(*UsersRequest)(nil),          // 46: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 47: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 48: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 49: braid.v1.RevokeUserRequest
+	(*timestamppb.Timestamp)(nil), // 50: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 51: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	42, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	42, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	42, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	43, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	50, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	50, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	50, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	51, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
 	2,  // 5: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,  // 6: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	43, // 7: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	51, // 7: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	10, // 8: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	11, // 9: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	12, // 10: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	13, // 11: braid.v1.Group.moves:type_name -> braid.v1.Move
-	43, // 12: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	16, // 13: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	18, // 14: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	9,  // 15: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	17, // 16: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,  // 17: braid.v1.Output.job:type_name -> braid.v1.Job
-	18, // 18: braid.v1.Output.columns:type_name -> braid.v1.Column
-	21, // 19: braid.v1.Output.parts:type_name -> braid.v1.Part
-	20, // 20: braid.v1.Part.file:type_name -> braid.v1.File
-	26, // 21: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	18, // 22: braid.v1.Table.columns:type_name -> braid.v1.Column
-	27, // 23: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	31, // 24: braid.v1.FindSourcesRequest.sources:type_name -> braid.v1.Source
-	18, // 25: braid.v1.FindSourcesResponse.columns:type_name -> braid.v1.Column
-	18, // 26: braid.v1.BeginLoadRequest.columns:type_name -> braid.v1.Column
-	18, // 27: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	20, // 28: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	31, // 29: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	40, // 30: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	20, // 31: braid.v1.Split.file:type_name -> braid.v1.File
-	41, // 32: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	3,  // 33: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	5,  // 34: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	4,  // 35: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	4,  // 36: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	6,  // 37: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	14, // 38: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	7,  // 39: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	7,  // 40: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	4,  // 41: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	22, // 42: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	24, // 43: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	28, // 44: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	29, // 45: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	30, // 46: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	32, // 47: braid.v1.Braid.FindSources:input_type -> braid.v1.FindSourcesRequest
-	34, // 48: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	36, // 49: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	38, // 50: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	39, // 51: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	2,  // 52: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 53: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 54: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	9,  // 55: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	9,  // 56: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	15, // 57: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	8,  // 58: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	8,  // 59: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	19, // 60: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	23, // 61: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	25, // 62: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 63: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 64: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 65: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	33, // 66: braid.v1.Braid.FindSources:output_type -> braid.v1.FindSourcesResponse
-	35, // 67: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	37, // 68: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 69: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 70: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	52, // [52:71] is the sub-list for method output_type
-	33, // [33:52] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	15, // 9: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	16, // 10: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	11, // 11: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	12, // 12: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	13, // 13: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	14, // 14: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	17, // 15: braid.v1.Group.moves:type_name -> braid.v1.Move
+	51, // 16: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	20, // 17: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	22, // 18: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	9,  // 19: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	21, // 20: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,  // 21: braid.v1.Output.job:type_name -> braid.v1.Job
+	22, // 22: braid.v1.Output.columns:type_name -> braid.v1.Column
+	25, // 23: braid.v1.Output.parts:type_name -> braid.v1.Part
+	24, // 24: braid.v1.Part.file:type_name -> braid.v1.File
+	30, // 25: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	22, // 26: braid.v1.Table.columns:type_name -> braid.v1.Column
+	31, // 27: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	35, // 28: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	38, // 29: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	35, // 30: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	22, // 31: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	38, // 32: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	24, // 33: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	38, // 34: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	35, // 35: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	22, // 36: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	43, // 37: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	38, // 38: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	24, // 39: braid.v1.Split.file:type_name -> braid.v1.File
+	44, // 40: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	45, // 41: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	45, // 42: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	3,  // 43: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	5,  // 44: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	4,  // 45: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	4,  // 46: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	6,  // 47: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18, // 48: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	7,  // 49: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	7,  // 50: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	4,  // 51: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	26, // 52: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	28, // 53: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	32, // 54: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	33, // 55: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	34, // 56: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	36, // 57: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	39, // 58: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	41, // 59: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	42, // 60: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	46, // 61: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	48, // 62: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	49, // 63: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	2,  // 64: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 65: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 66: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	9,  // 67: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	9,  // 68: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	19, // 69: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	8,  // 70: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	8,  // 71: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	23, // 72: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	27, // 73: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	29, // 74: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 75: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 76: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 77: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	37, // 78: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	40, // 79: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 80: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 81: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	47, // 82: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 83: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 84: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	64, // [64:85] is the sub-list for method output_type
+	43, // [43:64] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -3181,15 +3674,15 @@ func file_braid_proto_init() {
 	if File_braid_proto != nil {
 		return
 	}
-	file_braid_proto_msgTypes[13].OneofWrappers = []any{
+	file_braid_proto_msgTypes[17].OneofWrappers = []any{
 		(*ExplainRequest_Job)(nil),
 		(*ExplainRequest_Sql)(nil),
 	}
-	file_braid_proto_msgTypes[16].OneofWrappers = []any{
+	file_braid_proto_msgTypes[20].OneofWrappers = []any{
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[29].OneofWrappers = []any{
+	file_braid_proto_msgTypes[33].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -3199,7 +3692,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   41,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -33,28 +33,28 @@ func (c *Client) Drop(ctx context.Context, req *api.DropRequest) error {
 	return err
 }
 
-// FindSources says which input files the client's site has loaded already.
-func (c *Client) FindSources(ctx context.Context, table string, sources []*api.Source) (*api.FindSourcesResponse, error) {
-	return ask(ctx, c, api.BraidClient.FindSources, &api.FindSourcesRequest{Table: table, Site: c.site, Sources: sources})
-}
-
 // A Load adds splits to a table at the client's site: all of them, at Commit,
 // or none.
 type Load struct {
-	// Columns are the table's. Splits must have these types.
+	// Sources are the input files that the site does not have yet.
+	Sources []*api.Source
+	// Columns are the table's, if it has any yet.
 	Columns []*api.Column
+	// Nodes counts the site's nodes.
+	Nodes int
 
 	client *Client
-	id     string
+	load   *api.Load
 }
 
-// BeginLoad opens a load of rows with these columns.
-func (c *Client) BeginLoad(ctx context.Context, table string, columns []*api.Column) (*Load, error) {
-	res, err := ask(ctx, c, api.BraidClient.BeginLoad, &api.BeginLoadRequest{Table: table, Site: c.site, Columns: columns})
-	if err != nil {
+// BeginLoad opens a load of some input files. It gives nil if the site has
+// loaded them all before.
+func (c *Client) BeginLoad(ctx context.Context, table string, sources []*api.Source) (*Load, error) {
+	res, err := ask(ctx, c, api.BraidClient.BeginLoad, &api.BeginLoadRequest{Table: table, Site: c.site, Sources: sources})
+	if err != nil || res.Load == nil {
 		return nil, err
 	}
-	return &Load{Columns: res.Columns, client: c, id: res.Load}, nil
+	return &Load{Sources: res.Sources, Columns: res.Columns, Nodes: int(res.Nodes), client: c, load: res.Load}, nil
 }
 
 // Put stores the load's index'th split, a Parquet file, on the site's nodes.
@@ -69,7 +69,7 @@ func (l *Load) Put(ctx context.Context, index int, split io.ReadSeeker) (*api.Fi
 		if _, err := split.Seek(0, io.SeekStart); err != nil {
 			return err
 		}
-		return putSplit(ctx, node, &api.PutSplitRequest{Load: l.id, Site: l.client.site, File: file, Index: int32(index)}, split)
+		return putSplit(ctx, node, &api.PutSplitRequest{Load: l.load, File: file, Index: int32(index)}, split)
 	})
 }
 
@@ -95,16 +95,16 @@ func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitReque
 	return err
 }
 
-// Commit adds the splits to the table, and records the files that they came
-// from. It is refused with connect.CodeAlreadyExists if another load has
-// committed one of those files meanwhile.
-func (l *Load) Commit(ctx context.Context, sources []*api.Source, splits []*api.Split) error {
-	_, err := ask(ctx, l.client, api.BraidClient.CommitLoad, &api.CommitLoadRequest{Load: l.id, Site: l.client.site, Sources: sources, Splits: splits})
+// Commit adds the splits, which have these columns, to the table. It is refused
+// with connect.CodeAborted if another load has added one of the sources
+// meanwhile: abort this one, and begin again.
+func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.Split) error {
+	_, err := ask(ctx, l.client, api.BraidClient.CommitLoad, &api.CommitLoadRequest{Load: l.load, Sources: l.Sources, Columns: columns, Splits: splits})
 	return err
 }
 
 // Abort frees the splits of a load that was not committed.
 func (l *Load) Abort(ctx context.Context) error {
-	_, err := ask(ctx, l.client, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: l.id})
+	_, err := ask(ctx, l.client, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: l.load})
 	return err
 }

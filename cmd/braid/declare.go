@@ -13,19 +13,19 @@ func init() { verbs = append(verbs, declareVerb) }
 
 func declareVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "declare TABLE --sites SITE,... [--sealed]",
+		Use:   "declare TABLE --sites SITE,... [--seal-by COLUMN,...]",
 		Short: "Say which sites a table has, so that jobs wait for late logs",
-		Long: `Say which sites a table has. With --sealed, a job on the table waits until each
+		Long: `Say which sites a table has. With --seal-by, a job on the table waits until each
 of them has sealed every partition that the job's filter names, or that any site
 has begun and the filter does not exclude. See "braid seal".
 
 A new declaration replaces the old one.`,
-		Example: "  braid declare scans --sites hamburg,lagos,osaka --sealed",
+		Example: "  braid declare scans --sites hamburg,lagos,osaka --seal-by day",
 		Args:    cobra.ExactArgs(1),
 	}
 	var req api.DeclareRequest
 	cmd.Flags().StringSliceVar(&req.Sites, "sites", nil, "the sites that hold the table's rows")
-	cmd.Flags().BoolVar(&req.NeedsSeals, "sealed", false, "make jobs wait for each of these sites' seals")
+	cmd.Flags().StringSliceVar(&req.SealBy, "seal-by", nil, "the partition columns that seals go by, such as day")
 	cobra.CheckErr(cmd.MarkFlagRequired("sites"))
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		req.Table = args[0]

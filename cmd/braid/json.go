@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/hex"
 	"encoding/json"
+	"math"
 	"os"
 	"strings"
 
@@ -48,6 +49,8 @@ func plainValue(field protoreflect.FieldDescriptor, v protoreflect.Value) any {
 	switch field.Kind() {
 	case protoreflect.MessageKind:
 		return plain(v.Message())
+	case protoreflect.DoubleKind:
+		return max(-math.MaxFloat64, min(v.Float(), math.MaxFloat64)) // JSON has no infinity
 	case protoreflect.BytesKind:
 		return hex.EncodeToString(v.Bytes())
 	case protoreflect.EnumKind:

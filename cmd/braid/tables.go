@@ -60,8 +60,8 @@ func describeTable(table *api.Table) string {
 		columns = append(columns, []string{c.Name, c.Type})
 	}
 	text := align(columns) + "\n" + align(append([][]string{tablesHeader}, tableRows(table)...))
-	if table.NeedsSeals {
-		text += "\nJobs wait for seals from: " + strings.Join(table.DeclaredSites, ", ")
+	if len(table.SealBy) > 0 {
+		text += "\nJobs wait until each " + strings.Join(table.SealBy, " and ") + " is sealed by: " + strings.Join(table.DeclaredSites, ", ")
 	} else if len(table.DeclaredSites) > 0 {
 		text += "\nDeclared sites: " + strings.Join(table.DeclaredSites, ", ")
 	}

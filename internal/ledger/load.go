@@ -63,6 +63,19 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	})
 }
 
+// Load reads a load that has begun, and may have been committed.
+func (l *Ledger) Load(ctx context.Context, id piece.Owner) (Load, error) {
+	table, _ := parseLoad(id)
+	return view(ctx, l, func(t *txn) (Load, error) {
+		h, err := t.history(table)
+		load, found := h.load(id)
+		if err == nil && !found {
+			err = fmt.Errorf("load %q: %w; it may have been given up", id, ErrNotFound)
+		}
+		return load, err
+	})
+}
+
 func (t *txn) refuseGone(load piece.Owner) error {
 	gone, err := t.get(gonePrefix+string(load), new(bool))
 	if gone {

@@ -1,0 +1,27 @@
+package client
+
+import (
+	"context"
+
+	"braid/api"
+)
+
+// Users lists the cluster's users.
+func (c *Client) Users(ctx context.Context) ([]*api.User, error) {
+	res, err := ask(ctx, c, api.BraidClient.Users, &api.UsersRequest{})
+	return res.GetUsers(), err
+}
+
+// SetUser adds a user, or replaces a user's roles and token. It returns the new
+// token, of which the cluster sees only the hash.
+func (c *Client) SetUser(ctx context.Context, user *api.User) (token string, err error) {
+	token = NewToken()
+	_, err = ask(ctx, c, api.BraidClient.SetUser, &api.SetUserRequest{User: user, TokenHash: HashToken(token)})
+	return token, err
+}
+
+// RevokeUser makes a user's token worthless. The user's jobs go on.
+func (c *Client) RevokeUser(ctx context.Context, name string) error {
+	_, err := ask(ctx, c, api.BraidClient.RevokeUser, &api.RevokeUserRequest{Name: name})
+	return err
+}

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+)
+
+func init() { verbs = append(verbs, userVerb) }
+
+func userVerb() *cobra.Command {
+	cmd := &cobra.Command{Use: "user", Short: "Add, list and revoke users", Args: cobra.NoArgs}
+	cmd.AddCommand(userAddVerb(), userListVerb(), userRevokeVerb())
+	return cmd
+}
+
+func userAddVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME --out FILE",
+		Short: "Add a user, or give one a new token and roles",
+		Long: `Add a user, and write a profile with a new token to hand to them. The cluster
+keeps only the token's hash. Adding a name again revokes its old token.
+
+Roles:
+  read        list tables and jobs, and fetch any output
+  submit      read, start jobs, and cancel, retry, replace or drop one's own
+  load        load and seal data
+  administer  everything`,
+		Example: "  braid user add ada --roles submit --out ada.yaml",
+		Args:    cobra.ExactArgs(1),
+	}
+	roles := cmd.Flags().StringSlice("roles", []string{"submit"}, "what the user may do")
+	out := cmd.Flags().String("out", "", "the new profile, which must not exist yet")
+	cobra.CheckErr(cmd.MarkFlagRequired("out"))
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		// Find out that it cannot be written before the old token is lost.
+		file, err := os.OpenFile(*out, os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		file.Close()
+		user, profile := &api.User{Name: args[0], Roles: *roles}, s.profile
+		if profile.Token, err = s.SetUser(ctx, user); err != nil {
+			os.Remove(*out)
+			return err
+		}
+		if err := profile.Write(*out); err != nil {
+			return fmt.Errorf("%s has a new token, but it is lost; add the user again: %w", user.Name, err)
+		}
+		return s.say(user, "%s may %s; their profile is %s", user.Name, strings.Join(*roles, ", "), *out)
+	})
+}
+
+func userListVerb() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the users and their roles", Args: cobra.NoArgs}
+	return withSession(cmd, func(ctx context.Context, s *session, _ []string) error {
+		users, err := s.Users(ctx)
+		if err != nil {
+			return err
+		}
+		return list(s, users, []string{"USER", "ROLES"}, func(u *api.User) [][]string {
+			if len(u.Roles) == 0 {
+				return [][]string{{u.Name, "(revoked)"}}
+			}
+			return [][]string{{u.Name, strings.Join(u.Roles, ", ")}}
+		})
+	})
+}
+
+func userRevokeVerb() *cobra.Command {
+	cmd := &cobra.Command{Use: "revoke NAME", Short: "Make a user's token worthless; their jobs go on", Args: cobra.ExactArgs(1)}
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		if err := s.RevokeUser(ctx, args[0]); err != nil {
+			return err
+		}
+		return s.say(&api.User{Name: args[0]}, "revoked %s", args[0])
+	})
+}

@@ -1,0 +1,187 @@
+// Package auth knows the users, and lets nobody else in.
+//
+// The ledger holds each user's roles and the hash of their token. Every node
+// follows that list, so checking a token costs no round trip. A revocation
+// takes hold at a node when its nearest voter hears of it.
+//
+// The founding administrator's hash comes from the node's configuration, since
+// somebody must be able to make the first user. It counts only until the ledger
+// has a record of that name.
+package auth
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+	"golang.org/x/time/rate"
+
+	"braid/client"
+	"braid/internal/ledger"
+)
+
+// A Role allows some kinds of request.
+type Role string
+
+const (
+	// Read lists tables and jobs, and fetches any output.
+	Read Role = "read"
+	// Submit starts jobs, and cancels, retries and replaces the user's own. A job
+	// can read any table, so it includes Read.
+	Submit Role = "submit"
+	// Load loads and seals data.
+	Load Role = "load"
+	// Administer includes every other role.
+	Administer Role = "administer"
+)
+
+// Roles lists them all.
+var Roles = []Role{Read, Submit, Load, Administer}
+
+// Founder is the name of the first administrator.
+const Founder = "admin"
+
+const (
+	// Strangers can make a node ask the ledger's leader only this often.
+	refreshGap  = time.Second
+	ledgerLimit = 10 * time.Second
+)
+
+var (
+	// ErrStranger means that a token is nobody's.
+	ErrStranger = errors.New("this token is unknown or revoked; ask an administrator for a new profile")
+	// ErrForbidden means that a user may not do what was asked.
+	ErrForbidden = errors.New("not allowed")
+)
+
+// A User with no token hash is revoked.
+type User struct {
+	Name      string
+	Roles     []Role
+	TokenHash string
+}
+
+// May reports whether the user has a role, or one that includes it.
+func (u User) May(role Role) bool {
+	return slices.Contains(u.Roles, role) || slices.Contains(u.Roles, Administer) ||
+		role == Read && slices.Contains(u.Roles, Submit)
+}
+
+// Need says why the user may not act in a role.
+func (u User) Need(role Role) error {
+	if !u.May(role) {
+		return fmt.Errorf("%w: user %s lacks the role %q; ask an administrator", ErrForbidden, u.Name, role)
+	}
+	return nil
+}
+
+// A Gate checks tokens. It is safe for concurrent use.
+type Gate struct {
+	shelf   ledger.Shelf[User]
+	founder User
+	known   atomic.Pointer[map[string]User] // by token hash; nil until the ledger has answered
+	refresh singleflight.Group
+	pace    *rate.Limiter
+}
+
+// NewGate follows the ledger's users until the context ends.
+func NewGate(ctx context.Context, l *ledger.Ledger, founderHash string) *Gate {
+	g := &Gate{
+		shelf:   ledger.NewShelf[User](l, "user"),
+		founder: User{Name: Founder, Roles: []Role{Administer}, TokenHash: founderHash},
+		pace:    rate.NewLimiter(rate.Every(refreshGap), 1),
+	}
+	go g.shelf.Follow(ctx, func(users map[string]User) { g.known.Store(new(g.byHash(users))) })
+	return g
+}
+
+func (g *Gate) withFounder(users map[string]User) map[string]User {
+	all := map[string]User{Founder: g.founder}
+	maps.Copy(all, users)
+	return all
+}
+
+func (g *Gate) byHash(users map[string]User) map[string]User {
+	index := map[string]User{}
+	for _, u := range g.withFounder(users) {
+		index[u.TokenHash] = u
+	}
+	return index
+}
+
+// Check finds a token's user. The error is ErrStranger, or the ledger's.
+func (g *Gate) Check(ctx context.Context, token string) (User, error) {
+	if token == "" {
+		return User{}, ErrStranger
+	}
+	hash := client.HashToken(token)
+	if known := g.known.Load(); known != nil {
+		if u, ok := (*known)[hash]; ok {
+			return u, nil
+		}
+	}
+	// The token may be newer than this node's list.
+	select {
+	case <-ctx.Done():
+		return User{}, ctx.Err()
+	case fresh := <-g.refresh.DoChan("", g.readFresh):
+		if fresh.Err != nil {
+			return User{}, fresh.Err
+		}
+		if u, ok := fresh.Val.(map[string]User)[hash]; ok {
+			return u, nil
+		}
+		return User{}, ErrStranger
+	}
+}
+
+func (g *Gate) readFresh() (any, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), ledgerLimit)
+	defer cancel()
+	err := g.pace.Wait(ctx)
+	g.refresh.Forget("") // whoever comes after the read begins needs a later one
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ledger.ErrUnavailable, err)
+	}
+	users, err := g.shelf.All(ctx)
+	return g.byHash(users), err
+}
+
+// Users lists the users by name, the revoked ones too.
+func (g *Gate) Users(ctx context.Context) ([]User, error) {
+	users, err := g.shelf.All(ctx)
+	if err != nil {
+		return nil, err
+	}
+	users = g.withFounder(users)
+	var sorted []User
+	for _, name := range slices.Sorted(maps.Keys(users)) {
+		sorted = append(sorted, users[name])
+	}
+	return sorted, nil
+}
+
+// Set adds or replaces a user. It refuses to demote or revoke the only
+// administrator, and to give one token to two users.
+func (g *Gate) Set(ctx context.Context, u User) error {
+	others, err := g.Users(ctx)
+	if err != nil {
+		return err
+	}
+	known := len(others)
+	others = slices.DeleteFunc(others, func(o User) bool { return o.Name == u.Name })
+	switch {
+	case u.TokenHash == "" && len(others) == known:
+		return fmt.Errorf("user %s: %w", u.Name, ledger.ErrNotFound)
+	case u.TokenHash != "" && slices.ContainsFunc(others, func(o User) bool { return o.TokenHash == u.TokenHash }):
+		return fmt.Errorf("%w: another user has that token", ledger.ErrInvalid)
+	case !slices.ContainsFunc(append(others, u), func(o User) bool { return o.May(Administer) }):
+		return fmt.Errorf("%w: %s is the only administrator; add another first", ledger.ErrInvalid, u.Name)
+	}
+	return g.shelf.Put(ctx, u.Name, u)
+}

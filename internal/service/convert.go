@@ -1,0 +1,96 @@
+package service
+
+import (
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"braid/api"
+	"braid/internal/job"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+func each[From, To any](from []From, convert func(From) To) []To {
+	to := make([]To, len(from))
+	for i, v := range from {
+		to[i] = convert(v)
+	}
+	return to
+}
+
+func text[T ~string](name T) string { return string(name) }
+
+// legible makes text from a row or a key fit for a protobuf string.
+func legible(s string) string { return strings.ToValidUTF8(s, "\uFFFD") }
+
+func timeOf(t time.Time) *timestamppb.Timestamp {
+	if t.IsZero() {
+		return nil
+	}
+	return timestamppb.New(t)
+}
+
+func jobOf(j ledger.Job) *api.Job {
+	return &api.Job{
+		Id: string(j.ID), Name: j.Name, Sql: j.SQL, User: j.User, RequestId: j.RequestID,
+		State:  api.State(api.State_value[strings.ToUpper(string(j.State))]),
+		Reason: legible(j.Reason + j.Output.Dropped), Priority: int32(j.Priority), Placement: j.Placement,
+		Driver: string(j.Driver), Attempt: string(j.Attempt), Rows: j.Output.Rows, Bytes: j.Output.Bytes,
+		Submitted: timeOf(j.Now), Deadline: timeOf(j.Deadline), Ended: timeOf(j.Ended),
+	}
+}
+
+func statusOf(j ledger.Job, status job.Status, withGroups bool) *api.JobStatus {
+	out := &api.JobStatus{Job: jobOf(j)}
+	if !j.State.Ended() {
+		out.Waiting, out.Left = legible(status.Waiting), durationpb.New(status.Left)
+	}
+	for _, stage := range status.Stages {
+		s := &api.StageStatus{Id: stage.ID.String(), Title: legible(stage.Title), Sites: each(stage.Sites, siteProgressOf), GroupCount: int32(stage.Total), GroupsDone: int32(stage.Done)}
+		if withGroups {
+			s.Groups, s.Market = each(stage.Groups, groupOf), marketOf(stage.Market)
+		}
+		out.Stages = append(out.Stages, s)
+	}
+	return out
+}
+
+func siteProgressOf(p job.SiteProgress) *api.SiteProgress {
+	return &api.SiteProgress{Site: string(p.Site), Batches: int32(p.Batches), BatchesMapped: int32(p.Mapped),
+		BytesHeld: p.Held, GroupsPlaced: int32(p.Placed), GroupsReduced: int32(p.Reduced)}
+}
+
+func groupOf(g job.GroupStatus) *api.Group {
+	return &api.Group{FromKey: g.Range.From, BeforeKey: g.Range.Before, BytesHeld: g.Held,
+		Reducer: string(g.Reducer), Copy: string(g.Copy), Why: g.Why, Done: g.Done, Moves: each(g.Moves, moveOf)}
+}
+
+func moveOf(m job.Move) *api.Move {
+	return &api.Move{After: durationpb.New(m.After), From: string(m.From), To: string(m.To), Why: m.Why}
+}
+
+func marketOf(m *job.Market) *api.Market {
+	if m == nil {
+		return nil
+	}
+	narrow := func(n int) int32 { return int32(n) }
+	market := &api.Market{
+		Seats:  each(m.Seats, func(seats []int) *api.Seats { return &api.Seats{BySite: each(seats, narrow)} }),
+		Prices: each(m.Prices, func(prices []float64) *api.Prices { return &api.Prices{ByReceiver: prices} }),
+	}
+	for i, bid := range m.Bids {
+		market.Bids = append(market.Bids, &api.Bid{Kind: int32(bid.Kind), Wishes: each(bid.Wishes, narrow), Claims: bid.Claims, Reducer: int32(m.Reducers[i])})
+	}
+	return market
+}
+
+func columnOf(c piece.Column) *api.Column { return &api.Column{Name: c.Name, Type: c.Type} }
+
+func partOf(p piece.Part) *api.Part {
+	return &api.Part{File: &api.File{Hash: p.Hash[:], Size: p.Size}, Rows: p.Rows, Sites: each(p.Sites, text)}
+}
+
+func sourceOf(s ledger.Source) *api.Source { return &api.Source{Id: s.ID[:], Partition: s.Partition} }

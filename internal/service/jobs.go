@@ -1,0 +1,111 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/ledger"
+)
+
+var isJobID = regexp.MustCompile(fmt.Sprintf("^[0-9a-f]{%d}$", len(ledger.IDOf("", "")))).MatchString
+
+// find reads a job by its id, or the newest of a name.
+func (s *Service) find(ctx context.Context, ref string) (ledger.Job, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if isJobID(ref) {
+		return s.Ledger.Job(ctx, ledger.JobID(ref))
+	}
+	jobs, err := s.Ledger.Jobs(ctx)
+	if err != nil {
+		return ledger.Job{}, err
+	}
+	for _, j := range slices.Backward(jobs) {
+		if j.Name == ref && ref != "" {
+			return j, nil
+		}
+	}
+	return ledger.Job{}, fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
+}
+
+// GetJob gives a job as the ledger has it.
+func (s *Service) GetJob(ctx context.Context, req *api.JobRequest) (*api.Job, error) {
+	j, err := s.find(ctx, req.Job)
+	return jobOf(j), err
+}
+
+// Jobs lists the newest jobs, oldest first.
+func (s *Service) Jobs(ctx context.Context, req *api.JobsRequest, stream *connect.ServerStream[api.Job]) error {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	jobs, err := s.Ledger.Jobs(ctx)
+	if err != nil {
+		return err
+	}
+	if req.UnfinishedOnly {
+		jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return j.State.Ended() })
+	}
+	if req.Limit > 0 {
+		jobs = jobs[max(0, len(jobs)-int(req.Limit)):]
+	}
+	for _, j := range jobs {
+		if err := stream.Send(jobOf(j)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Cancel ends a job that has not finished.
+func (s *Service) Cancel(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
+	return s.change(ctx, "cancel", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
+		return s.Ledger.Cancel(ctx, j.ID, "cancelled by "+auth.From(ctx).Name)
+	})
+}
+
+// Retry begins a new attempt, driven from this site.
+func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
+	return s.change(ctx, "retry", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
+		return s.Ledger.Retry(ctx, j.ID, s.site)
+	})
+}
+
+func (s *Service) change(ctx context.Context, act string, req *api.ChangeRequest, write func(context.Context, ledger.Job) (ledger.Job, error)) (*api.Change, error) {
+	before, err := s.find(ctx, req.Job)
+	if err != nil {
+		return nil, err
+	}
+	if err := mayChange(ctx, act, before); err != nil {
+		return nil, err
+	}
+	if req.Attempt != "" && req.Attempt != string(before.Attempt) {
+		return &api.Change{Job: jobOf(before)}, nil
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	after, err := write(ctx, before)
+	if errors.Is(err, ledger.ErrFinished) {
+		return &api.Change{Job: jobOf(after)}, nil
+	}
+	return &api.Change{Job: jobOf(after), Changed: after.State != before.State || after.Attempt != before.Attempt}, err
+}
+
+// mayChange lets a job's owner through, and an administrator, on the record.
+func mayChange(ctx context.Context, act string, j ledger.Job) (err error) {
+	user := auth.From(ctx)
+	if user.Name == j.User {
+		return nil
+	}
+	if !user.May(auth.Administer) {
+		err = fmt.Errorf("%w: only %s or an administrator may %s job %s", auth.ErrForbidden, j.User, act, j.ID)
+	}
+	auth.Audit(ctx, act+" another user's job", err, "job", j.ID, "owner", j.User)
+	return err
+}

@@ -1,0 +1,177 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+const (
+	// Lists of sources and splits may be megabytes, and the voters' links slow.
+	patiencePerEntry = 10 * time.Millisecond
+	// The lead hears of a new file a moment after it is stored.
+	locateTries, locateGap = 50, 200 * time.Millisecond
+)
+
+// BeginLoad opens a load of those input files that this site does not have.
+func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
+	sources, err := parseAll(req.Sources, parseSource)
+	if err := cmp.Or(s.checkSite(req.Site), checkName("table", req.Table), err); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(len(sources))*patiencePerEntry)
+	defer cancel()
+	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), sources)
+	if err != nil || begun.ID == "" {
+		return new(api.BeginLoadResponse), err
+	}
+	return &api.BeginLoadResponse{
+		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site},
+		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
+	}, nil
+}
+
+// findLoad checks that a load was begun at this site, and says whether it is
+// still open or has been committed.
+func (s *Service) findLoad(ctx context.Context, load *api.Load) (open bool, err error) {
+	if err := s.checkSite(load.GetSite()); err != nil {
+		return false, err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	found, err := s.Ledger.Local().Load(ctx, piece.Owner(load.Id))
+	if err == nil && found.Site != s.site {
+		err = invalid("%s is another site's", load.Id)
+	}
+	return found.Since == 0, err
+}
+
+// CommitLoad adds all of a load's splits to the table, or none.
+func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*api.Done, error) {
+	if open, err := s.findLoad(ctx, req.Load); err != nil || !open {
+		return new(api.Done), err
+	}
+	sources, badSource := parseAll(req.Sources, parseSource)
+	splits, badSplit := parseAll(req.Splits, parseSplit)
+	if err := cmp.Or(badSource, badSplit); err != nil {
+		return nil, err
+	}
+	columns, err := s.parseColumns(ctx, req.Columns)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.confirm(ctx, splits); err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(len(sources)+len(splits))*patiencePerEntry)
+	defer cancel()
+	begun := ledger.Loading{ID: piece.Owner(req.Load.Id), Table: req.Load.Table, Site: s.site, Sources: sources}
+	_, err = s.Ledger.CommitLoad(ctx, begun, columns, splits)
+	return new(api.Done), err
+}
+
+// confirm checks that the site still has each split. A table that named a lost
+// one would fail every job until it was dropped.
+func (s *Service) confirm(ctx context.Context, splits []piece.Split) error {
+	missing := each(splits, func(split piece.Split) piece.Hash { return split.Hash })
+	for try := 0; len(missing) > 0; try++ {
+		if try == locateTries {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no live node of %s has split %v of this load", s.site, missing[0]))
+		}
+		if try > 0 && !sleep(ctx, locateGap) {
+			return ctx.Err()
+		}
+		asking, cancel := context.WithTimeout(ctx, askPatience)
+		holders, err := s.Locate(asking, s.Mesh, s.site, missing)
+		cancel()
+		if err != nil {
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm the load's splits: %w", err))
+		}
+		var still []piece.Hash
+		for i, nodes := range holders {
+			if len(nodes) == 0 {
+				still = append(still, missing[i])
+			}
+		}
+		missing = still
+	}
+	return nil
+}
+
+// AbortLoad gives up a load that was not committed.
+func (s *Service) AbortLoad(ctx context.Context, req *api.AbortLoadRequest) (*api.Done, error) {
+	if open, err := s.findLoad(ctx, req.Load); errors.Is(err, ledger.ErrNotFound) {
+		return new(api.Done), nil
+	} else if err != nil || !open {
+		return new(api.Done), err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return new(api.Done), s.Ledger.AbandonLoad(ctx, piece.Owner(req.Load.Id))
+}
+
+func parseAll[From, To any](from []From, parse func(From) (To, error)) (to []To, err error) {
+	to = make([]To, len(from))
+	for i := 0; i < len(from) && err == nil; i++ {
+		to[i], err = parse(from[i])
+	}
+	return to, err
+}
+
+func parseSource(s *api.Source) (ledger.Source, error) {
+	if len(s.Id) != len(piece.ID{}) {
+		return ledger.Source{}, invalid("a source's id must have %d bytes", len(piece.ID{}))
+	}
+	return ledger.Source{ID: piece.ID(s.Id), Partition: s.Partition}, checkPartition(s.Partition)
+}
+
+func parseFile(f *api.File) (piece.File, error) {
+	if len(f.GetHash()) != len(piece.Hash{}) || f.Size <= 0 || f.Size > maxSplit {
+		return piece.File{}, invalid("a split needs a SHA-256, and 1 to %d bytes", maxSplit)
+	}
+	return piece.File{Hash: piece.Hash(f.Hash), Size: f.Size}, nil
+}
+
+func parseSplit(s *api.Split) (piece.Split, error) {
+	file, err := parseFile(s.File)
+	if s.Rows < 0 {
+		err = invalid("a split cannot have %d rows", s.Rows)
+	}
+	stats := each(s.Stats, func(c *api.ColumnStats) piece.Stats {
+		return piece.Stats{Column: c.Column, Min: string(c.Min), Max: string(c.Max), Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes}
+	})
+	return piece.Split{File: file, Rows: s.Rows, Partition: s.Partition, Stats: stats}, cmp.Or(err, checkPartition(s.Partition))
+}
+
+// parseColumns accepts only types that DuckDB spells the same way, since a
+// type's text becomes part of every query on the table.
+func (s *Service) parseColumns(ctx context.Context, given []*api.Column) (columns []piece.Column, err error) {
+	err = s.Pool.Session(ctx, func(session *kernel.Session) error {
+		for _, c := range given {
+			if c.Name == "" || slices.ContainsFunc(columns, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) }) {
+				return invalid("the column name %q is empty or is used twice", c.Name)
+			}
+			rows, err := session.Query(ctx, "SELECT typeof(CAST(NULL AS "+c.Type+"))")
+			if err != nil && kernel.ClassOf(err) != kernel.Query {
+				return err
+			}
+			if strings.Contains(c.Type, ";") || len(rows) != 1 || !slices.Equal(rows[0], []string{c.Type}) {
+				return invalid("column %q: %q is not a type as DuckDB spells it", c.Name, c.Type)
+			}
+			columns = append(columns, piece.Column{Name: c.Name, Type: c.Type})
+		}
+		return nil
+	})
+	return columns, err
+}

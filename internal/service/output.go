@@ -1,0 +1,202 @@
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+const (
+	cachedManifests = 16 // one for each download under way
+	// Sites that a manifest does not name hold a part only after a repair.
+	repairedDelay = time.Second
+)
+
+// GetOutput lists the parts of a job's output, or of the output of a name.
+func (s *Service) GetOutput(ctx context.Context, req *api.JobRequest) (*api.Output, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	j, err := s.findOutput(ctx, req.Job)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := s.Ledger.Manifest(ctx, j)
+	return &api.Output{Job: jobOf(j), Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf)}, err
+}
+
+// findOutput reads a finished job by its id, or the one whose output has a name.
+func (s *Service) findOutput(ctx context.Context, ref string) (ledger.Job, error) {
+	if !isJobID(ref) {
+		if j, err := s.Ledger.Output(ctx, ref); !errors.Is(err, ledger.ErrNotFound) {
+			return j, err
+		}
+	}
+	j, err := s.find(ctx, ref)
+	switch {
+	case err != nil:
+	case !j.State.Ended():
+		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("job %s is still %s; see `braid wait %[1]s`", j.ID, j.State))
+	case j.State != ledger.Finished:
+		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("job %s has no output, since it is %s; see `braid status %[1]s`", j.ID, j.State))
+	}
+	return j, err
+}
+
+// ReadPart sends the bytes of one part.
+func (s *Service) ReadPart(ctx context.Context, req *api.ReadPartRequest, stream *connect.ServerStream[api.Chunk]) error {
+	return s.CopyPart(ctx, req, chunker{stream})
+}
+
+type chunker struct {
+	stream *connect.ServerStream[api.Chunk]
+}
+
+func (c chunker) Write(p []byte) (int, error) { return len(p), c.stream.Send(&api.Chunk{Data: p}) }
+
+// CopyPart writes a part from whichever holders answer. The reader checks its hash.
+func (s *Service) CopyPart(ctx context.Context, req *api.ReadPartRequest, to io.Writer) error {
+	id := ledger.JobID(req.Job)
+	manifest, ok := s.manifests.Get(id)
+	if !ok {
+		var err error
+		if manifest, err = s.readManifest(ctx, id); err != nil {
+			return err
+		}
+	}
+	if req.Index < 0 || int(req.Index) >= len(manifest.Parts) || req.Offset < 0 || req.Offset > manifest.Parts[req.Index].Size {
+		return invalid("job %s has no part %d with a byte %d", id, req.Index, req.Offset)
+	}
+	part, offset := manifest.Parts[req.Index], req.Offset
+	why := fmt.Errorf("no live node holds it; it was stored at %v", part.Sites)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for node := range s.holders(ctx, part) {
+		n, err := s.copyFrom(ctx, node, part.File, offset, to)
+		if offset += n; offset == part.Size || ctx.Err() != nil {
+			return err
+		}
+		why = fmt.Errorf("from %s: %w", node, err)
+	}
+	if _, err := s.readManifest(ctx, id); errors.Is(err, ledger.ErrNotFound) {
+		return err // it was dropped meanwhile
+	}
+	return connect.NewError(connect.CodeUnavailable, why)
+}
+
+func (s *Service) readManifest(ctx context.Context, id ledger.JobID) (piece.Manifest, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	j, err := s.Ledger.Local().Job(ctx, id)
+	if err == nil && j.State != ledger.Finished {
+		j, err = s.Ledger.Job(ctx, id)
+	}
+	if err != nil {
+		return piece.Manifest{}, err
+	}
+	manifest, err := s.Ledger.Manifest(ctx, j)
+	if err == nil {
+		s.manifests.Add(id, manifest)
+	}
+	return manifest, err
+}
+
+// holders yields the nodes that hold a part. All its sites are asked at once,
+// so the nearest comes first and a dead one costs nothing.
+func (s *Service) holders(ctx context.Context, part piece.Part) <-chan piece.Node {
+	found := make(chan piece.Node)
+	var asking sync.WaitGroup
+	for _, site := range s.Mesh.Sites() {
+		asking.Go(func() {
+			if !slices.Contains(part.Sites, site) && !sleep(ctx, repairedDelay) {
+				return
+			}
+			nodes, _ := s.locate(ctx, site, part.Hash) // the other sites may do
+			for _, i := range rand.Perm(len(nodes)) {
+				select {
+				case found <- nodes[i]:
+				case <-ctx.Done():
+				}
+			}
+		})
+	}
+	go func() {
+		asking.Wait()
+		close(found)
+	}()
+	return found
+}
+
+func (s *Service) locate(ctx context.Context, site piece.Site, file piece.Hash) ([]piece.Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	nodes, err := s.Locate(ctx, s.Mesh, site, []piece.Hash{file})
+	return slices.Concat(nodes...), err
+}
+
+func (s *Service) copyFrom(ctx context.Context, node piece.Node, file piece.File, offset int64, to io.Writer) (int64, error) {
+	ctx, cancel := s.whileAlive(ctx, node)
+	defer cancel()
+	from, err := store.Read(ctx, s.Mesh, node, file, offset)
+	if err != nil {
+		return 0, err
+	}
+	defer from.Close()
+	return io.CopyBuffer(to, from, make([]byte, api.ChunkSize))
+}
+
+// whileAlive ends a context when the mesh gives a node up, which is sooner than
+// a transfer's own patience would.
+func (s *Service) whileAlive(ctx context.Context, node piece.Node) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	alive := func() bool {
+		if node.Site() == s.site {
+			return slices.Contains(s.liveNodes(), node)
+		}
+		return s.Mesh.Reachable(node.Site())
+	}
+	go func() {
+		defer cancel()
+		for changed := s.Mesh.Changed(); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			}
+			if changed = s.Mesh.Changed(); !alive() {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+func (s *Service) liveNodes() (live []piece.Node) {
+	for _, member := range s.Mesh.Roster() {
+		if member.Alive || member.Node == s.Mesh.Self() {
+			live = append(live, member.Node)
+		}
+	}
+	return live
+}
+
+// sleep reports whether the time passed before the context ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
+}

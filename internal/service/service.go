@@ -1,0 +1,179 @@
+// Package service answers the public API, at every node.
+//
+// It keeps no state of its own: a client may send any request, or repeat it, to
+// any node. What must last goes to the ledger, or to the stores of this site's
+// nodes. Only loading and sealing depend on which site is asked.
+package service
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"regexp"
+	"time"
+
+	"connectrpc.com/connect"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/time/rate"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/job"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+const (
+	// After this long without the ledger, the client should try another node.
+	ledgerPatience = 15 * time.Second
+	// A lead or a driver that takes longer is dead or dark.
+	askPatience = 4 * time.Second
+
+	maxSQL     = 256 << 10 // every voter stores it
+	maxRequest = 2 * max(maxSQL, api.ChunkSize)
+	// A load lists all its files and splits at once; this is some 500,000.
+	maxLoadRequest = 256 << 20
+	// A split is mapped whole by one task.
+	maxSplit = 2 << 30
+)
+
+// Config is what a node lends to its service.
+type Config struct {
+	Mesh   *mesh.Mesh
+	Ledger *ledger.Ledger
+	Store  *store.Store
+	Pool   *kernel.Pool
+	Gate   *auth.Gate
+	// Locate lists the live nodes of a site that hold each file.
+	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
+	// Ask gets a job's progress from its driver's site, with or without its groups.
+	Ask func(context.Context, *mesh.Mesh, piece.Site, ledger.JobID, bool) (job.Status, error)
+}
+
+// A Service is the API's handlers. They take their user from the context.
+type Service struct {
+	Config
+	site      piece.Site
+	planning  chan struct{}
+	farAsks   *rate.Limiter
+	manifests *lru.Cache[ledger.JobID, piece.Manifest]
+}
+
+// Register serves the API on the node's port.
+func Register(config Config) *Service {
+	s := &Service{
+		Config:   config,
+		site:     config.Mesh.Self().Site(),
+		planning: make(chan struct{}, plansAtOnce),
+		farAsks:  rate.NewLimiter(farAsksPerSecond, farAsksPerSecond),
+	}
+	s.manifests, _ = lru.New[ledger.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
+	for procedure, role := range roles {
+		limit := maxRequest
+		if procedure == api.BraidBeginLoadProcedure || procedure == api.BraidCommitLoadProcedure {
+			limit = maxLoadRequest
+		}
+		_, handler := api.NewBraidHandler(s, connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}),
+			connect.WithCompression("gzip", nil, nil)) // parts are compressed already
+		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))
+	}
+	return s
+}
+
+// roles says who may call what. A procedure that is not here is not served.
+var roles = map[string]auth.Role{
+	api.BraidJobsProcedure:       auth.Read,
+	api.BraidGetJobProcedure:     auth.Read,
+	api.BraidStatusProcedure:     auth.Read,
+	api.BraidWatchProcedure:      auth.Read,
+	api.BraidExplainProcedure:    auth.Read,
+	api.BraidGetOutputProcedure:  auth.Read,
+	api.BraidReadPartProcedure:   auth.Read,
+	api.BraidTablesProcedure:     auth.Read,
+	api.BraidSubmitProcedure:     auth.Submit,
+	api.BraidCancelProcedure:     auth.Submit,
+	api.BraidRetryProcedure:      auth.Submit,
+	api.BraidDropProcedure:       auth.Submit, // of a table: Administer
+	api.BraidBeginLoadProcedure:  auth.Load,
+	api.BraidPutSplitProcedure:   auth.Load,
+	api.BraidCommitLoadProcedure: auth.Load,
+	api.BraidAbortLoadProcedure:  auth.Load,
+	api.BraidSealProcedure:       auth.Load,
+	api.BraidDeclareProcedure:    auth.Administer,
+	api.BraidUsersProcedure:      auth.Administer,
+	api.BraidSetUserProcedure:    auth.Administer,
+	api.BraidRevokeUserProcedure: auth.Administer,
+}
+
+// patiently bounds a handler's wait for the ledger.
+func patiently(ctx context.Context) (context.Context, context.CancelFunc) {
+	return context.WithTimeout(ctx, ledgerPatience)
+}
+
+// validName fits a file name and a command line, and has no other meaning in either.
+var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.=+@-]{0,127}$`)
+
+func checkName(what, name string) error {
+	if !validName.MatchString(name) {
+		return invalid("%q cannot name a %s: use up to 128 letters, digits and _ . = + @ -", name, what)
+	}
+	return nil
+}
+
+// checkSite refuses a request that was meant for another site.
+func (s *Service) checkSite(site string) error {
+	if site != string(s.site) {
+		return connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf("the profile is for site %q but reached %s; list only that site's nodes in it", site, s.Mesh.Self()))
+	}
+	return nil
+}
+
+func invalid(format string, args ...any) error {
+	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, args...))
+}
+
+// coder gives every handler's error its code.
+type coder struct{}
+
+func (coder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+		res, err := next(ctx, req)
+		return res, Coded(err)
+	}
+}
+
+func (coder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return Coded(next(ctx, conn)) }
+}
+
+func (coder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
+	return next
+}
+
+// Coded says whose fault a handler's error is. What is not known to be the
+// request's is this node's or a passing one, so another try may do better.
+func Coded(err error) error {
+	if _, coded := err.(*connect.Error); coded || err == nil {
+		return err
+	}
+	code := connect.CodeUnavailable
+	switch {
+	case errors.Is(err, ledger.ErrUnavailable):
+	case isRefusal(err), errors.Is(err, ledger.ErrInvalid):
+		code = connect.CodeInvalidArgument
+	case errors.Is(err, ledger.ErrNotFound):
+		code = connect.CodeNotFound
+	case errors.Is(err, ledger.ErrFinished), errors.Is(err, ledger.ErrFenced):
+		code = connect.CodeFailedPrecondition
+	case errors.Is(err, ledger.ErrChanged):
+		code = connect.CodeAborted
+	case errors.Is(err, auth.ErrForbidden):
+		code = connect.CodePermissionDenied
+	}
+	return connect.NewError(code, err)
+}

@@ -1,0 +1,124 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// Tables lists the tables, with their rows and bytes by site.
+func (s *Service) Tables(ctx context.Context, _ *api.TablesRequest) (*api.TablesResponse, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	tables, err := s.Ledger.Tables(ctx)
+	return &api.TablesResponse{Tables: each(tables, tableOf)}, err
+}
+
+func tableOf(t ledger.Table) *api.Table {
+	table := &api.Table{Name: t.Name, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy}
+	at := func(site piece.Site) *api.TableSite {
+		i, found := slices.BinarySearchFunc(table.Sites, string(site), func(s *api.TableSite, name string) int { return cmp.Compare(s.Site, name) })
+		if !found {
+			table.Sites = slices.Insert(table.Sites, i, &api.TableSite{Site: string(site)})
+		}
+		return table.Sites[i]
+	}
+	for _, site := range t.Sites {
+		at(site)
+	}
+	for _, h := range t.Holdings() {
+		site := at(h.Site)
+		site.Rows, site.Bytes = h.Rows, h.Bytes
+		for _, p := range h.Partitions {
+			if p.Name != "" {
+				site.Partitions = append(site.Partitions, p.Name)
+			}
+		}
+	}
+	for _, seal := range t.Seals {
+		site := at(seal.Site)
+		site.Sealed = append(site.Sealed, seal.Partition)
+	}
+	return table
+}
+
+// Declare says which sites a table has, and whether its partitions need seals.
+func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.Done, err error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	defer func() {
+		auth.Audit(ctx, "declare a table", err, "table", req.Table, "sites", req.Sites, "seal_by", req.SealBy)
+	}()
+	if err := checkName("table", req.Table); err != nil {
+		return nil, err
+	}
+	d, known := ledger.Declaration{SealBy: req.SealBy}, s.Mesh.Sites()
+	for _, site := range slices.Compact(slices.Sorted(slices.Values(req.Sites))) {
+		if !slices.Contains(known, piece.Site(site)) {
+			return nil, invalid("there is no site %q; the sites are %v", site, known)
+		}
+		d.Sites = append(d.Sites, piece.Site(site))
+	}
+	return new(api.Done), s.Ledger.Declare(ctx, req.Table, d)
+}
+
+// Seal says that this site has loaded all of a partition.
+func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, error) {
+	if err := cmp.Or(s.checkSite(req.Site), checkPartition(req.Partition)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return new(api.Done), s.Ledger.Seal(ctx, req.Table, ledger.Seal{Site: s.site, Partition: req.Partition})
+}
+
+const maxPartition = 1 << 10
+
+func checkPartition(partition string) error {
+	for term := range strings.SplitSeq(partition, "/") {
+		if partition != "" && strings.Index(term, "=") < 1 || len(partition) > maxPartition {
+			return invalid("%q is not a partition; write it as day=2027-01-04, in at most %d bytes", partition, maxPartition)
+		}
+	}
+	return nil
+}
+
+// Drop removes an output, a table or a table's partition.
+func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if req.GetTable() == "" {
+		return new(api.Done), s.dropOutput(ctx, req.GetOutput())
+	}
+	err := cmp.Or(auth.From(ctx).Need(auth.Administer), checkPartition(req.Partition))
+	if err == nil {
+		_, err = s.Ledger.DropPartitions(ctx, req.GetTable(), req.Partition)
+	}
+	auth.Audit(ctx, "drop input", err, "table", req.GetTable(), "partition", req.Partition)
+	return new(api.Done), err
+}
+
+func (s *Service) dropOutput(ctx context.Context, ref string) error {
+	j, err := s.findOutput(ctx, ref)
+	if err != nil {
+		return err
+	}
+	if err := mayChange(ctx, "drop", j); err != nil {
+		return err
+	}
+	if _, err := s.Ledger.DropOutput(ctx, j.ID, "by "+auth.From(ctx).Name); err != nil || j.Name == "" {
+		return err
+	}
+	return s.claims().Update(ctx, j.Name, func(first *string) (*string, error) {
+		if first != nil && *first != j.User {
+			return first, nil
+		}
+		return nil, nil
+	})
+}

@@ -1,0 +1,51 @@
+package service
+
+import (
+	"context"
+	"slices"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/piece"
+)
+
+// Users lists the users, without their tokens.
+func (s *Service) Users(ctx context.Context, _ *api.UsersRequest) (*api.UsersResponse, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	users, err := s.Gate.Users(ctx)
+	return &api.UsersResponse{Users: each(users, func(u auth.User) *api.User {
+		return &api.User{Name: u.Name, Roles: each(u.Roles, text)}
+	})}, err
+}
+
+// SetUser adds a user, or replaces a user's token and roles.
+func (s *Service) SetUser(ctx context.Context, req *api.SetUserRequest) (*api.Done, error) {
+	user := auth.User{Name: req.User.GetName(), TokenHash: req.TokenHash}
+	for _, role := range req.User.GetRoles() {
+		if !slices.Contains(auth.Roles, auth.Role(role)) {
+			return nil, invalid("there is no role %q; the roles are %v", role, auth.Roles)
+		}
+		user.Roles = append(user.Roles, auth.Role(role))
+	}
+	if hash, err := piece.ParseHash(req.TokenHash); err != nil || hash.String() != req.TokenHash || len(user.Roles) == 0 {
+		return nil, invalid("a user needs a role, and the SHA-256 of a token in lower-case hex")
+	}
+	return s.setUser(ctx, "set a user", user)
+}
+
+// RevokeUser makes a user's token worthless.
+func (s *Service) RevokeUser(ctx context.Context, req *api.RevokeUserRequest) (*api.Done, error) {
+	return s.setUser(ctx, "revoke a user", auth.User{Name: req.Name})
+}
+
+func (s *Service) setUser(ctx context.Context, act string, user auth.User) (*api.Done, error) {
+	if err := checkName("user", user.Name); err != nil {
+		return nil, err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	err := s.Gate.Set(ctx, user)
+	auth.Audit(ctx, act, err, "name", user.Name, "roles", user.Roles)
+	return new(api.Done), err
+}

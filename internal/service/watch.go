@@ -1,0 +1,129 @@
+package service
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/fxamacker/cbor/v2"
+
+	"braid/api"
+	"braid/internal/job"
+	"braid/internal/ledger"
+)
+
+const (
+	progressGap = 500 * time.Millisecond
+	// However many clients watch at a node, it asks other sites for progress only
+	// this often. Each client's display then moves more slowly.
+	farAsksPerSecond = 2
+)
+
+// Status gives a job and its progress.
+func (s *Service) Status(ctx context.Context, req *api.JobRequest) (*api.JobStatus, error) {
+	return s.status(ctx, req.Job, false)
+}
+
+func (s *Service) status(ctx context.Context, ref string, withGroups bool) (*api.JobStatus, error) {
+	j, err := s.find(ctx, ref)
+	if err != nil {
+		return nil, err
+	}
+	var status job.Status
+	if j.State == ledger.Finished {
+		status, err = s.story(ctx, j)
+	} else if !j.State.Ended() {
+		status, _ = s.live(ctx, j, withGroups)
+	}
+	return statusOf(j, status, withGroups), err
+}
+
+// story is a finished job's last status.
+func (s *Service) story(ctx context.Context, j ledger.Job) (status job.Status, err error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	story, err := s.Ledger.Story(ctx, j)
+	if err != nil || len(story) == 0 {
+		return status, err
+	}
+	mode, err := cbor.DecOptions{MaxArrayElements: max(len(story), 16)}.DecMode()
+	if err != nil {
+		return status, err
+	}
+	return status, mode.Unmarshal(story, &status)
+}
+
+// live asks a job's driver. If that fails, the status says so.
+func (s *Service) live(ctx context.Context, j ledger.Job, withGroups bool) (_ job.Status, answered bool) {
+	patience := askPatience
+	if withGroups {
+		patience = ledgerPatience // the list may be long, and the link slow
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	status, err := s.Ask(ctx, s.Mesh, j.Driver, j.ID, withGroups)
+	if err != nil {
+		return job.Status{Waiting: fmt.Sprintf("no word from its driver at %s yet", j.Driver)}, false
+	}
+	return status, true
+}
+
+// Watch learns of a job's end from a watch on the nearest voter, so without
+// progress it sends nothing over a link.
+func (s *Service) Watch(ctx context.Context, req *api.WatchRequest, stream *connect.ServerStream[api.JobStatus]) error {
+	j, err := s.findNear(ctx, req.Job)
+	if err != nil {
+		return err
+	}
+	if err := stream.Send(&api.JobStatus{Job: jobOf(j)}); err != nil || j.State.Ended() {
+		return err
+	}
+	waiting, stop := context.WithCancel(ctx)
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		if req.Progress {
+			s.report(waiting, j, stream)
+		}
+	}()
+	ended, err := s.Ledger.WaitJob(ctx, j.ID)
+	stop()
+	<-stopped
+	if err != nil {
+		return err
+	}
+	return stream.Send(&api.JobStatus{Job: jobOf(ended)})
+}
+
+// findNear is find without a round trip, where an old record does no harm: it
+// may show as running a job that has ended, but never the reverse.
+func (s *Service) findNear(ctx context.Context, ref string) (ledger.Job, error) {
+	if isJobID(ref) {
+		near, cancel := patiently(ctx)
+		defer cancel()
+		j, err := s.Ledger.Local().Job(near, ledger.JobID(ref))
+		if err != nil || !j.State.Ended() || j.State == ledger.Finished {
+			return j, err
+		}
+	}
+	return s.find(ctx, ref)
+}
+
+// report sends a job's progress until the context ends.
+func (s *Service) report(ctx context.Context, j ledger.Job, stream *connect.ServerStream[api.JobStatus]) {
+	for sleep(ctx, progressGap) {
+		if j.Driver != s.site && s.farAsks.Wait(ctx) != nil {
+			return
+		}
+		status, answered := s.live(ctx, j, false)
+		if !answered || j.State == ledger.Waiting && len(status.Stages) > 0 {
+			if now, err := s.Ledger.Local().Job(ctx, j.ID); err == nil && !now.State.Ended() {
+				j = now // it has another driver, or has begun
+			}
+		}
+		if ctx.Err() != nil || stream.Send(statusOf(j, status, false)) != nil {
+			return
+		}
+	}
+}
