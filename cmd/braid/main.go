@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/client"
+	"braid/internal/kernel"
 )
 
 // verbs has one entry for each verb's file, which adds it in init.
@@ -50,6 +51,7 @@ type exitError struct {
 func (e exitError) Unwrap() error { return e.error }
 
 func main() {
+	kernel.RunChildIfAsked()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills
 	os.Exit(run(ctx))

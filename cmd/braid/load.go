@@ -1,0 +1,75 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"braid/internal/kernel"
+	"braid/internal/load"
+)
+
+func init() { verbs = append(verbs, loadVerb) }
+
+func loadVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "load TABLE FILE|FOLDER...",
+		Short: "Add files to a table, at this site",
+		Long: `Add Parquet, CSV or JSON lines files (the last two also as .gz or .zst) to a
+table, at the profile's site. The rows stay at that site, on three of its nodes.
+Folders named column=value are partitions. CSV files have a header line. Names
+that begin with . or _ are passed over.
+
+A load is all or nothing. A file is known by its full path and its bytes, so
+repeating a load adds only the files that are new or have changed. Load a log
+once it is complete: one that has grown counts as a new file.
+
+The table gains columns that it lacks, and a number's type widens as needed.`,
+		Example: `  braid load scans /var/log/scans/day=2027-01-04
+  braid load depots depots.csv --type zip=VARCHAR`,
+		Args: cobra.MinimumNArgs(2),
+	}
+	types := cmd.Flags().StringArray("type", nil, "give a column a type, as COLUMN=TYPE, in place of the one inferred")
+	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once")
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		spec := load.Spec{Table: args[0], Paths: args[1:], Types: map[string]string{}}
+		for _, pair := range *types {
+			column, spelled, ok := strings.Cut(pair, "=")
+			if !ok {
+				return usageError("write --type %s as COLUMN=TYPE", pair)
+			}
+			spec.Types[column] = spelled
+		}
+		return s.load(ctx, spec, *workers)
+	})
+}
+
+func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
+	pool := kernel.NewPool(kernel.Config{Slots: workers})
+	defer pool.Close()
+	var live display
+	live.show("looking for new files")
+	spec.Progress = func(p load.Progress) {
+		live.show(fmt.Sprintf("loading %s %s %s of %s, %s", spec.Table, bar(p.DoneBytes, p.InputBytes), size(p.DoneBytes), size(p.InputBytes), count(p.Rows, "row")))
+	}
+	done, err := load.Files(ctx, s.Client, pool, spec)
+	live.show("")
+	switch {
+	case err != nil:
+		return err
+	case s.json:
+		return printJSON(done)
+	case done.Files == 0:
+		fmt.Printf("nothing to load: %s has these files at %s already\n", spec.Table, s.Site())
+		return nil
+	}
+	fmt.Printf("loaded %s from %s into %s at %s (%s, %s)\n", count(done.Rows, "row"), count(done.Files, "file"),
+		spec.Table, s.Site(), count(done.Splits, "split"), size(done.Bytes))
+	if done.Skipped > 0 {
+		fmt.Printf("passed over %s loaded before\n", count(done.Skipped, "file"))
+	}
+	return nil
+}

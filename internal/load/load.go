@@ -1,0 +1,246 @@
+// Package load adds a user's files to a table, from the user's own process.
+//
+// It names each file, asks the site which ones are new, converts those to
+// Parquet splits, has the site store them, and commits them in one write. Until
+// that write nothing is visible, and a load that is repeated adds only the files
+// that are new. Rows never leave the site.
+package load
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"braid/api"
+	"braid/client"
+	"braid/internal/kernel"
+	"braid/internal/piece"
+)
+
+const (
+	// A commit loses to another load only if that one succeeded, so few are lost.
+	maxRounds = 5
+	// An open load that is never aborted only holds disk, until it expires.
+	abortLimit = 5 * time.Second
+)
+
+// A Spec says what to load.
+type Spec struct {
+	Table string
+	// Paths are files, or folders to search. Folders named column=value are partitions.
+	Paths []string
+	// Types overrides the types that would be inferred, by column.
+	Types map[string]string
+	// Progress, if set, is called as the load goes on, never twice at once.
+	Progress func(Progress)
+}
+
+// Progress is how far a load has come, and in the end what it added.
+type Progress struct {
+	Files   int `json:"files"`   // that are new
+	Skipped int `json:"skipped"` // files that the site had already
+	// InputBytes is the size of the new files, and DoneBytes of those that are stored.
+	InputBytes int64 `json:"input_bytes"`
+	DoneBytes  int64 `json:"-"`
+	Splits     int   `json:"splits"`
+	Rows       int64 `json:"rows"`
+	Bytes      int64 `json:"bytes"` // of the splits
+}
+
+// Files loads files at the client's site: all that are new, or none. It converts
+// as many at once as the pool has slots.
+func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
+	sources, err := find(spec.Paths)
+	if err != nil {
+		return Progress{}, err
+	}
+	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.name(ctx) }); err != nil {
+		return Progress{}, err
+	}
+	for round := 1; ; round++ {
+		l := &loader{Spec: spec, pool: pool}
+		err := l.run(ctx, c, sources)
+		if !errors.As(err, new(overtaken)) || round == maxRounds {
+			return l.progress, err
+		}
+	}
+}
+
+// overtaken marks a commit that was refused because another load added the same
+// files, or fixed a column's type, first. Beginning again takes that into account.
+type overtaken struct{ error }
+
+func (o overtaken) Unwrap() error { return o.error }
+
+func inParallel[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(max(4, runtime.GOMAXPROCS(0)))
+	for _, item := range items {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return do(ctx, item)
+		})
+	}
+	return group.Wait()
+}
+
+// A loader is one try at a load.
+type loader struct {
+	Spec
+	pool    *kernel.Pool
+	open    *client.Load
+	columns []piece.Column
+	dealt   atomic.Int32 // splits that have been given a number
+
+	mu       sync.Mutex
+	progress Progress
+}
+
+func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err error) {
+	var offer []*api.Source
+	byID := map[string]*source{}
+	for _, s := range all {
+		offer, byID[string(s.id[:])] = append(offer, &api.Source{Id: s.id[:], Partition: s.partition}), s
+	}
+	l.progress.Skipped = len(all)
+	if l.open, err = c.BeginLoad(ctx, l.Table, offer); err != nil || l.open == nil {
+		return err
+	}
+	var fresh []*source
+	for _, wanted := range l.open.Sources {
+		s := byID[string(wanted.Id)]
+		fresh, l.progress.InputBytes = append(fresh, s), l.progress.InputBytes+s.info.Size()
+	}
+	l.note(func(p *Progress) { p.Files, p.Skipped = len(fresh), len(all)-len(fresh) })
+	if err = l.add(ctx, fresh); err != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
+		defer cancel()
+		_ = l.open.Abort(ctx) // the first error is the one to tell
+	}
+	return err
+}
+
+func (l *loader) add(ctx context.Context, sources []*source) (err error) {
+	if l.columns, err = l.chooseColumns(ctx, sources); err != nil {
+		return err
+	}
+	batches := pack(sources, l.open.Nodes)
+	if err := inParallel(ctx, batches, l.store); err != nil {
+		return err
+	}
+	for _, s := range sources {
+		if err := s.unchanged(); err != nil {
+			return err
+		}
+	}
+	var columns []*api.Column
+	for _, c := range l.columns {
+		columns = append(columns, &api.Column{Name: c.Name, Type: c.Type})
+	}
+	var splits []*api.Split
+	for _, b := range batches {
+		splits = append(splits, b.splits...)
+	}
+	err = l.open.Commit(ctx, columns, splits)
+	if code := connect.CodeOf(err); connect.IsWireError(err) && (code == connect.CodeAborted || code == connect.CodeInvalidArgument) {
+		return overtaken{err}
+	}
+	return err
+}
+
+func (l *loader) note(change func(*Progress)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	change(&l.progress)
+	if l.Progress != nil {
+		l.Progress(l.progress)
+	}
+}
+
+// A batch is sources of one partition that are converted together.
+type batch struct {
+	sources []*source
+	splits  []*api.Split
+}
+
+// Every node should have a few splits to map, but each costs a task and a line
+// in the ledger.
+const (
+	batchesPerNode = 4
+	smallestBatch  = 1 << 20
+	largestBatch   = 64 << 20
+)
+
+// pack gathers small files, so that thousands of them make few splits. A large
+// one is a batch alone, and the kernel cuts it.
+func pack(sources []*source, nodes int) (batches []*batch) {
+	var all int64
+	for _, s := range sources {
+		all += s.weight()
+	}
+	limit := min(max(all/int64(batchesPerNode*max(nodes, 1)), smallestBatch), largestBatch)
+	sources = slices.Clone(sources)
+	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.partition, b.partition) })
+	var weight int64
+	for i, s := range sources {
+		if i == 0 || s.partition != sources[i-1].partition || weight+s.weight() > limit {
+			batches, weight = append(batches, new(batch)), 0
+		}
+		last := batches[len(batches)-1]
+		last.sources, weight = append(last.sources, s), weight+s.weight()
+	}
+	return batches
+}
+
+// store converts a batch, and has the site store its splits.
+func (l *loader) store(ctx context.Context, b *batch) error {
+	dir, err := os.MkdirTemp("", "braid-load-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	converted, err := l.pool.Convert(ctx, kernel.Conversion{Sources: forKernel(b.sources), Columns: l.columns, Dir: dir})
+	if err != nil {
+		return err
+	}
+	for _, c := range converted {
+		split, err := l.put(ctx, c, b.sources[0].partition)
+		if err != nil {
+			return fmt.Errorf("store a split of %s: %w", b.sources[0].path, err)
+		}
+		b.splits = append(b.splits, split)
+		l.note(func(p *Progress) { p.Splits, p.Rows, p.Bytes = p.Splits+1, p.Rows+split.Rows, p.Bytes+split.File.Size })
+	}
+	l.note(func(p *Progress) {
+		for _, s := range b.sources {
+			p.DoneBytes += s.info.Size()
+		}
+	})
+	return nil
+}
+
+func (l *loader) put(ctx context.Context, c kernel.Converted, partition string) (*api.Split, error) {
+	file, err := os.Open(c.Path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	split := &api.Split{Rows: c.Rows, Partition: partition}
+	for _, s := range c.Stats {
+		split.Stats = append(split.Stats, &api.ColumnStats{Column: s.Column, Min: []byte(s.Min), Max: []byte(s.Max), Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes})
+	}
+	split.File, err = l.open.Put(ctx, int(l.dealt.Add(1)), file)
+	return split, err
+}

@@ -1,0 +1,149 @@
+package load
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"braid/internal/kernel"
+	"braid/internal/piece"
+)
+
+// A source is one input file.
+type source struct {
+	path      string
+	real      string // the path without symbolic links
+	partition string // such as "day=2027-01-04/region=eu", or empty
+	info      fs.FileInfo
+	id        piece.ID
+}
+
+func (s *source) isParquet() bool { return strings.EqualFold(filepath.Ext(s.path), ".parquet") }
+
+// weight guesses the size of the source's splits.
+func (s *source) weight() int64 {
+	const textPerSplitByte = 5
+	if ext := strings.ToLower(filepath.Ext(s.path)); s.isParquet() || ext == ".gz" || ext == ".zst" {
+		return s.info.Size()
+	}
+	return s.info.Size() / textPerSplitByte
+}
+
+func forKernel(sources []*source) (list []kernel.Source) {
+	for _, s := range sources {
+		list = append(list, kernel.Source{Path: s.path, Partition: s.partition})
+	}
+	return list
+}
+
+// A finder gathers sources, each once however many paths lead to it.
+type finder struct {
+	seen    map[string]bool
+	sources []*source
+}
+
+// find lists the files that the paths name or hold.
+func find(paths []string) ([]*source, error) {
+	f := finder{seen: map[string]bool{}}
+	for _, path := range paths {
+		path, err := filepath.Abs(path)
+		if err != nil {
+			return nil, err
+		}
+		if err := f.add(path, partitionsAbove(path)); err != nil {
+			return nil, err
+		}
+	}
+	if len(f.sources) == 0 {
+		return nil, fmt.Errorf("there are no files in %s", strings.Join(paths, ", "))
+	}
+	return f.sources, nil
+}
+
+// partitionsAbove lists the column=value folders that lead straight to a path.
+// Those further up are not the table's.
+func partitionsAbove(path string) []string {
+	dir := filepath.Dir(path)
+	if name := filepath.Base(dir); isPartition(name) {
+		return append(partitionsAbove(dir), name)
+	}
+	return nil
+}
+
+func isPartition(name string) bool { return strings.Index(name, "=") > 0 }
+
+func (f *finder) add(path string, partitions []string) error {
+	real, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(real)
+	if err != nil || f.seen[real] {
+		return err
+	}
+	f.seen[real] = true
+	if info.IsDir() {
+		return f.addFolder(path, partitions)
+	}
+	// Passing over a file in silence would lose its rows.
+	if !kernel.Loadable(path) {
+		return fmt.Errorf("%s: its name does not say its format; move it away, or name it .parquet, .csv or .jsonl (the last two also with .gz or .zst)", path)
+	}
+	f.sources = append(f.sources, &source{path: path, real: real, partition: strings.Join(partitions, "/"), info: info})
+	return nil
+}
+
+func (f *finder) addFolder(path string, partitions []string) error {
+	if name := filepath.Base(path); isPartition(name) {
+		partitions = append(slices.Clip(partitions), name)
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		// As in Hadoop, these are markers and work in progress.
+		hidden := strings.HasPrefix(entry.Name(), ".") || strings.HasPrefix(entry.Name(), "_") && !isPartition(entry.Name())
+		if !hidden {
+			if err := f.add(filepath.Join(path, entry.Name()), partitions); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// name gives the source its id. Its bytes alone would not do, since two sensors
+// may log the same lines; nor would its path, which tomorrow's log may reuse.
+func (s *source) name(ctx context.Context) error {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	sum := sha256.New()
+	if _, err := io.Copy(sum, file); err != nil {
+		return err
+	}
+	s.id = piece.Name([]byte(s.real), sum.Sum(nil))
+	return nil
+}
+
+// unchanged checks that the rows which were converted are those that the id names.
+func (s *source) unchanged() error {
+	now, err := os.Stat(s.path)
+	if err != nil {
+		return err
+	}
+	if now.Size() != s.info.Size() || !now.ModTime().Equal(s.info.ModTime()) {
+		return fmt.Errorf("%s changed while it was loaded; load it again once it is complete", s.path)
+	}
+	return nil
+}
