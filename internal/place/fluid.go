@@ -131,10 +131,12 @@ func (m *model) explore(k *kind, paths []*tree, round int) {
 // slack is the share of a member below which counts are taken as equal.
 const slack = 1e-6
 
-// entry is the fee for one more member at a site. It is free while the site has
-// fewer than it had before.
+// vacant reports whether the site has fewer members than it had before.
+func (k *kind) vacant(site int) bool { return k.seated[site] < float64(k.had[site])-slack }
+
+// entry is the fee for one more member at a site.
 func (m *model) entry(k *kind, site int) float64 {
-	if k.seated[site] < float64(k.had[site])-slack {
+	if k.vacant(site) {
 		return 0
 	}
 	return m.fee * k.weight()
@@ -165,7 +167,7 @@ func (m *model) level(k *kind) {
 func (m *model) pour(k *kind, from, to *option) {
 	most, fee := from.count, 0.0
 	if from.root != to.root {
-		if fee = m.entry(k, to.root); fee == 0 {
+		if fee = m.entry(k, to.root); k.vacant(to.root) {
 			most = min(most, float64(k.had[to.root])-k.seated[to.root])
 		}
 		if extra := k.seated[from.root] - float64(k.had[from.root]); extra > slack {

@@ -18,6 +18,9 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 		}
 	}
 	m := newModel(net, demands)
+	if len(m.kinds) == 0 {
+		return make([]way, len(demands)), newMarket(len(demands), net.n)
+	}
 	m.relax()
 	priced := m.market(demands)
 	for _, k := range m.kinds {

@@ -2,9 +2,9 @@
 // there.
 //
 // Solve is pure and deterministic. The caller describes the work that is still
-// unsent and the network as it is now, commits the first few groups of the
-// answer's Order, and asks again a little later. A placement is only a hint: a
-// stale one wastes time and nothing more.
+// unsent and the network as it is now, offers the groups to a Gate in the
+// answer's Order, commits those that it admits, and asks again a little later.
+// A placement is only a hint: a stale one wastes time and nothing more.
 package place
 
 import "time"
@@ -72,8 +72,6 @@ type Group struct {
 	Held []int64
 	Out  int64 // the expected size of its part
 	Was  int   // the reducer that the last placement chose, or -1
-	// Reduced says that the part exists, at Was, and needs only its copy.
-	Reduced bool
 }
 
 // A Presence is the share of the stage's distinct keys that lie at exactly

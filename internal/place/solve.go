@@ -18,8 +18,6 @@ func Solve(p Problem) Placement {
 		switch {
 		case route.Reducer < 0:
 			route.Why = whyNone
-		case p.Groups[g].Reduced:
-			route.Why = "it has reduced the group already"
 		case market != nil:
 			route.Why = market.Bids[g].why(&demands[g], route.Reducer)
 		case p.Rule == Single:

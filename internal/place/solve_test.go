@@ -1,6 +1,7 @@
 package place
 
 import (
+	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -54,7 +55,7 @@ func wild(seed uint64) Problem {
 		p.Overlap = append(p.Overlap, Presence{rng.Uint64N(1 << n), rng.Float64()})
 	}
 	for range int(size(100)) - rng.IntN(2) {
-		g := Group{Held: make([]int64, n), Out: int64(often(90, size(1e8))), Was: rng.IntN(n+1) - 1, Reduced: rng.IntN(10) == 0}
+		g := Group{Held: make([]int64, n), Out: int64(often(90, size(1e8))), Was: rng.IntN(n+1) - 1}
 		for s := range g.Held {
 			g.Held[s] = int64(often(70, size(1e8)))
 		}
@@ -78,9 +79,6 @@ func reaches(p Problem, from, to int, seen map[int]bool) bool {
 }
 
 func couldReduce(p Problem, g Group, site int) bool {
-	if g.Reduced {
-		return site == g.Was && p.Sites[site].Up
-	}
 	for s, bytes := range g.Held {
 		if bytes > 0 && !reaches(p, s, site, map[int]bool{}) {
 			return false
@@ -103,7 +101,7 @@ func checkRoute(t *testing.T, p Problem, g Group, r Route) {
 		t.Errorf("bad reducer in %+v", r)
 	}
 	for s, bytes := range g.Held {
-		for at, hops := s, 0; bytes > 0 && !g.Reduced && at != r.Reducer; at, hops = r.Next[at], hops+1 {
+		for at, hops := s, 0; bytes > 0 && at != r.Reducer; at, hops = r.Next[at], hops+1 {
 			if r.Next[at] < 0 || !works(p, at, r.Next[at]) || hops > len(p.Sites) {
 				t.Fatalf("site %d has no way to the reducer in %+v", s, r)
 			}
@@ -134,6 +132,9 @@ func TestEveryAnswerCanBeCarriedOut(t *testing.T) {
 		order := slices.Compact(slices.Sorted(slices.Values(got.Order)))
 		if len(order) != len(p.Groups) || len(got.Order) != len(p.Groups) || got.Time < 0 {
 			t.Errorf("order %v, time %v", got.Order, got.Time)
+		}
+		if _, err := json.Marshal(got); err != nil {
+			t.Errorf("explain could not print it: %v", err)
 		}
 		if seed%10 == 0 && !reflect.DeepEqual(got, Solve(wild(seed))) {
 			t.Errorf("two answers differ")
@@ -235,8 +236,7 @@ func TestEachWeightAloneChangesThePlacement(t *testing.T) {
 func TestSingleCountsTheSecondCopy(t *testing.T) {
 	p := even(Single, 20, 1, 1, 1)
 	p.Links[1][0].Rate, p.Links[2][0].Rate = 2*megabyte, 2*megabyte
-	p.Links[0][1].Rate, p.Links[0][2].Rate = megabyte/8, megabyte/8
-	p.Links[0][1].Rate *= 4
+	p.Links[0][1].Rate, p.Links[0][2].Rate = megabyte/2, megabyte/8
 	if got := Solve(p); reducedAt(got, 0) != 20 {
 		t.Errorf("without a copy, site 0 has the best links in, but got %d groups", reducedAt(got, 0))
 	}

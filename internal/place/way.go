@@ -23,16 +23,11 @@ func (net *network) demands() []demand {
 	for g, group := range net.Groups {
 		d := demand{held: slab[g*net.n:][:net.n], choices: net.up, was: group.Was}
 		for s, bytes := range group.Held {
-			if bytes > 0 && !group.Reduced {
+			if bytes > 0 {
 				d.held[s] = float64(bytes)
 				d.size += float64(bytes)
 				d.choices &= net.reach[s]
 			}
-		}
-		if group.Reduced && d.choices.has(d.was) {
-			d.choices = only(d.was)
-		} else if group.Reduced {
-			d.choices = 0
 		}
 		if net.Copy {
 			d.out = float64(max(group.Out, 1))
