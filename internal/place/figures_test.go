@@ -51,8 +51,7 @@ func TestFigures(t *testing.T) {
 	for _, groups := range []int{7, 21, 70, 210} {
 		row(fmt.Sprint(groups, " groups"), groups, by(Priced, Parts{}))
 	}
-	row("one pool of seats a site", 700, pooled)
-	row("one pool of seats a site, 70 groups", 70, pooled)
+	// The exchange has no uplinks, so its last column means nothing.
 	row("played out", 700, func(p Problem) float64 { return (&exchange{Problem: p, horizon: 2 * time.Second}).run() })
 	for _, horizon := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 4 * time.Second, 6 * time.Second} {
 		fmt.Print("| drift, ", horizon)
@@ -73,30 +72,4 @@ func TestFigures(t *testing.T) {
 		return merged / sent(Solve(p))
 	})
 	fmt.Println(" |")
-}
-
-// pooled matches with the model's seats and wishes, but without kinds: a site
-// prefers the groups that rank it highest, then those that it holds the most of.
-func pooled(p Problem) float64 {
-	market, seats := Solve(p).Market, make([]int, len(p.Sites))
-	for _, ofKind := range market.Seats {
-		for s, count := range ofKind {
-			seats[s] += count
-		}
-	}
-	market.Seats = [][]int{seats}
-	for g := range market.Bids {
-		bid := &market.Bids[g]
-		bid.Kind = 0
-		for rank, s := range bid.Wishes {
-			bid.Claims[s] -= float64(rank)
-		}
-	}
-	net := newNetwork(&p)
-	demands := net.demands()
-	for g, s := range market.match(net.n) {
-		demands[g].choices = only(s)
-	}
-	ways, _ := net.priced(demands)
-	return net.describe(demands, ways).Time.Seconds()
 }
