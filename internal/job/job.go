@@ -33,8 +33,9 @@ type Config struct {
 	Self    piece.Site
 	Atlas   *Atlas
 	// Holders lists, by table, the sites that have pinned splits of it.
-	Holders map[string][]piece.Site
-	Rank    piece.Rank
+	Holders  map[string][]piece.Site
+	Versions map[string]int64 // of those tables
+	Rank     piece.Rank
 	// Deadline, if it is not 0, is when waiting becomes failing.
 	Deadline time.Duration
 	Rule     place.Rule

@@ -148,7 +148,7 @@ func (d *Driver) feed(st *stage) {
 	if !st.needed || d.planning || d.replan || st.feed != nil && len(d.darkShares(st)) == 0 {
 		return
 	}
-	feed := &order.Feed{Stage: st.spec, Publish: st.last}
+	feed := &order.Feed{Stage: st.spec, Versions: d.Versions, Publish: st.last}
 	for _, side := range st.spec.Sides {
 		if side.Scan != nil {
 			feed.Sites = append(feed.Sites, d.Holders[side.Scan.Table]...)

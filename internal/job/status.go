@@ -77,16 +77,13 @@ func newMarket(p place.Placement) *Market {
 
 // Status describes the job. Without groups it is small, whatever the job's size.
 func (d *Driver) Status(withGroups bool) Status {
-	status := Status{Driver: d.Self}
+	status := Status{Driver: d.Self, Waiting: d.Waiting()}
 	for _, s := range d.sites {
 		status.Sites = append(status.Sites, s.name)
 	}
 	for _, st := range d.stages {
 		status.Stages = append(status.Stages, d.stageStatus(st, withGroups))
 		status.Left = max(status.Left, st.left)
-		if st.last {
-			status.Waiting, _ = d.holdUp(st)
-		}
 	}
 	return status
 }

@@ -31,6 +31,14 @@ func (d *Driver) giveUp() {
 	}
 }
 
+// Waiting says in one sentence what holds the job up, if anything does.
+func (d *Driver) Waiting() (why string) {
+	if len(d.stages) > 0 {
+		why, _ = d.holdUp(d.stages[len(d.stages)-1])
+	}
+	return why
+}
+
 // holdUp says what a stage cannot go on without, if anything.
 func (d *Driver) holdUp(st *stage) (why string, hopeless bool) {
 	for _, sh := range st.shares {

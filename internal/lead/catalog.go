@@ -13,7 +13,7 @@ import (
 // again if the file comes back.
 type catalog struct {
 	files  map[piece.Hash]*file
-	owners map[piece.Owner]int // holds of each
+	owners map[piece.Owner]map[piece.Hash]int // how many nodes hold each file
 	labels map[piece.Owner]*labels
 }
 
@@ -40,7 +40,7 @@ type labels struct {
 }
 
 func newCatalog() catalog {
-	return catalog{files: map[piece.Hash]*file{}, owners: map[piece.Owner]int{}, labels: map[piece.Owner]*labels{}}
+	return catalog{files: map[piece.Hash]*file{}, owners: map[piece.Owner]map[piece.Hash]int{}, labels: map[piece.Owner]*labels{}}
 }
 
 func (l *Lead) gain(n *node, h Hold) {
@@ -53,7 +53,10 @@ func (l *Lead) gain(n *node, h Hold) {
 	}
 	f.holders = append(f.holders, holder{n, h.Owner, h.Durable})
 	n.holds[key] = true
-	l.catalog.owners[h.Owner]++
+	if l.catalog.owners[h.Owner] == nil {
+		l.catalog.owners[h.Owner] = map[piece.Hash]int{}
+	}
+	l.catalog.owners[h.Owner][key.hash]++
 	l.changed(key, h.Durable)
 }
 
@@ -68,7 +71,11 @@ func (l *Lead) drop(n *node, key holdKey) {
 	if f.holders = slices.Delete(f.holders, at, at+1); len(f.holders) == 0 {
 		delete(l.catalog.files, key.hash)
 	}
-	if l.catalog.owners[key.owner]--; l.catalog.owners[key.owner] == 0 {
+	owned := l.catalog.owners[key.owner]
+	if owned[key.hash]--; owned[key.hash] == 0 {
+		delete(owned, key.hash)
+	}
+	if len(owned) == 0 {
 		delete(l.catalog.owners, key.owner)
 	}
 	l.changed(key, durable)
@@ -164,6 +171,27 @@ func names(nodes []*node) []piece.Node {
 	return out
 }
 
+// Release ends an owner that the ledger says will make nothing more, and has
+// nodes delete its files but for the synced ones that it keeps (rule 6).
+func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
+	labelled := l.catalog.labels[owner] != nil
+	l.Ended(owner)
+	releases := map[*node][]Hold{}
+	for _, hash := range slices.SortedFunc(maps.Keys(l.catalog.owners[owner]), compareHashes) {
+		f := l.catalog.files[hash]
+		for _, h := range f.holders {
+			if h.owner == owner && (!h.durable || !keeps(hash)) {
+				releases[h.node] = append(releases[h.node], Hold{owner, piece.File{Hash: hash, Size: f.size}, h.durable})
+			} else if h.owner == owner && labelled {
+				releases[h.node] = slices.Clip(releases[h.node]) // it has only labels to forget
+			}
+		}
+	}
+	for n, holds := range releases {
+		n.directive.Release = append(n.directive.Release, Release{owner, holds})
+	}
+}
+
 // Locate lists the live nodes that hold a file.
 func (l *Lead) Locate(hash piece.Hash) []piece.Node { return names(l.catalog.holders(hash)) }
 
@@ -177,5 +205,7 @@ func (l *Lead) Owners() []piece.Owner {
 }
 
 func compareKeys(a, b holdKey) int {
-	return cmp.Or(cmp.Compare(a.owner, b.owner), slices.Compare(a.hash[:], b.hash[:]))
+	return cmp.Or(cmp.Compare(a.owner, b.owner), compareHashes(a.hash, b.hash))
 }
+
+func compareHashes(a, b piece.Hash) int { return slices.Compare(a[:], b[:]) }

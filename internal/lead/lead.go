@@ -173,7 +173,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	l.probe()
 
 	for _, n := range l.nodes {
-		if d := n.directive; len(d.Start)+len(d.Cancel)+len(d.Carry) > 0 || d.Probe {
+		if d := n.directive; len(d.Start)+len(d.Cancel)+len(d.Release)+len(d.Carry) > 0 || d.Probe {
 			d.Node, n.directive = n.name, Directive{}
 			l.out.Directives = append(l.out.Directives, d)
 		}
@@ -200,8 +200,8 @@ func (l *Lead) touchAll() {
 	l.repairs.recount = true
 }
 
-// absent lists the nodes that the site has had and that are not connected.
-func (l *Lead) absent() []piece.Node {
+// Absent lists the nodes that the site has had and that are not connected.
+func (l *Lead) Absent() []piece.Node {
 	return slices.DeleteFunc(slices.Clone(l.roster), func(name piece.Node) bool {
 		_, ok := l.find(name)
 		return ok

@@ -51,7 +51,7 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 		}
 	}
 	if now.Missing != nil {
-		now.Missing.Absent = l.absent()
+		now.Missing.Absent = l.Absent()
 	}
 	run, known := st.run()
 	now.Run = run

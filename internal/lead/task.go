@@ -131,11 +131,18 @@ type News struct {
 	Links    map[piece.Site]order.Link `cbor:",omitempty"` // that it carries
 }
 
+// A Release ends an owner: the node forgets its labels, and drops these holds.
+type Release struct {
+	Owner piece.Owner
+	Holds []Hold
+}
+
 // A Directive is what a lead tells a node.
 type Directive struct {
-	Node   piece.Node `cbor:"-"`
-	Start  []Task     `cbor:",omitempty"`
-	Cancel []uint64   `cbor:",omitempty"`
+	Node    piece.Node `cbor:"-"`
+	Start   []Task     `cbor:",omitempty"`
+	Cancel  []uint64   `cbor:",omitempty"`
+	Release []Release  `cbor:",omitempty"`
 	// Carry gives the node links, each with what its last carrier had learned.
 	Carry map[piece.Site]order.Link `cbor:",omitempty"`
 	// Probe asks it to measure those of its links that traffic has not.

@@ -160,7 +160,10 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 // record of any job, until the context ends. A job that it has shown is shown
 // again when it ends. Records may repeat, but one job's never go back to an
 // earlier epoch while it runs. The callback must not block.
-func (l *Ledger) Follow(ctx context.Context, each func(Job)) {
+//
+// Before is set for the records that were there when it began.
+func (l *Ledger) Follow(ctx context.Context, each func(j Job, before bool)) {
+	before := true
 	open := map[JobID]Job{}
 	show := func(j Job) {
 		if was, ok := open[j.ID]; ok && j.Epoch < was.Epoch {
@@ -170,7 +173,7 @@ func (l *Ledger) Follow(ctx context.Context, each func(Job)) {
 		if j.State.Ended() {
 			delete(open, j.ID)
 		}
-		each(j)
+		each(j, before)
 	}
 	var seen int64
 	for ctx.Err() == nil {
@@ -190,6 +193,7 @@ func (l *Ledger) Follow(ctx context.Context, each func(Job)) {
 		for _, j := range jobs {
 			show(j)
 		}
+		before = false
 		l.watch(ctx, jobPrefix, seen, func(e *clientv3.Event) bool {
 			seen = e.Kv.ModRevision
 			if j, err := decodeJob(e.Kv); e.Type == mvccpb.PUT && err == nil {

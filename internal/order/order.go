@@ -51,6 +51,8 @@ type Observation struct {
 type Feed struct {
 	ID    piece.ID // of everything below
 	Stage *piece.Stage
+	// Versions has the pinned version of each table.
+	Versions map[string]int64
 	// Sites has, for each share, the site where its rows lie.
 	Sites   []piece.Site
 	Sources []Source `cbor:",omitempty"`

@@ -96,3 +96,13 @@ type Load struct {
 	Sites   []piece.Site
 	KiB     [][]int64 // by sender, then receiver
 }
+
+// Service names the stream that a site's drivers keep to each lead. Orders go
+// one way, and Updates the other.
+const Service = "orders"
+
+// An Update is one or the other. A stream's first is a bulletin.
+type Update struct {
+	Report   *Report   `cbor:",omitempty"`
+	Bulletin *Bulletin `cbor:",omitempty"`
+}

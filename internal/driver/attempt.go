@@ -1,0 +1,171 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"braid/internal/job"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+	"braid/internal/plan"
+)
+
+// publishWithin is how long the sites' confirmation stays good for.
+const publishWithin = 5 * time.Second
+
+// An attempt is a job that this office drives. It is pinned first, then queued,
+// and then given a decider.
+type attempt struct {
+	term   *term
+	ctx    context.Context
+	cancel context.CancelFunc
+	record ledger.Job // as it was when this driver began
+
+	// The term's lock guards the rest.
+	waiting   string
+	query     plan.Query
+	config    *job.Config // once pinned
+	driver    *job.Driver
+	stirred   bool // something has happened since it last decided
+	heldUp    bool
+	checkedAt time.Duration
+}
+
+func (t *term) begin(j ledger.Job, recall bool) *attempt {
+	a := &attempt{term: t, record: j}
+	a.ctx, a.cancel = context.WithCancel(t.ctx)
+	t.running[j.Attempt] = a
+	t.work.Go(func() {
+		tables, ok := persist(a, "pin its input", a.pinned)
+		if !ok {
+			return
+		}
+		config, err := a.configure(tables, recall)
+		if err != nil {
+			a.fail(err.Error())
+			return
+		}
+		t.with(func() { a.query, a.config, a.waiting = Query(j.Spec, tables), config, "it is queued behind other jobs" })
+	})
+	return a
+}
+
+func (a *attempt) configure(tables []ledger.Table, recall bool) (*job.Config, error) {
+	j := a.record
+	c := &job.Config{
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall,
+		Holders: map[string][]piece.Site{}, Versions: map[string]int64{},
+		Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq},
+	}
+	if !j.Deadline.IsZero() {
+		c.Rank.Deadline, c.Deadline = j.Deadline.Unix(), max(1, j.Deadline.Sub(a.term.began))
+	}
+	for _, table := range tables {
+		c.Versions[table.Name] = table.Version
+		for _, h := range table.Holdings() {
+			c.Holders[table.Name] = append(c.Holders[table.Name], h.Site)
+		}
+	}
+	return c, c.Place(j.Placement)
+}
+
+// Query is what a job is planned from.
+func Query(spec ledger.Spec, tables []ledger.Table) plan.Query {
+	q := plan.Query{SQL: spec.SQL, Now: spec.Now}
+	for _, t := range tables {
+		table := plan.Table{Name: t.Name, Columns: t.Columns}
+		for _, h := range t.Holdings() {
+			table.Sites = append(table.Sites, plan.SiteStats{Site: h.Site, Rows: h.Rows, Bytes: h.Bytes, Stats: h.Stats})
+		}
+		q.Tables = append(q.Tables, table)
+	}
+	return q
+}
+
+// decide runs under the term's lock.
+func (a *attempt) decide() {
+	t := a.term
+	a.stirred = false
+	decisions := a.driver.Decide(t.now())
+	for _, o := range decisions.Orders {
+		t.lines[o.To].stream.Send(o.Orders)
+	}
+	if decisions.Plan != nil {
+		query := a.query
+		query.Observed = decisions.Plan
+		t.work.Go(func() { a.plan(query) })
+	}
+	if manifest := decisions.Publish; manifest != nil {
+		story := a.driver.Status(true)
+		t.work.Go(func() { a.publish(*manifest, story) })
+	}
+	if decisions.Fail != "" {
+		a.driver, a.config, a.waiting = nil, nil, decisions.Fail
+		t.work.Go(func() { a.fail(decisions.Fail) })
+	} else if t.now()-a.checkedAt > 2*time.Second {
+		a.checkedAt, a.heldUp = t.now(), a.driver.Waiting() != ""
+	}
+}
+
+func (a *attempt) plan(query plan.Query) {
+	p, ok := persist(a, "plan it", func(ctx context.Context) (*plan.Plan, error) { return plan.Make(ctx, a.term.Pool, query) })
+	if ok {
+		a.tell(func(d *job.Driver) { d.Planned(p.Stages) })
+	}
+}
+
+func (a *attempt) tell(what func(*job.Driver)) {
+	a.term.with(func() {
+		if a.driver != nil {
+			what(a.driver)
+			a.stirred = true
+		}
+	})
+}
+
+func (a *attempt) publish(manifest piece.Manifest, status job.Status) {
+	ctx, cancel := context.WithTimeout(a.ctx, publishWithin+time.Duration(len(manifest.Parts))*10*time.Millisecond)
+	defer cancel()
+	story, err := cbor.Marshal(status)
+	if err == nil {
+		_, err = a.term.Ledger.Publish(ctx, a.record.Attempt, a.record.Epoch, manifest, story)
+	}
+	if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
+		slog.Warn("publish a job; will try again", "job", a.record.ID, "err", err)
+		a.tell((*job.Driver).Unpublished)
+	}
+}
+
+// fail tries until the ledger has answered, or the job is no longer this driver's.
+func (a *attempt) fail(reason string) {
+	slog.Info("job failed", "job", a.record.ID, "reason", reason)
+	if _, err := a.term.Ledger.Fail(a.ctx, a.record.Attempt, a.record.Epoch, reason); err != nil && a.ctx.Err() == nil {
+		slog.Warn("record a job's failure", "job", a.record.ID, "err", err)
+	}
+}
+
+// A refusal is a reason to fail a job that no second try would change.
+type refusal struct{ error }
+
+// persist tries a step until it works, or fails the job if the fault is the
+// job's own. Faults of the cluster never use up anything of the job's.
+func persist[T any](a *attempt, step string, try func(context.Context) (T, error)) (result T, ok bool) {
+	for a.ctx.Err() == nil {
+		result, err := try(a.ctx)
+		switch {
+		case err == nil:
+			return result, true
+		case errors.As(err, new(*plan.Refusal)), errors.As(err, new(refusal)):
+			a.fail(err.Error())
+			return result, false
+		case a.ctx.Err() == nil:
+			slog.Warn("drive a job; will try again", "job", a.record.ID, "step", step, "err", err)
+		}
+		pause(a.ctx, time.Second)
+	}
+	return result, false
+}

@@ -1,0 +1,30 @@
+package job
+
+import (
+	"fmt"
+	"strings"
+
+	"braid/internal/place"
+)
+
+// Place sets how groups are placed, from a rule's name as a user writes it. The
+// name may be followed by switches that turn a part off, so that its worth can
+// be measured: "priced,no-relays".
+func (c *Config) Place(text string) error {
+	words := strings.Split(text, ",")
+	switch c.Rule = place.Rule(words[0]); c.Rule {
+	case "":
+		c.Rule = place.Matching
+	case place.Priced, place.Matching, place.Single, place.Hash:
+	default:
+		return fmt.Errorf("there is no placement %q; use priced, matching, single or hash", words[0])
+	}
+	switches := map[string]*bool{"no-prices": &c.Without.Prices, "no-relays": &c.Without.Relays, "no-merging": &c.Without.Merging, "no-rematching": &c.Frozen}
+	for _, word := range words[1:] {
+		if switches[word] == nil {
+			return fmt.Errorf("a placement has no switch %q; use no-prices, no-relays, no-merging or no-rematching", word)
+		}
+		*switches[word] = true
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package site
+
+import (
+	"sync"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+	"braid/internal/piece"
+	"braid/internal/wan"
+)
+
+const (
+	measureEvery = 250 * time.Millisecond
+	// staleAfter is the age at which a link's rate is worth a probe.
+	staleAfter = 6 * time.Second
+)
+
+// links are those that the lead has given this node to carry.
+type links struct {
+	carrier *wan.Carrier
+	mu      sync.Mutex
+	told    map[piece.Site]order.Link
+}
+
+func (k *links) obey(d lead.Directive) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	for to, known := range d.Carry {
+		if k.told == nil {
+			k.told = map[piece.Site]order.Link{}
+		}
+		k.told[to] = known
+		k.carrier.Open(to)
+		if known.Rate > 0 {
+			k.carrier.Seed(to, wan.LinkStats{Rate: float64(known.Rate), RTT: known.RTT})
+		}
+	}
+	if !d.Probe {
+		return
+	}
+	stats := k.carrier.Stats()
+	for to := range k.told {
+		if s := stats[to]; s.Rate == 0 || s.Age > staleAfter {
+			k.carrier.Probe(to)
+		}
+	}
+}
+
+// changes returns the links that are not as the lead was last told.
+func (k *links) changes() map[piece.Site]order.Link {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.told) == 0 {
+		return nil
+	}
+	changes := map[piece.Site]order.Link{}
+	for to, s := range k.carrier.Stats() {
+		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down}
+		if was, carried := k.told[to]; carried && differs(was, link, 0.02) {
+			k.told[to], changes[to] = link, link
+		}
+	}
+	return changes
+}
+
+// due fires when the links should be looked at again, which is never at a node that carries none.
+func (k *links) due() <-chan time.Time {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if len(k.told) == 0 {
+		return nil
+	}
+	return time.After(measureEvery)
+}
+
+// differs reports whether a link has changed by enough to tell anyone.
+func differs(a, b order.Link, share float64) bool {
+	apart := func(x, y, share float64) bool { return max(x, y) > (1+share)*min(x, y) }
+	return a.Down != b.Down || apart(float64(a.Rate), float64(b.Rate), share) || apart(a.RTT.Seconds()+0.01, b.RTT.Seconds()+0.01, 0.25)
+}

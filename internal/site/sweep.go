@@ -1,0 +1,73 @@
+package site
+
+import (
+	"context"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+const (
+	sweepEvery = 2 * time.Second
+	// keptFor spaces out questions about owners that were kept when last asked.
+	// They are most owners, and change only by a drop.
+	keptFor = 10 * time.Second
+)
+
+// Ended says that the ledger shows an attempt as over, so that its tasks stop
+// and its files go without waiting for the next sweep.
+func (h *Head) Ended(attempt piece.Owner) {
+	t := h.term.Load()
+	if t == nil {
+		return
+	}
+	t.with(func(l *lead.Lead) { l.Ended(attempt) })
+	select {
+	case t.ended <- attempt:
+	default:
+	}
+}
+
+// sweep asks the ledger about every owner, over and over, and releases what it
+// says is dead for good (rule 6). Silence from the ledger deletes nothing.
+func (t *term) sweep() {
+	keptAt := map[piece.Owner]time.Time{}
+	ticker := time.NewTicker(sweepEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case owner := <-t.ended:
+			t.judge(owner)
+		case <-ticker.C:
+			t.mu.Lock()
+			owners := t.decider.Owners()
+			t.mu.Unlock()
+			still := map[piece.Owner]time.Time{}
+			for _, owner := range owners {
+				if time.Since(keptAt[owner]) < keptFor {
+					still[owner] = keptAt[owner]
+				} else if t.judge(owner) == ledger.Kept {
+					still[owner] = time.Now()
+				}
+			}
+			keptAt = still
+		}
+	}
+}
+
+func (t *term) judge(owner piece.Owner) ledger.Life {
+	ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
+	defer cancel()
+	fate, err := t.ledger.Fate(ctx, owner)
+	if err != nil {
+		return ledger.Unknown
+	}
+	if fate.Life > ledger.Alive {
+		t.with(func(l *lead.Lead) { l.Release(owner, fate.Keeps) })
+	}
+	return fate.Life
+}

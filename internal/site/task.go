@@ -1,0 +1,171 @@
+package site
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/kernel"
+	"braid/internal/lead"
+	"braid/internal/piece"
+	"braid/internal/store"
+	"braid/internal/wan"
+)
+
+// fetches bounds one task's transfers inside the site. Most files are small.
+const fetches = 8
+
+var kernelOps = map[lead.Op]kernel.Op{lead.Map: kernel.Map, lead.Cut: kernel.Cut, lead.Combine: kernel.Combine, lead.Reduce: kernel.Reduce}
+
+func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
+	began := time.Now()
+	var err error
+	switch t.Op {
+	case lead.Send:
+		err = w.send(ctx, t)
+	case lead.Copy:
+		err = w.store.Fetch(ctx, w.mesh, store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: true}, t.Inputs[0].From)
+	case lead.Confirm:
+		err = w.confirm(t)
+	default:
+		err = w.compute(ctx, t)
+	}
+	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "to", t.To, "took", time.Since(began), "err", err)
+	if err == nil {
+		return lead.Outcome{Task: t.ID}
+	}
+	if ctx.Err() == nil {
+		slog.Warn("task failed", "op", t.Op.String(), "owner", t.Owner, "err", err)
+	}
+	return lead.Outcome{Task: t.ID, Fault: faultOf(err), Error: err.Error()}
+}
+
+// errThere marks a fault of another site's, which says nothing of this node.
+var errThere = errors.New("send")
+
+func faultOf(err error) lead.Fault {
+	switch class := kernel.ClassOf(err); {
+	case errors.Is(err, errThere):
+		return lead.Lost
+	case class == kernel.Query:
+		return lead.Refused
+	case class == kernel.Disk, errors.Is(err, store.ErrFull):
+		return lead.Full
+	case class == kernel.Memory, class == kernel.Crash, class == kernel.Input:
+		return lead.Crashed // the inputs matched their hashes, so they will be no better elsewhere
+	}
+	return lead.Lost
+}
+
+// gather returns the local paths of inputs, and fetches those that are not here.
+func (w *Worker) gather(ctx context.Context, owner piece.Owner, inputs []lead.Input) ([]string, error) {
+	paths := make([]string, len(inputs))
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(fetches)
+	for i, in := range inputs {
+		var here bool
+		if paths[i], here = w.store.Path(in.File.Hash); here {
+			continue
+		}
+		all.Go(func() error {
+			if err := w.store.Fetch(ctx, w.mesh, store.Hold{Owner: owner, File: in.File}, in.From); err != nil {
+				return err
+			}
+			if paths[i], here = w.store.Path(in.File.Hash); !here {
+				return fmt.Errorf("fetch %v: %w", in.File.Hash, store.ErrMissing)
+			}
+			return nil
+		})
+	}
+	return paths, all.Wait()
+}
+
+func (w *Worker) compute(ctx context.Context, t lead.Task) (err error) {
+	task := kernel.Task{
+		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
+		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable,
+	}
+	read := t.Inputs
+	if task.Inputs, err = w.gather(ctx, t.Owner, t.Inputs); err != nil {
+		return err
+	}
+	for _, whole := range t.Wholes {
+		if task.Wholes[whole.Stage], err = w.gather(ctx, t.Owner, whole.Parts); err != nil {
+			return err
+		}
+		read = append(read, whole.Parts...)
+	}
+	if task.Dir, err = w.store.TempDir(); err != nil {
+		return err
+	}
+	defer os.RemoveAll(task.Dir)
+	result, err := w.pool.Run(ctx, task)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	// Checking after the read leaves no moment at which a file can go bad unseen.
+	// It comes before the kernel's error, which a bad file may have caused.
+	for _, in := range read {
+		if err := w.store.Verify(in.File.Hash); err != nil {
+			return fmt.Errorf("check input %v: %w", in.File.Hash, err)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return w.keep(t, result)
+}
+
+// keep stores a task's outputs under the labels that the lead gave them.
+func (w *Worker) keep(t lead.Task, result kernel.Result) error {
+	if len(result.Outputs) != len(t.Outputs) {
+		return fmt.Errorf("%v wrote %d files, not %d", t.Op, len(result.Outputs), len(t.Outputs))
+	}
+	products := make([]lead.Product, len(t.Outputs))
+	for i, out := range result.Outputs {
+		file, err := w.store.Adopt(t.Owner, t.Durable, out.Path)
+		if err != nil {
+			return err
+		}
+		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Tight: result.Tight, Sample: result.Sample}
+	}
+	w.announce(products...)
+	return nil
+}
+
+func (w *Worker) send(ctx context.Context, t lead.Task) error {
+	if _, err := w.gather(ctx, t.Owner, t.Inputs); err != nil {
+		return err
+	}
+	parcel := wan.Parcel{Hold: store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: t.Durable}, To: t.To, Rank: t.Rank, Seq: t.Seq, Again: t.Again}
+	// The parcel names its owner and its file already.
+	product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum}
+	product.Label.Attempt = ""
+	var err error
+	if parcel.Label, err = cbor.Marshal(product); err == nil {
+		err = w.carrier.Send(ctx, parcel)
+	}
+	if err != nil {
+		return fmt.Errorf("%w to %s: %w", errThere, t.To, err)
+	}
+	return nil
+}
+
+// confirm reads every file, so that one bad copy does not hide another.
+func (w *Worker) confirm(t lead.Task) (err error) {
+	for _, in := range t.Inputs {
+		found, failed := w.store.Link(store.Hold{Owner: t.Owner, File: in.File, Durable: true})
+		if !found {
+			err = errors.Join(fmt.Errorf("confirm %v: %w", in.File.Hash, store.ErrMissing), failed)
+		} else if failed != nil {
+			err = failed
+		}
+	}
+	return err
+}
