@@ -16,6 +16,7 @@ import (
 
 	"braid/client"
 	"braid/internal/kernel"
+	"braid/internal/ledger/voter"
 )
 
 // verbs has one entry for each verb's file, which adds it in init.
@@ -52,6 +53,7 @@ func (e exitError) Unwrap() error { return e.error }
 
 func main() {
 	kernel.RunChildIfAsked()
+	voter.RunChildIfAsked()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal kills
 	os.Exit(run(ctx))

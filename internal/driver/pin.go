@@ -24,7 +24,7 @@ func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
 		if err != nil {
 			return nil, err
 		}
-		missing, err := Unsealed(ctx, a.term.Pool, j.Spec, tables)
+		missing, err := unsealed(ctx, a.term.Pool, j.Spec, tables)
 		if err != nil {
 			return nil, err
 		}
@@ -62,8 +62,8 @@ func readTables(ctx context.Context, from *ledger.Ledger, names []string) (table
 	return tables, nil
 }
 
-// Unsealed says which seals a job must wait for, or is empty if it need not wait.
-func Unsealed(ctx context.Context, pool *kernel.Pool, spec ledger.Spec, tables []ledger.Table) (string, error) {
+// unsealed says which seals a job must wait for, or is empty if it need not wait.
+func unsealed(ctx context.Context, pool *kernel.Pool, spec ledger.Spec, tables []ledger.Table) (string, error) {
 	var missing []string
 	for _, table := range tables {
 		if len(table.SealBy) > 0 && len(table.Columns) == 0 {

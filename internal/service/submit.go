@@ -9,10 +9,11 @@ import (
 
 	"braid/api"
 	"braid/internal/auth"
+	"braid/internal/driver"
+	"braid/internal/job"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/piece"
-	"braid/internal/place"
 	"braid/internal/plan"
 )
 
@@ -23,8 +24,6 @@ const (
 	planLimit    = time.Minute
 	maxRequestID = 256
 )
-
-var placements = []place.Rule{place.Priced, place.Matching, place.Single, place.Hash}
 
 // Submit costs one round of consensus: it plans against the nearest voter's
 // tables, and the write that records the job proves that they were current.
@@ -59,13 +58,14 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())
 	}
+	if err := new(job.Config).Place(req.Placement); err != nil {
+		return spec, invalid("%v", err)
+	}
 	switch {
 	case req.RequestId == "" || len(req.RequestId) > maxRequestID:
 		return spec, invalid("a request id must have 1 to %d bytes", maxRequestID)
 	case req.Deadline != nil && req.Deadline.AsDuration() <= 0:
 		return spec, invalid("the deadline must be in the future")
-	case req.Placement != "" && !slices.Contains(placements, place.Rule(req.Placement)):
-		return spec, invalid("there is no placement %q; choose one of %v", req.Placement, placements)
 	case isJobID(req.Name):
 		return spec, invalid("the name %s would be taken for a job's id; choose another", req.Name)
 	case req.Name != "":
@@ -108,12 +108,11 @@ func (s *Service) prepareFrom(ctx context.Context, l *ledger.Ledger, sql string,
 	if query.tables, err = readTables(ctx, l, query.names); err != nil {
 		return query, err
 	}
-	q := plan.Query{SQL: sql, Now: now}
+	q := driver.Query(ledger.Spec{SQL: sql, Now: now}, query.tables)
 	for _, t := range query.tables {
 		if needsSeals(t) && len(t.Columns) == 0 && len(query.tables) == len(query.names) {
 			return query, nil
 		}
-		q.Tables = append(q.Tables, planTable(t))
 	}
 	return query, s.inTurn(ctx, func(ctx context.Context) (err error) {
 		query.plan, err = plan.Make(ctx, s.Pool, q)
@@ -135,14 +134,6 @@ func readTables(ctx context.Context, l *ledger.Ledger, names []string) (tables [
 		tables = append(tables, t)
 	}
 	return tables, nil
-}
-
-func planTable(t ledger.Table) plan.Table {
-	table := plan.Table{Name: t.Name, Columns: t.Columns}
-	for _, h := range t.Holdings() {
-		table.Sites = append(table.Sites, plan.SiteStats{Site: h.Site, Rows: h.Rows, Bytes: h.Bytes, Stats: h.Stats})
-	}
-	return table
 }
 
 // inTurn runs one step of planning. A query that exhausts the planner is

@@ -1,0 +1,104 @@
+// Package node wires one process together, and says how it is configured.
+//
+// Every node runs the same things: a store, a kernel, a worker, its part in the
+// ledger and the public API. Whichever node its site chooses as lead also runs
+// the site's scheduler and its jobs' drivers, for as long as it leads.
+package node
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+
+	"braid/internal/auth"
+	"braid/internal/driver"
+	"braid/internal/kernel"
+	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
+	"braid/internal/service"
+	"braid/internal/site"
+	"braid/internal/store"
+)
+
+// Run is a node, until the context ends.
+func Run(ctx context.Context, c Config) error {
+	if err := c.Check(); err != nil {
+		return err
+	}
+	lock, err := c.claimData()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	files, err := store.Open(c.StoreDir())
+	if err != nil {
+		return fmt.Errorf("open the store: %w", err)
+	}
+	if err := os.RemoveAll(c.TempDir()); err != nil {
+		return fmt.Errorf("clear what the last run left: %w", err)
+	}
+	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Memory: int64(c.Memory), Dir: c.TempDir()})
+	defer pool.Close()
+	m, err := c.startMesh(slog.Default())
+	if err != nil {
+		return err
+	}
+	defer m.Close()
+	seat, err := voter.Start(m, voter.Config{Dir: c.LedgerDir(), MemoDir: c.Identity, Log: slog.Default()})
+	if err != nil {
+		return fmt.Errorf("start the ledger: %w", err)
+	}
+	defer seat.Close()
+	book := seat.Ledger()
+
+	store.Serve(m, files)
+	worker := site.NewWorker(m, files, pool, c.Slots)
+	head := site.NewHead(m, book, pool)
+	office := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: head.Ended, Post: head.Post})
+	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
+	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Locate: site.Locate, Ask: driver.Ask})
+
+	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
+	together(ctx, files.Scrub, worker.Run, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run) })
+	return nil
+}
+
+// together runs all the duties, and returns when they have.
+func together(ctx context.Context, duties ...func(context.Context)) {
+	var all sync.WaitGroup
+	for _, duty := range duties {
+		all.Go(func() { duty(ctx) })
+	}
+	all.Wait()
+}
+
+// whileLeading runs the duties afresh each time that this node becomes the lead.
+func whileLeading(ctx context.Context, m *mesh.Mesh, duties ...func(context.Context)) {
+	for awaitLeading(ctx, m, true) {
+		slog.Info("leading the site")
+		term, end := context.WithCancel(ctx)
+		go func() {
+			awaitLeading(term, m, false)
+			end()
+		}()
+		together(term, duties...)
+		end()
+	}
+}
+
+// awaitLeading returns false if the context ends first.
+func awaitLeading(ctx context.Context, m *mesh.Mesh, want bool) bool {
+	for ctx.Err() == nil {
+		changed := m.Changed()
+		if lead, _ := m.Lead(m.Self().Site()); (lead == m.Self()) == want {
+			return true
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+	return false
+}
