@@ -46,7 +46,14 @@ type conn struct {
 func (c *conn) Close() error { return c.socket.Close() }
 
 // CloseWrite tells the peer that nothing more will be written.
-func (c *conn) CloseWrite() error { return c.Conn.(*tls.Conn).CloseWrite() }
+func (c *conn) CloseWrite() error { return closeWrite(c.Conn) }
+
+func closeWrite(c net.Conn) error {
+	if half, ok := c.(interface{ CloseWrite() error }); ok {
+		return half.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
 
 // Peer is the node at the other end of a connection from Dial or Listen.
 func Peer(c net.Conn) piece.Node {
@@ -88,6 +95,8 @@ func (s *socket) Close() error {
 	return s.Conn.Close()
 }
 
+func (s *socket) CloseWrite() error { return closeWrite(s.Conn) }
+
 // abort also drops what is unsent, which would otherwise fill a link once it heals.
 func (s *socket) abort() {
 	if tcp, ok := s.Conn.(*net.TCPConn); ok {
@@ -102,7 +111,7 @@ func dialTCP(ctx context.Context, addr string) (net.Conn, error) {
 
 // nodeTLS is either side of a connection between nodes. If want is not empty,
 // the peer must be that node.
-func (m *Mesh) nodeTLS(want piece.Node, protocols ...string) *tls.Config {
+func (m *Mesh) nodeTLS(s *socket, want piece.Node, protocols ...string) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{*m.config.Identity.Certificate()},
@@ -115,17 +124,20 @@ func (m *Mesh) nodeTLS(want piece.Node, protocols ...string) *tls.Config {
 		ClientAuth:         tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			peer, err := m.config.Identity.Verify(state.PeerCertificates)
-			if err == nil && want != "" && peer != want {
+			if err != nil {
+				return err
+			}
+			if want != "" && peer != want {
 				return fmt.Errorf("%s answered at the address of %s", peer, want)
 			}
-			return err
+			return m.view.welcome(peer, s)
 		},
 	}
 }
 
 // greet does the caller's handshake with a node, over a socket or a tunnel through it.
 func (m *Mesh) greet(ctx context.Context, s *socket, over net.Conn, node piece.Node, service string) (*conn, error) {
-	secure := tls.Client(over, m.nodeTLS(node, thisVersion+service, noService, noVersion))
+	secure := tls.Client(over, m.nodeTLS(s, node, thisVersion+service, noService, noVersion))
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
@@ -140,11 +152,11 @@ func (m *Mesh) greet(ctx context.Context, s *socket, over net.Conn, node piece.N
 }
 
 // answerHello picks the protocol for a caller, who is a user unless it asks for a service.
-func (m *Mesh) answerHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 	if len(hello.SupportedProtos) == 0 || !strings.HasPrefix(hello.SupportedProtos[0], anyVersion) {
 		config := m.config.Identity.PublicTLS()
 		config.NextProtos = []string{"h2", "http/1.1"}
-		return config, nil
+		return config
 	}
 	protocol := hello.SupportedProtos[0]
 	if service, ok := strings.CutPrefix(protocol, thisVersion); !ok {
@@ -152,5 +164,5 @@ func (m *Mesh) answerHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	} else if m.service(service) == nil {
 		protocol = noService
 	}
-	return m.nodeTLS("", protocol), nil
+	return m.nodeTLS(s, "", protocol)
 }

@@ -3,6 +3,7 @@ package mesh
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -45,7 +46,12 @@ func (c claim) beats(other claim) bool {
 
 // byFitness orders the candidates for lead, the same way at every node.
 func byFitness(a, b Member) int {
-	return cmp.Or(falseFirst(a.WideAddr == "", b.WideAddr == ""), falseFirst(a.Voter, b.Voter), cmp.Compare(a.Node, b.Node))
+	return cmp.Or(
+		falseFirst(a.WideAddr == "", b.WideAddr == ""),
+		falseFirst(a.Draining, b.Draining),
+		falseFirst(a.Voter, b.Voter),
+		cmp.Compare(a.Node, b.Node),
+	)
 }
 
 func (m *Mesh) claim() claim {
@@ -60,8 +66,12 @@ func (m *Mesh) claim() claim {
 }
 
 func (m *Mesh) answerWho(ctx context.Context, asker *claim) (*claim, error) {
+	if asker.From != Caller(ctx) || asker.From.Site() != m.Self().Site() {
+		return nil, fmt.Errorf("%s is not of this site", Caller(ctx))
+	}
 	own := m.claim()
-	if r := m.currentReign(); r != nil && Caller(ctx).Site() == m.Self().Site() && asker.leads() && asker.beats(own) {
+	if r := m.currentReign(); r != nil && asker.leads() && asker.beats(own) {
+		m.view.meet(asker.Lead)
 		r.end()
 		return &claim{From: m.Self(), Lead: asker.Lead, Term: asker.Term}, nil
 	}
@@ -92,11 +102,12 @@ func (m *Mesh) takePart() {
 
 // search returns a node that says it leads, or else whether a fitter candidate is alive.
 func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, outranked bool) {
+	self := m.view.ownEntry()
 	candidates := slices.DeleteFunc(m.Roster(), func(c Member) bool { return c.Node == m.Self() || c.Node == lost })
 	slices.SortFunc(candidates, func(a, b Member) int {
 		return cmp.Or(falseFirst(a.Node != former, b.Node != former), falseFirst(!a.Alive, !b.Alive), byFitness(a, b))
 	})
-	fitter := func(c Member) bool { return byFitness(c, m.config.Self) < 0 }
+	fitter := func(c Member) bool { return byFitness(c, self) < 0 }
 	asked, anyAnswer := 0, false
 	for size := firstWave; asked < len(candidates); size *= 2 {
 		wave := candidates[asked:min(asked+size, len(candidates))]
@@ -158,6 +169,12 @@ func (m *Mesh) ask(ctx context.Context, node piece.Node) claim {
 		return claim{}
 	}
 	return *answer
+}
+
+func (v *view) ownEntry() Member {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.roster[v.self.Node].Member
 }
 
 // meet adds a node that was not in the roster, or has moved.

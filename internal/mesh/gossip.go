@@ -14,12 +14,14 @@ const (
 	newsGap = 50 * time.Millisecond
 )
 
-// news is what has changed since the last message on a stream. Only notices cross a link.
+// news is what has changed since the last message on a stream. Members never cross a link.
 type news struct {
 	Notices []notice `cbor:"1,keyasint,omitempty"`
 	// Members is the roster's changes from a lead, and a follower's own entry from a follower.
 	Members []Member `cbor:"2,keyasint,omitempty"`
 	Term    uint64   `cbor:"3,keyasint,omitempty"`
+	// Decrees are few and rare, so all are sent when any changes.
+	Decrees []Decree `cbor:"4,keyasint,omitempty"`
 }
 
 // A gossip is one end of a stream over which two nodes keep each other up to date.
@@ -30,8 +32,8 @@ type gossip struct {
 	leading, following bool
 
 	// What the peer has. The view's lock guards these.
-	notices map[piece.Site]version
-	edits   uint64
+	notices            map[piece.Site]version
+	edits, decreeEdits uint64
 }
 
 // run returns when the stream breaks or the context ends.
@@ -52,7 +54,7 @@ func (g *gossip) run(ctx context.Context) {
 func (g *gossip) tellAll() {
 	for {
 		changed := g.mesh.Changed()
-		if fresh := g.compose(); len(fresh.Notices)+len(fresh.Members) > 0 {
+		if fresh := g.compose(); len(fresh.Notices)+len(fresh.Members)+len(fresh.Decrees) > 0 {
 			g.stream.Send(fresh)
 			sleep(g.stream.ended, newsGap)
 		}
@@ -75,6 +77,9 @@ func (g *gossip) compose() news {
 			fresh.Notices = append(fresh.Notices, n)
 		}
 	}
+	if g.decreeEdits != v.decreeEdits {
+		fresh.Decrees, g.decreeEdits = v.allDecrees(), v.decreeEdits
+	}
 	if g.leading && g.edits != v.edits {
 		for _, entry := range v.roster {
 			if entry.edit > g.edits {
@@ -90,6 +95,7 @@ func (g *gossip) absorb(heard news) {
 	v := g.mesh.view
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	v.putDecrees(heard.Decrees)
 	for _, n := range heard.Notices {
 		if n.Version.after(g.notices[n.site()]) {
 			g.notices[n.site()] = n.Version

@@ -64,6 +64,9 @@ func (w *linkWatch) run() {
 		}
 		select {
 		case <-ticks.C:
+			if w.mesh.SiteStanding(w.site) == Removed {
+				return
+			}
 			w.tick()
 		case c := <-w.probes:
 			w.running--

@@ -68,7 +68,10 @@ func (m *Mesh) acceptAll() {
 func (m *Mesh) admit(s *socket) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
 	defer cancel()
-	secure := tls.Server(s, &tls.Config{GetConfigForClient: m.answerHello, SessionTicketsDisabled: true})
+	secure := tls.Server(s, &tls.Config{
+		GetConfigForClient:     func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return m.answerHello(s, hello), nil },
+		SessionTicketsDisabled: true,
+	})
 	if err := secure.HandshakeContext(ctx); err != nil {
 		m.log.Debug("handshake failed", "from", s.RemoteAddr(), "error", err)
 		s.Close()

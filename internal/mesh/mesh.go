@@ -41,6 +41,8 @@ type Member struct {
 	Voter bool `cbor:",omitempty"`
 	// Alive is set in Roster for the nodes that the lead hears.
 	Alive bool `cbor:",omitempty" json:"-"`
+	// Draining is set in Roster for a node that is being drained by itself, not with its site.
+	Draining bool `cbor:"-" json:"-"`
 }
 
 // Config says who a node is and whom it knows at first.
@@ -97,7 +99,11 @@ func Start(config Config) (*Mesh, error) {
 		routed:   map[*conn]*routedConn{},
 		refusals: map[piece.Node]refusal{},
 	}
-	m.view = newView(config.Self, m.recallPeers(), config.Peers)
+	saved := m.recallPeers()
+	m.view = newView(config.Self, saved.Peers, config.Peers)
+	if m.Enact(saved.Decrees...); m.Standing(m.Self()) == Removed {
+		return nil, fmt.Errorf("start %s: %w", m.Self(), ErrRemoved)
+	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.startHTTP()
 	m.serveConns(tunnelService, m.relay)

@@ -21,15 +21,16 @@ const (
 
 // savedPeers is the contents of Config.PeersFile.
 type savedPeers struct {
-	Format int
-	Peers  []Member
+	Format  int
+	Peers   []Member
+	Decrees []Decree
 }
 
 // recallPeers ignores a file that it cannot read, since the configured peers may be enough.
-func (m *Mesh) recallPeers() []Member {
+func (m *Mesh) recallPeers() savedPeers {
 	text, err := os.ReadFile(m.config.PeersFile)
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+		return savedPeers{}
 	}
 	var saved savedPeers
 	if err == nil {
@@ -37,9 +38,9 @@ func (m *Mesh) recallPeers() []Member {
 	}
 	if err != nil || saved.Format != peersFormat {
 		m.log.Warn("ignoring the remembered peers", "file", m.config.PeersFile, "format", saved.Format, "error", err)
-		return nil
+		return savedPeers{}
 	}
-	return saved.Peers
+	return saved
 }
 
 func (m *Mesh) rememberPeers() {
@@ -48,7 +49,7 @@ func (m *Mesh) rememberPeers() {
 	}
 	var last []byte
 	save := func() {
-		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers()})); !bytes.Equal(text, last) {
+		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.Decrees()})); !bytes.Equal(text, last) {
 			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
 				m.log.Warn("cannot remember the peers", "error", err)
 			}

@@ -93,7 +93,7 @@ func (v *view) chooseGateways(old []contact) []contact {
 	var chosen []contact
 	consider := func(member Member) {
 		c := contactOf(member)
-		if member.Alive && c.Addr != "" && c.Node != v.self.Node && len(chosen) < gatewayCount && !slices.Contains(chosen, c) {
+		if member.Alive && !member.Draining && c.Addr != "" && c.Node != v.self.Node && len(chosen) < gatewayCount && !slices.Contains(chosen, c) {
 			chosen = append(chosen, c)
 		}
 	}
@@ -156,6 +156,9 @@ func (r *reign) keepTime() {
 				r.doubtsUntil = time.Now().Add(stallLimit)
 			}
 			r.lastBeat = time.Now()
+			if r.hasHeir(v) {
+				r.end()
+			}
 			if beats != missLimit {
 				return
 			}
@@ -166,6 +169,14 @@ func (r *reign) keepTime() {
 			}
 		})
 	}
+}
+
+// hasHeir reports whether this node is being drained and a follower should lead instead.
+func (r *reign) hasHeir(v *view) bool {
+	self := v.roster[v.self.Node].Member
+	return self.Draining && slices.ContainsFunc(v.members(), func(m Member) bool {
+		return r.attached[m.Node] != nil && !m.Draining && byFitness(m, self) < 0
+	})
 }
 
 // lookForRivals asks the absent nodes in turn. A doubled lead, or one of its

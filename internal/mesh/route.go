@@ -59,7 +59,7 @@ func (v *view) contacts(site piece.Site) []contact {
 	first := int(crc32.ChecksumIEEE([]byte(v.self.Node))>>1) % max(1, len(n.Gateways))
 	var contacts []contact
 	for _, c := range slices.Concat(n.Gateways[first:], n.Gateways[:first], []contact{n.Lead}, v.seeds[site]) {
-		if c.Addr != "" && !slices.ContainsFunc(contacts, func(other contact) bool { return other.Node == c.Node }) {
+		if c.Addr != "" && !v.removed(c.Node) && !slices.ContainsFunc(contacts, func(other contact) bool { return other.Node == c.Node }) {
 			contacts = append(contacts, c)
 		}
 	}

@@ -113,12 +113,7 @@ const lingerLimit = 5 * time.Second
 func pass(to, from net.Conn) {
 	_, _ = io.Copy(to, from)
 	_ = to.SetDeadline(time.Now().Add(lingerLimit))
-	if s, ok := to.(*socket); ok {
-		to = s.Conn
-	}
-	if half, ok := to.(interface{ CloseWrite() error }); ok {
-		_ = half.CloseWrite()
-	}
+	_ = closeWrite(to)
 }
 
 // drain waits for the peer to close, so that it gets to read what was written.

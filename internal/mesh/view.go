@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // A contact is a node of any site, with the address that other sites dial, if it has one.
@@ -59,6 +60,10 @@ type view struct {
 	seeds   map[piece.Site][]contact // of other sites, from before this start
 	learned map[piece.Node]string    // wide addresses that gateways gave
 	shunned map[piece.Node]time.Time // first hops that lost a race, and until when
+
+	decrees     map[string]Decree
+	decreeEdits uint64
+	welcomes    map[piece.Node]welcome
 }
 
 type rosterEntry struct {
@@ -70,11 +75,13 @@ type rosterEntry struct {
 func newView(self Member, peers ...[]Member) *view {
 	v := &view{
 		self: self, site: self.Node.Site(), changed: make(chan struct{}),
-		roster:  map[piece.Node]rosterEntry{},
-		notices: map[piece.Site]notice{},
-		seeds:   map[piece.Site][]contact{},
-		learned: map[piece.Node]string{},
-		shunned: map[piece.Node]time.Time{},
+		roster:   map[piece.Node]rosterEntry{},
+		notices:  map[piece.Site]notice{},
+		seeds:    map[piece.Site][]contact{},
+		learned:  map[piece.Node]string{},
+		shunned:  map[piece.Node]time.Time{},
+		decrees:  map[string]Decree{},
+		welcomes: map[piece.Node]welcome{},
 	}
 	for _, peer := range slices.Concat(peers...) {
 		if site := peer.Node.Site(); site == v.site {
@@ -89,7 +96,7 @@ func newView(self Member, peers ...[]Member) *view {
 	return v
 }
 
-// Methods in lower case that do not lock, here and in route.go, need v.mu held.
+// The view's methods that do not take its lock need it held.
 
 func (v *view) signal() {
 	close(v.changed)
@@ -100,7 +107,8 @@ func (v *view) putMember(member Member) {
 	if member.Node == v.self.Node {
 		member = v.self
 	}
-	if member.Node.Site() == v.site && v.roster[member.Node].Member != member {
+	member.Draining = v.decrees[string(member.Node)].Standing == Draining
+	if member.Node.Site() == v.site && !v.removed(member.Node) && v.roster[member.Node].Member != member {
 		v.edits++
 		v.roster[member.Node] = rosterEntry{member, v.edits}
 		v.signal()
@@ -109,7 +117,7 @@ func (v *view) putMember(member Member) {
 
 func (v *view) putNotice(n notice) {
 	old := v.notices[n.site()]
-	if !n.Version.after(old.Version) {
+	if !n.Version.after(old.Version) || v.removed(n.Lead.Node) || pki.CheckName(n.Lead.Node) != nil {
 		return
 	}
 	if n.site() == v.site && v.lead == v.self.Node {
@@ -134,8 +142,8 @@ func (v *view) sites() []piece.Site {
 	return slices.Compact(sites)
 }
 
-// Changed is closed at the next change of Sites, Lead, Gateways, Roster, LinkUp
-// or Reachable, and sometimes without one. Take it before reading those.
+// Changed is closed at the next change of Sites, Lead, Gateways, Roster, LinkUp,
+// Reachable or Standing, and sometimes without one. Take it before reading those.
 func (m *Mesh) Changed() <-chan struct{} {
 	m.view.mu.Lock()
 	defer m.view.mu.Unlock()

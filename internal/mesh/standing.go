@@ -1,0 +1,134 @@
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// A Standing is what an operator has decided about a node or a site.
+type Standing uint8
+
+const (
+	// Serving is the ordinary standing.
+	Serving Standing = iota
+	// Draining keeps working, but should be given nothing new, and its copies do not count.
+	Draining
+	// Removed is locked out and forgotten, for good.
+	Removed
+)
+
+func (s Standing) String() string {
+	return [...]string{"serving", "draining", "removed"}[min(s, Removed)]
+}
+
+// ErrRemoved is why a removed node is refused.
+var ErrRemoved = errors.New("it has been removed from the cluster; to come back it must join under a new name")
+
+// A Decree gives a standing to a node, or to a site. Every node passes decrees
+// on and remembers them, so they reach nodes that cannot reach the ledger.
+type Decree struct {
+	Name     string
+	Standing Standing
+	// Count orders the decrees for one name. A removal beats all.
+	Count uint64
+}
+
+func (d Decree) beats(other Decree) bool {
+	return cmp.Or(
+		falseFirst(d.Standing == Removed, other.Standing == Removed),
+		cmp.Compare(d.Count, other.Count),
+		cmp.Compare(d.Standing, other.Standing),
+	) > 0
+}
+
+// Enact applies decrees here, unless later ones are known, and spreads them.
+func (m *Mesh) Enact(decrees ...Decree) {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	m.view.putDecrees(decrees)
+}
+
+// Decrees lists the latest decree for each name that has one, by name.
+func (m *Mesh) Decrees() []Decree {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.allDecrees()
+}
+
+// Standing is a node's own standing or its site's, whichever is further gone.
+func (m *Mesh) Standing(node piece.Node) Standing {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.standing(node)
+}
+
+// SiteStanding is the standing of a site as a whole.
+func (m *Mesh) SiteStanding(site piece.Site) Standing { return m.Standing(piece.Node(site)) }
+
+func (v *view) standing(node piece.Node) Standing {
+	return max(v.decrees[string(node)].Standing, v.decrees[string(node.Site())].Standing)
+}
+
+func (v *view) removed(node piece.Node) bool { return v.standing(node) >= Removed }
+
+func (v *view) allDecrees() []Decree {
+	return slices.SortedFunc(maps.Values(v.decrees), func(a, b Decree) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+func (v *view) putDecrees(decrees []Decree) {
+	before := v.decreeEdits
+	for _, d := range decrees {
+		if d.Standing <= Removed && d.beats(v.decrees[d.Name]) {
+			v.decrees[d.Name] = d
+			v.decreeEdits++
+		}
+	}
+	if v.decreeEdits == before {
+		return
+	}
+	maps.DeleteFunc(v.roster, func(node piece.Node, _ rosterEntry) bool { return v.removed(node) && node != v.self.Node })
+	for _, entry := range v.roster {
+		v.putMember(entry.Member)
+	}
+	for _, site := range v.sites() {
+		v.seeds[site] = slices.DeleteFunc(v.seeds[site], func(c contact) bool { return v.removed(c.Node) })
+		if v.removed(piece.Node(site)) {
+			delete(v.seeds, site)
+			delete(v.notices, site)
+		}
+	}
+	for node, w := range v.welcomes {
+		if v.removed(node) {
+			w.end()
+		}
+	}
+	v.signal()
+}
+
+// A welcome lasts until its node is removed.
+type welcome struct {
+	context.Context
+	end context.CancelFunc
+}
+
+// welcome refuses a removed peer, and arranges to hang up on one that is removed later.
+func (v *view) welcome(peer piece.Node, s *socket) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.removed(peer) {
+		return ErrRemoved
+	}
+	w, ok := v.welcomes[peer]
+	if !ok {
+		w.Context, w.end = context.WithCancel(context.Background())
+		v.welcomes[peer] = w
+	}
+	stop := context.AfterFunc(w, s.abort)
+	context.AfterFunc(s.closed, func() { stop() })
+	return nil
+}
