@@ -15,11 +15,8 @@ import (
 const (
 	// horizon must cover a group's whole way (hops, merges, reduce and copy), or
 	// links would run dry waiting for one another.
-	horizon    = 6 * time.Second
+	horizon    = 4 * time.Second
 	placeEvery = time.Second
-	// lookAhead is how many groups may be passed over because a link of theirs is
-	// full. More would stray from the mix of routes that the placement chose.
-	lookAhead = 12
 	// slowed is the share of its rate below which a link's hops are thought over.
 	// Gentler swings are left to later groups, so that none bounces.
 	slowed = 0.6
@@ -37,21 +34,35 @@ func (d *Driver) commit(st *stage, view func() *network) {
 	if d.now >= st.placeAt {
 		d.place(st, view())
 	}
-	passed := 0
+	var gate *place.Gate
 	st.queue = slices.DeleteFunc(st.queue, func(g *group) bool {
 		if !g.uncommitted() {
 			return true
 		}
 		// Room on the links goes to groups that can use it at once.
-		if passed > lookAhead || g.seen != st.layout.Whole() && len(st.groups) > fewGroups && !st.rested {
+		if g.seen != st.layout.Whole() && len(st.groups) > fewGroups && !st.rested {
 			return false
 		}
-		if d.tryCommit(st, g, view()) {
-			return true
+		if gate == nil {
+			gate = place.NewGate(place.Problem{Sites: view().sites, Links: d.behindOwed(view(), false)}, horizon)
 		}
-		passed++
-		return false
+		due := len(st.groups) <= fewGroups || gate.Admit(g.offer.group, g.offer.Route)
+		return due && d.bind(st, g, view())
 	})
+}
+
+// behindOwed returns the links with the job's committed bytes as their backlog.
+func (d *Driver) behindOwed(net *network, othersToo bool) (links [][]place.Link) {
+	for from, row := range net.links {
+		links = append(links, slices.Clone(row))
+		for to := range row {
+			if !othersToo {
+				links[from][to].Backlog = 0
+			}
+			links[from][to].Backlog += d.owed[from][to]
+		}
+	}
+	return links
 }
 
 // place matches all uncommitted groups.
@@ -77,7 +88,7 @@ func (d *Driver) place(st *stage, net *network) {
 		for _, t := range tiles {
 			want.Held[t.site] += t.size
 		}
-		g.offer = &offer{tiles: tiles}
+		g.offer = &offer{tiles: tiles, group: want}
 		groups, problem.Groups = append(groups, g), append(problem.Groups, want)
 	}
 	st.queue, st.planned, st.left = nil, nil, 0
@@ -85,12 +96,7 @@ func (d *Driver) place(st *stage, net *network) {
 		return
 	}
 	problem.Overlap = st.sizes.presences(st.shares)
-	for from, links := range net.links {
-		problem.Links = append(problem.Links, slices.Clone(links))
-		for to := range links {
-			problem.Links[from][to].Backlog += d.owed[from][to]
-		}
-	}
+	problem.Links = d.behindOwed(net, true)
 	placement := place.Solve(problem)
 	st.planned, st.left = placement.Load, placement.Time
 	if st.market == nil && placement.Market != nil && len(groups) == len(st.groups) {
@@ -106,8 +112,8 @@ func (d *Driver) place(st *stage, net *network) {
 	}
 }
 
-// tryCommit commits a group to its offer, if every link on the way has room.
-func (d *Driver) tryCommit(st *stage, g *group, net *network) bool {
+// bind commits a group to its offer, unless a link on the way has been cut since.
+func (d *Driver) bind(st *stage, g *group, net *network) bool {
 	o := g.offer
 	hops := o.hops(st, g, net)
 	var copying []hop
@@ -115,10 +121,8 @@ func (d *Driver) tryCommit(st *stage, g *group, net *network) bool {
 		copying = append(copying, hop{from: o.Reducer, to: to, size: st.sizes.part(g), rate: net.links[o.Reducer][to].Rate})
 	}
 	all := slices.Concat(hops, copying)
-	for _, h := range all {
-		if float64(d.owed[h.from][h.to]) >= h.rate*horizon.Seconds() {
-			return false
-		}
+	if !d.sites[o.Reducer].live || slices.ContainsFunc(all, func(h hop) bool { return h.rate == 0 }) {
+		return false
 	}
 	for _, h := range all {
 		st.planned[h.from][h.to] -= h.size

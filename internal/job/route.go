@@ -32,6 +32,7 @@ type tile struct {
 // An offer is a route that the last placement proposed.
 type offer struct {
 	tiles []tile
+	group place.Group
 	place.Route
 }
 
