@@ -20,12 +20,11 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"braid/api"
+	"braid/internal/pki"
 )
-
-// ServerName is the name in every node's certificate.
-const ServerName = "braid"
 
 // A node's kernel goes on accepting bytes while the node is paused, so only
 // silence shows a stall. Nodes are near, so these limits can be short.
@@ -91,7 +90,7 @@ func newTransport(authority *x509.CertPool, o Options) *http.Transport {
 			defer cancel()
 			return dial(ctx, network, address)
 		},
-		TLSClientConfig:     &tls.Config{RootCAs: authority, ServerName: ServerName, MinVersion: tls.VersionTLS13},
+		TLSClientConfig:     &tls.Config{RootCAs: authority, ServerName: pki.ServerName, MinVersion: tls.VersionTLS13},
 		TLSHandshakeTimeout: connectLimit,
 		Protocols:           protocols,
 		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingLimit},
@@ -119,7 +118,11 @@ func IsUnavailable(err error) bool {
 	if !errors.As(err, &refused) || errors.As(err, &stranger) {
 		return false
 	}
-	return refused.Code() == connect.CodeUnavailable || !connect.IsWireError(refused)
+	switch refused.Code() {
+	case connect.CodeUnavailable, connect.CodeCanceled, connect.CodeDeadlineExceeded: // as from a node that is stopping
+		return true
+	}
+	return !connect.IsWireError(refused)
 }
 
 // try runs the call at one node after another until one of them answers it.
@@ -150,7 +153,10 @@ func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.
 }
 
 // ask makes a call that has one answer, given as a method of api.BraidClient.
-func ask[Req, Res any](ctx context.Context, c *Client, method func(api.BraidClient, context.Context, Req) (Res, error), req Req) (res Res, err error) {
+func ask[Req proto.Message, Res any](ctx context.Context, c *Client, method func(api.BraidClient, context.Context, Req) (Res, error), req Req) (res Res, err error) {
+	if _, err := proto.Marshal(req); err != nil { // as for text that is not UTF-8; no node would do better
+		return res, err
+	}
 	err = c.try(ctx, c.patience, func(node api.BraidClient) error {
 		res, err = method(node, ctx, req)
 		return err

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -24,7 +25,7 @@ const splitCopies = 3
 // PutSplit stores one split of an open load on three of this site's nodes.
 func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api.PutSplitRequest]) (*api.PutSplitResponse, error) {
 	if !stream.Receive() {
-		return nil, invalid("read the split's header: %v", stream.Err())
+		return nil, cmp.Or(stream.Err(), invalid("a split needs a header"))
 	}
 	head := stream.Msg()
 	file, err := parseFile(head.File)

@@ -1,0 +1,165 @@
+package service_test
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/client"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+func TestASubmissionIsKnownByItsRequestID(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	must(c.load("a", "scans", write(t.TempDir(), "1.csv", "kg\n1\n")))
+	req := &api.SubmitRequest{RequestId: "night-4", Name: "total", Sql: "SELECT sum(kg) FROM scans"}
+	first := must(c.admin("b").Submit(c.ctx, req))
+	if first.State != api.State_RUNNING || first.Driver != "b" {
+		t.Errorf("got %v, want it pinned at once and driven from b", first)
+	}
+	if other := must(c.admin("b").Submit(c.ctx, &api.SubmitRequest{Name: req.Name, Sql: req.Sql})); other.Id == first.Id {
+		t.Error("the same name and SQL were taken for a repeat")
+	}
+	must(0, c.admin("a").Drop(c.ctx, &api.DropRequest{Subject: &api.DropRequest_Table{Table: "scans"}}))
+	if again := must(c.admin("a").Submit(c.ctx, req)); again.Id != first.Id || again.Attempt != first.Attempt {
+		t.Errorf("a repeat at another site, after its table was dropped, gave %v", again)
+	}
+}
+
+func TestAJobOnASealedTableWaitsEvenForItsFirstLoad(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	must(0, c.admin("a").Declare(c.ctx, &api.DeclareRequest{Table: "scans", Sites: []string{"a", "b"}, SealBy: []string{"day"}}))
+	if j := must(c.admin("a").Submit(c.ctx, &api.SubmitRequest{Sql: "SELECT sum(kg) FROM scans"})); j.State != api.State_WAITING {
+		t.Errorf("the job is %v", j.State)
+	}
+	_, err := c.admin("a").Submit(c.ctx, &api.SubmitRequest{Sql: "FROM scans, typo"})
+	wantCode(t, "a job on it and an unknown table", err, connect.CodeInvalidArgument)
+}
+
+func TestALateCopyOfACancelOrRetryChangesNothing(t *testing.T) {
+	c := start(t, "a/0")
+	j := c.submit(c.admin("a"), "x")
+	retried := must(c.admin("a").Retry(c.ctx, "x")).Job
+	late := &api.ChangeRequest{Job: j.Id, Attempt: j.Attempt}
+	ctx, node := c.direct("a/0")
+	for _, change := range []*api.Change{must(node.Cancel(ctx, late)), must(node.Retry(ctx, late))} {
+		if change.Changed || change.Job.Attempt != retried.Attempt || change.Job.State.Ended() {
+			t.Errorf("got %v, want the second attempt untouched", change)
+		}
+	}
+	c.publish(retried, c.nodes, []byte("rows"))
+	for _, change := range []*api.Change{must(c.admin("a").Cancel(c.ctx, "x")), must(c.admin("a").Retry(c.ctx, "x"))} {
+		if change.Changed || change.Job.State != api.State_FINISHED {
+			t.Errorf("got %v, want finished to be final", change)
+		}
+	}
+}
+
+func TestAWaitOutlivesItsNodeAndKeepsToItsJob(t *testing.T) {
+	c := start(t, "a/0", "a/1", "a/2", "b/0")
+	j := c.submit(c.admin("b"), "x")
+	var watching, done sync.WaitGroup
+	for range 20 { // each picks a node at random
+		watching.Add(1)
+		done.Go(func() {
+			seen := sync.OnceFunc(watching.Done)
+			defer seen()
+			if ended, err := c.admin("a").Wait(c.ctx, "x", func(*api.JobStatus) { seen() }); err != nil || ended.Id != j.Id || ended.State != api.State_FINISHED {
+				t.Errorf("the wait gave %v, %v", ended, err)
+			}
+		})
+	}
+	watching.Wait()
+	c.submit(c.admin("b"), "x")
+	c.Stop("a/0")
+	c.Stop("a/1")
+	c.publish(j, []piece.Node{"a/2", "b/0"}, []byte("rows"))
+	done.Wait()
+}
+
+func TestManyWatchersAskAnotherSiteNoMoreThanOne(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	j, began := c.submit(c.admin("b"), ""), time.Now()
+	ctx, stop := context.WithCancel(c.ctx)
+	reports := make(chan struct{}, 1000)
+	var waits sync.WaitGroup
+	far := c.admin("a")
+	for range 200 {
+		waits.Go(func() {
+			_, _ = far.Wait(ctx, j.Id, func(s *api.JobStatus) { // it ends by being stopped
+				if s.Waiting == "osaka is dark" {
+					reports <- struct{}{}
+				}
+			})
+		})
+	}
+	for range 5 {
+		<-reports
+	}
+	stop()
+	waits.Wait()
+	if asks, allowed := c.asks.Load(), 2+2*time.Since(began).Seconds(); float64(asks) > allowed {
+		t.Errorf("%d asks crossed the link, and the limit was %.1f", asks, allowed)
+	}
+}
+
+func TestGetPassesOverADarkSiteADeadNodeAndACorruptCopy(t *testing.T) {
+	c := start(t, "a/0", "b/0", "c/0", "c/1", "c/2")
+	contents := [][]byte{bytes.Repeat([]byte(rand.Text()), 50_000), []byte("second"), []byte("third")}
+	manifest := c.publish(c.submit(c.admin("a"), "x"), []piece.Node{"b/0", "c/0", "c/1", "c/2"}, contents...)
+	c.submit(c.admin("a"), "x") // until it finishes, the name means the old output
+	for _, part := range manifest.Parts {
+		path, _ := c.stores["c/1"].Path(part.Hash)
+		must(0, os.Chmod(path, 0o600))
+		must(0, os.WriteFile(path, make([]byte, part.Size), 0o600))
+	}
+	c.Stop("b/0")
+	c.Stop("c/2")
+	dir := filepath.Join(t.TempDir(), "out")
+	must(c.admin("a").Get(c.ctx, "x", dir))
+	files := must(os.ReadDir(dir))
+	if len(files) != len(contents) {
+		t.Fatalf("got %v", files)
+	}
+	for i, file := range files {
+		if !bytes.Equal(must(os.ReadFile(filepath.Join(dir, file.Name()))), contents[i]) {
+			t.Errorf("%s is not part %d", file.Name(), i)
+		}
+	}
+	if _, err := c.admin("a").Get(c.ctx, "x", dir); err == nil || !strings.Contains(err.Error(), "not empty") {
+		t.Errorf("a second get into the folder gave %v", err)
+	}
+}
+
+func TestAGetThatCannotFinishLeavesNothing(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	j := c.submit(c.admin("a"), "x")
+	manifest := c.publish(j, c.nodes, []byte("first"), []byte("second"))
+	for _, s := range c.stores {
+		must(0, s.Release(piece.Owner(j.Attempt), func(h store.Hold) bool { return h.File == manifest.Parts[0].File }))
+	}
+	parent := t.TempDir()
+	hasty := must(client.New(c.profile("a", c.token), client.Options{Patience: time.Second}))
+	defer hasty.Close()
+	if _, err := hasty.Get(c.ctx, "x", filepath.Join(parent, "out")); !client.IsUnavailable(err) {
+		t.Errorf("got %v, want it unavailable", err)
+	}
+	if left := must(os.ReadDir(parent)); len(left) > 0 {
+		t.Errorf("%v is left", left)
+	}
+
+	out := must(c.admin("a").Output(c.ctx, "x"))
+	must(0, c.admin("b").Drop(c.ctx, &api.DropRequest{Subject: &api.DropRequest_Output{Output: "x"}}))
+	_, err := c.admin("a").SaveParts(c.ctx, out, t.TempDir())
+	wantCode(t, "a download whose output is dropped", err, connect.CodeNotFound)
+}

@@ -1,0 +1,186 @@
+package service_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/kernel"
+	"braid/internal/load"
+	"braid/internal/piece"
+)
+
+// days makes one file in each of n partitions, which is one split each.
+func days(t *testing.T, n int) string {
+	dir := t.TempDir()
+	for day := range n {
+		write(dir, fmt.Sprintf("day=%d/log.csv", day), "kg\n1\n")
+	}
+	return dir
+}
+
+func (c *cluster) splits(table string) (splits []piece.Split) {
+	for _, l := range must(c.ledger.Table(c.ctx, table)).Loads {
+		splits = append(splits, must(c.ledger.Splits(c.ctx, l))...)
+	}
+	return splits
+}
+
+func TestSplitsAreSpreadEvenlyOverTheirOwnSite(t *testing.T) {
+	c := start(t, "a/0", "a/1", "a/2", "a/3", "b/0", "b/1")
+	for site, want := range map[piece.Site]map[piece.Node]int{
+		"a": {"a/0": 6, "a/1": 6, "a/2": 6, "a/3": 6},
+		"b": {"b/0": 8, "b/1": 8},
+	} {
+		dir := t.TempDir()
+		for day := range 8 {
+			write(dir, fmt.Sprintf("day=%d/log.csv", day), "site\n"+string(site)+"\n")
+		}
+		must(c.load(site, string(site), dir))
+		held := map[piece.Node]int{}
+		for _, split := range c.splits(string(site)) {
+			for _, node := range c.holders(split.Hash) {
+				held[node]++
+			}
+		}
+		if !maps.Equal(held, want) {
+			t.Errorf("8 splits loaded at %s lie at %v", site, held)
+		}
+	}
+}
+
+func TestALoadAddsEachFileOnceAndEqualFilesEach(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	dir := write(t.TempDir(), "north/0.csv", "kg\n1\n", "south/0.csv", "kg\n1\n", "_SUCCESS", "")
+	link := filepath.Join(t.TempDir(), "link")
+	must(0, os.Symlink(dir, link))
+	step := func(what string, site piece.Site, want int64, paths ...string) {
+		t.Helper()
+		if must(c.load(site, "scans", paths...)); c.rows("scans") != want {
+			t.Fatalf("after %s the table has %d rows, want %d", what, c.rows("scans"), want)
+		}
+	}
+	step("two files with equal bytes, one named twice", "a", 2, dir, filepath.Join(dir, "north"))
+	step("a repeat", "a", 2, dir)
+	step("a repeat through a link", "a", 2, link)
+	step("the same files at another site", "b", 4, dir)
+	step("one more file in the folder", "a", 5, write(dir, "north/1.csv", "kg\n1\n"))
+	step("new bytes under an old name", "a", 6, write(dir, "north/1.csv", "kg\n2\n"))
+}
+
+func TestTheSameLoadTwiceAtOnceAddsItsRowsOnce(t *testing.T) {
+	c := start(t, "a/0", "a/1")
+	dir := days(t, 3)
+	c.loadTogether(t, map[string]load.Spec{"a/first": {Paths: []string{dir}}, "a/second": {Paths: []string{dir}}})
+	if table := must(c.ledger.Table(c.ctx, "scans")); c.rows("scans") != 3 || len(table.Loading) > 0 {
+		t.Errorf("%d rows, and loads still open: %v", c.rows("scans"), table.Loading)
+	}
+}
+
+func TestSitesThatLoadAtOnceAgreeOnTypes(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	c.loadTogether(t, map[string]load.Spec{
+		"a/": {Paths: []string{write(t.TempDir(), "1.csv", "kg,note\n1,\n")}},
+		"b/": {Paths: []string{write(t.TempDir(), "1.jsonl", `{"KG": 1.5, "note": "late", "zip": "A1"}`)}},
+	})
+	must(c.load("a", "scans", write(t.TempDir(), "2.csv", "zip\n20095\n"))) // looks like a number, but the table knows better
+	got := strings.ToUpper(fmt.Sprint(must(c.ledger.Table(c.ctx, "scans")).Columns))
+	if want := "[{KG DOUBLE FALSE} {NOTE VARCHAR FALSE} {ZIP VARCHAR FALSE}]"; got != want {
+		t.Errorf("the columns are %s, want %s", got, want)
+	}
+}
+
+// loadTogether runs loads, named "site/...", so that all begin before any commits.
+func (c *cluster) loadTogether(t *testing.T, specs map[string]load.Spec) {
+	var begun, done sync.WaitGroup
+	begun.Add(len(specs))
+	for name, spec := range specs {
+		arrive := sync.OnceFunc(begun.Done)
+		spec.Table, spec.Progress = "scans", func(load.Progress) {
+			arrive()
+			begun.Wait()
+		}
+		done.Go(func() {
+			defer arrive()
+			if _, err := load.Files(c.ctx, c.admin(piece.Node(name).Site()), c.pool, spec); err != nil {
+				t.Errorf("load %s: %v", name, err)
+			}
+		})
+	}
+	done.Wait()
+}
+
+func TestAFailedLoadAddsNothingAndNamesTheCause(t *testing.T) {
+	c := start(t, "a/0")
+	must(c.load("a", "scans", write(t.TempDir(), "0.csv", "kg\n1\n")))
+	clash := t.TempDir()
+	words := []piece.Column{{Name: "kg", Type: "VARCHAR"}}
+	split := must(c.pool.Convert(c.ctx, kernel.Conversion{Sources: []kernel.Source{{Path: write(t.TempDir(), "w.csv", "kg\nheavy\n") + "/w.csv"}}, Columns: words, Dir: t.TempDir()}))
+	must(0, os.Rename(split[0].Path, filepath.Join(clash, "words.parquet")))
+	for dir, want := range map[string][]string{
+		write(t.TempDir(), "day=1/good.csv", "kg\n2\n", "day=2/bad.csv", "kg\n3\nheavy\n"): {"bad.csv", "Line: 3", "load again"},
+		write(t.TempDir(), "good.csv", "kg\n2\n", "notes.txt", "?"):                        {"notes.txt", "format"},
+		clash: {"words.parquet", `"kg" is VARCHAR, but BIGINT`, "--type"},
+	} {
+		_, err := c.load("a", "scans", dir)
+		if slices.ContainsFunc(want, func(word string) bool { return !strings.Contains(fmt.Sprint(err), word) }) {
+			t.Errorf("got %v, want all of %q", err, want)
+		}
+	}
+	if table := must(c.ledger.Table(c.ctx, "scans")); c.rows("scans") != 1 || len(table.Columns) != 1 || len(table.Loading) > 0 {
+		t.Errorf("the table is now %+v", table)
+	}
+}
+
+func TestALoadSurvivesOneNodeDyingAndAnotherStalling(t *testing.T) {
+	c := start(t, "a/0", "a/1", "a/2", "a/3", "a/4")
+	profile := c.profile("a", c.token)
+	profile.Addresses = profile.Addresses[2:4]
+	strike := sync.OnceFunc(func() {
+		c.Stop("a/3")
+		c.Isolate("a/4")
+	})
+	must(load.Files(c.ctx, c.connect(profile), c.pool, load.Spec{Table: "scans", Paths: []string{days(t, 40)}, Progress: func(p load.Progress) {
+		if p.Splits > 0 {
+			strike()
+		}
+	}}))
+	for _, split := range c.splits("scans") {
+		if holders := c.holders(split.Hash); len(holders) < 3 {
+			t.Errorf("%s is only at %v", split.Partition, holders)
+		}
+	}
+	if c.rows("scans") != 40 {
+		t.Errorf("the table has %d rows", c.rows("scans"))
+	}
+}
+
+func TestANodeRefusesLoadsThatCouldHarmATable(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	astray := c.profile("b", c.token)
+	astray.Site = "a"
+	_, err := load.Files(c.ctx, c.connect(astray), c.pool, load.Spec{Table: "scans", Paths: []string{days(t, 1)}})
+	wantCode(t, "a load that reaches another site", err, connect.CodeFailedPrecondition)
+
+	ctx, a := c.direct("a/0")
+	begun := must(a.BeginLoad(ctx, &api.BeginLoadRequest{Table: "scans", Site: "a", Sources: []*api.Source{{Id: make([]byte, len(piece.ID{}))}}}))
+	for _, spelled := range []string{"INTEGER)), (SELECT (1", "int", "INTEGER)); SELECT ((1"} {
+		_, err = a.CommitLoad(ctx, &api.CommitLoadRequest{Load: begun.Load, Columns: []*api.Column{{Name: "kg", Type: spelled}}})
+		wantCode(t, "the type "+spelled, err, connect.CodeInvalidArgument)
+	}
+	_, err = a.CommitLoad(ctx, &api.CommitLoadRequest{Load: begun.Load, Splits: []*api.Split{{File: &api.File{Hash: make([]byte, 32), Size: 1}}}})
+	wantCode(t, "a split that was never stored", err, connect.CodeUnavailable)
+
+	ctx, b := c.direct("b/0")
+	begun.Load.Site = "b"
+	_, err = b.CommitLoad(ctx, &api.CommitLoadRequest{Load: begun.Load})
+	wantCode(t, "another site's load", err, connect.CodeInvalidArgument)
+}
