@@ -83,7 +83,7 @@ func (l *Ledger) readBlob(ctx context.Context, owner piece.Owner, blob Blob, int
 		return err
 	}
 	if sha256.Sum256(value) != blob.Hash {
-		return fmt.Errorf("blob %x of %s does not match its hash: a voter's disk is corrupt", blob.Hash[:4], owner)
+		return fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, errCorrupt)
 	}
 	l.blobs.Add(blob.Hash, value)
 	return decode(value, into)

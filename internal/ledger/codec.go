@@ -1,18 +1,24 @@
 package ledger
 
 import (
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"hash/crc32"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
 	"github.com/klauspost/compress/zstd"
 )
 
-// A value's first byte is its format.
+// A value is its format in one byte, its content and a checksum. Etcd checks its
+// log, but not its database.
 const (
 	formatCBOR = 1
 	formatZstd = 2 // of CBOR
 )
+
+var errCorrupt = errors.New("a ledger record is corrupt")
 
 // maxDecoded is some ten times the manifest of a job with 100,000 groups.
 const maxDecoded = 256 << 20
@@ -29,7 +35,7 @@ var codec = sync.OnceValue(func() codecs {
 	return codecs{
 		encode:     must(cbor.EncOptions{Sort: cbor.SortCanonical, Time: cbor.TimeRFC3339Nano}.EncMode()),
 		decode:     must(cbor.DecOptions{MaxArrayElements: maxDecoded, UTF8: cbor.UTF8DecodeInvalid}.DecMode()),
-		compress:   must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20))),
+		compress:   must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))),
 		decompress: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecoded))),
 	}
 })
@@ -44,17 +50,22 @@ func must[T any](v T, err error) T {
 
 func encode(v any) []byte {
 	plain := must(codec().encode.Marshal(v))
-	if packed := codec().compress.EncodeAll(plain, []byte{formatZstd}); len(packed) < len(plain) {
-		return packed
+	value := codec().compress.EncodeAll(plain, []byte{formatZstd})
+	if len(value) > len(plain) {
+		value = append([]byte{formatCBOR}, plain...)
 	}
-	return append([]byte{formatCBOR}, plain...)
+	return binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
 }
 
 func decode(value []byte, into any) (err error) {
-	if len(value) == 0 || value[0] != formatCBOR && value[0] != formatZstd {
+	end := len(value) - crc32.Size
+	if end < 1 || binary.BigEndian.Uint32(value[end:]) != crc32.ChecksumIEEE(value[:end]) {
+		return errCorrupt
+	}
+	if value[0] != formatCBOR && value[0] != formatZstd {
 		return fmt.Errorf("a ledger record has a format that this version of braid does not know; upgrade this node")
 	}
-	plain := value[1:]
+	plain := value[1:end]
 	if value[0] == formatZstd {
 		plain, err = codec().decompress.DecodeAll(plain, nil)
 	}

@@ -28,7 +28,7 @@ func jobKeys(id JobID) []string {
 }
 
 // nameValue sorts by age, so that etcd can tell the newer job without a read.
-func (j Job) nameValue() string { return fmt.Sprintf("%016x %s", j.Seq, j.ID) }
+func (j Job) nameValue() string { return fmt.Sprintf("%016x %s", uint64(j.Seq)+1<<63, j.ID) }
 
 func named(value []byte) JobID {
 	_, id, _ := strings.Cut(string(value), " ")
@@ -81,9 +81,19 @@ func (t *txn) jobs(prefix string) ([]Job, error) {
 	return jobs, nil
 }
 
-// Job reads one job.
+// Job reads one job. Finished is final, so a finished job is read even when the
+// ledger has no leader; it may then not show that its output was just dropped.
 func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
-	return view(ctx, l, func(t *txn) (Job, error) { return t.job(id) })
+	return view(ctx, l, func(t *txn) (Job, error) {
+		if t.doubted {
+			local := *t
+			local.fresh = false
+			if j, err := local.job(id); err == nil && j.State == Finished {
+				return j, nil
+			}
+		}
+		return t.job(id)
+	})
 }
 
 // Jobs lists all jobs that have not expired, the oldest first.

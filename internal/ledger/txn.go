@@ -14,10 +14,11 @@ import (
 // its writes apply only if the keys that it got have not changed.
 type txn struct {
 	*Ledger
-	ctx    context.Context
-	client *clientv3.Client
-	fresh  bool // the first read goes by the leader
-	unsure bool // an earlier try may have been applied
+	ctx     context.Context
+	client  *clientv3.Client
+	fresh   bool // the first read goes by the leader
+	unsure  bool // an earlier try may have been applied
+	doubted bool // an earlier try at this read went unanswered
 
 	revision int64
 	guards   []clientv3.Cmp
@@ -119,9 +120,10 @@ func (t *txn) commit() (*clientv3.TxnResponse, error) {
 
 // view runs a read.
 func view[T any](ctx context.Context, l *Ledger, read func(*txn) (T, error)) (result T, err error) {
-	fresh := !l.local
+	fresh, doubted := !l.local, false
 	err = l.try(ctx, func(ctx context.Context, client *clientv3.Client) (err error) {
-		result, err = read(&txn{Ledger: l, ctx: ctx, client: client, fresh: fresh})
+		result, err = read(&txn{Ledger: l, ctx: ctx, client: client, fresh: fresh, doubted: doubted})
+		doubted = true
 		if !fresh && errors.Is(err, ErrNotFound) {
 			fresh = true
 			result, err = read(&txn{Ledger: l, ctx: ctx, client: client, fresh: fresh})

@@ -148,10 +148,28 @@ func serveClients(s *etcdserver.EtcdServer) error {
 	if err != nil {
 		return err
 	}
-	server := grpc.NewServer(grpc.MaxRecvMsgSize(2 * maxRequest))
+	server := grpc.NewServer(grpc.MaxRecvMsgSize(2*maxRequest), grpc.UnaryInterceptor(endWithLeader(s)))
 	pb.RegisterKVServer(server, v3rpc.NewQuotaKVServer(s))
 	pb.RegisterWatchServer(server, v3rpc.NewWatchServer(s))
 	return server.Serve(listener)
+}
+
+// endWithLeader ends calls when a new leader is elected. A write that went to the
+// old one is lost without notice, and would otherwise wait out its deadline.
+func endWithLeader(s *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		changed := s.LeaderChangedNotify()
+		go func() {
+			select {
+			case <-changed:
+				cancel()
+			case <-ctx.Done():
+			}
+		}()
+		return handle(ctx, request)
+	}
 }
 
 // Control answers the parent. It and its messages are exported for net/rpc.

@@ -1,0 +1,174 @@
+package ledger_test
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/ledger"
+	"braid/internal/ledger/ledgertest"
+	"braid/internal/piece"
+)
+
+// fixture is a ledger of two sites whose calls to etcd are counted, and can fail.
+type fixture struct {
+	*ledger.Ledger
+	t   *testing.T
+	ctx context.Context
+	kv  *flakyKV
+}
+
+func setUp(t *testing.T) fixture {
+	t.Parallel()
+	client := ledgertest.Client(t)
+	kv := &flakyKV{KV: client.KV}
+	client.KV = kv
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	t.Cleanup(cancel)
+	return fixture{ledger.New(ledgertest.One{Client: client}, func() int { return 2 }), t, ctx, kv}
+}
+
+type flakyKV struct {
+	clientv3.KV
+	rounds atomic.Int64 // calls that need the leader
+	// lose, if set, runs after the next write has applied, whose answer is then lost.
+	lose atomic.Pointer[func()]
+}
+
+func (kv *flakyKV) Txn(ctx context.Context) clientv3.Txn {
+	return &flakyTxn{Txn: kv.KV.Txn(ctx), kv: kv}
+}
+
+type flakyTxn struct {
+	clientv3.Txn
+	kv            *flakyKV
+	writes, round bool
+}
+
+func (t *flakyTxn) If(cs ...clientv3.Cmp) clientv3.Txn {
+	t.Txn = t.Txn.If(cs...)
+	return t
+}
+
+func (t *flakyTxn) Then(ops ...clientv3.Op) clientv3.Txn {
+	for _, op := range ops {
+		t.writes = t.writes || !op.IsGet()
+		t.round = t.round || !op.IsSerializable()
+	}
+	t.Txn = t.Txn.Then(ops...)
+	return t
+}
+
+func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
+	resp, err := t.Txn.Commit()
+	if t.round {
+		t.kv.rounds.Add(1)
+	}
+	if t.writes && err == nil {
+		if then := t.kv.lose.Swap(nil); then != nil {
+			(*then)()
+			return nil, errors.New("the answer was lost")
+		}
+	}
+	return resp, err
+}
+
+func (f fixture) loseNextAnswer(meanwhile func()) { f.kv.lose.Store(&meanwhile) }
+
+// ok unwraps a result. A panic fails the test, with the line of the call.
+func ok[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (f fixture) is(err, want error) {
+	f.t.Helper()
+	if !errors.Is(err, want) {
+		f.t.Fatalf("got error %v, want %v", err, want)
+	}
+}
+
+func (f fixture) same(got, want any) {
+	f.t.Helper()
+	if fmt.Sprint(got) != fmt.Sprint(want) {
+		f.t.Fatalf("got %v, want %v", got, want)
+	}
+}
+
+func errOf[T any](_ T, err error) error { return err }
+
+func hash(name string) piece.Hash { return sha256.Sum256([]byte(name)) }
+
+// submit starts a job on the latest version of the tables.
+func (f fixture) submit(request, name string, tables ...string) ledger.Job {
+	var read []ledger.Table
+	for _, table := range tables {
+		read = append(read, ok(f.Local().Table(f.ctx, table)))
+	}
+	spec := ledger.Spec{RequestID: request, User: "ada", Name: name, SQL: "SELECT 1", Tables: tables, Now: time.Now()}
+	return ok(f.Submit(f.ctx, spec, "a", read, true))
+}
+
+// manifest has so many parts, named prefix0, prefix1 and so on.
+func manifest(prefix string, parts int) piece.Manifest {
+	m := piece.Manifest{Shares: 2}
+	var bounds piece.Bounds
+	for i := 1; i < parts; i++ {
+		bounds = append(bounds, fmt.Appendf(nil, "%09d", i))
+	}
+	for i := range parts {
+		file := piece.File{Hash: hash(fmt.Sprint(prefix, i)), Size: 10}
+		m.Parts = append(m.Parts, piece.Part{File: file, Range: bounds.Range(i), Cover: piece.Whole(2), Rows: 1, Sites: []piece.Site{"a", "b"}})
+	}
+	return m
+}
+
+func (f fixture) publish(j ledger.Job) (ledger.Job, error) {
+	return f.Publish(f.ctx, j.Attempt, j.Epoch, manifest("part", 1), []byte("story"))
+}
+
+func (f fixture) life(owner piece.Owner) ledger.Life { return ok(f.Fate(f.ctx, owner)).Life }
+
+var numbers = []piece.Column{{Name: "n", Type: "INTEGER"}}
+
+// A file is a source with one row, which becomes one split.
+type file struct{ name, partition string }
+
+func (f fixture) begin(table string, site piece.Site, files ...file) (ledger.Loading, error) {
+	var sources []ledger.Source
+	for _, file := range files {
+		sources = append(sources, ledger.Source{ID: piece.Name(file.name), Partition: file.partition})
+	}
+	return f.BeginLoad(f.ctx, table, piece.Node(site+"/0"), sources)
+}
+
+func splitOf(name string) piece.Hash { return hash(piece.Name(name).String()) }
+
+func (f fixture) commit(begun ledger.Loading, columns []piece.Column) (ledger.Load, error) {
+	var splits []piece.Split
+	for _, s := range begun.Sources {
+		splits = append(splits, piece.Split{File: piece.File{Hash: hash(s.ID.String()), Size: 100}, Rows: 1, Partition: s.Partition})
+	}
+	return f.CommitLoad(f.ctx, begun, columns, splits)
+}
+
+func (f fixture) load(table string, site piece.Site, files ...file) ledger.Load {
+	return ok(f.commit(ok(f.begin(table, site, files...)), numbers))
+}
+
+func rowsOf(t ledger.Table) (rows int64) {
+	for _, h := range t.Holdings() {
+		rows += h.Rows
+	}
+	return rows
+}
+
+func (f fixture) rows(table string) int64 { return rowsOf(ok(f.Table(f.ctx, table))) }

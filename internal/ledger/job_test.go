@@ -1,0 +1,174 @@
+package ledger_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+func TestASmallJobCostsTwoRounds(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{name: "x"})
+	f.kv.rounds.Store(0)
+	j := f.submit("r", "out", "t")
+	ok(f.Splits(f.ctx, ok(f.Pinned(f.ctx, j.Pin...))[0].Loads[0]))
+	ok(f.publish(j))
+	ok(f.Manifest(f.ctx, ok(f.WaitJob(f.ctx, j.ID))))
+	f.same(f.life(j.Attempt), ledger.Kept)
+	f.same(f.kv.rounds.Load(), 2)
+}
+
+func TestARepeatedRequestIsOneJob(t *testing.T) {
+	f := setUp(t)
+	f.loseNextAnswer(func() {})
+	first := f.submit("r", "out")
+	f.same(f.submit("r", "another name"), first)
+	finished := ok(f.publish(first))
+	f.same(f.submit("r", "out"), finished)
+	f.same(finished.Seq, first.Seq)
+	if second := f.submit("s", "out"); second.ID == first.ID || second.Seq <= first.Seq {
+		t.Fatalf("a new request gave %+v after %+v", second, first)
+	}
+	f.same(len(ok(f.Jobs(f.ctx))), 2)
+}
+
+func TestOnlyTheCurrentDriverPublishes(t *testing.T) {
+	f := setUp(t)
+	first := f.submit("r", "out")
+	f.loseNextAnswer(func() {})
+	claimed := ok(f.Claim(f.ctx, first.ID, first.Epoch, "b"))
+	f.is(errOf(f.Claim(f.ctx, first.ID, first.Epoch, "c")), ledger.ErrFenced)
+	f.is(errOf(f.publish(first)), ledger.ErrFenced)
+	f.is(errOf(f.Fail(f.ctx, first.Attempt, first.Epoch, "late")), ledger.ErrFenced)
+
+	retried := ok(f.Retry(f.ctx, first.ID, "b"))
+	f.is(errOf(f.publish(claimed)), ledger.ErrFenced)
+	f.is(errOf(f.publish(retried)), ledger.ErrInvalid) // not pinned yet
+	f.is(errOf(f.Output(f.ctx, "out")), ledger.ErrNotFound)
+	f.same([]ledger.Life{f.life(first.Attempt), f.life(retried.Attempt)}, []ledger.Life{ledger.Dead, ledger.Alive})
+
+	ok(f.Pin(f.ctx, retried.Attempt, retried.Epoch, nil))
+	oneCopy := manifest("part", 1)
+	oneCopy.Parts[0].Sites = oneCopy.Parts[0].Sites[:1]
+	f.is(errOf(f.Publish(f.ctx, retried.Attempt, retried.Epoch, oneCopy, nil)), ledger.ErrInvalid)
+	f.loseNextAnswer(func() {})
+	finished := ok(f.publish(retried))
+
+	f.is(errOf(f.Cancel(f.ctx, first.ID, "")), ledger.ErrFinished)
+	f.is(errOf(f.Retry(f.ctx, first.ID, "a")), ledger.ErrFinished)
+	f.same(ok(f.Output(f.ctx, "out")), finished)
+}
+
+func TestCancelOrPublishWinsButNotBoth(t *testing.T) {
+	f := setUp(t)
+	for i := range 30 {
+		name := fmt.Sprint("out", i)
+		j := f.submit(name, name)
+		var errCancel, errPublish error
+		var both sync.WaitGroup
+		both.Go(func() { _, errPublish = f.publish(j) })
+		both.Go(func() { _, errCancel = f.Cancel(f.ctx, j.ID, "") })
+		both.Wait()
+		_, errOutput := f.Output(f.ctx, name)
+		published := errPublish == nil && errors.Is(errCancel, ledger.ErrFinished) && errOutput == nil
+		cancelled := errors.Is(errPublish, ledger.ErrFenced) && errCancel == nil && errors.Is(errOutput, ledger.ErrNotFound)
+		if !published && !cancelled {
+			t.Fatalf("publish: %v; cancel: %v; output: %v", errPublish, errCancel, errOutput)
+		}
+	}
+}
+
+func TestAnUnansweredWriteSparesTheNextAttempt(t *testing.T) {
+	f := setUp(t)
+	j := f.submit("r", "")
+	f.loseNextAnswer(func() { ok(f.Retry(f.ctx, j.ID, "b")) })
+	ok(f.Cancel(f.ctx, j.ID, ""))
+	f.same(ok(f.Job(f.ctx, j.ID)).State, ledger.Waiting)
+	f.loseNextAnswer(func() {})
+	f.same(ok(f.Retry(f.ctx, j.ID, "a")).Try(), 3)
+}
+
+func TestARetryHasAsLongAsTheFirstAttempt(t *testing.T) {
+	start := time.Unix(1000, 0)
+	j := ledger.NewJob(ledger.Spec{Now: start, Deadline: start.Add(time.Minute)}, "a", "x")
+	for _, at := range []time.Time{start.Add(time.Hour), start.Add(2 * time.Hour)} {
+		j = ok(ok(j.Fail(j.Attempt, j.Epoch, "deadline", at)).Retry("a", "y", at))
+		if !j.Deadline.Equal(at.Add(time.Minute)) || !j.Now.Equal(start) {
+			t.Fatalf("retried at %v: deadline %v, now() %v", at, j.Deadline, j.Now)
+		}
+	}
+}
+
+func TestANameGoesToTheNewestJobThatPublished(t *testing.T) {
+	f := setUp(t)
+	oldest, middle, newest := f.submit("1", "out"), f.submit("2", "out"), f.submit("3", "out")
+	ok(f.publish(middle))
+	ok(f.publish(oldest))
+	f.same(ok(f.Output(f.ctx, "out")).ID, middle.ID)
+	ok(f.publish(newest))
+	ok(f.DropOutput(f.ctx, middle.ID, "replaced"))
+	f.same(ok(f.Output(f.ctx, "out")).ID, newest.ID)
+
+	dropped := ok(f.DropOutput(f.ctx, newest.ID, "by ada"))
+	f.is(errOf(f.Output(f.ctx, "out")), ledger.ErrNotFound)
+	f.is(errOf(f.Manifest(f.ctx, dropped)), ledger.ErrNotFound)
+	f.same(string(ok(f.Story(f.ctx, dropped))), "story")
+	f.same(f.life(newest.Attempt), ledger.Dead)
+	if !ok(f.Fate(f.ctx, oldest.Attempt)).Keeps(hash("part0")) {
+		t.Fatal("another output with the same bytes lost its part")
+	}
+}
+
+func TestALargeManifestIsWholeOrAbsent(t *testing.T) {
+	f := setUp(t)
+	j, m := f.submit("r", ""), manifest("part", 5000)
+	f.loseNextAnswer(func() { f.same(ok(f.Job(f.ctx, j.ID)).State, ledger.Running) })
+	j = ok(f.Publish(f.ctx, j.Attempt, j.Epoch, m, nil))
+	f.same(ok(f.Manifest(f.ctx, j)), m)
+	fate := ok(f.Fate(f.ctx, j.Attempt))
+	f.same([]bool{fate.Keeps(hash("part4999")), fate.Keeps(hash("a piece"))}, []bool{true, false})
+}
+
+func TestOwnersThatTheLedgerDoesNotMentionAreKept(t *testing.T) {
+	f := setUp(t)
+	j := f.submit("r", "")
+	future := ok(j.Retry("a", "x", time.Now()))
+	unheard := ledger.NewJob(ledger.Spec{RequestID: "s"}, "a", "x")
+	for _, life := range []ledger.Life{f.life(future.Attempt), f.life(unheard.Attempt), f.life("load-0-x"), f.life("stray")} {
+		f.same(life, ledger.Unknown)
+	}
+}
+
+func TestFollowShowsOpenJobsAndTheirEnds(t *testing.T) {
+	f := setUp(t)
+	ok(f.publish(f.submit("over", "")))
+	early := f.submit("early", "")
+	seen := make(chan ledger.Job, 10)
+	ctx, cancel := context.WithCancel(f.ctx)
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer cancel()
+	following.Go(func() { f.Follow(ctx, func(j ledger.Job) { seen <- j }) })
+	f.same((<-seen).ID, early.ID)
+	late := f.submit("late", "")
+	f.same((<-seen).Seq, late.Seq)
+	ok(f.Cancel(f.ctx, early.ID, ""))
+	f.same((<-seen).State, ledger.Cancelled)
+	ok(f.Retry(f.ctx, early.ID, "b"))
+	again := <-seen
+	f.same([]any{again.State, again.Seq, again.Driver}, []any{ledger.Waiting, early.Seq, "b"})
+}
+
+func TestWaitJobSeesTheEnd(t *testing.T) {
+	f := setUp(t)
+	j := f.submit("r", "")
+	ended := make(chan ledger.Job)
+	go func() { ended <- ok(f.WaitJob(f.ctx, j.ID)) }()
+	ok(f.Fail(f.ctx, j.Attempt, j.Epoch, "a bad row"))
+	f.same((<-ended).Reason, "a bad row")
+}
