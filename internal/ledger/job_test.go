@@ -153,7 +153,7 @@ func TestFollowShowsOpenJobsAndTheirEnds(t *testing.T) {
 	var following sync.WaitGroup
 	defer following.Wait()
 	defer cancel()
-	following.Go(func() { f.Follow(ctx, func(j ledger.Job) { seen <- j }) })
+	following.Go(func() { f.Follow(ctx, func(j ledger.Job, _ bool) { seen <- j }) })
 	f.same((<-seen).ID, early.ID)
 	late := f.submit("late", "")
 	f.same((<-seen).Seq, late.Seq)

@@ -119,7 +119,7 @@ func (p *proxy) route(roll Roll) error {
 		if err != nil {
 			return err
 		}
-		p.routes[m.Seat] = p.newRoute(m, listener)
+		p.routes[m.Seat] = p.newRoute(m, listener, roll.Index == 0)
 	}
 	return nil
 }
@@ -130,13 +130,17 @@ type route struct {
 	urgent, bulk *dialer
 }
 
-func (p *proxy) newRoute(to Member, listener net.Listener) route {
+func (p *proxy) newRoute(to Member, listener net.Listener, founding bool) route {
 	r := route{urgent: &dialer{mesh: p.mesh, to: to}, bulk: &dialer{mesh: p.mesh, to: to}}
 	urgent, bulk := forward(to.Seat, r.urgent.transport()), forward(to.Seat, r.bulk.transport())
 	r.server = serve(listener, nil, func(w http.ResponseWriter, req *http.Request) {
 		switch path := req.URL.Path; {
 		case path == rafthttp.ProbingPrefix: // only for etcd's metrics, and not worth a link's bytes
 			_ = json.NewEncoder(w).Encode(map[string]any{"OK": true, "Now": time.Now()})
+		case path == "/members" && founding:
+			// A founder would ask each other in turn whether it has run before.
+			// The marks have told that already.
+			panic(http.ErrAbortHandler)
 		case path == rafthttp.RaftSnapshotPrefix, strings.HasPrefix(path, rafthttp.RaftStreamPrefix+"/msgapp"):
 			bulk.ServeHTTP(w, req)
 		default:
