@@ -3,9 +3,9 @@ package wan
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"errors"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync"
@@ -53,10 +53,14 @@ func pair(t *testing.T) (c *meshtest.Cluster, from, to *end) {
 }
 
 // parcel stores a new file, bound for site b.
-func (e *end) parcel(size int) Parcel {
+func (e *end) parcel(size int) Parcel { return e.parcelFor("job", size) }
+
+func (e *end) parcelFor(owner piece.Owner, size int) Parcel {
 	raw := make([]byte, size)
-	_, _ = rand.NewChaCha8(sha256.Sum256([]byte{byte(rand.Int()), byte(rand.Int()), byte(rand.Int()), byte(rand.Int())})).Read(raw)
-	h := store.Hold{Owner: "job", File: piece.File{Hash: sha256.Sum256(raw), Size: int64(size)}}
+	for at := 0; at < size; at += 1000 {
+		_, _ = rand.Read(raw[at:min(at+16, size)])
+	}
+	h := store.Hold{Owner: owner, File: piece.File{Hash: sha256.Sum256(raw), Size: int64(size)}}
 	must(e.t, e.store.Put(h, bytes.NewReader(raw)))
 	return Parcel{Hold: h, To: "b"}
 }

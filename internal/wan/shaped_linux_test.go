@@ -1,0 +1,253 @@
+package wan
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"braid/internal/lab/network"
+	"braid/internal/lab/scenario"
+	"braid/internal/mesh"
+	"braid/internal/mesh/meshtest"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// These benchmarks run two carriers over a shaped link, and need root:
+//
+//	go test ./internal/wan -run - -bench Link -benchtime 1x
+
+var trace = flag.Bool("trace", false, "print a shaped link's state five times a second")
+
+type shape struct{ mbps, rttMs float64 }
+
+func (s shape) String() string { return fmt.Sprintf("%gMbps-%gms", s.mbps, s.rttMs) }
+
+const bytesPerMbit = 125_000
+
+// A bench is sites a and b, with one node each.
+type bench struct {
+	*testing.B
+	shape
+	net  *network.Network
+	a, b *end
+}
+
+func eachShape(b *testing.B, shapes []shape, run func(*bench)) {
+	slog.SetLogLoggerLevel(slog.LevelError)
+	for _, s := range shapes {
+		b.Run(s.String(), func(b *testing.B) {
+			run(newBench(b, s))
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+func newBench(b *testing.B, s shape) *bench {
+	sites := []scenario.Site{{Name: "a", Nodes: 1}, {Name: "b", Nodes: 1}}
+	n, err := network.Start(sites, scenario.FullMesh(sites, s.mbps, s.rttMs))
+	if errors.Is(err, network.ErrNotPermitted) {
+		b.Skip(err)
+	}
+	must(b, err)
+	b.Cleanup(n.Close)
+	authority, err := pki.NewAuthority()
+	must(b, err)
+	var members []mesh.Member
+	for _, site := range sites {
+		addr := n.Addr(site.Name).String() + ":7400"
+		members = append(members, mesh.Member{Node: site.Node(0), Addr: addr, WideAddr: addr})
+	}
+	var ends []*end
+	for _, self := range members {
+		site := self.Node.Site()
+		config := mesh.Config{Self: self, Peers: members, Log: slog.New(slog.DiscardHandler)}
+		config.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) { return n.Dialer(site)(ctx, "tcp", addr) }
+		config.Identity, err = authority.Issue(self.Node)
+		must(b, err)
+		must(b, n.Within(site, func() (err error) { config.Listener, err = net.Listen("tcp", self.Addr); return err }))
+		m, err := mesh.Start(config)
+		must(b, err)
+		b.Cleanup(func() { m.Close() })
+		ends = append(ends, newEnd(b, m))
+	}
+	ends[0].Open("b")
+	ends[1].Open("a")
+	meshtest.Eventually(b, "the link is open", func() bool { return ends[0].Stats()["b"].RTT > 0 && ends[1].Stats()["a"].RTT > 0 })
+	time.Sleep(time.Second + time.Duration(3*s.rttMs)*time.Millisecond)
+	return &bench{B: b, shape: s, net: n, a: ends[0], b: ends[1]}
+}
+
+// flood keeps about three seconds' worth of parcels queued, until the benchmark ends.
+func (b *bench) flood(from, to *end) {
+	var wg sync.WaitGroup
+	b.Cleanup(wg.Wait)
+	var seq atomic.Int64
+	for range 60 {
+		wg.Go(func() {
+			for b.Context().Err() == nil {
+				n := seq.Add(1)
+				p := from.parcelFor(piece.Owner(fmt.Sprint(from.mesh.Self().Site(), n)), max(50_000, int(b.mbps*bytesPerMbit/20)))
+				p.To, p.Seq = to.mesh.Self().Site(), n
+				if errors.Is(from.Send(b.Context(), p), ErrDown) {
+					time.Sleep(50 * time.Millisecond)
+				}
+				_, _ = from.store.Release(p.Owner, nil), to.store.Release(p.Owner, nil)
+			}
+		})
+	}
+}
+
+// echoes times small round trips on a connection of their own, as the ledger's are.
+func (b *bench) echoes(d time.Duration) (p50, p99 float64) {
+	listener := b.b.mesh.Listen("echo")
+	defer listener.Close()
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			_, _ = io.Copy(conn, conn)
+		}
+	}()
+	conn, err := b.a.mesh.DialDirect(b.Context(), "b/0", "echo")
+	must(b, err)
+	defer conn.Close()
+	var trips []float64
+	message := make([]byte, 100)
+	for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
+		began := time.Now()
+		_, err := conn.Write(message)
+		must(b, err)
+		_, err = io.ReadFull(conn, message)
+		must(b, err)
+		trips = append(trips, time.Since(began).Seconds()*1000/b.rttMs)
+	}
+	slices.Sort(trips)
+	return trips[len(trips)/2], trips[len(trips)*99/100]
+}
+
+// use measures, from now until it is called, a to b's shares of the link:
+// that of parcels, and that of all packets.
+func (b *bench) use(mbps float64) func() (goodput, wire float64) {
+	read := func() (float64, float64) {
+		counts, err := b.net.Bytes()
+		must(b, err)
+		return float64(b.a.Stats()["b"].Delivered), float64(counts[network.Link{From: "a", To: "b"}])
+	}
+	began := time.Now()
+	good0, wire0 := read()
+	return func() (float64, float64) {
+		good, wire := read()
+		room := mbps * bytesPerMbit * time.Since(began).Seconds() / 100
+		return (good - good0) / room, (wire - wire0) / room
+	}
+}
+
+// until is the seconds that it takes for a to b's state to satisfy the condition.
+func (b *bench) until(holds func(LinkStats) bool) float64 {
+	began := time.Now()
+	for !holds(b.a.Stats()["b"]) && time.Since(began) < 15*time.Second {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return time.Since(began).Seconds()
+}
+
+func near(mbps float64) func(LinkStats) bool {
+	return func(s LinkStats) bool {
+		rate := mbps * bytesPerMbit
+		return min(s.Rate, s.Flow) > 0.8*rate && s.Rate < 1.1*rate
+	}
+}
+
+func (b *bench) trace() {
+	l := b.a.link("b")
+	show := func() {
+		p := l.pacer
+		fmt.Printf("%6.2fs pace %7.2f rate %7.2f flow %7.2f Mbps, queue %4d ms, flight %6d/%6d kB, waiting %6d kB, %+v\n", l.now().Seconds(), p.pace/bytesPerMbit,
+			p.rate/bytesPerMbit, p.last.flow/bytesPerMbit, p.path.queue.Milliseconds(), p.inFlight()/1000, p.window()/1000, p.path.latest.Waiting/1000, []bool{p.last.busy, p.last.full, l.session != nil})
+	}
+	go func() {
+		for *trace && l.do(show) {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}()
+}
+
+var shapes = []shape{{1, 100}, {1, 600}, {4, 30}, {4, 250}, {20, 120}, {50, 30}, {50, 250}, {50, 600}, {400, 100}, {2000, 200}}
+
+// BenchmarkLinkFull floods both directions. Round trips are multiples of the idle one.
+func BenchmarkLinkFull(b *testing.B) {
+	eachShape(b, shapes, func(b *bench) {
+		b.trace()
+		b.flood(b.a, b.b)
+		b.flood(b.b, b.a)
+		b.ReportMetric(b.until(func(s LinkStats) bool { return s.Flow > 0.8*b.mbps*bytesPerMbit }), "ramp-s")
+		time.Sleep(2 * time.Second)
+		used := b.use(b.mbps)
+		p50, p99 := b.echoes(20 * time.Second)
+		goodput, wire := used()
+		b.ReportMetric(goodput, "goodput%")
+		b.ReportMetric(wire, "wire%")
+		b.ReportMetric(p50, "trip-p50")
+		b.ReportMetric(p99, "trip-p99")
+	})
+}
+
+// BenchmarkLinkDrift drops a full link to a fifth, and restores it.
+func BenchmarkLinkDrift(b *testing.B) {
+	eachShape(b, []shape{{5, 120}, {20, 250}, {50, 30}, {50, 200}, {1000, 100}}, func(b *bench) {
+		b.trace()
+		b.flood(b.a, b.b)
+		b.until(near(b.mbps))
+		time.Sleep(2 * time.Second)
+		for _, step := range []struct {
+			name string
+			mbps float64
+		}{{"down", b.mbps / 5}, {"up", b.mbps}} {
+			must(b, b.net.SetRate(network.Link{From: "a", To: "b"}, step.mbps))
+			used, end := b.use(step.mbps), time.After(8*time.Second)
+			b.ReportMetric(b.until(near(step.mbps)), step.name+"-s")
+			<-end
+			goodput, _ := used()
+			b.ReportMetric(goodput, step.name+"-goodput%")
+		}
+	})
+}
+
+// BenchmarkLinkProbe measures a link that nothing has used. Cost is in seconds of its rate.
+func BenchmarkLinkProbe(b *testing.B) {
+	eachShape(b, shapes, func(b *bench) {
+		b.trace()
+		b.a.Probe("b")
+		b.ReportMetric(b.until(func(s LinkStats) bool { return s.Rate > 0 }), "probe-s")
+		time.Sleep(2 * time.Second)
+		stats := b.a.Stats()["b"]
+		b.ReportMetric(100*stats.Rate/b.mbps/bytesPerMbit, "estimate%")
+		b.ReportMetric(float64(stats.Delivered)/b.mbps/bytesPerMbit, "cost-s")
+	})
+}
+
+// BenchmarkLinkCut cuts the way back for ten seconds. It also weighs an idle link.
+func BenchmarkLinkCut(b *testing.B) {
+	eachShape(b, []shape{{20, 200}}, func(b *bench) {
+		used := b.use(b.mbps)
+		time.Sleep(5 * time.Second)
+		_, wire := used()
+		b.ReportMetric(wire*b.mbps*10, "idle-kbit/s")
+		b.flood(b.a, b.b)
+		b.until(near(b.mbps))
+		back, end := network.Link{From: "b", To: "a"}, time.After(10*time.Second)
+		must(b, b.net.SetRate(back, 0))
+		b.ReportMetric(b.until(func(s LinkStats) bool { return s.Down }), "down-s")
+		<-end
+		must(b, b.net.SetRate(back, b.mbps))
+		b.ReportMetric(b.until(func(s LinkStats) bool { return !s.Down }), "up-s")
+	})
+}
