@@ -132,6 +132,8 @@ func (l *link) hear(s *session, r reply) {
 	}
 	l.awaiting = 0
 	if r.Report != nil {
+		// Or the flow would seem to stop at each lost packet, and then to leap.
+		r.Report.Received += s.stranded()
 		l.pacer.hear(l.now(), *r.Report)
 	}
 	moveOn := false

@@ -13,8 +13,8 @@ const (
 	// The queue to keep: enough to ride out a late wake-up, and a few packets. It
 	// does not depend on the round trip, or far sites would crowd near ones out of
 	// an uplink that they share.
-	targetDelay = 12 * time.Millisecond
-	targetBytes = 3000
+	targetDelay = 8 * time.Millisecond
+	targetBytes = 1500
 
 	rampGain = 2.5 // each round trip, while the rate is unknown
 	// When the queue runs dry, the pace goes this much over the rate, and twice as
@@ -26,7 +26,7 @@ const (
 	tlsRecord = 22
 	burst     = 8 * segment // lets a small parcel go at once
 
-	leastLanes = 4
+	leastLanes = 6
 	maxLanes   = 48
 	laneBytes  = 3 << 19 // in flight; half of what the kernel's default limit allows
 )
@@ -92,7 +92,9 @@ func (p *pacer) hear(now stamp, r report) {
 	p.last = s
 	p.learn(now, s, elapsed)
 	p.path.recalibrate(now, p.target(), p.rate, p.inFlight() > p.window())
-	p.pace = max(leastRate, p.rate*p.gain(now))
+	// Rising smoothly overshoots about half as far as rising in steps.
+	smooth := p.pace * math.Pow(rampGain, float64(min(elapsed, p.tick()*2))/float64(p.roundTrip()))
+	p.pace = max(leastRate, min(p.rate*p.gain(now), max(smooth, p.rate)))
 }
 
 func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
@@ -134,7 +136,7 @@ func (p *pacer) gain(now stamp) float64 {
 		target = -target
 	case !p.path.dry(target):
 	case !p.known:
-		return rampGain
+		return rampGain * 1.25
 	default:
 		return 1 + min(1, firstStep*math.Exp2(float64(p.dryFor)/float64(p.lag())))
 	}

@@ -56,16 +56,20 @@ func newPath(now stamp, roundTrip time.Duration) path {
 
 // hear takes a report, and samples the stretch of at least the given length that it ends.
 func (p *path) hear(now stamp, r report, target, length time.Duration) (sample, bool) {
-	if r.Echo > now || r.At <= p.latest.At || r.Received < p.latest.Received {
+	if r.Echo > now || r.At <= p.latest.At {
 		return sample{}, false
 	}
+	r.Received = max(r.Received, p.latest.Received)
 	p.latest, p.lastTrip = r, now-r.Echo
 	if len(p.history) == 0 {
 		p.trip = floor{} // that of the handshake was a guess
 	}
 	p.trip.add(now, p.lastTrip)
 	p.delay.add(now, r.Delay)
-	p.queue = min(r.Delay-p.delay.value(), p.lastTrip-p.trip.value())
+	// A batch may have waited in its lane, so without a ping the delay is only a bound.
+	if queue := min(r.Delay-p.delay.value(), p.lastTrip-p.trip.value()); r.Pinged || queue < p.queue {
+		p.queue = queue
+	}
 	p.history = append(p.history, reading{r, p.queue})
 	for len(p.history) > 2 && r.At-p.history[1].At >= length {
 		p.history = p.history[1:]

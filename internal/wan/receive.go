@@ -205,7 +205,7 @@ func (f *inflow) note(sent stamp, isPing bool) {
 	now := time.Since(f.start)
 	f.tally.Delay = min(f.tally.Delay, now-sent)
 	if isPing || now >= f.reportBy {
-		f.tally.At, f.tally.Echo = now, sent
+		f.tally.At, f.tally.Echo, f.tally.Pinged = now, sent, isPing
 		f.unsaid.Report = new(f.tally)
 		f.tally.Delay, f.reportBy = math.MaxInt64, now+2*f.interval
 		nudge(f.toSay)

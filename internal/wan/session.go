@@ -36,6 +36,7 @@ type lane struct {
 	index   int
 	conn    net.Conn // set before free first is
 	free    atomic.Bool
+	used    bool
 	batches chan *batch
 }
 
@@ -163,8 +164,18 @@ func (s *session) freeLane(weight int) *lane {
 func (s *session) send(l *lane, b *batch, now stamp) {
 	b.Seq, b.Sent = s.nextSeq, now
 	s.nextSeq++
+	l.used = true
 	l.free.Store(false)
 	l.batches <- b
+}
+
+func (s *session) stranded() (bytes int64) {
+	for _, l := range s.lanes {
+		if l.used {
+			bytes += stranded(l.conn)
+		}
+	}
+	return bytes
 }
 
 // ping drops the ping if the control connection is stuck.

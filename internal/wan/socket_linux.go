@@ -35,13 +35,30 @@ func tuneControl(conn net.Conn) {
 
 // roomIn is how many more bytes the connection would send at once.
 func roomIn(conn net.Conn) int {
-	room := math.MaxInt
+	info := infoOf(conn)
+	if info == nil {
+		return math.MaxInt
+	}
+	return (int(info.Snd_cwnd)-int(info.Unacked))*int(info.Snd_mss) - int(info.Notsent_bytes)
+}
+
+// stranded is about how many bytes have reached the other machine, but cannot be
+// read there until a lost packet before them has been sent again.
+func stranded(conn net.Conn) int64 {
+	info := infoOf(conn)
+	if info == nil {
+		return 0
+	}
+	return int64(info.Sacked) * int64(info.Snd_mss)
+}
+
+func infoOf(conn net.Conn) (info *unix.TCPInfo) {
 	withSocket(conn, func(fd int) {
-		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			room = (int(info.Snd_cwnd)-int(info.Unacked))*int(info.Snd_mss) - int(info.Notsent_bytes)
+		if got, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = got
 		}
 	})
-	return room
+	return info
 }
 
 func withSocket(conn net.Conn, use func(fd int)) {

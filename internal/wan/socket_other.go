@@ -9,6 +9,7 @@ import (
 
 // Other systems keep their default sockets, and the lanes simply take turns.
 
-func tuneLane(net.Conn, int) {}
-func tuneControl(net.Conn)   {}
-func roomIn(net.Conn) int    { return math.MaxInt }
+func tuneLane(net.Conn, int)  {}
+func tuneControl(net.Conn)    {}
+func stranded(net.Conn) int64 { return 0 }
+func roomIn(net.Conn) int     { return math.MaxInt }

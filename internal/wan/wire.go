@@ -98,6 +98,7 @@ type report struct {
 	_        struct{} `cbor:",toarray"`
 	At       stamp
 	Echo     stamp         // when that was sent
+	Pinged   bool          // it was a ping, not a batch
 	Delay    time.Duration // the least arrival minus Sent since the last report
 	Received int64         // the weight of all batches so far
 	Waiting  int64         // the part of it that is not yet applied
