@@ -171,11 +171,11 @@ func (l *link) step() time.Duration {
 func (l *link) pump(now stamp) time.Duration {
 	for !l.queue.empty() || l.pacer.probing(now) {
 		tick, weight := l.pacer.tick(), l.pacer.batchWeight()
-		l.pacer.wake(now)
+		l.pacer.path.setResting(now, false)
 		wait := l.pacer.wait(now)
 		lane := (*lane)(nil)
 		if wait == 0 {
-			lane = l.session.freeLane(weight)
+			lane, weight = l.session.freeLane(weight)
 		}
 		if lane == nil {
 			if wait == 0 {
@@ -189,10 +189,10 @@ func (l *link) pump(now stamp) time.Duration {
 			b.Filler = max(0, weight-b.weight())
 		}
 		l.session.send(lane, b, now)
-		l.pacer.spend(b.weight())
+		l.pacer.spend(now, b.weight())
 		now = l.now()
 	}
-	if l.pacer.rest(now); l.pacer.inFlight() > 0 {
+	if l.pacer.path.setResting(now, true); l.pacer.inFlight() > 0 {
 		return l.ping(now, l.pacer.tick())
 	}
 	return min(l.ping(now, idlePing), idlePing/4)
@@ -204,6 +204,7 @@ func (l *link) ping(now stamp, interval time.Duration) time.Duration {
 		return due
 	}
 	l.session.ping(ping{Sent: now, Next: l.pacer.tick()})
+	l.pacer.spend(now, 0)
 	if l.pinged = now; l.awaiting == 0 {
 		l.awaiting = now
 	}

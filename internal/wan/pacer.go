@@ -22,9 +22,10 @@ const (
 	firstStep  = 0.05
 	probeLimit = 4 * time.Second
 
-	segment   = 1448 // what a packet usually holds
-	tlsRecord = 22
-	burst     = 8 * segment // lets a small parcel go at once
+	segment    = 1448 // what a packet usually holds
+	framing    = 30   // TLS, and what weights leave out
+	leastBatch = 2*segment - framing
+	burst      = 4 * segment // lets a small parcel go at once
 
 	leastLanes = 6
 	maxLanes   = 48
@@ -54,9 +55,11 @@ type pacer struct {
 
 	credit   float64 // bytes that may go now
 	creditAt stamp
-	sent     int64 // in this session
-	earlier  int64 // delivered in those before
+	earlier  int64 // delivered in earlier sessions
 }
+
+// unpaced is for comparison only.
+var unpaced bool
 
 func newPacer() *pacer { return &pacer{rate: firstRate, pace: firstRate} }
 
@@ -64,7 +67,7 @@ func newPacer() *pacer { return &pacer{rate: firstRate, pace: firstRate} }
 func (p *pacer) restart(now stamp, roundTrip time.Duration) {
 	p.earlier += p.path.latest.Received
 	p.path = newPath(now, roundTrip)
-	p.sent, p.dryFor, p.plateau, p.last = 0, 0, 0, sample{}
+	p.dryFor, p.plateau, p.last = 0, 0, sample{}
 	p.pace, p.probeFrom = p.rate, now
 }
 
@@ -85,7 +88,7 @@ func (p *pacer) probing(now stamp) bool { return p.probeWanted && now-p.probeFro
 
 func (p *pacer) hear(now stamp, r report) {
 	elapsed := r.At - p.path.latest.At
-	s, ok := p.path.hear(now, r, p.target(), max(p.roundTrip()/3, p.tick()*3/2))
+	s, ok := p.path.hear(now, r, p.shallow(), max(p.roundTrip()/3, p.tick()*3/2))
 	if !ok {
 		return
 	}
@@ -100,8 +103,8 @@ func (p *pacer) hear(now stamp, r report) {
 func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 	weight := min(1, float64(elapsed)/float64(p.lag()))
 	// With gaps in the sending, a queue is taken for ours only if it holds many of our bytes.
-	ours := s.busy || s.queue > 2*p.target() && s.flow*s.queue.Seconds() > 2*burst
-	if !p.path.dry(p.target()) {
+	ours := s.busy || s.queue > 2*p.target() && s.flow*s.queue.Seconds() > 4*burst
+	if p.path.queue >= p.shallow() {
 		p.dryFor, p.plateau = 0, 0
 	} else if s.busy {
 		p.dryFor += min(elapsed, p.lag())
@@ -114,12 +117,13 @@ func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 		if !p.known || now-p.measuredAt > 2*p.lag() || s.flow < 0.7*p.rate {
 			weight = 1
 		}
-		p.measure(now, s.flow, weight)
+		p.measure(now, min(s.flow, max(s.offered, 1.1*p.rate)), weight)
 	case s.busy && p.dryFor-p.plateauAt > max(time.Second, 5*p.lag()):
 		// Something without a queue holds the flow back: a cap, a policer, a processor.
 		p.measure(now, s.flow, weight/2)
 	default:
-		p.rate = max(p.rate, s.flow)
+		// Bytes that arrive faster than they left were only held up somewhere.
+		p.rate = max(p.rate, min(s.flow, s.offered))
 	}
 }
 
@@ -134,7 +138,7 @@ func (p *pacer) gain(now stamp) float64 {
 	switch {
 	case p.path.draining(now):
 		target = -target
-	case !p.path.dry(target):
+	case p.path.queue >= p.shallow():
 	case !p.known:
 		return rampGain * 1.25
 	default:
@@ -145,6 +149,15 @@ func (p *pacer) gain(now stamp) float64 {
 }
 
 func (p *pacer) target() time.Duration { return targetDelay + timeFor(targetBytes, p.rate) }
+
+// shallow is the queue below which the link may have room. It takes more to end
+// the first ramp, since a hiccup that ended it would leave the rate far too low.
+func (p *pacer) shallow() time.Duration {
+	if !p.known {
+		return p.target()
+	}
+	return p.target() / 3
+}
 
 func (p *pacer) roundTrip() time.Duration {
 	if p.path.trip.value() == 0 {
@@ -174,8 +187,7 @@ func (p *pacer) speed() float64 {
 
 // batchWeight is 5 ms of sending, in whole packets.
 func (p *pacer) batchWeight() int {
-	const headroom = 8 // weights are rough
-	return min(maxBatch, max(2, int(p.speed()/200)/segment)*segment-tlsRecord-headroom)
+	return min(maxBatch, max(leastBatch, int(p.speed()/200)/segment*segment-framing))
 }
 
 func (p *pacer) lanes() int {
@@ -185,10 +197,10 @@ func (p *pacer) lanes() int {
 // window bounds the bytes in flight, for when the link slows or reports stop.
 func (p *pacer) window() int64 {
 	trip := max(p.roundTrip(), p.path.lastTrip-p.path.queue) + p.target() + 2*p.tick()
-	return int64(1.25*p.speed()*trip.Seconds()) + burst
+	return int64(1.25*p.speed()*trip.Seconds()) + 2*burst
 }
 
-func (p *pacer) inFlight() int64 { return p.sent - p.path.latest.Received }
+func (p *pacer) inFlight() int64 { return p.path.sent.bytes - p.path.latest.Received }
 
 // wait is how long the next batch must wait, unless a report comes first.
 func (p *pacer) wait(now stamp) time.Duration {
@@ -196,6 +208,8 @@ func (p *pacer) wait(now stamp) time.Duration {
 	p.credit = min(p.credit+p.speed()*(now-p.creditAt).Seconds(), max(burst, p.speed()*lateness.Seconds()))
 	p.creditAt = now
 	switch {
+	case unpaced:
+		return 0
 	case p.inFlight() >= p.window(), p.inFlight()+p.path.latest.Waiting >= maxUnapplied:
 		return p.tick()
 	case p.credit < 0:
@@ -204,14 +218,11 @@ func (p *pacer) wait(now stamp) time.Duration {
 	return 0
 }
 
-func (p *pacer) spend(weight int) {
+// spend counts a message that leaves now. A ping weighs nothing.
+func (p *pacer) spend(now stamp, weight int) {
 	p.credit -= float64(weight)
-	p.sent += int64(weight)
+	p.path.note(now, weight)
 }
-
-// rest and wake mark the times at which there is nothing to send.
-func (p *pacer) rest(now stamp) { p.path.rest(now) }
-func (p *pacer) wake(now stamp) { p.path.wake(now) }
 
 func (p *pacer) stats(now stamp) LinkStats {
 	stats := LinkStats{RTT: p.path.trip.value(), Delivered: p.earlier + p.path.latest.Received}

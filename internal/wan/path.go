@@ -26,36 +26,45 @@ type path struct {
 
 	latest  report
 	history []reading
-	rests   []span
+	sent    mark   // so far
+	marks   []mark // of what has not been reported yet
+	resting bool
 
 	emptyAt  stamp
 	longAt   stamp // since when the queue has been too long
 	longRate float64
 }
 
+// A mark is the sender's totals at one moment.
+type mark struct {
+	at     stamp
+	bytes  int64
+	rested time.Duration // with nothing to send
+}
+
 type reading struct {
 	report
+	sent  mark // when the reported message left
 	queue time.Duration
 }
 
-type span struct{ from, to stamp }
-
 // A sample describes a stretch of arrivals.
 type sample struct {
-	flow  float64
-	queue time.Duration // at its shortest
-	full  bool          // the queue never ran dry
-	busy  bool          // the sender always had more to send
+	flow    float64
+	offered float64       // the rate at which the same stretch was sent
+	queue   time.Duration // at its shortest
+	full    bool          // the queue never ran dry
+	busy    bool          // the sender always had more to send
 }
 
 func newPath(now stamp, roundTrip time.Duration) path {
-	p := path{rests: []span{{0, never}}, emptyAt: now, longAt: never}
+	p := path{sent: mark{at: now}, resting: true, emptyAt: now, longAt: never}
 	p.trip.add(now, roundTrip)
 	return p
 }
 
 // hear takes a report, and samples the stretch of at least the given length that it ends.
-func (p *path) hear(now stamp, r report, target, length time.Duration) (sample, bool) {
+func (p *path) hear(now stamp, r report, shallow, length time.Duration) (sample, bool) {
 	if r.Echo > now || r.At <= p.latest.At {
 		return sample{}, false
 	}
@@ -70,7 +79,7 @@ func (p *path) hear(now stamp, r report, target, length time.Duration) (sample, 
 	if queue := min(r.Delay-p.delay.value(), p.lastTrip-p.trip.value()); r.Pinged || queue < p.queue {
 		p.queue = queue
 	}
-	p.history = append(p.history, reading{r, p.queue})
+	p.history = append(p.history, reading{r, p.markAt(r.Echo), p.queue})
 	for len(p.history) > 2 && r.At-p.history[1].At >= length {
 		p.history = p.history[1:]
 	}
@@ -82,12 +91,13 @@ func (p *path) hear(now stamp, r report, target, length time.Duration) (sample, 
 	for _, h := range p.history[1:] {
 		s.queue = min(s.queue, h.queue)
 	}
-	s.full = s.queue >= target/3
-	s.busy = r.Echo > first.Echo && p.rested(span{first.Echo, r.Echo}) <= (r.Echo-first.Echo)/10
+	s.full = s.queue >= shallow
+	if from, to := first.sent, p.history[len(p.history)-1].sent; to.at > from.at {
+		s.offered = float64(to.bytes-from.bytes) / (to.at - from.at).Seconds()
+		s.busy = to.rested-from.rested <= (to.at-from.at)/10
+	}
 	return s, true
 }
-
-func (p *path) dry(target time.Duration) bool { return p.queue < target/3 }
 
 func (p *path) draining(now stamp) bool { return now-p.emptyAt > drainEvery }
 
@@ -108,29 +118,30 @@ func (p *path) recalibrate(now stamp, target time.Duration, rate float64, overdr
 	}
 }
 
-func (p *path) resting() bool { return len(p.rests) > 0 && p.rests[len(p.rests)-1].to == never }
-
-func (p *path) rest(now stamp) {
-	if !p.resting() {
-		p.rests = append(p.rests, span{now, never})
+// setResting says whether the sender has nothing to send, from now on.
+func (p *path) setResting(now stamp, resting bool) {
+	if p.resting {
+		p.sent.rested += now - p.sent.at
 	}
+	p.sent.at, p.resting = now, resting
 }
 
-func (p *path) wake(now stamp) {
-	if p.resting() {
-		p.rests[len(p.rests)-1].to = now
-	}
+// note records a message that leaves now.
+func (p *path) note(now stamp, weight int) {
+	p.setResting(now, p.resting)
+	p.sent.bytes += int64(weight)
+	p.marks = append(p.marks, p.sent)
 }
 
-// rested sums the rests within the span, and forgets those before it.
-func (p *path) rested(within span) (total time.Duration) {
-	for len(p.rests) > 0 && p.rests[0].to < within.from {
-		p.rests = p.rests[1:]
+// markAt forgets the marks before the one that it returns.
+func (p *path) markAt(at stamp) mark {
+	for len(p.marks) > 1 && p.marks[1].at <= at {
+		p.marks = p.marks[1:]
 	}
-	for _, r := range p.rests {
-		total += max(0, min(r.to, within.to)-max(r.from, within.from))
+	if len(p.marks) == 0 {
+		return p.sent
 	}
-	return total
+	return p.marks[0]
 }
 
 // A floor is the least of recent values.

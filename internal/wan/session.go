@@ -137,8 +137,9 @@ func (s *session) widen(lanes int) {
 }
 
 // freeLane takes the lanes in turn, passing over those in which a batch would
-// have to wait: every later batch would then wait for it at the receiver.
-func (s *session) freeLane(weight int) *lane {
+// have to wait: every later batch would then wait for it at the receiver. It
+// also says how much of the weight to put in.
+func (s *session) freeLane(weight int) (*lane, int) {
 	s.starved.Store(true)
 	var best *lane
 	var bestRoom int
@@ -158,7 +159,7 @@ func (s *session) freeLane(weight int) *lane {
 	if best != nil {
 		s.starved.Store(false)
 	}
-	return best
+	return best, min(weight, max(bestRoom, leastBatch))
 }
 
 func (s *session) send(l *lane, b *batch, now stamp) {
