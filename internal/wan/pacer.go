@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	firstRate = 250_000 // bytes a second: twice the slowest link
+	firstRate = 100_000 // bytes a second; with the ramp's gain, a little over twice the slowest link
 	leastRate = 16_000
 	firstTrip = 400 * time.Millisecond // until one has been timed
 
@@ -19,8 +19,7 @@ const (
 	rampGain = 2.5 // each round trip, while the rate is unknown
 	// When the queue runs dry, the pace goes this much over the rate, and twice as
 	// much with each further round trip.
-	firstStep  = 0.05
-	probeLimit = 4 * time.Second
+	firstStep = 0.05
 
 	segment    = 1448 // what a packet usually holds
 	framing    = 30   // TLS, and what weights leave out
@@ -68,7 +67,7 @@ func (p *pacer) restart(now stamp, roundTrip time.Duration) {
 	p.earlier += p.path.latest.Received
 	p.path = newPath(now, roundTrip)
 	p.dryFor, p.plateau, p.last = 0, 0, sample{}
-	p.pace, p.probeFrom = p.rate, now
+	p.pace, p.probeFrom = p.rate*p.gain(now), now
 }
 
 func (p *pacer) seed(now stamp, rate float64, age time.Duration) {
@@ -84,46 +83,57 @@ func (p *pacer) probe(now stamp) {
 	}
 }
 
-func (p *pacer) probing(now stamp) bool { return p.probeWanted && now-p.probeFrom < probeLimit }
+// probing gives up when even the fastest link would have been filled.
+func (p *pacer) probing(now stamp) bool {
+	return p.probeWanted && now-p.probeFrom < 3*time.Second+16*p.roundTrip()
+}
 
 func (p *pacer) hear(now stamp, r report) {
-	elapsed := r.At - p.path.latest.At
-	s, ok := p.path.hear(now, r, p.shallow(), max(p.roundTrip()/3, p.tick()*3/2))
+	elapsed := min(r.At-p.path.latest.At, 3*p.tick())
+	if !p.path.hear(now, r) {
+		return
+	}
+	s, ok := p.path.sample(max(p.roundTrip()/3, p.tick()*3/2))
 	if !ok {
 		return
+	}
+	// A dip is believed only once it has lasted a round trip.
+	if long, ok := p.path.sample(p.lag()); ok && p.known && s.flow < 0.85*p.rate {
+		s.flow = max(s.flow, min(long.flow, p.rate))
 	}
 	p.last = s
 	p.learn(now, s, elapsed)
 	p.path.recalibrate(now, p.target(), p.rate, p.inFlight() > p.window())
 	// Rising smoothly overshoots about half as far as rising in steps.
-	smooth := p.pace * math.Pow(rampGain, float64(min(elapsed, p.tick()*2))/float64(p.roundTrip()))
+	smooth := p.pace * math.Pow(rampGain, float64(elapsed)/float64(p.roundTrip()))
 	p.pace = max(leastRate, min(p.rate*p.gain(now), max(smooth, p.rate)))
 }
 
 func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 	weight := min(1, float64(elapsed)/float64(p.lag()))
+	// Bytes that arrive faster than they left were only held up somewhere.
+	proven := min(s.flow, s.offered)
 	// With gaps in the sending, a queue is taken for ours only if it holds many of our bytes.
 	ours := s.busy || s.queue > 2*p.target() && s.flow*s.queue.Seconds() > 4*burst
-	if p.path.queue >= p.shallow() {
+	if s.queue >= p.shallow() {
 		p.dryFor, p.plateau = 0, 0
-	} else if s.busy {
-		p.dryFor += min(elapsed, p.lag())
+	} else if s.busy && p.path.queue < p.shallow() {
+		p.dryFor += elapsed
 	}
-	if s.flow > 1.15*p.plateau {
-		p.plateau, p.plateauAt = s.flow, p.dryFor
+	if proven > 1.15*p.plateau {
+		p.plateau, p.plateauAt = proven, p.dryFor
 	}
 	switch {
-	case s.full && ours:
+	case s.queue >= p.shallow() && ours:
 		if !p.known || now-p.measuredAt > 2*p.lag() || s.flow < 0.7*p.rate {
 			weight = 1
 		}
-		p.measure(now, min(s.flow, max(s.offered, 1.1*p.rate)), weight)
+		p.measure(now, min(s.flow, max(s.offered, 1.5*p.rate)), weight)
 	case s.busy && p.dryFor-p.plateauAt > max(time.Second, 5*p.lag()):
 		// Something without a queue holds the flow back: a cap, a policer, a processor.
 		p.measure(now, s.flow, weight/2)
 	default:
-		// Bytes that arrive faster than they left were only held up somewhere.
-		p.rate = max(p.rate, min(s.flow, s.offered))
+		p.rate = max(p.rate, proven)
 	}
 }
 
@@ -175,8 +185,13 @@ func (p *pacer) tick() time.Duration {
 	return min(tick, 150*time.Millisecond)
 }
 
+// echoTime is the round trip without this link's own queue, but with that of the way back.
+func (p *pacer) echoTime() time.Duration { return max(p.roundTrip(), p.path.lastTrip-p.path.queue) }
+
 // lag is how long a change of pace takes to show.
-func (p *pacer) lag() time.Duration { return p.roundTrip() + p.target() + p.tick() }
+func (p *pacer) lag() time.Duration {
+	return min(p.echoTime(), 2*p.roundTrip()) + p.target() + p.tick()*3/2
+}
 
 func (p *pacer) speed() float64 {
 	if p.limit > 0 {
@@ -196,7 +211,7 @@ func (p *pacer) lanes() int {
 
 // window bounds the bytes in flight, for when the link slows or reports stop.
 func (p *pacer) window() int64 {
-	trip := max(p.roundTrip(), p.path.lastTrip-p.path.queue) + p.target() + 2*p.tick()
+	trip := p.echoTime() + p.target() + 2*p.tick()
 	return int64(1.25*p.speed()*trip.Seconds()) + 2*burst
 }
 

@@ -2,6 +2,7 @@ package wan
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -14,6 +15,7 @@ const (
 	drainLimit = 2 * time.Second
 	// A delay that backing off has not cured in this long is not of braid's making.
 	foreignAfter = 4 * time.Second
+	maxHistory   = 64
 	never        = stamp(math.MaxInt64)
 )
 
@@ -44,6 +46,7 @@ type mark struct {
 
 type reading struct {
 	report
+	heard stamp
 	sent  mark // when the reported message left
 	queue time.Duration
 }
@@ -53,7 +56,6 @@ type sample struct {
 	flow    float64
 	offered float64       // the rate at which the same stretch was sent
 	queue   time.Duration // at its shortest
-	full    bool          // the queue never ran dry
 	busy    bool          // the sender always had more to send
 }
 
@@ -63,10 +65,10 @@ func newPath(now stamp, roundTrip time.Duration) path {
 	return p
 }
 
-// hear takes a report, and samples the stretch of at least the given length that it ends.
-func (p *path) hear(now stamp, r report, shallow, length time.Duration) (sample, bool) {
+// hear takes a report, and says whether it is news.
+func (p *path) hear(now stamp, r report) bool {
 	if r.Echo > now || r.At <= p.latest.At {
-		return sample{}, false
+		return false
 	}
 	r.Received = max(r.Received, p.latest.Received)
 	p.latest, p.lastTrip = r, now-r.Echo
@@ -79,24 +81,28 @@ func (p *path) hear(now stamp, r report, shallow, length time.Duration) (sample,
 	if queue := min(r.Delay-p.delay.value(), p.lastTrip-p.trip.value()); r.Pinged || queue < p.queue {
 		p.queue = queue
 	}
-	p.history = append(p.history, reading{r, p.markAt(r.Echo), p.queue})
-	for len(p.history) > 2 && r.At-p.history[1].At >= length {
-		p.history = p.history[1:]
+	p.history = append(p.history[max(0, len(p.history)-maxHistory):], reading{r, now, p.markAt(r.Echo), p.queue})
+	return true
+}
+
+// sample describes the latest stretch that is at least so long. That must hold
+// by both clocks, or reports that were held up together would mislead.
+func (p *path) sample(length time.Duration) (s sample, ok bool) {
+	last := p.history[len(p.history)-1]
+	s.queue = last.queue
+	for _, first := range slices.Backward(p.history) {
+		if last.At-first.At < length || last.heard-first.heard < length {
+			s.queue = min(s.queue, first.queue)
+			continue
+		}
+		s.flow = float64(last.Received-first.Received) / (last.At - first.At).Seconds()
+		if from, to := first.sent, last.sent; to.at > from.at {
+			s.offered = float64(to.bytes-from.bytes) / (to.at - from.at).Seconds()
+			s.busy = to.rested-from.rested <= (to.at-from.at)/10
+		}
+		return s, true
 	}
-	first := p.history[0]
-	if r.At-first.At < length {
-		return sample{}, false
-	}
-	s := sample{flow: float64(r.Received-first.Received) / (r.At - first.At).Seconds(), queue: p.queue}
-	for _, h := range p.history[1:] {
-		s.queue = min(s.queue, h.queue)
-	}
-	s.full = s.queue >= shallow
-	if from, to := first.sent, p.history[len(p.history)-1].sent; to.at > from.at {
-		s.offered = float64(to.bytes-from.bytes) / (to.at - from.at).Seconds()
-		s.busy = to.rested-from.rested <= (to.at-from.at)/10
-	}
-	return s, true
+	return sample{}, false
 }
 
 func (p *path) draining(now stamp) bool { return now-p.emptyAt > drainEvery }

@@ -177,7 +177,7 @@ func (b *bench) trace() {
 	show := func() {
 		p := l.pacer
 		fmt.Printf("%6.2fs pace %7.2f rate %7.2f flow %7.2f Mbps, queue %4d ms, flight %6d/%6d kB, waiting %6d kB, %+v\n", l.now().Seconds(), p.pace/bytesPerMbit,
-			p.rate/bytesPerMbit, p.last.flow/bytesPerMbit, p.path.queue.Milliseconds(), p.inFlight()/1000, p.window()/1000, p.path.latest.Waiting/1000, []bool{p.last.busy, p.last.full, l.session != nil})
+			p.rate/bytesPerMbit, p.last.flow/bytesPerMbit, p.path.queue.Milliseconds(), p.inFlight()/1000, p.window()/1000, p.path.latest.Waiting/1000, []bool{p.last.busy, p.known, l.session != nil})
 	}
 	go func() {
 		for *trace && l.do(show) {
