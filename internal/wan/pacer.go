@@ -93,7 +93,7 @@ func (p *pacer) hear(now stamp, r report) {
 	if !p.path.hear(now, r) {
 		return
 	}
-	s, ok := p.path.sample(max(p.roundTrip()/3, p.tick()*3/2))
+	s, ok := p.path.sample(max(p.roundTrip()/3, p.tick()*3/2, 3*p.target()))
 	if !ok {
 		return
 	}
@@ -158,13 +158,17 @@ func (p *pacer) gain(now stamp) float64 {
 	return max(0.5, 1+float64(target-p.path.queue)/float64(2*p.lag()))
 }
 
-func (p *pacer) target() time.Duration { return targetDelay + timeFor(targetBytes, p.rate) }
+// target is the queue to keep. It rises above the noise of a busy machine, which
+// would otherwise pass for a queue.
+func (p *pacer) target() time.Duration {
+	return targetDelay + max(timeFor(targetBytes, p.rate), 2*p.path.jitter)
+}
 
 // shallow is the queue below which the link may have room. It takes more to end
 // the first ramp, since a hiccup that ended it would leave the rate far too low.
 func (p *pacer) shallow() time.Duration {
 	if !p.known {
-		return p.target()
+		return 2 * p.target()
 	}
 	return p.target() / 3
 }

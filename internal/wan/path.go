@@ -15,6 +15,7 @@ const (
 	drainLimit = 2 * time.Second
 	// A delay that backing off has not cured in this long is not of braid's making.
 	foreignAfter = 4 * time.Second
+	maxJitter    = 20 * time.Millisecond
 	maxHistory   = 64
 	never        = stamp(math.MaxInt64)
 )
@@ -25,6 +26,8 @@ type path struct {
 	delay    floor // of one-way delays, which include the offset between two clocks
 	lastTrip time.Duration
 	queue    time.Duration // on the way out
+	step     time.Duration // its last change
+	jitter   time.Duration
 
 	latest  report
 	history []reading
@@ -79,10 +82,20 @@ func (p *path) hear(now stamp, r report) bool {
 	p.delay.add(now, r.Delay)
 	// A batch may have waited in its lane, so without a ping the delay is only a bound.
 	if queue := min(r.Delay-p.delay.value(), p.lastTrip-p.trip.value()); r.Pinged || queue < p.queue {
-		p.queue = queue
+		p.move(queue)
 	}
 	p.history = append(p.history[max(0, len(p.history)-maxHistory):], reading{r, now, p.markAt(r.Echo), p.queue})
 	return true
+}
+
+// move sets the queue. A real queue changes smoothly, so a zigzag counts as jitter.
+func (p *path) move(queue time.Duration) {
+	step, zigzag := queue-p.queue, time.Duration(0)
+	if (step < 0) != (p.step < 0) {
+		zigzag = min(step.Abs(), p.step.Abs(), maxJitter)
+	}
+	p.queue, p.step = queue, step
+	p.jitter += (zigzag - p.jitter) / 8
 }
 
 // sample describes the latest stretch that is at least so long. That must hold
