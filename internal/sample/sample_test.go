@@ -1,0 +1,88 @@
+package sample_test
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"braid/internal/piece"
+	"braid/internal/sample"
+)
+
+const rowBytes = 200
+
+func key(n uint64) piece.Key { return binary.BigEndian.AppendUint64(nil, n) }
+
+// mapped samples rows, given by key, as the kernel does.
+func mapped(rows map[uint64]int64) (f sample.File) {
+	for k, n := range rows {
+		lot := sha256.Sum256(key(k))
+		f.Rows += n
+		f.Marks = append(f.Marks, piece.Mark{Key: key(k), Lot: binary.BigEndian.Uint32(lot[:]), Rows: n})
+	}
+	slices.SortFunc(f.Marks, func(a, b piece.Mark) int {
+		return cmp.Compare(float64(b.Rows)/(float64(b.Lot)+1), float64(a.Rows)/(float64(a.Lot)+1))
+	})
+	f.Bytes, f.Marks = f.Rows*rowBytes, f.Marks[:min(1024, len(f.Marks))]
+	return f
+}
+
+func span(from, before uint64) sample.File {
+	rows := map[uint64]int64{}
+	for k := from; k < before; k++ {
+		rows[k] = 1
+	}
+	return mapped(rows)
+}
+
+func near(t *testing.T, what string, got, want int64, share float64) {
+	t.Helper()
+	if math.Abs(float64(got-want)) > share*float64(want) {
+		t.Errorf("%s is %d, want about %d", what, got, want)
+	}
+}
+
+func TestMergeForeseesWhatCombiningSaves(t *testing.T) {
+	files := []sample.File{span(0, 40_000), span(20_000, 60_000), span(0, 60_000)}
+	near(t, "rows once combined", sample.Merge(files, true).Rows, 60_000, 0.1)
+	near(t, "rows if only gathered", sample.Merge(files, false).Rows, 140_000, 0)
+}
+
+func TestANarrowHotRangeBecomesManyGroups(t *testing.T) {
+	const hot = 1 << 40
+	random, rows := rand.New(rand.NewPCG(1, 2)), map[uint64]int64{}
+	for range 140_000 {
+		rows[random.Uint64()] = 1
+	}
+	share := sample.Share{sample.Merge([]sample.File{mapped(rows), span(hot, hot+60_000)}, true)}
+	bounds, held := sample.Cut([]sample.Share{share}, 20)
+	near(t, "groups in the hot 30%", int64(bounds.Group(key(hot+60_000))-bounds.Group(key(hot))), 6, 0.2)
+	for _, h := range held[:len(held)-1] {
+		near(t, "a group", h[0], share.Bytes()/20, 0.1)
+	}
+}
+
+func TestOverlapsShowWhichSharesHaveKeysInCommon(t *testing.T) {
+	stage := &piece.Stage{Sides: []piece.Side{{Combine: "some"}}}
+	shares := []sample.Share{{sample.Merge([]sample.File{span(0, 150_000)}, true)}, {sample.Merge([]sample.File{span(100_000, 200_000)}, true)}}
+	want := map[piece.Cover]int64{0b01: 100_000, 0b10: 50_000, 0b11: 50_000}
+	overlaps := sample.Overlaps(stage, shares)
+	if len(overlaps) != len(want) {
+		t.Fatalf("overlaps are %+v", overlaps)
+	}
+	for _, o := range overlaps {
+		near(t, "keys in shares "+o.Cover.String(), o.Bytes/rowBytes, want[o.Cover], 0.2)
+	}
+}
+
+func TestOnlyAKeyThatOverfillsAGroupIsHot(t *testing.T) {
+	share := sample.Share{sample.Merge([]sample.File{span(0, 100_000), mapped(map[uint64]int64{7: 50_000, 8: 500})}, false)}
+	hot := sample.Observe(1, []sample.Share{share})[0].Hot
+	if len(hot) != 1 || !slices.Equal(hot[0].Key, key(7)) {
+		t.Errorf("hot keys are %+v, want only 7", hot)
+	}
+}
