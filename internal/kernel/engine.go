@@ -74,7 +74,7 @@ func linkOrCopy(from, to string) error {
 	}
 	source, err := os.Open(from)
 	if err != nil {
-		return err
+		return errorf(Input, "%v", err)
 	}
 	defer source.Close()
 	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -149,7 +149,7 @@ func openAll(paths []string) (files []*lane.File, err error) {
 	files = make([]*lane.File, len(paths))
 	for i, path := range paths {
 		if files[i], err = lane.Open(path); err != nil {
-			return nil, err
+			return nil, errorf(Input, "%v", err)
 		}
 	}
 	return files, nil

@@ -3,7 +3,6 @@ package kernel
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"strings"
 	"syscall"
 
@@ -64,7 +63,7 @@ func classify(err error) *Error {
 	case class != Other:
 	case fromDuckDB:
 		class = classifyMessage(string(message))
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, lane.ErrCorrupt):
+	case errors.Is(err, lane.ErrCorrupt):
 		class = Input
 	default:
 		class = Disk

@@ -203,7 +203,7 @@ type Reader struct {
 func (r *Reader) Read(e Extent) (*Block, error) {
 	f, err := os.Open(e.path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	defer f.Close()
 	if cap(r.raw) < e.size {

@@ -1,0 +1,154 @@
+package kernel
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"braid/internal/piece"
+)
+
+// A shape is a stage whose input is made from row numbers i.
+type shape struct{ name, table, mapSQL, combine, key string }
+
+const draws = `CREATE MACRO h(i, salt) AS hash(xor(hash(i::BIGINT), hash(salt::BIGINT + 1000003)));
+	CREATE MACRO pick(i, salt, n) AS (h(i, salt) % n::UBIGINT)::BIGINT;
+	CREATE MACRO zipf(i, salt, n) AS floor(pow(n + 1, pick(i, salt, 1e9) / 1e9))::BIGINT - 1;
+	CREATE MACRO clock(i) AS TIMESTAMP '2027-01-04' + to_seconds(i * 86400 // 2000000);
+	CREATE MACRO shipment(i) AS ['HAM', 'CHI', 'OSA'][i % 3 + 1] || '-' || lpad((i * 2654435761 % 10000000000)::VARCHAR, 10, '0');`
+
+var shapes = []shape{
+	{"sensors", `(h(pick(i, 1, 1500000), 2) >> 24)::BIGINT AS k, clock(i) + to_microseconds(pick(i, 3, 6e7)) AS t,
+		pick(i, 4, 4e7) AS g, (pick(i, 5, 9000) / 100 - 30)::DOUBLE AS c, hex(h(i, 6)) AS f`,
+		"k, count(*) AS n, sum(g) AS g, min(t) AS t, max(c) AS c, max(f) AS f", "k, sum(n)::BIGINT, sum(g), min(t), max(c), max(f)", "k"},
+	{"shipments", "shipment(pick(i, 1, 1000000)) AS k, clock(i) AS t, pick(i, 2, 20) = 0 AS d",
+		"k, count(*) AS n, min(t) AS first, max(t) AS last, bool_or(d) AS d", "k, sum(n)::BIGINT, min(first), max(last), bool_or(d)", "k"},
+	{"stock", "zipf(i, 1, 400000) AS k, 'hamburg-' || zipf(i, 2, 40) AS depot, pick(i, 3, 41) - 20 AS d, clock(i) AS t",
+		"k, depot, sum(d) AS d, max(t) AS t", "k, depot, sum(d), max(t)", "k,depot"},
+	{"payments", `h(floor(400000 * pow(pick(i, 1, 1e9) / 1e9, 2)), 2) AS k, clock(i) AS t, 'hamburg' AS region,
+		((500 + zipf(i, 3, 400000)) / 100)::DECIMAL(12, 2) AS amount, pick(i, 4, 100) = 0 AS disputed`, "*", "", "k"},
+	{"medians", "zipf(i, 1, 5000) AS k, 50 + zipf(i, 2, 9000000) AS g", "*", "", "k"},
+	{"orders", `i // 4 * 8 AS k, uuid_extract_version(NULL) AS none, md5(i::VARCHAR)::UUID AS id, pick(i, 1, 1e15) / 7e9 AS f,
+		nullif(DATE '2027-01-04' + pick(i, 2, 900)::INT, DATE '2027-01-05') AS day,
+		['slow', 'final', 'bold', 'even'][pick(i, 3, 4) + 1] || ' deposits ' || ['wake', 'sleep', 'haggle'][pick(i, 4, 3) + 1] || repeat(' again', pick(i, 5, 3)) || pick(i, 6, 1e4) AS note`,
+		"*", "", "k"},
+}
+
+// stage makes the shape's stage, and splits of so many rows.
+func (s shape) stage(r *rig, splits, rows int) (stage *piece.Stage, inputs []string) {
+	table := func(n int) string {
+		return fmt.Sprintf("SELECT %s FROM range(%d, %d) r(i)", s.table, n*rows, (n+1)*rows)
+	}
+	side := piece.Side{Scan: &piece.Scan{Columns: r.columns(table(0))}, Map: "SELECT " + s.mapSQL + " FROM input"}
+	stage = &piece.Stage{Reduce: "FROM side0"}
+	if s.combine != "" {
+		side.Map += " GROUP BY " + s.key
+		side.Combine = "SELECT " + s.combine + " FROM input GROUP BY " + s.key
+		stage.Reduce = "SELECT " + s.combine + " FROM side0 GROUP BY " + s.key
+	}
+	for term := range strings.SplitSeq(s.key, ",") {
+		side.Key = append(side.Key, piece.KeyTerm{Expr: term})
+	}
+	side.Columns = r.columns("WITH input AS (" + table(0) + ") " + side.Map)
+	stage.Sides, stage.Columns = []piece.Side{side}, side.Columns
+	for n := range splits {
+		inputs = append(inputs, r.split(table(n)))
+	}
+	return stage, inputs
+}
+
+// A bench runs tasks in its own process, where a profile can see them.
+type bench struct {
+	*rig
+	worker *worker
+}
+
+func newBench(b *testing.B) bench {
+	r := newRig(b, Config{})
+	check(b, r.db.Exec(draws))
+	return bench{r, &worker{dir: r.folder(), memory: defaultSlotMemory}}
+}
+
+func (n bench) run(task Task) Result {
+	var rep reply
+	task.Dir = n.folder()
+	check(n, n.worker.handle(request{Task: &task}, &rep))
+	return rep.Result
+}
+
+func totals(results ...Result) (rows, size float64) {
+	for _, result := range results {
+		for _, out := range result.Outputs {
+			info, _ := os.Stat(out.Path)
+			rows, size = rows+float64(out.Rows), size+float64(info.Size())
+		}
+	}
+	return rows, size
+}
+
+func (n bench) step(b *testing.B, name string, tasks ...Task) (results []Result) {
+	run := func() {
+		results = nil
+		for _, task := range tasks {
+			results = append(results, n.run(task))
+		}
+	}
+	b.Run(name, func(b *testing.B) {
+		for b.Loop() {
+			run()
+		}
+		rows, size := totals(results...)
+		b.ReportMetric(rows, "rows")
+		b.ReportMetric(size/rows, "B/row")
+	})
+	if results == nil {
+		run()
+	}
+	return results
+}
+
+// BenchmarkSteps takes 2,000,000 rows through each step of a stage.
+func BenchmarkSteps(b *testing.B) {
+	for _, s := range shapes {
+		b.Run(s.name, func(b *testing.B) {
+			n := newBench(b)
+			stage, splits := s.stage(n.rig, 4, 500000)
+			var maps, cuts, combines, reduces []Task
+			for _, split := range splits {
+				maps = append(maps, Task{Op: Map, Stage: stage, Inputs: []string{split}})
+			}
+			mapped := n.step(b, "map", maps...)
+			bounds := boundsOf(mapped[0].Sample, len(mapped[0].Sample)/8+1)
+			for _, path := range paths(mapped...) {
+				cuts = append(cuts, Task{Op: Cut, Stage: stage, Inputs: []string{path}, Bounds: bounds})
+			}
+			dealt := n.step(b, "cut", cuts...)
+			for g := range len(bounds) + 1 {
+				combines = append(combines, Task{Op: Combine, Stage: stage})
+				for _, result := range dealt {
+					combines[g].Inputs = append(combines[g].Inputs, result.Outputs[g].Path)
+				}
+			}
+			for _, path := range paths(n.step(b, "combine", combines...)...) {
+				reduces = append(reduces, Task{Op: Reduce, Stage: stage, Inputs: []string{path}, Publish: true})
+			}
+			n.step(b, "reduce", reduces...)
+		})
+	}
+}
+
+// BenchmarkSmallTasks shows the fixed cost of each step, with its trip to a child.
+func BenchmarkSmallTasks(b *testing.B) {
+	r := newBench(b).rig
+	stage, inputs := shapes[0].stage(r, 1, 100)
+	for op, name := range []string{"map", "cut", "combine", "reduce"} {
+		task := Task{Op: Op(op + 1), Stage: stage, Inputs: inputs, Publish: true}
+		inputs = paths(r.run(task))
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				r.run(task)
+			}
+		})
+	}
+}
