@@ -227,6 +227,8 @@ func (c *Control) Change(step Step, r *Report) (err error) {
 		_, err = c.server.AddMember(ctx, *membership.NewMemberAsLearner(step.Member.name(), urls, "", &now))
 	case promote:
 		_, err = c.server.PromoteMember(ctx, id)
+	case handOver:
+		err = c.server.MoveLeader(ctx, uint64(c.server.MemberID()), id)
 	case remove:
 		_, err = c.server.RemoveMember(ctx, id)
 	}

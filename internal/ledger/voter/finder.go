@@ -133,6 +133,8 @@ func (f *finder) connect(node piece.Node) {
 		Endpoints:          []string{"ledger:0"},
 		Logger:             zap.NewNop(),
 		MaxCallSendMsgSize: 2 * maxRequest,
+		// A hidden repeat of a write would hide that its first outcome is unknown.
+		MaxUnaryRetries: 1,
 		DialOptions: []grpc.DialOption{
 			grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return f.mesh.Dial(ctx, node, clientService) }),
 			grpc.WithConnectParams(grpc.ConnectParams{

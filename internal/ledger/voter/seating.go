@@ -24,9 +24,10 @@ const (
 	add act = iota + 1
 	promote
 	remove
+	handOver // the lead
 )
 
-func (a act) String() string { return [...]string{"", "add", "promote", "remove"}[a] }
+func (a act) String() string { return [...]string{"", "add", "promote", "remove", "hand over"}[a] }
 
 // A Step is one change of membership. Etcd makes one at a time.
 type Step struct {
@@ -37,8 +38,9 @@ type Step struct {
 // health is what the leader knows of a member.
 type health struct {
 	Standing
-	For    time.Duration // in this phase
-	Leader bool
+	For     time.Duration // in this phase
+	Leader  bool
+	Leaving bool // its node or its site is being drained, or has been removed
 }
 
 func (h health) gone() bool {
@@ -68,11 +70,12 @@ func rank(good bool) int {
 }
 
 // seating decides the next change, if one is due, and which sites lack a live
-// member. It never takes a live voter away while another is in doubt, and never
-// removes a dead one before its successor can vote.
+// member; adding those comes first. It never takes a live voter away while
+// another member is in doubt, and never removes a dead one before its successor
+// can vote.
 func seating(sites []piece.Site, members []health) (step Step, short []piece.Site) {
 	quota := perSite(len(sites))
-	kept, live := keep(sites, members, quota)
+	kept, live := keep(members, quota)
 	for _, site := range sites {
 		if live[site] < quota {
 			short = append(short, site)
@@ -81,7 +84,10 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 	able := slices.DeleteFunc(slices.Clone(kept), func(h health) bool { return h.Learner && h.Phase != Serving })
 	able = prefer(able, func(h health) []bool { return []bool{h.Leader, !h.lost(), !h.Learner, !h.gone()} })
 	voters := able[:votersAmong(len(able))]
-	calm := !slices.ContainsFunc(members, func(h health) bool { return !h.Learner && h.Phase != Serving })
+	if len(voters) == 0 {
+		return step, short
+	}
+	calm := !slices.ContainsFunc(members, func(h health) bool { return h.Phase != Serving && !(h.Learner && h.gone()) })
 
 	first := func(act act, among []health, due func(health) bool) {
 		if i := slices.IndexFunc(among, due); i >= 0 && step.Act == 0 {
@@ -90,25 +96,28 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 	}
 	first(remove, members, func(h health) bool { return !h.Learner && h.gone() && !slices.Contains(voters, h) })
 	first(promote, voters, func(h health) bool { return h.Learner })
-	first(remove, members, func(h health) bool { return !h.Learner && calm && !slices.Contains(voters, h) })
+	if !voters[0].Leader {
+		first(handOver, voters, func(h health) bool { return h.Phase == Serving })
+	}
+	first(remove, members, func(h health) bool { return !h.Learner && !h.Leader && calm && !slices.Contains(voters, h) })
 	first(remove, members, func(h health) bool {
-		surplus := !slices.Contains(kept, h) && (h.gone() || live[h.Node.Site()] > quota)
+		surplus := !slices.Contains(kept, h) && (h.gone() || h.Leaving || live[h.Node.Site()] > quota)
 		return h.Learner && (surplus || h.Phase == Vacant || h.Phase == Unfit)
 	})
 	return step, short
 }
 
 // keep picks each site's best members, and counts its live ones.
-func keep(sites []piece.Site, members []health, quota int) (kept []health, live map[piece.Site]int) {
+func keep(members []health, quota int) (kept []health, live map[piece.Site]int) {
 	live, taken := map[piece.Site]int{}, map[piece.Site]int{}
 	for _, h := range prefer(members, func(h health) []bool {
 		return []bool{h.Leader, !h.gone() && (!h.Learner || h.Phase == Serving), !h.Learner, !h.gone()}
 	}) {
 		site := h.Node.Site()
-		if !h.gone() {
+		if !h.gone() && !h.Leaving {
 			live[site]++
 		}
-		if retired := h.gone() && !slices.Contains(sites, site); !retired && taken[site] < quota {
+		if !h.Leaving && taken[site] < quota {
 			kept = append(kept, h)
 			taken[site]++
 		}

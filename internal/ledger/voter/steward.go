@@ -37,13 +37,12 @@ func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) 
 		return false
 	}
 	members := s.assess(report.Roll, answers)
-	step, short := seating(s.mesh.Sites(), members)
+	sites := slices.DeleteFunc(slices.Clone(s.mesh.Sites()), func(site piece.Site) bool { return s.mesh.SiteStanding(site) != mesh.Serving })
+	step, short := seating(sites, members)
 	for _, site := range short {
-		if step.Act != 0 {
-			break
-		}
 		if node, ok := s.candidate(ctx, site, members); ok {
 			step = Step{add, Member{Seat: Seat(rand.Uint64() | 1), Node: node, Learner: true}}
+			break
 		}
 	}
 	if step.Act == 0 {
@@ -74,11 +73,13 @@ func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) 
 			start = phaseStart{phase, time.Now()}
 		}
 		since[m.Seat] = start
-		members = append(members, health{Standing{m, phase}, time.Since(start.at), m.Seat == s.seat})
+		members = append(members, health{Standing{m, phase}, time.Since(start.at), m.Seat == s.seat, s.leaving(m.Node)})
 	}
 	s.since = since
 	return members
 }
+
+func (s *steward) leaving(node piece.Node) bool { return s.mesh.Standing(node) != mesh.Serving }
 
 // candidate finds a node at the site that answers and has no live member. The
 // site's lead comes last, so that one failure does not take both.
@@ -91,7 +92,7 @@ func (s *steward) candidate(ctx context.Context, site piece.Site, members []heal
 		nodes = append(slices.DeleteFunc(nodes, func(n piece.Node) bool { return n == lead }), lead)
 	}
 	nodes = slices.DeleteFunc(nodes, func(n piece.Node) bool {
-		return time.Since(s.invited[n]) < inviteAgainAfter ||
+		return s.leaving(n) || time.Since(s.invited[n]) < inviteAgainAfter ||
 			slices.ContainsFunc(members, func(h health) bool { return h.Node == n && h.Phase != Vacant && h.Phase != Unfit })
 	})
 	ctx, cancel := context.WithTimeout(ctx, greetTimeout)

@@ -19,6 +19,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -250,15 +251,17 @@ type Standing struct {
 	Phase Phase
 }
 
-// Standings asks every member how it is, for an operator.
+// Standings asks every member how it is. A drained node may be stopped once it
+// is not among them.
 func (v *Voter) Standings(ctx context.Context) []Standing {
 	ctx, cancel := context.WithTimeout(ctx, 2*greetTimeout)
 	defer cancel()
-	if roll, _ := v.known(); len(roll.Members) == 0 {
-		v.greet(ctx, v.informants(), greeting{}, func(a answer) bool { return a.Roll != nil })
-	}
+	asked, _ := v.known()
+	answers := v.greet(ctx, append(asked.nodes(), v.informants()...), greeting{}, nil)
 	roll, _ := v.known()
-	answers := v.greet(ctx, roll.nodes(), greeting{}, nil)
+	if !slices.Equal(roll.Members, asked.Members) {
+		answers = v.greet(ctx, roll.nodes(), greeting{}, nil)
+	}
 	standings := make([]Standing, len(roll.Members))
 	for i, m := range roll.Members {
 		standings[i] = Standing{m, answers[m.Node].phaseOf(m.Seat)}

@@ -1,0 +1,113 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"braid/internal/piece"
+)
+
+// parse reads members such as "a/0* b/0 b/1? c/0-": * leads, ? is a learner, - is
+// dead, ! has been dead for long, ~ is catching up, and > is leaving.
+func parse(text string) (sites []piece.Site, members []health) {
+	for i, word := range strings.Fields(text) {
+		is := func(mark string) bool { return strings.Contains(word, mark) }
+		h := health{Standing: Standing{Member{Seat(i + 1), piece.Node(word[:3]), is("?")}, Serving}, Leader: is("*"), Leaving: is(">")}
+		switch {
+		case is("-"):
+			h.Phase, h.For = Silent, deadAfter
+		case is("!"):
+			h.Phase, h.For = Silent, lostAfter
+		case is("~"):
+			h.Phase = Learning
+		}
+		if members = append(members, h); !slices.Contains(sites, h.Node.Site()) {
+			sites = append(sites, h.Node.Site())
+		}
+	}
+	return sites, members
+}
+
+func TestSeating(t *testing.T) {
+	for members, want := range map[string]string{
+		"a/0* b/0 c/0":              "[]",
+		"a/0* b/0 c/0 d/0?":         "[]",
+		"a/0* b/0 c/0-":             "[c]",
+		"a/0* b/0 c/0- c/1?~":       "[]",
+		"a/0* b/0 c/0- c/1?":        "remove c/0 []",
+		"a/0* b/0 c/1?":             "promote c/1 []",
+		"a/0* b/0 c/0 c/1?":         "remove c/1 []",
+		"a/0* b/0 c/0- d/0?":        "[c]",
+		"a/0* b/0 c/0! d/0?":        "remove c/0 [c]",
+		"a/0* b/0 c/0 d/0? e/0?":    "promote d/0 []",
+		"a/0* b/0 c/0 d/0 e/0! f/0": "remove e/0 [e]",
+		"a/0* a/1? a/2?":            "promote a/1 []",
+		"a/0* a/1 b/0 c/0?":         "promote c/0 []",
+		"a/0* a/1 b/0 c/0":          "remove a/1 []",
+		"a/0* a/1 b/0 c/0-":         "[c]",
+		"a/0*> a/1? b/0 c/0":        "promote a/1 []",
+		"a/0*> a/1 b/0 c/0":         "hand over a/1 []",
+		"a/0> a/1* b/0 c/0":         "remove a/0 []",
+		"a/0> a/1?~ b/0* c/0":       "[]",
+		"a/0*>":                     "[a]",
+	} {
+		step, short := seating(parse(members))
+		if got := strings.TrimSpace(fmt.Sprintf("%v %s %v", step.Act, step.Member.Node, short)); got != want {
+			t.Errorf("%s: got %q, want %q", members, got, want)
+		}
+	}
+}
+
+func TestNoStepLosesTheQuorum(t *testing.T) {
+	quorate := func(members []health) bool {
+		margin := 0
+		for _, h := range members {
+			if !h.Learner {
+				margin += 1 - 2*rank(h.Phase == Serving)
+			}
+		}
+		return margin > 0
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		word := rapid.StringMatching(`[a-h]/[0-2]\??[-!~]?>?`)
+		sites, members := parse("a/3* " + strings.Join(rapid.SliceOfN(word, 0, 10).Draw(t, "members"), " "))
+		members[0].Leaving = rapid.Bool().Draw(t, "the leader leaves")
+		for i := range members {
+			members[i].For += time.Second
+		}
+		for steps := 0; quorate(members); steps++ {
+			step, _ := seating(sites, members)
+			i := slices.IndexFunc(members, func(h health) bool { return h.Member == step.Member })
+			switch step.Act {
+			case promote:
+				members[i].Learner = false
+			case remove:
+				members = slices.Delete(members, i, i+1)
+			case handOver:
+				for j := range members {
+					members[j].Leader = i == j
+				}
+			default:
+				return
+			}
+			if !quorate(members) || steps > 30 {
+				t.Fatalf("after %d steps, the last %v: %v", steps, step, members)
+			}
+		}
+	})
+}
+
+func FuzzMarks(f *testing.F) {
+	f.Add(marks{1: 2, 3: 4}.encode())
+	f.Fuzz(func(t *testing.T, file []byte) {
+		once := decodeMarks(file)
+		if twice := decodeMarks(once.encode()); fmt.Sprint(once) != fmt.Sprint(twice) {
+			t.Fatalf("%v became %v", once, twice)
+		}
+	})
+}
