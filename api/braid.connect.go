@@ -77,6 +77,14 @@ const (
 	BraidSetUserProcedure = "/braid.v1.Braid/SetUser"
 	// BraidRevokeUserProcedure is the fully-qualified name of the Braid's RevokeUser RPC.
 	BraidRevokeUserProcedure = "/braid.v1.Braid/RevokeUser"
+	// BraidNodesProcedure is the fully-qualified name of the Braid's Nodes RPC.
+	BraidNodesProcedure = "/braid.v1.Braid/Nodes"
+	// BraidInviteProcedure is the fully-qualified name of the Braid's Invite RPC.
+	BraidInviteProcedure = "/braid.v1.Braid/Invite"
+	// BraidDrainProcedure is the fully-qualified name of the Braid's Drain RPC.
+	BraidDrainProcedure = "/braid.v1.Braid/Drain"
+	// BraidRemoveProcedure is the fully-qualified name of the Braid's Remove RPC.
+	BraidRemoveProcedure = "/braid.v1.Braid/Remove"
 )
 
 // BraidClient is a client for the braid.v1.Braid service.
@@ -123,6 +131,14 @@ type BraidClient interface {
 	SetUser(context.Context, *SetUserRequest) (*Done, error)
 	// RevokeUser makes a user's token worthless.
 	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
+	// Nodes lists every node.
+	Nodes(context.Context, *NodesRequest) (*NodesResponse, error)
+	// Invite makes a token with which machines can join.
+	Invite(context.Context, *InviteRequest) (*Invitation, error)
+	// Drain starts to empty a node or a site, and says what is left to do.
+	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
+	// Remove locks a node or a site out for good.
+	Remove(context.Context, *RemoveRequest) (*Done, error)
 }
 
 // NewBraidClient constructs a client for the braid.v1.Braid service. By default, it uses the
@@ -262,6 +278,30 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("RevokeUser")),
 			connect.WithClientOptions(opts...),
 		),
+		nodes: connect.NewClient[NodesRequest, NodesResponse](
+			httpClient,
+			baseURL+BraidNodesProcedure,
+			connect.WithSchema(braidMethods.ByName("Nodes")),
+			connect.WithClientOptions(opts...),
+		),
+		invite: connect.NewClient[InviteRequest, Invitation](
+			httpClient,
+			baseURL+BraidInviteProcedure,
+			connect.WithSchema(braidMethods.ByName("Invite")),
+			connect.WithClientOptions(opts...),
+		),
+		drain: connect.NewClient[DrainRequest, DrainResponse](
+			httpClient,
+			baseURL+BraidDrainProcedure,
+			connect.WithSchema(braidMethods.ByName("Drain")),
+			connect.WithClientOptions(opts...),
+		),
+		remove: connect.NewClient[RemoveRequest, Done](
+			httpClient,
+			baseURL+BraidRemoveProcedure,
+			connect.WithSchema(braidMethods.ByName("Remove")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -288,6 +328,10 @@ type braidClient struct {
 	users      *connect.Client[UsersRequest, UsersResponse]
 	setUser    *connect.Client[SetUserRequest, Done]
 	revokeUser *connect.Client[RevokeUserRequest, Done]
+	nodes      *connect.Client[NodesRequest, NodesResponse]
+	invite     *connect.Client[InviteRequest, Invitation]
+	drain      *connect.Client[DrainRequest, DrainResponse]
+	remove     *connect.Client[RemoveRequest, Done]
 }
 
 // Submit calls braid.v1.Braid.Submit.
@@ -463,6 +507,42 @@ func (c *braidClient) RevokeUser(ctx context.Context, req *RevokeUserRequest) (*
 	return nil, err
 }
 
+// Nodes calls braid.v1.Braid.Nodes.
+func (c *braidClient) Nodes(ctx context.Context, req *NodesRequest) (*NodesResponse, error) {
+	response, err := c.nodes.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Invite calls braid.v1.Braid.Invite.
+func (c *braidClient) Invite(ctx context.Context, req *InviteRequest) (*Invitation, error) {
+	response, err := c.invite.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Drain calls braid.v1.Braid.Drain.
+func (c *braidClient) Drain(ctx context.Context, req *DrainRequest) (*DrainResponse, error) {
+	response, err := c.drain.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Remove calls braid.v1.Braid.Remove.
+func (c *braidClient) Remove(ctx context.Context, req *RemoveRequest) (*Done, error) {
+	response, err := c.remove.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BraidHandler is an implementation of the braid.v1.Braid service.
 type BraidHandler interface {
 	// Submit plans a job, to refuse bad SQL, and records it.
@@ -507,6 +587,14 @@ type BraidHandler interface {
 	SetUser(context.Context, *SetUserRequest) (*Done, error)
 	// RevokeUser makes a user's token worthless.
 	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
+	// Nodes lists every node.
+	Nodes(context.Context, *NodesRequest) (*NodesResponse, error)
+	// Invite makes a token with which machines can join.
+	Invite(context.Context, *InviteRequest) (*Invitation, error)
+	// Drain starts to empty a node or a site, and says what is left to do.
+	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
+	// Remove locks a node or a site out for good.
+	Remove(context.Context, *RemoveRequest) (*Done, error)
 }
 
 // NewBraidHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -642,6 +730,30 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("RevokeUser")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidNodesHandler := connect.NewUnaryHandlerSimple(
+		BraidNodesProcedure,
+		svc.Nodes,
+		connect.WithSchema(braidMethods.ByName("Nodes")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidInviteHandler := connect.NewUnaryHandlerSimple(
+		BraidInviteProcedure,
+		svc.Invite,
+		connect.WithSchema(braidMethods.ByName("Invite")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidDrainHandler := connect.NewUnaryHandlerSimple(
+		BraidDrainProcedure,
+		svc.Drain,
+		connect.WithSchema(braidMethods.ByName("Drain")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidRemoveHandler := connect.NewUnaryHandlerSimple(
+		BraidRemoveProcedure,
+		svc.Remove,
+		connect.WithSchema(braidMethods.ByName("Remove")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/braid.v1.Braid/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BraidSubmitProcedure:
@@ -686,6 +798,14 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidSetUserHandler.ServeHTTP(w, r)
 		case BraidRevokeUserProcedure:
 			braidRevokeUserHandler.ServeHTTP(w, r)
+		case BraidNodesProcedure:
+			braidNodesHandler.ServeHTTP(w, r)
+		case BraidInviteProcedure:
+			braidInviteHandler.ServeHTTP(w, r)
+		case BraidDrainProcedure:
+			braidDrainHandler.ServeHTTP(w, r)
+		case BraidRemoveProcedure:
+			braidRemoveHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -777,4 +897,20 @@ func (UnimplementedBraidHandler) SetUser(context.Context, *SetUserRequest) (*Don
 
 func (UnimplementedBraidHandler) RevokeUser(context.Context, *RevokeUserRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.RevokeUser is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Nodes(context.Context, *NodesRequest) (*NodesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Nodes is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Invite(context.Context, *InviteRequest) (*Invitation, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Invite is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Drain(context.Context, *DrainRequest) (*DrainResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Drain is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Remove(context.Context, *RemoveRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Remove is not implemented"))
 }

@@ -3248,6 +3248,448 @@ func (x *RevokeUserRequest) GetName() string {
 	return ""
 }
 
+type Node struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Where other sites reach it. Empty for a private node.
+	WideAddress string `protobuf:"bytes,3,opt,name=wide_address,json=wideAddress,proto3" json:"wide_address,omitempty"`
+	Alive       bool   `protobuf:"varint,4,opt,name=alive,proto3" json:"alive,omitempty"`
+	Draining    bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
+	// Any of lead, gateway, voter, learner and signer.
+	Duties        []string `protobuf:"bytes,6,rep,name=duties,proto3" json:"duties,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Node) Reset() {
+	*x = Node{}
+	mi := &file_braid_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Node) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Node) ProtoMessage() {}
+
+func (x *Node) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Node.ProtoReflect.Descriptor instead.
+func (*Node) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *Node) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Node) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Node) GetWideAddress() string {
+	if x != nil {
+		return x.WideAddress
+	}
+	return ""
+}
+
+func (x *Node) GetAlive() bool {
+	if x != nil {
+		return x.Alive
+	}
+	return false
+}
+
+func (x *Node) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *Node) GetDuties() []string {
+	if x != nil {
+		return x.Duties
+	}
+	return nil
+}
+
+type NodesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodesRequest) Reset() {
+	*x = NodesRequest{}
+	mi := &file_braid_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodesRequest) ProtoMessage() {}
+
+func (x *NodesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
+func (*NodesRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{50}
+}
+
+type NodesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// The sites that did not answer, whose nodes are not listed.
+	DarkSites     []string `protobuf:"bytes,2,rep,name=dark_sites,json=darkSites,proto3" json:"dark_sites,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodesResponse) Reset() {
+	*x = NodesResponse{}
+	mi := &file_braid_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodesResponse) ProtoMessage() {}
+
+func (x *NodesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
+func (*NodesResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{51}
+}
+
+func (x *NodesResponse) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *NodesResponse) GetDarkSites() []string {
+	if x != nil {
+		return x.DarkSites
+	}
+	return nil
+}
+
+type InviteRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The only site that the token admits to. Empty for any.
+	Site          string               `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Valid         *durationpb.Duration `protobuf:"bytes,2,opt,name=valid,proto3" json:"valid,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InviteRequest) Reset() {
+	*x = InviteRequest{}
+	mi := &file_braid_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InviteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InviteRequest) ProtoMessage() {}
+
+func (x *InviteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
+func (*InviteRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *InviteRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *InviteRequest) GetValid() *durationpb.Duration {
+	if x != nil {
+		return x.Valid
+	}
+	return nil
+}
+
+type Invitation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Token string                 `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	// A node to join through.
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Expires       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Invitation) Reset() {
+	*x = Invitation{}
+	mi := &file_braid_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Invitation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Invitation) ProtoMessage() {}
+
+func (x *Invitation) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
+func (*Invitation) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *Invitation) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *Invitation) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Invitation) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
+type DrainRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A site, or site/node.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Put it back in service instead.
+	Undo          bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainRequest) Reset() {
+	*x = DrainRequest{}
+	mi := &file_braid_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainRequest) ProtoMessage() {}
+
+func (x *DrainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
+func (*DrainRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *DrainRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DrainRequest) GetUndo() bool {
+	if x != nil {
+		return x.Undo
+	}
+	return false
+}
+
+type DrainResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why it cannot be removed yet. None when it can.
+	Obstacles     []string `protobuf:"bytes,1,rep,name=obstacles,proto3" json:"obstacles,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainResponse) Reset() {
+	*x = DrainResponse{}
+	mi := &file_braid_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainResponse) ProtoMessage() {}
+
+func (x *DrainResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
+func (*DrainResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *DrainResponse) GetObstacles() []string {
+	if x != nil {
+		return x.Obstacles
+	}
+	return nil
+}
+
+type RemoveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A site, or site/node.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Do not wait for a drain, and give up whatever only it holds.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveRequest) Reset() {
+	*x = RemoveRequest{}
+	mi := &file_braid_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveRequest) ProtoMessage() {}
+
+func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
+func (*RemoveRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *RemoveRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 var File_braid_proto protoreflect.FileDescriptor
 
 const file_braid_proto_rawDesc = "" +
@@ -3474,7 +3916,35 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x02 \x01(\tR\ttokenHash\"'\n" +
 	"\x11RevokeUserRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name*a\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xa1\x01\n" +
+	"\x04Node\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
+	"\fwide_address\x18\x03 \x01(\tR\vwideAddress\x12\x14\n" +
+	"\x05alive\x18\x04 \x01(\bR\x05alive\x12\x1a\n" +
+	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
+	"\x06duties\x18\x06 \x03(\tR\x06duties\"\x0e\n" +
+	"\fNodesRequest\"T\n" +
+	"\rNodesResponse\x12$\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x0e.braid.v1.NodeR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"dark_sites\x18\x02 \x03(\tR\tdarkSites\"T\n" +
+	"\rInviteRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
+	"\x05valid\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05valid\"r\n" +
+	"\n" +
+	"Invitation\x12\x14\n" +
+	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
+	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"6\n" +
+	"\fDrainRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\"-\n" +
+	"\rDrainResponse\x12\x1c\n" +
+	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"9\n" +
+	"\rRemoveRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -3482,7 +3952,8 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\x92\t\n" +
+	"\tCANCELLED\x10\x052\xf2\n" +
+	"\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -3506,7 +3977,11 @@ const file_braid_proto_rawDesc = "" +
 	"\x05Users\x12\x16.braid.v1.UsersRequest\x1a\x17.braid.v1.UsersResponse\x123\n" +
 	"\aSetUser\x12\x18.braid.v1.SetUserRequest\x1a\x0e.braid.v1.Done\x129\n" +
 	"\n" +
-	"RevokeUser\x12\x1b.braid.v1.RevokeUserRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
+	"RevokeUser\x12\x1b.braid.v1.RevokeUserRequest\x1a\x0e.braid.v1.Done\x128\n" +
+	"\x05Nodes\x12\x16.braid.v1.NodesRequest\x1a\x17.braid.v1.NodesResponse\x127\n" +
+	"\x06Invite\x12\x17.braid.v1.InviteRequest\x1a\x14.braid.v1.Invitation\x128\n" +
+	"\x05Drain\x12\x16.braid.v1.DrainRequest\x1a\x17.braid.v1.DrainResponse\x121\n" +
+	"\x06Remove\x12\x17.braid.v1.RemoveRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
 
 var (
 	file_braid_proto_rawDescOnce sync.Once
@@ -3521,7 +3996,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -3573,18 +4048,26 @@ var file_braid_proto_goTypes = []any{
 	(*UsersResponse)(nil),         // 47: braid.v1.UsersResponse
 	(*SetUserRequest)(nil),        // 48: braid.v1.SetUserRequest
 	(*RevokeUserRequest)(nil),     // 49: braid.v1.RevokeUserRequest
-	(*timestamppb.Timestamp)(nil), // 50: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 51: google.protobuf.Duration
+	(*Node)(nil),                  // 50: braid.v1.Node
+	(*NodesRequest)(nil),          // 51: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 52: braid.v1.NodesResponse
+	(*InviteRequest)(nil),         // 53: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 54: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 55: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 56: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 57: braid.v1.RemoveRequest
+	(*timestamppb.Timestamp)(nil), // 58: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 59: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	50, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	50, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	50, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	51, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	58, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	58, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	58, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	59, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
 	2,  // 5: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,  // 6: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	51, // 7: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	59, // 7: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	10, // 8: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
 	15, // 9: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	16, // 10: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
@@ -3593,7 +4076,7 @@ var file_braid_proto_depIdxs = []int32{
 	13, // 13: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	14, // 14: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	17, // 15: braid.v1.Group.moves:type_name -> braid.v1.Move
-	51, // 16: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	59, // 16: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	20, // 17: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	22, // 18: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	9,  // 19: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
@@ -3620,53 +4103,64 @@ var file_braid_proto_depIdxs = []int32{
 	44, // 40: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
 	45, // 41: braid.v1.UsersResponse.users:type_name -> braid.v1.User
 	45, // 42: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	3,  // 43: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	5,  // 44: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	4,  // 45: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	4,  // 46: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	6,  // 47: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18, // 48: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	7,  // 49: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	7,  // 50: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	4,  // 51: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	26, // 52: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	28, // 53: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	32, // 54: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	33, // 55: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	34, // 56: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	36, // 57: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	39, // 58: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	41, // 59: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	42, // 60: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	46, // 61: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	48, // 62: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	49, // 63: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	2,  // 64: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 65: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 66: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	9,  // 67: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	9,  // 68: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	19, // 69: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	8,  // 70: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	8,  // 71: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	23, // 72: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	27, // 73: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	29, // 74: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 75: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 76: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 77: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	37, // 78: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	40, // 79: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 80: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 81: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	47, // 82: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 83: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 84: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	64, // [64:85] is the sub-list for method output_type
-	43, // [43:64] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	50, // 43: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	59, // 44: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	58, // 45: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	3,  // 46: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	5,  // 47: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	4,  // 48: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	4,  // 49: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	6,  // 50: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18, // 51: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	7,  // 52: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	7,  // 53: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	4,  // 54: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	26, // 55: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	28, // 56: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	32, // 57: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	33, // 58: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	34, // 59: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	36, // 60: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	39, // 61: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	41, // 62: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	42, // 63: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	46, // 64: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	48, // 65: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	49, // 66: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	51, // 67: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	53, // 68: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	55, // 69: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	57, // 70: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 71: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 72: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 73: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	9,  // 74: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	9,  // 75: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	19, // 76: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	8,  // 77: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	8,  // 78: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	23, // 79: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	27, // 80: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	29, // 81: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 82: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 83: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 84: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	37, // 85: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	40, // 86: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 87: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 88: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	47, // 89: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 90: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 91: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	52, // 92: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	54, // 93: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	56, // 94: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 95: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	71, // [71:96] is the sub-list for method output_type
+	46, // [46:71] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -3692,7 +4186,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   49,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,29 +1,85 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"log/slog"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
+	"braid/internal/mesh"
 	"braid/internal/node"
 )
 
 func init() { verbs = append(verbs, newNodeVerb) }
 
+const (
+	defaultConfig = "/etc/braid/node.yaml"
+	defaultData   = "/var/lib/braid"
+)
+
 func newNodeVerb() *cobra.Command {
-	var path string
-	cmd := &cobra.Command{Use: "node", Short: "Run a node", Args: cobra.NoArgs}
-	cmd.Flags().StringVar(&path, "config", "", "the node's configuration file")
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run a node",
+		Long: `Run a node that "braid init" or "braid join" has set up, until it is stopped.
+Flags override its configuration file. It logs to standard error, at the level
+in $BRAID_LOG. A node that has been removed from its cluster exits with code 3.`,
+		Args: cobra.NoArgs,
+	}
+	path, flags := nodeFlags(cmd, "")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		config, err := node.ReadConfig(path)
+		c, err := node.ReadConfig(*path)
 		if err != nil {
 			return err
 		}
+		c.Address, c.WideAddress = cmp.Or(flags.Address, c.Address), cmp.Or(flags.WideAddress, c.WideAddress)
+		c.Listen, c.Data = cmp.Or(flags.Listen, c.Listen), cmp.Or(flags.Data, c.Data)
+		c.Slots, c.Memory = cmp.Or(flags.Slots, c.Slots), cmp.Or(flags.Memory, c.Memory)
 		var level slog.Level
 		_ = level.UnmarshalText([]byte(os.Getenv("BRAID_LOG"))) // unset or unknown is info
 		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
-		return node.Run(cmd.Context(), config)
+		if err = node.Run(cmd.Context(), c); errors.Is(err, mesh.ErrRemoved) {
+			return exitError{exitRefused, err}
+		}
+		return err
 	}
 	return cmd
+}
+
+// nodeFlags are the flags of the verbs that run a node or set one up.
+func nodeFlags(cmd *cobra.Command, data string) (path *string, c *node.Config) {
+	c, flags := new(node.Config), cmd.Flags()
+	path = flags.String("config", defaultConfig, "the node's configuration file; its certificates are beside it")
+	flags.StringVar(&c.Address, "address", "", "the HOST:PORT that other nodes and clients dial")
+	flags.StringVar(&c.WideAddress, "wide-address", "", "the HOST:PORT that other sites dial, if that differs")
+	flags.StringVar(&c.Listen, "listen", "", "the HOST:PORT to bind, if not the address")
+	flags.StringVar(&c.Data, "data", data, "the folder for splits, outputs and the ledger")
+	flags.IntVar(&c.Slots, "slots", 0, "how many tasks run at once (default one a core)")
+	flags.Var(&c.Memory, "memory", "memory for all tasks together, such as 32GiB (default 2GiB a slot)")
+	return path, c
+}
+
+// withSetup gives a verb the flags that describe a new node, and runs it with their values.
+func withSetup(cmd *cobra.Command, run func(path string, c node.Config, args []string) error) *cobra.Command {
+	path, c := nodeFlags(cmd, defaultData)
+	cmd.Flags().StringVar((*string)(&c.Name), "name", "", "the node's SITE/NAME, which can never change")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("name"), cmd.MarkFlagRequired("address")))
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) {
+		if c.Data, err = filepath.Abs(c.Data); err != nil {
+			return err
+		}
+		return run(*path, *c, args)
+	}
+	return cmd
+}
+
+// startHint says how to start the node whose configuration is at the path.
+func startHint(path string) string {
+	if path == defaultConfig {
+		return "  systemctl enable --now braid    # or: braid node"
+	}
+	return "  braid node --config " + path
 }

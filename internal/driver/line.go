@@ -43,6 +43,7 @@ func (t *term) connect() (changed <-chan struct{}) {
 				t.atlas.Add(site, t.now())
 				t.work.Go(func() { t.hold(ctx, site, l) })
 			}
+			t.atlas.Drain(site, t.Mesh.SiteStanding(site) != mesh.Serving)
 		}
 	})
 	return changed

@@ -29,6 +29,7 @@ type Atlas struct {
 type atlasSite struct {
 	connection int           // 0 while there is none
 	since      time.Duration // when the last one broke
+	draining   bool
 	order.Bulletin
 }
 
@@ -41,6 +42,9 @@ func (a *Atlas) Add(name piece.Site, now time.Duration) {
 		a.sites[name] = &atlasSite{since: now}
 	}
 }
+
+// Drain says whether an added site is leaving. Jobs that begin meanwhile use it only for its input.
+func (a *Atlas) Drain(name piece.Site, draining bool) { a.sites[name].draining = draining }
 
 // Remove forgets a site that has left the cluster.
 func (a *Atlas) Remove(name piece.Site) { delete(a.sites, name) }
@@ -73,6 +77,14 @@ func (a *Atlas) Heard(name piece.Site, b order.Bulletin) {
 
 // Sites lists the sites by name.
 func (a *Atlas) Sites() []piece.Site { return slices.Sorted(maps.Keys(a.sites)) }
+
+// staying leaves the draining sites out, unless one is needed for the second copy.
+func (a *Atlas) staying() []piece.Site {
+	if sites := slices.DeleteFunc(a.Sites(), func(name piece.Site) bool { return a.sites[name].draining }); len(sites) >= 2 {
+		return sites
+	}
+	return a.Sites()
+}
 
 // Silent says for how long a site has been out of touch, or 0.
 func (a *Atlas) Silent(name piece.Site, now time.Duration) time.Duration {

@@ -96,7 +96,7 @@ type site struct {
 // New returns a driver that has ordered nothing yet.
 func New(c Config, now time.Duration) *Driver {
 	d := &Driver{Config: c, now: now, began: now, observed: map[piece.ID]piece.Observed{}, replan: true}
-	names := append(c.Atlas.Sites(), c.Self)
+	names := append(c.Atlas.staying(), c.Self)
 	for _, holders := range c.Holders {
 		names = append(names, holders...)
 	}

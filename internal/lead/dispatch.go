@@ -79,7 +79,7 @@ func (l *Lead) sortedRuns(match func(*run) bool) (runs []*run) {
 // dispatch fills free slots by rank, starts every send, and then races
 // stragglers on the slots that are left.
 func (l *Lead) dispatch() {
-	free := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return n.busy >= n.slots || l.now < n.fullUntil })
+	free := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return n.busy >= n.slots || l.spared(n) })
 	if l.sinceFair >= fairShare && len(free) > 0 {
 		l.sinceFair = 0
 		waiting := slices.DeleteFunc(slices.Clone(l.attempts), func(a *attempt) bool { return len(a.wanted) == 0 })
@@ -181,7 +181,7 @@ func (l *Lead) rival(w work, t *tries, free []*node) *node {
 // waited longest for a task.
 func (l *Lead) idlest(nodes []*node, but *node) (best *node) {
 	for _, n := range nodes {
-		if n == but || n.busy >= n.slots || l.now < n.fullUntil {
+		if n == but || n.busy >= n.slots || l.spared(n) {
 			continue
 		}
 		if best == nil || cmp.Or(cmp.Compare(n.busy-n.slots, best.busy-best.slots), cmp.Compare(n.lastRun, best.lastRun)) < 0 {

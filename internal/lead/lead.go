@@ -55,6 +55,7 @@ type Lead struct {
 	now       time.Duration
 	nodes     []*node // connected, by name
 	roster    []piece.Node
+	draining  []piece.Node
 	attempts  []*attempt
 	byOwner   map[piece.Owner]*attempt
 	catalog   catalog
@@ -73,6 +74,7 @@ type node struct {
 	copying   int
 	lastRun   uint64
 	fullUntil time.Duration
+	draining  bool
 	holds     map[holdKey]bool
 	directive Directive
 }
@@ -101,6 +103,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 		l.Left(name)
 		at, _ := l.find(name)
 		l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: news.Slots, holds: map[holdKey]bool{}})
+		l.markDraining()
 		l.touchAll()
 	}
 	at, ok := l.find(name)
@@ -141,6 +144,7 @@ func (l *Lead) Left(name piece.Node) {
 		r.cancelled = true // not the task's fault, so no waiting before it reruns
 		l.finish(r, Outcome{Fault: Lost})
 	}
+	l.markDraining()
 	l.touchAll()
 }
 

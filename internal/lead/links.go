@@ -106,13 +106,16 @@ type NodeView struct {
 	Node        piece.Node
 	Slots, Busy int
 	Full        bool
+	Draining    bool
+	// Stranded counts a draining node's files that have yet to be copied.
+	Stranded int
 }
 
 // Nodes lists the connected nodes.
 func (l *Lead) Nodes() []NodeView {
 	views := make([]NodeView, len(l.nodes))
 	for i, n := range l.nodes {
-		views[i] = NodeView{n.name, n.slots, n.busy, l.now < n.fullUntil}
+		views[i] = NodeView{n.name, n.slots, n.busy, l.now < n.fullUntil, n.draining, l.stranded(n)}
 	}
 	return views
 }

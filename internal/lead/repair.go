@@ -38,8 +38,8 @@ func (l *Lead) suspect(key holdKey) {
 // kept reports whether a file is synced on as many nodes as it can be.
 func (l *Lead) kept(key holdKey) bool {
 	keepers := l.catalog.keepers(key)
-	return len(keepers) >= l.Copies(key.owner) || len(keepers) > 0 && !slices.ContainsFunc(l.nodes, func(n *node) bool {
-		return l.now >= n.fullUntil && !slices.Contains(keepers, n)
+	return staying(keepers) >= l.Copies(key.owner) || len(keepers) > 0 && !slices.ContainsFunc(l.nodes, func(n *node) bool {
+		return !l.spared(n) && !slices.Contains(keepers, n)
 	})
 }
 
@@ -50,10 +50,12 @@ func (l *Lead) repair() {
 	}
 	r.next, r.recount = l.now+time.Second, false
 	var due []holdKey
+	most := staying(l.nodes)
 	for key, at := range r.due {
-		if n := len(l.catalog.keepers(key)); n == 0 || n >= l.Copies(key.owner) {
+		keepers := l.catalog.keepers(key)
+		if n := staying(keepers); len(keepers) == 0 || n >= l.Copies(key.owner) {
 			delete(r.due, key)
-		} else if !r.running[key] && (l.now >= at || l.byOwner[key.owner] != nil) && n < len(l.nodes) {
+		} else if !r.running[key] && (l.now >= at || l.byOwner[key.owner] != nil) && n < most {
 			due = append(due, key)
 		}
 	}
@@ -75,7 +77,7 @@ func (l *Lead) copy(key holdKey, urgent bool) {
 	var best *node
 	var bestLot uint64
 	for _, n := range l.nodes {
-		if slices.Contains(keepers, n) || l.now < n.fullUntil || n.copying >= maxCopying && !urgent {
+		if slices.Contains(keepers, n) || l.spared(n) || n.copying >= maxCopying && !urgent {
 			continue
 		}
 		lot := fnv.New64a()

@@ -30,12 +30,12 @@ func must[T any](value T, err error) T {
 	return value
 }
 
-// codec lets Connect carry plain Go structs.
-type codec struct{}
+// Codec lets Connect carry plain Go structs.
+type Codec struct{}
 
-func (codec) Name() string                       { return "cbor" }
-func (codec) Marshal(v any) ([]byte, error)      { return encoding.Marshal(v) }
-func (codec) Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
+func (Codec) Name() string                       { return "cbor" }
+func (Codec) Marshal(v any) ([]byte, error)      { return encoding.Marshal(v) }
+func (Codec) Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
 
 // A frame is a length and that many bytes. An empty one is a heartbeat.
 const frameHeader = 4

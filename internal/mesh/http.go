@@ -94,7 +94,7 @@ func Serve[Req, Res any](m *Mesh, method string, answer func(context.Context, *R
 			}
 			return connect.NewResponse(response), nil
 		},
-		connect.WithCodec(codec{}), connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(compressAbove),
+		connect.WithCodec(Codec{}), connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(compressAbove),
 	))
 }
 
@@ -106,7 +106,7 @@ func Call[Req, Res any](ctx context.Context, m *Mesh, node piece.Node, method st
 		compression = connect.WithAcceptCompression("gzip", nil, nil)
 	}
 	client := connect.NewClient[Req, Res](m.client, m.URL(node)+procedure(method), compression,
-		connect.WithCodec(codec{}), connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(compressAbove))
+		connect.WithCodec(Codec{}), connect.WithReadMaxBytes(MaxMessage), connect.WithCompressMinBytes(compressAbove))
 	response, err := client.CallUnary(ctx, connect.NewRequest(request))
 	if err != nil {
 		return nil, fmt.Errorf("call %s at %s: %w", method, node, err)

@@ -47,7 +47,7 @@ func (m *Mesh) setReign(r *reign) {
 func (m *Mesh) lead(former piece.Node) {
 	r := &reign{mesh: m, attached: map[piece.Node]*Stream[news, news]{}, lastBeat: time.Now()}
 	r.ctx, r.end = context.WithCancel(m.ctx)
-	m.log.Info("leading the site", "after", former)
+	m.log.Debug("taking the lead", "after", former)
 	m.setReign(r)
 	r.edit(func(v *view) {
 		v.lead, r.down = m.Self(), slices.Clone(v.notices[v.site].Down)

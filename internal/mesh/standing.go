@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -25,6 +26,10 @@ const (
 func (s Standing) String() string {
 	return [...]string{"serving", "draining", "removed"}[min(s, Removed)]
 }
+
+// noticePeriod is how long a removed node's open connections last, so that it
+// hears why they end. New ones are refused at once.
+const noticePeriod = time.Second
 
 // ErrRemoved is why a removed node is refused.
 var ErrRemoved = errors.New("it has been removed from the cluster; to come back it must join under a new name")
@@ -104,7 +109,7 @@ func (v *view) putDecrees(decrees []Decree) {
 	}
 	for node, w := range v.welcomes {
 		if v.removed(node) {
-			w.end()
+			time.AfterFunc(noticePeriod, w.end)
 		}
 	}
 	v.signal()

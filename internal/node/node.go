@@ -12,17 +12,20 @@ import (
 	"os"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"braid/internal/auth"
 	"braid/internal/driver"
 	"braid/internal/kernel"
 	"braid/internal/ledger/voter"
+	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/service"
 	"braid/internal/site"
 	"braid/internal/store"
 )
 
-// Run is a node, until the context ends.
+// Run is a node, until the context ends or the node is removed from its cluster.
 func Run(ctx context.Context, c Config) error {
 	if err := c.Check(); err != nil {
 		return err
@@ -57,12 +60,20 @@ func Run(ctx context.Context, c Config) error {
 	worker := site.NewWorker(m, files, pool, c.Slots)
 	head := site.NewHead(m, book, pool)
 	office := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: head.Ended, Post: head.Post})
+	desk, err := membership.Open(membership.Config{
+		Mesh: m, Ledger: book, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Overview: site.Overview,
+	})
+	if err != nil {
+		return err
+	}
 	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
-	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Locate: site.Locate, Ask: driver.Ask})
+	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
 
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
-	together(ctx, files.Scrub, worker.Run, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run) })
-	return nil
+	running, ctx := errgroup.WithContext(ctx)
+	running.Go(func() error { return desk.Run(ctx) })
+	together(ctx, files.Scrub, worker.Run, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run, desk.Lead) })
+	return running.Wait()
 }
 
 // together runs all the duties, and returns when they have.

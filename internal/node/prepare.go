@@ -93,7 +93,7 @@ func (f founding) peer(m Member) Peer {
 }
 
 func (f founding) writeNode(m Member) error {
-	c := Config{Peer: f.peer(m), Data: "data", Slots: m.Slots, Memory: Bytes(m.Memory), AdminTokenHash: client.HashToken(f.token)}
+	c := Config{Peer: f.peer(m), Data: f.Data(m.Node), Slots: m.Slots, Memory: Bytes(m.Memory), AdminTokenHash: client.HashToken(f.token)}
 	for site, peers := range f.sites {
 		if site != m.Node.Site() {
 			peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Private })
@@ -101,22 +101,10 @@ func (f founding) writeNode(m Member) error {
 		}
 		c.Peers = append(c.Peers, peers...)
 	}
-	identity, err := f.authority.Issue(m.Node)
-	if err != nil {
+	if err := c.writeIdentity(filepath.Dir(f.Config(m.Node)), f.authority, f.founders); err != nil {
 		return err
 	}
-	dir := filepath.Dir(f.Config(m.Node))
-	if err := identity.Save(dir); err != nil {
-		return err
-	}
-	if c.Voter {
-		if err := f.authority.Save(dir); err != nil {
-			return err
-		}
-		if err := voter.Found(Config{Data: f.Data(m.Node)}.LedgerDir(), f.founders); err != nil {
-			return err
-		}
-	}
+	c.Data = "data" // relative, so that the node's folder can be moved to another machine
 	return c.Write(f.Config(m.Node))
 }
 

@@ -49,6 +49,18 @@ func LoadIdentity(dir string) (*Identity, error) {
 	return NewIdentity(authority, cert, key)
 }
 
+// EnsureKey returns the node's key in a folder, after making one if there is none.
+func EnsureKey(dir string) (*ecdsa.PrivateKey, error) {
+	key, err := readPEM(dir, keyFile, x509.ParseECPrivateKey)
+	if !errors.Is(err, os.ErrNotExist) {
+		return key, err
+	}
+	if key, err = NewKey(); err != nil {
+		return nil, err
+	}
+	return key, writeKey(filepath.Join(dir, keyFile), key)
+}
+
 // Save writes the authority, with its key, into a folder.
 func (a *Authority) Save(dir string) error {
 	return errors.Join(

@@ -71,8 +71,13 @@ func (id *Identity) Verify(chain []*x509.Certificate) (piece.Node, error) {
 // PublicTLS is the server's side of a user's connection.
 func (id *Identity) PublicTLS() *tls.Config {
 	return &tls.Config{
-		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return id.Certificate(), nil },
+		MinVersion: tls.VersionTLS12,
+		// A joining machine has only the authority's hash, so it is shown the authority too.
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			cert := *id.Certificate()
+			cert.Certificate = [][]byte{cert.Leaf.Raw, id.authority.Raw}
+			return &cert, nil
+		},
 	}
 }
 

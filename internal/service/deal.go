@@ -76,7 +76,7 @@ func receive(stream *connect.ClientStream[api.PutSplitRequest], file piece.File,
 // that fails is passed over for the next.
 func (s *Service) deal(ctx context.Context, hold store.Hold, index uint32, file io.ReaderAt) (holders []piece.Node, err error) {
 	var failures []error
-	for next := dealOrder(s.liveNodes(), hold.Owner, index); len(holders) < splitCopies && len(next) > 0; {
+	for next := s.drainingLast(dealOrder(s.liveNodes(), hold.Owner, index)); len(holders) < splitCopies && len(next) > 0; {
 		round := next[:min(splitCopies-len(holders), len(next))]
 		next = next[len(round):]
 		errs := make([]error, len(round))

@@ -73,7 +73,7 @@ func (s *Service) Cancel(ctx context.Context, req *api.ChangeRequest) (*api.Chan
 // Retry begins a new attempt, driven from this site.
 func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
 	return s.change(ctx, "retry", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
-		return s.Ledger.Retry(ctx, j.ID, s.site)
+		return s.Ledger.Retry(ctx, j.ID, s.driverSite())
 	})
 }
 

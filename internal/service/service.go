@@ -22,6 +22,7 @@ import (
 	"braid/internal/job"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/store"
@@ -48,6 +49,7 @@ type Config struct {
 	Store  *store.Store
 	Pool   *kernel.Pool
 	Gate   *auth.Gate
+	Desk   *membership.Desk
 	// Locate lists the live nodes of a site that hold each file.
 	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
 	// Ask gets a job's progress from its driver's site, with or without its groups.
@@ -104,6 +106,10 @@ var roles = map[string]auth.Role{
 	api.BraidAbortLoadProcedure:  auth.Load,
 	api.BraidSealProcedure:       auth.Load,
 	api.BraidDeclareProcedure:    auth.Administer,
+	api.BraidNodesProcedure:      auth.Read,
+	api.BraidInviteProcedure:     auth.Administer,
+	api.BraidDrainProcedure:      auth.Administer,
+	api.BraidRemoveProcedure:     auth.Administer,
 	api.BraidUsersProcedure:      auth.Administer,
 	api.BraidSetUserProcedure:    auth.Administer,
 	api.BraidRevokeUserProcedure: auth.Administer,

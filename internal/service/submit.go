@@ -48,7 +48,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		return nil, err
 	}
 	spec.Tables = query.names
-	j, err := s.Ledger.Submit(ctx, spec, s.site, query.tables, !slices.ContainsFunc(query.tables, needsSeals))
+	j, err := s.Ledger.Submit(ctx, spec, s.driverSite(), query.tables, !slices.ContainsFunc(query.tables, needsSeals))
 	return jobOf(j), err
 }
 

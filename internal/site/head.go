@@ -117,12 +117,18 @@ func (t *term) allHere() bool {
 
 func (t *term) members() (changed <-chan struct{}) {
 	changed = t.mesh.Changed()
-	var roster []piece.Node
+	var roster, draining []piece.Node
 	for _, m := range t.mesh.Roster() {
 		roster = append(roster, m.Node)
+		if m.Draining {
+			draining = append(draining, m.Node)
+		}
 	}
 	gateways, sites := t.mesh.Gateways(t.mesh.Self().Site()), t.mesh.Sites()
-	t.with(func(l *lead.Lead) { l.Members(roster, gateways, sites) })
+	t.with(func(l *lead.Lead) {
+		l.Members(roster, gateways, sites)
+		l.Drain(draining)
+	})
 	return changed
 }
 

@@ -1,0 +1,40 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"braid/api"
+)
+
+// Nodes lists the cluster's nodes.
+func (c *Client) Nodes(ctx context.Context) (*api.NodesResponse, error) {
+	return ask(ctx, c, api.BraidClient.Nodes, &api.NodesRequest{})
+}
+
+// Invite makes a token with which machines can join a site, or any site if it is empty.
+func (c *Client) Invite(ctx context.Context, site string, valid time.Duration) (*api.Invitation, error) {
+	return ask(ctx, c, api.BraidClient.Invite, &api.InviteRequest{Site: site, Valid: durationpb.New(valid)})
+}
+
+// Drain starts to move everything off a node or a site, and returns what still
+// stands in the way of removing it. Call it again until that is nothing.
+func (c *Client) Drain(ctx context.Context, name string) (obstacles []string, err error) {
+	res, err := ask(ctx, c, api.BraidClient.Drain, &api.DrainRequest{Name: name})
+	return res.GetObstacles(), err
+}
+
+// Undrain puts a draining node or site back in service.
+func (c *Client) Undrain(ctx context.Context, name string) error {
+	_, err := ask(ctx, c, api.BraidClient.Drain, &api.DrainRequest{Name: name, Undo: true})
+	return err
+}
+
+// Remove locks a drained node or site out for good. With force it need not have
+// been drained, and whatever only it holds is lost.
+func (c *Client) Remove(ctx context.Context, name string, force bool) error {
+	_, err := ask(ctx, c, api.BraidClient.Remove, &api.RemoveRequest{Name: name, Force: force})
+	return err
+}

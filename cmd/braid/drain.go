@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+)
+
+func init() { verbs = append(verbs, drainVerb) }
+
+func drainVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "drain NODE|SITE",
+		Short: "Move everything off a node or a site",
+		Long: `Give a node or a site no new work, and move its copies, its vote in the ledger
+and its other duties elsewhere. Jobs go on meanwhile. This waits until it could
+be removed without losing a copy, and says what it waits for. The drain goes on
+if you interrupt. A restart needs no drain.`,
+		Example: "  braid drain lagos/3 && braid remove lagos/3",
+		Args:    cobra.ExactArgs(1),
+	}
+	undo := cmd.Flags().Bool("undo", false, "put it back in service")
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		request := &api.DrainRequest{Name: args[0], Undo: *undo}
+		if *undo {
+			if err := s.Undrain(ctx, args[0]); err != nil {
+				return err
+			}
+			return s.say(request, "%s is back in service", args[0])
+		}
+		if err := awaitDrain(ctx, s, args[0]); err != nil {
+			return err
+		}
+		return s.say(request, "%s is drained; next: `braid remove %[1]s`", args[0])
+	})
+}
+
+func awaitDrain(ctx context.Context, s *session, name string) error {
+	var last []string
+	for {
+		obstacles, err := s.Drain(ctx, name)
+		if err != nil || len(obstacles) == 0 {
+			return err
+		}
+		if !slices.Equal(obstacles, last) {
+			fmt.Fprintln(os.Stderr, "waiting:", strings.Join(obstacles, "; "))
+		}
+		last = obstacles
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(time.Second):
+		}
+	}
+}

@@ -1,0 +1,56 @@
+package lead
+
+import (
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// Drain names the nodes that are leaving. They get no more tasks, and their
+// synced files are copied until the others have enough. If no other node is
+// connected they work on as before.
+func (l *Lead) Drain(nodes []piece.Node) {
+	l.draining = nodes
+	l.markDraining()
+}
+
+func (l *Lead) markDraining() {
+	staying := slices.ContainsFunc(l.nodes, func(n *node) bool { return !slices.Contains(l.draining, n.name) })
+	for _, n := range l.nodes {
+		if draining := staying && slices.Contains(l.draining, n.name); draining != n.draining {
+			n.draining = draining
+			for key := range n.holds {
+				l.suspect(key)
+			}
+			l.touchAll()
+		}
+	}
+}
+
+// spared reports whether a node should be given nothing new.
+func (l *Lead) spared(n *node) bool { return n.draining || l.now < n.fullUntil }
+
+// staying counts the nodes whose copies count.
+func staying(nodes []*node) (count int) {
+	for _, n := range nodes {
+		if !n.draining {
+			count++
+		}
+	}
+	return count
+}
+
+// stranded counts the synced files that would be on too few nodes without a draining one.
+func (l *Lead) stranded(n *node) (count int) {
+	if !n.draining {
+		return 0
+	}
+	most := staying(l.nodes)
+	for key := range n.holds {
+		keepers := l.catalog.keepers(key)
+		if slices.Contains(keepers, n) && staying(keepers) < min(l.Copies(key.owner), most) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,176 @@
+// Package membership lets nodes and sites join a cluster, stay in it and leave it.
+//
+// Every node runs a Desk, and any of them takes any request. Certificates are
+// signed only by the signers: the nodes that hold the authority's key. While
+// none is up nothing can join or renew, and everything else goes on.
+//
+// Leaving takes two steps. Draining makes the rest of braid move copies, ledger
+// seats and offices elsewhere. Removal is refused until they have, and then
+// locks the name out for good. Both are recorded in the ledger and then spread
+// by the mesh.
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"braid/internal/ledger"
+	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/pki"
+	"braid/internal/site"
+)
+
+const (
+	// askLimit is how long a signer or a lead has to answer.
+	askLimit = 8 * time.Second
+	// farewell lets a removed node pass the news on before it stops.
+	farewell = time.Second
+)
+
+// Config is what a node lends to its desk.
+type Config struct {
+	Mesh   *mesh.Mesh
+	Ledger *ledger.Ledger
+	// Dir is the node's identity folder.
+	Dir string
+	// AdminTokenHash is handed on to the nodes that join.
+	AdminTokenHash string
+	// Seats lists the ledger's members.
+	Seats func(context.Context) []voter.Standing
+	// Overview asks a site's lead about its nodes.
+	Overview func(context.Context, *mesh.Mesh, piece.Site) (site.View, error)
+}
+
+// A Desk is one node's part in membership. It is safe for concurrent use.
+type Desk struct {
+	Config
+	authority *pki.Authority // nil unless this node is a signer
+	strangers *rate.Limiter
+	signers   ledger.Shelf[bool]
+	joined    ledger.Shelf[joined]
+	decrees   ledger.Shelf[decree]
+}
+
+// Open offers the desk's services on the node's port.
+func Open(config Config) (*Desk, error) {
+	authority, err := pki.LoadAuthority(config.Dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	d := &Desk{
+		Config: config, authority: authority, strangers: rate.NewLimiter(joinsPerSecond, joinsPerSecond),
+		signers: ledger.NewShelf[bool](config.Ledger.Local(), "signer"),
+		joined:  ledger.NewShelf[joined](config.Ledger, "joined"),
+		decrees: ledger.NewShelf[decree](config.Ledger, "decree"),
+	}
+	d.Mesh.HandlePublic("POST "+joinPath, d.joinHandler())
+	mesh.Serve(d.Mesh, peersMethod, func(context.Context, *struct{}) (*[]mesh.Member, error) { return new(d.Mesh.Peers()), nil })
+	if authority != nil {
+		mesh.Serve(d.Mesh, inviteMethod, d.signInvitation)
+		mesh.Serve(d.Mesh, admitMethod, d.admit)
+		mesh.Serve(d.Mesh, renewMethod, d.signRenewal)
+	}
+	return d, nil
+}
+
+// Run keeps the node's certificate fresh. It returns when the context ends, or
+// with mesh.ErrRemoved.
+func (d *Desk) Run(ctx context.Context) error {
+	var duties sync.WaitGroup
+	defer duties.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	duties.Go(func() { d.announce(ctx) })
+	duties.Go(func() { d.keepRenewed(ctx) })
+	for {
+		changed := d.Mesh.Changed()
+		if d.Mesh.Standing(d.Mesh.Self()) == mesh.Removed {
+			sleep(ctx, farewell)
+			return fmt.Errorf("%s: %w", d.Mesh.Self(), mesh.ErrRemoved)
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+// Lead gives the mesh the ledger's decrees, in case a desk died between the two.
+// A site's lead runs it.
+func (d *Desk) Lead(ctx context.Context) {
+	d.decrees.Follow(ctx, func(all map[string]decree) {
+		for _, one := range all {
+			d.Mesh.Enact(one.Decree)
+		}
+	})
+}
+
+// announce tells the ledger that this node is a signer.
+func (d *Desk) announce(ctx context.Context) {
+	if d.authority == nil {
+		return
+	}
+	err := d.signers.Update(ctx, string(d.Mesh.Self()), func(*bool) (*bool, error) { return new(true), nil })
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("cannot record that this node holds the authority's key", "err", err)
+	}
+}
+
+// listSigners puts those of this site first.
+func (d *Desk) listSigners(ctx context.Context) ([]piece.Node, error) {
+	all, err := d.signers.All(ctx)
+	var near, far []piece.Node
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		switch node := piece.Node(name); {
+		case d.Mesh.Standing(node) == mesh.Removed:
+		case node.Site() == d.Mesh.Self().Site():
+			near = append(near, node)
+		default:
+			far = append(far, node)
+		}
+	}
+	return append(near, far...), err
+}
+
+// askSigner calls one signer after another, until one answers or refuses.
+func askSigner[Req, Res any](ctx context.Context, d *Desk, method string, request *Req) (response *Res, err error) {
+	signers := []piece.Node{d.Mesh.Self()}
+	if d.authority == nil {
+		if signers, err = d.listSigners(ctx); err != nil {
+			return nil, err
+		}
+	}
+	err = errors.New("the ledger knows of none")
+	for _, signer := range signers {
+		attempt, cancel := context.WithTimeout(ctx, askLimit)
+		response, err = mesh.Call[Req, Res](attempt, d.Mesh, signer, method, request)
+		cancel()
+		if refusal := asRefusal(err); refusal != nil {
+			return nil, refusal
+		} else if err == nil {
+			return response, nil
+		}
+	}
+	return nil, fmt.Errorf("no node that holds %s could answer; start one of %v: %w", pki.AuthorityKeyFile, signers, err)
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -1,0 +1,100 @@
+package membership
+
+import (
+	"context"
+	"crypto/ecdsa"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/internal/mesh"
+	"braid/internal/pki"
+)
+
+const (
+	joinPath = "/braid.v1.Membership/Join"
+	// joinsPerSecond bounds what a stranger can make a node send to a signer.
+	joinsPerSecond = 10
+	maxApplication = 4 << 10
+	joinLimit      = 30 * time.Second
+)
+
+// An application asks for a node's first certificate. Its private key never leaves the machine.
+type application struct {
+	Token  string
+	Member mesh.Member
+	Key    []byte
+}
+
+type admission struct {
+	Certificate    []byte
+	Peers          []mesh.Member
+	AdminTokenHash string
+}
+
+// A Welcome is what a new node needs to start.
+type Welcome struct {
+	Identity       *pki.Identity
+	Peers          []mesh.Member
+	AdminTokenHash string
+}
+
+// Join asks any node of the token's cluster to admit a new one. It can be
+// repeated with the same key.
+func Join(ctx context.Context, address string, token pki.Token, self mesh.Member, key *ecdsa.PrivateKey) (Welcome, error) {
+	public, err := key.PublicKey.Bytes()
+	if err != nil {
+		return Welcome{}, err
+	}
+	var authority *x509.Certificate
+	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
+		MinVersion:         tls.VersionTLS13,
+		InsecureSkipVerify: true, // the token's pin is checked instead
+		VerifyConnection: func(state tls.ConnectionState) (err error) {
+			authority, err = token.Authority(state.PeerCertificates)
+			return err
+		},
+	}}
+	client := connect.NewClient[application, admission](&http.Client{Transport: transport, Timeout: joinLimit},
+		"https://"+address+joinPath, connect.WithCodec(mesh.Codec{}), connect.WithReadMaxBytes(mesh.MaxMessage))
+	response, err := client.CallUnary(ctx, connect.NewRequest(&application{Token: token.String(), Member: self, Key: public}))
+	if err != nil {
+		return Welcome{}, fmt.Errorf("join through %s: %w", address, err)
+	}
+	cert, err := x509.ParseCertificate(response.Msg.Certificate)
+	if err != nil {
+		return Welcome{}, fmt.Errorf("read the new certificate: %w", err)
+	}
+	identity, err := pki.NewIdentity(authority, cert, key)
+	return Welcome{Identity: identity, Peers: response.Msg.Peers, AdminTokenHash: response.Msg.AdminTokenHash}, err
+}
+
+// joinHandler passes an application on to a signer, which checks its token.
+func (d *Desk) joinHandler() http.Handler {
+	return connect.NewUnaryHandler(joinPath, func(ctx context.Context, request *connect.Request[application]) (*connect.Response[admission], error) {
+		ctx, cancel := context.WithTimeout(ctx, joinLimit)
+		defer cancel()
+		if _, err := pki.ParseToken(request.Msg.Token); err != nil {
+			return nil, connect.NewError(connect.CodeUnauthenticated, err)
+		}
+		if d.strangers.Wait(ctx) != nil {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New("too many are joining; try again"))
+		}
+		admitted, err := askSigner[application, admission](ctx, d, admitMethod, request.Msg)
+		if refusal := asRefusal(err); refusal != nil {
+			return nil, refusal
+		} else if err != nil {
+			// The caller may be anyone, so the names in the error go to the log.
+			slog.Warn("cannot admit a node", "name", request.Msg.Member.Node, "err", err)
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New(
+				"a join needs the ledger, the new node's site and a node that holds the authority's key; see this node's log, and try again"))
+		}
+		return connect.NewResponse(admitted), nil
+	}, connect.WithCodec(mesh.Codec{}), connect.WithReadMaxBytes(maxApplication))
+}

@@ -1,0 +1,171 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/ledger"
+	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// A Name is a node's, or a whole site's.
+type Name string
+
+func (n Name) site() piece.Site { return piece.Node(n).Site() }
+func (n Name) isSite() bool     { return string(n) == string(n.site()) }
+
+// covers reports whether a node would leave with the name.
+func (n Name) covers(node piece.Node) bool { return n == Name(node) || n == Name(node.Site()) }
+
+// A decree is the ledger's record of a name's standing.
+type decree struct {
+	mesh.Decree
+	// LastJob is the Seq of the last job submitted before a site began to drain.
+	LastJob int64
+}
+
+// Drain starts to move everything off a node or a site. It returns what still
+// stands in the way of removing it, so call it again until that is nothing.
+func (d *Desk) Drain(ctx context.Context, name Name) (obstacles []string, err error) {
+	switch d.Mesh.Standing(piece.Node(name)) {
+	case mesh.Removed:
+		return nil, nil
+	case mesh.Serving:
+		if err := d.checkDrain(ctx, name); err != nil {
+			return nil, err
+		}
+		if err := d.decree(ctx, name, mesh.Draining); err != nil {
+			return nil, err
+		}
+	}
+	return d.obstacles(ctx, name)
+}
+
+// Undrain puts a draining node or site back in service.
+func (d *Desk) Undrain(ctx context.Context, name Name) error {
+	if _, err := d.decrees.Get(ctx, string(name)); errors.Is(err, ledger.ErrNotFound) {
+		return refuse("%s has not been drained", name)
+	}
+	return d.decree(ctx, name, mesh.Serving)
+}
+
+// Remove locks a drained node or site out for good. With force it need not
+// have been drained, and whatever only it holds is lost.
+func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
+	standing := d.Mesh.Standing(piece.Node(name))
+	switch {
+	case standing == mesh.Removed:
+	case force:
+		if err := d.checkForce(ctx, name); err != nil {
+			return err
+		}
+	case standing == mesh.Serving:
+		return refuse("%s is not drained: run `braid drain %s` first", name, name)
+	default:
+		obstacles, err := d.obstacles(ctx, name)
+		if err != nil {
+			return err
+		}
+		if len(obstacles) > 0 {
+			return refuse("%s cannot go yet: %s", name, strings.Join(obstacles, "; "))
+		}
+	}
+	if name.isSite() {
+		if err := d.Ledger.ForgetSite(ctx, name.site()); err != nil {
+			return err
+		}
+	}
+	return d.decree(ctx, name, mesh.Removed)
+}
+
+// checkDrain refuses a name that is unknown, or the last of its kind.
+func (d *Desk) checkDrain(ctx context.Context, name Name) error {
+	sites := d.Mesh.Sites()
+	if !slices.Contains(sites, name.site()) {
+		return refuse("there is no site %s; the sites are %v", name.site(), sites)
+	}
+	if name.isSite() {
+		if !slices.ContainsFunc(sites, func(s piece.Site) bool { return s != name.site() && d.Mesh.SiteStanding(s) == mesh.Serving }) {
+			return refuse("%s is the last site in service", name)
+		}
+		return nil
+	}
+	roster, err := d.roster(ctx, name.site())
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(roster, func(m mesh.Member) bool { return name.covers(m.Node) }) {
+		return refuse("there is no node %s; see `braid nodes`", name)
+	}
+	if !slices.ContainsFunc(roster, func(m mesh.Member) bool { return !name.covers(m.Node) && m.Alive && !m.Draining && m.WideAddr != "" }) {
+		return refuse("%s has no other node in service that other sites can reach: join one first, or drain the site", name.site())
+	}
+	return nil
+}
+
+// checkForce refuses only what would stop the whole cluster.
+func (d *Desk) checkForce(ctx context.Context, name Name) error {
+	if name.isSite() {
+		if err := d.checkDrain(ctx, name); err != nil {
+			return err
+		}
+	} else if err := pki.CheckName(piece.Node(name)); err != nil {
+		return refuse("%w", err)
+	}
+	voters, staying := 0, 0
+	for _, seat := range d.Seats(ctx) {
+		if !seat.Learner {
+			voters++
+		}
+		if !seat.Learner && seat.Phase == voter.Serving && !name.covers(seat.Node) {
+			staying++
+		}
+	}
+	if 2*staying <= voters {
+		return refuse("the ledger would be left with %d of its %d voters, and stop: drain %s first", staying, voters, name)
+	}
+	return nil
+}
+
+// decree records a standing, and then spreads it.
+func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing) error {
+	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}}
+	if name.isSite() && standing == mesh.Draining {
+		jobs, err := d.Ledger.Jobs(ctx)
+		if err != nil {
+			return err
+		}
+		for _, j := range jobs {
+			next.LastJob = max(next.LastJob, j.Seq)
+		}
+	}
+	// The mesh is ahead of a ledger that was restored from a backup.
+	var known uint64
+	for _, other := range d.Mesh.Decrees() {
+		known = max(known, other.Count)
+	}
+	var now decree
+	err := d.decrees.Update(ctx, string(name), func(old *decree) (*decree, error) {
+		now = next
+		now.Count = known + 1
+		if old != nil && old.Standing == mesh.Removed {
+			now = *old
+		} else if old != nil {
+			now.Count = max(known, old.Count) + 1
+		}
+		return &now, nil
+	})
+	if err != nil {
+		return fmt.Errorf("record that %s is %v: %w", name, standing, err)
+	}
+	if d.Mesh.Enact(now.Decree); now.Standing != standing {
+		return refuse("%s: %w", name, mesh.ErrRemoved)
+	}
+	return nil
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"braid/client"
+	"braid/internal/ledger/voter"
+	"braid/internal/membership"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// firstInvitation is how long the token that Init makes is valid.
+const firstInvitation = 24 * time.Hour
+
+// Init makes a cluster of one node, whose configuration it writes to the path,
+// with its certificates beside it. It returns a token for more nodes to join
+// with, and writes the first administrator's profile.
+func Init(path string, c Config, profilePath string) (pki.Token, error) {
+	dir, err := c.checkNew(path)
+	if err != nil {
+		return pki.Token{}, err
+	}
+	if _, err := os.Stat(profilePath); err == nil {
+		return pki.Token{}, fmt.Errorf("%s exists, and may be the only key to another cluster: name a new file with --profile", profilePath)
+	}
+	authority, err := pki.NewAuthority()
+	if err != nil {
+		return pki.Token{}, err
+	}
+	token := client.NewToken()
+	if err := profile(authority, token, []Peer{c.Peer}).Write(profilePath); err != nil {
+		return pki.Token{}, err
+	}
+	c.Voter, c.AdminTokenHash = true, client.HashToken(token)
+	if err := c.writeIdentity(dir, authority, []piece.Node{c.Name}); err != nil {
+		return pki.Token{}, err
+	}
+	return authority.Invite("", time.Now().Add(firstInvitation)), c.Write(path)
+}
+
+// Join asks the node at an address to admit this one, and writes what Init
+// does. After a failure it can be run again.
+func Join(ctx context.Context, path string, c Config, address string, token pki.Token) error {
+	dir, err := c.checkNew(path)
+	if err != nil {
+		return err
+	}
+	key, err := pki.EnsureKey(dir)
+	if err != nil {
+		return err
+	}
+	welcome, err := membership.Join(ctx, address, token, c.member(), key)
+	if err != nil {
+		return err
+	}
+	if err := welcome.Identity.Save(dir); err != nil {
+		return err
+	}
+	c.AdminTokenHash = welcome.AdminTokenHash
+	for _, m := range welcome.Peers {
+		c.Peers = slices.DeleteFunc(c.Peers, func(p Peer) bool { return p.Name == m.Node })
+		if m.Node.Site() == c.Name.Site() || m.WideAddr != "" {
+			c.Peers = append(c.Peers, peerOf(m, c.Name.Site()))
+		}
+	}
+	return c.Write(path)
+}
+
+// peerOf is a member as a node of the given site knows it.
+func peerOf(m mesh.Member, site piece.Site) Peer {
+	if m.Node.Site() != site {
+		return Peer{Name: m.Node, Address: m.WideAddr}
+	}
+	p := Peer{Name: m.Node, Address: m.Addr, Private: m.WideAddr == "", Voter: m.Voter}
+	if m.WideAddr != m.Addr {
+		p.WideAddress = m.WideAddr
+	}
+	return p
+}
+
+// checkNew checks a configuration that is about to be written, and returns its folder.
+func (c Config) checkNew(path string) (dir string, err error) {
+	if _, err := os.Stat(path); err == nil {
+		return "", fmt.Errorf("%s exists, so this machine is set up already: start it with `braid node`, or name a new file with --config", path)
+	}
+	if entries, _ := os.ReadDir(c.LedgerDir()); len(entries) > 0 {
+		return "", fmt.Errorf("data: %s has been used: name another folder, or empty this one", c.Data)
+	}
+	c.Identity = filepath.Dir(path)
+	return c.Identity, c.Check()
+}
+
+// writeIdentity gives a node its certificate and, if it is a founder, the
+// authority's key and its seat in the ledger.
+func (c Config) writeIdentity(dir string, authority *pki.Authority, founders []piece.Node) error {
+	identity, err := authority.Issue(c.Name)
+	if err != nil {
+		return err
+	}
+	if err := identity.Save(dir); err != nil || !c.Voter {
+		return err
+	}
+	if err := authority.Save(dir); err != nil {
+		return err
+	}
+	return voter.Found(c.LedgerDir(), founders)
+}

@@ -1,0 +1,96 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/membership"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+// Nodes lists every node, as its site's lead knows it.
+func (s *Service) Nodes(ctx context.Context, _ *api.NodesRequest) (*api.NodesResponse, error) {
+	nodes, dark := s.Desk.Nodes(ctx)
+	return &api.NodesResponse{DarkSites: each(dark, text), Nodes: each(nodes, func(n membership.Node) *api.Node {
+		return &api.Node{
+			Name: string(n.Node), Address: n.Addr, WideAddress: n.WideAddr,
+			Alive: n.Alive, Draining: n.Standing == mesh.Draining, Duties: n.Duties,
+		}
+	})}, nil
+}
+
+// Invite makes a token with which machines can join.
+func (s *Service) Invite(ctx context.Context, req *api.InviteRequest) (*api.Invitation, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	token, err := s.Desk.Invite(ctx, piece.Site(req.Site), req.Valid.AsDuration())
+	auth.Audit(ctx, "invite", err, "site", cmp.Or(req.Site, "any"), "valid", req.Valid.AsDuration())
+	if err != nil {
+		return nil, err
+	}
+	invitation := &api.Invitation{Token: token.String(), Expires: timestamppb.New(token.Expires)}
+	for _, m := range s.Mesh.Roster() {
+		if m.Alive && m.WideAddr != "" && (invitation.Address == "" || m.Node == s.Mesh.Self()) {
+			invitation.Address = m.WideAddr
+		}
+	}
+	return invitation, nil
+}
+
+// Drain starts to empty a node or a site, or stops, and says what is left to do.
+func (s *Service) Drain(ctx context.Context, req *api.DrainRequest) (*api.DrainResponse, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if req.Undo {
+		err := s.Desk.Undrain(ctx, membership.Name(req.Name))
+		auth.Audit(ctx, "end a drain", err, "name", req.Name)
+		return &api.DrainResponse{}, err
+	}
+	first := s.Mesh.Standing(piece.Node(req.Name)) == mesh.Serving
+	obstacles, err := s.Desk.Drain(ctx, membership.Name(req.Name))
+	if first {
+		auth.Audit(ctx, "drain", err, "name", req.Name)
+	}
+	return &api.DrainResponse{Obstacles: obstacles}, err
+}
+
+// Remove locks a node or a site out for good.
+func (s *Service) Remove(ctx context.Context, req *api.RemoveRequest) (*api.Done, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	err := s.Desk.Remove(ctx, membership.Name(req.Name), req.Force)
+	auth.Audit(ctx, "remove", err, "name", req.Name, "force", req.Force)
+	return new(api.Done), err
+}
+
+// driverSite is where a new job is driven: here, unless this site is draining.
+func (s *Service) driverSite() piece.Site {
+	for _, site := range append([]piece.Site{s.site}, s.Mesh.Sites()...) {
+		if s.Mesh.SiteStanding(site) == mesh.Serving && s.Mesh.Reachable(site) {
+			return site
+		}
+	}
+	return s.site
+}
+
+// checkServing refuses new rows at a site that is leaving.
+func (s *Service) checkServing() error {
+	if s.Mesh.SiteStanding(s.site) != mesh.Serving {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("site %s is being drained; load at another", s.site))
+	}
+	return nil
+}
+
+// drainingLast keeps the order of the nodes otherwise.
+func (s *Service) drainingLast(nodes []piece.Node) []piece.Node {
+	slices.SortStableFunc(nodes, func(a, b piece.Node) int { return cmp.Compare(s.Mesh.Standing(a), s.Mesh.Standing(b)) })
+	return nodes
+}
