@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	logEvery = 500 * time.Millisecond
 	idlePing = time.Second
 	// A session ends when a ping has gone unanswered for this long, and two round trips.
 	silence = 1500 * time.Millisecond
@@ -40,6 +41,7 @@ type link struct {
 	session  *session // nil while connecting
 	lostAt   stamp    // when the last session ended
 	down     bool
+	logged   stamp
 	pinged   stamp
 	awaiting stamp // since when a reply is due; 0 if none is
 
@@ -214,6 +216,11 @@ func (l *link) ping(now stamp, interval time.Duration) time.Duration {
 func (l *link) show(now stamp) {
 	stats := l.pacer.stats(now)
 	stats.Queued, stats.Down = l.queue.unsent, l.down
+	if stats.Flow > 0 && now-l.logged >= logEvery {
+		l.logged = now
+		slog.Debug("link", "to", l.dialer.to, "rate", int64(stats.Rate), "flow", int64(stats.Flow), "full", stats.Full,
+			"queue", l.pacer.path.queue, "queued", stats.Queued, "delivered", stats.Delivered)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.shown, l.shownAt = stats, now

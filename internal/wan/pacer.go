@@ -46,7 +46,7 @@ type pacer struct {
 	pace       float64
 	dryFor     time.Duration // spent sending without meeting a queue
 	plateau    float64       // the best flow since the queue ran dry
-	plateauAt  time.Duration // the dryFor at which it was reached
+	flatFor    time.Duration // spent sending without bettering it
 	last       sample
 
 	probeWanted bool
@@ -115,13 +115,17 @@ func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 	proven := min(s.flow, s.offered)
 	// With gaps in the sending, a queue is taken for ours only if it holds many of our bytes.
 	ours := s.busy || s.queue > 2*p.target() && s.flow*s.queue.Seconds() > 4*burst
-	if s.queue >= p.shallow() {
+	switch {
+	case s.queue >= max(p.shallow(), p.target()):
 		p.dryFor, p.plateau = 0, 0
-	} else if s.busy && p.path.queue < p.shallow() {
-		p.dryFor += elapsed
+	case s.queue >= p.shallow():
+		p.dryFor, p.plateau = max(0, p.dryFor-2*elapsed), 0
+	case s.busy:
+		p.dryFor = min(p.dryFor+elapsed, 5*p.lag())
+		p.flatFor += elapsed
 	}
 	if proven > 1.15*p.plateau {
-		p.plateau, p.plateauAt = proven, p.dryFor
+		p.plateau, p.flatFor = proven, 0
 	}
 	switch {
 	case s.queue >= p.shallow() && ours:
@@ -129,7 +133,7 @@ func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 			weight = 1
 		}
 		p.measure(now, min(s.flow, max(s.offered, 1.5*p.rate)), weight)
-	case s.busy && p.dryFor-p.plateauAt > max(time.Second, 5*p.lag()):
+	case s.busy && p.flatFor > max(time.Second, 5*p.lag()):
 		// Something without a queue holds the flow back: a cap, a policer, a processor.
 		p.measure(now, s.flow, weight/2)
 	default:

@@ -103,8 +103,9 @@ func (p *path) move(queue time.Duration) {
 func (p *path) sample(length time.Duration) (s sample, ok bool) {
 	last := p.history[len(p.history)-1]
 	s.queue = last.queue
-	for _, first := range slices.Backward(p.history) {
-		if last.At-first.At < length || last.heard-first.heard < length {
+	for i, first := range slices.Backward(p.history) {
+		// One reading alone may be a hiccup.
+		if i > len(p.history)-3 || last.At-first.At < length || last.heard-first.heard < length {
 			s.queue = min(s.queue, first.queue)
 			continue
 		}
