@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/client"
 )
 
 func init() { verbs = append(verbs, userVerb) }
@@ -36,15 +37,20 @@ Roles:
 	}
 	roles := cmd.Flags().StringSlice("roles", []string{"submit"}, "what the user may do")
 	out := cmd.Flags().String("out", "", "the new profile, which must not exist yet")
+	site := cmd.Flags().String("site", "", "the site whose nodes the new profile names, and at which it loads (default your own)")
 	cobra.CheckErr(cmd.MarkFlagRequired("out"))
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		profile, err := profileFor(ctx, s, *site)
+		if err != nil {
+			return err
+		}
 		// Find out that it cannot be written before the old token is lost.
 		file, err := os.OpenFile(*out, os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
 			return err
 		}
 		file.Close()
-		user, profile := &api.User{Name: args[0], Roles: *roles}, s.profile
+		user := &api.User{Name: args[0], Roles: *roles}
 		if profile.Token, err = s.SetUser(ctx, user); err != nil {
 			os.Remove(*out)
 			return err
@@ -54,6 +60,26 @@ Roles:
 		}
 		return s.say(user, "%s may %s; their profile is %s", user.Name, strings.Join(*roles, ", "), *out)
 	})
+}
+
+// profileFor is the session's profile, with the live nodes of a site if one is named.
+func profileFor(ctx context.Context, s *session, site string) (client.Profile, error) {
+	const enough = 8
+	profile := s.profile
+	if site == "" {
+		return profile, nil
+	}
+	res, err := s.Nodes(ctx)
+	profile.Site, profile.Addresses = site, nil
+	for _, n := range res.GetNodes() {
+		if strings.HasPrefix(n.Name, site+"/") && n.Alive && !n.Draining && len(profile.Addresses) < enough {
+			profile.Addresses = append(profile.Addresses, n.Address)
+		}
+	}
+	if err == nil && len(profile.Addresses) == 0 {
+		err = fmt.Errorf("no node of site %s is in service; see `braid nodes`", site)
+	}
+	return profile, err
 }
 
 func userListVerb() *cobra.Command {

@@ -26,8 +26,12 @@ func (t *term) connect() (changed <-chan struct{}) {
 	changed = t.Mesh.Changed()
 	sites := t.Mesh.Sites()
 	t.with(func() {
+		if len(t.lines) == 1 && len(sites) > 1 {
+			t.startOver()
+		}
 		for site, l := range t.lines {
 			if !slices.Contains(sites, site) {
+				t.startOver()
 				l.hangUp()
 				delete(t.lines, site)
 				t.atlas.Remove(site)
@@ -47,6 +51,18 @@ func (t *term) connect() (changed <-chan struct{}) {
 		}
 	})
 	return changed
+}
+
+// startOver drives every job afresh, from the pieces that exist. A driver knows
+// only the sites that there were when it began, and may find none of them fit
+// for a second copy once a site has left, or a lone site has been joined.
+func (t *term) startOver() {
+	for _, e := range t.cases {
+		if e.attempt != nil {
+			t.stop(e)
+			e.inherited = true
+		}
+	}
 }
 
 func (t *term) hold(ctx context.Context, site piece.Site, l *line) {

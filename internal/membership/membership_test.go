@@ -1,0 +1,107 @@
+package membership_test
+
+import (
+	"crypto/x509"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"braid/internal/lab/labtest"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+func TestThreeSitesAreSetUpFromOneJoinLine(t *testing.T) {
+	o := newOperator(t, 3)
+	join := o.init("a/1")
+	// Both of b's nodes join before either has started.
+	o.do("b", join+o.flags("b/1", false))
+	o.do("b", join+o.flags("b/2", true))
+	o.start("b/2")
+	o.start("b/1")
+	o.join(join, "a/2", true)
+	o.join(join, "c/1", false)
+	o.await("a", "nodes", `(?s)a/1 +up.*a/2 +up.*private.*b/1 +up[^\n]*voter.*b/2 +up.*c/1 +up[^\n]*voter`)
+	for _, site := range []piece.Site{"b", "c"} {
+		o.do("a", fmt.Sprintf("user add %s-loader --roles load,submit --site %[1]s --out %[1]s.yaml", site))
+	}
+	o.load("a", "x,1\ny,2\n")
+	o.load("b", "x,10\n")
+	o.checkSums("c", "x,11\ny,2\n")
+	o.refused("b", "invite", "lacks the role")
+}
+
+func TestATokenAdmitsOnlyWhatItSays(t *testing.T) {
+	o := newOperator(t, 2)
+	join := o.init("a/1")
+	forB := joinLine(o.do("a", "invite b"))
+	o.refused("a", forB+o.flags("a/2", false), "is for site b")
+	o.refused("a", strings.Replace(forB, ".b.", ".a.", 1)+o.flags("a/2", false), "not this cluster's")
+	o.refused("b", joinLine(o.do("a", "invite --valid 1ns"))+o.flags("b/1", false), "expired")
+
+	stranger, err := pki.NewAuthority()
+	o.must(err)
+	otherCluster := strings.Join(strings.Fields(join)[:3], " ") + " " + stranger.Invite("", time.Now().Add(time.Hour)).String()
+	o.refused("b", otherCluster+o.flags("b/1", false), "the token was not sent")
+
+	o.do("b", forB+o.flags("b/1", false))
+	for _, taken := range []piece.Node{"a/1", "b/1"} {
+		o.refused("b", join+o.flags(taken, false)+" --config thief/node.yaml --data thief/data", "another machine has joined as")
+	}
+	// A join whose answer was lost can be run again.
+	o.must(os.Remove(filepath.Join(o.dir, "b/1/node.yaml")))
+	o.do("b", forB+o.flags("b/1", false))
+}
+
+func TestACertificateRenewsItself(t *testing.T) {
+	o := newOperator(t, 2)
+	o.do("b", o.init("a/1")+o.flags("b/1", false))
+	dir := filepath.Join(o.dir, "b/1")
+	certificate := func() *x509.Certificate {
+		identity, err := pki.LoadIdentity(dir)
+		o.must(err)
+		return identity.Certificate().Leaf
+	}
+	authority, err := pki.LoadAuthority(filepath.Join(o.dir, "a/1"))
+	o.must(err)
+	old, err := authority.Sign("b/1", certificate().PublicKey, time.Now().AddDate(0, -11, 0))
+	o.must(err)
+	o.must(os.WriteFile(filepath.Join(dir, "node.crt"), pki.PEM(old), 0o600))
+	o.start("b/1")
+	labtest.Eventually(t, func() error {
+		if expires := certificate().NotAfter; expires.Before(time.Now().AddDate(0, 11, 0)) {
+			return fmt.Errorf("it expires on %v", expires)
+		}
+		return nil
+	})
+}
+
+func TestEveryNodeThatHeldTheDataCanBeReplaced(t *testing.T) {
+	o := newOperator(t, 2)
+	join := o.init("a/1")
+	o.load("a", "x,1\ny,2\n")
+	o.do("a", "submit --name kept", "SELECT sum(v) AS s FROM t")
+	o.do("a", "wait kept")
+	o.refused("a", "drain a/1", "no other node")
+
+	o.do("a", join+o.flags("a/2", false))
+	key, err := os.ReadFile(filepath.Join(o.dir, "a/1", pki.AuthorityKeyFile))
+	o.must(err)
+	o.must(os.WriteFile(filepath.Join(o.dir, "a/2", pki.AuthorityKeyFile), key, 0o600))
+	o.start("a/2")
+	o.await("a", "nodes", "a/2 +up.*signer")
+	o.do("a", "user add second --roles administer --site a --out next.yaml")
+	o.must(os.Rename(filepath.Join(o.dir, "next.yaml"), filepath.Join(o.dir, "a.yaml")))
+
+	o.refused("a", "remove a/1", "not drained")
+	o.do("a", "drain a/1")
+	o.do("a", "remove a/1")
+	o.awaitExit("a/1", 3)
+	o.refused("a", "node --config a/1/node.yaml", "has been removed")
+	o.checkSums("a", "x,1\ny,2\n")
+	o.await("a", "get kept -", "s\n3\n")
+	o.refused("a", joinLine(o.do("a", "invite"))+o.flags("a/1", false)+" --config again/node.yaml --data again/data", "is removed")
+}
