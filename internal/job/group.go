@@ -100,7 +100,8 @@ func (g *group) copyAt(site int, last bool) *order.HeldPart {
 
 // reconcile brings the groups whose facts have changed up to date.
 func (d *Driver) reconcile(st *stage, view func() *network) {
-	for _, g := range st.dirty {
+	for i := 0; i < len(st.dirty); i++ { // uncommitting a group adds it again
+		g := st.dirty[i]
 		g.dirty, g.changed = false, true
 		wasFinal, wasDone := g.holders != 0, g.done
 		d.choosePart(st, g)
