@@ -177,7 +177,7 @@ func (d *Driver) feed(st *stage) {
 	for _, earlier := range sources {
 		feed.Sources = append(feed.Sources, d.source(st, earlier, feed.Sites))
 	}
-	feed.ID = piece.Name(st.spec.ID, feed.Sites, feed.Sources, feed.Publish)
+	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish)
 	d.reset(st)
 	d.setFeed(st, feed)
 }
