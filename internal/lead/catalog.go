@@ -174,16 +174,19 @@ func names(nodes []*node) []piece.Node {
 // Release ends an owner that the ledger says will make nothing more, and has
 // nodes delete its files but for the synced ones that it keeps (rule 6).
 func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
-	labelled := l.catalog.labels[owner] != nil
 	l.Ended(owner)
 	releases := map[*node][]Hold{}
+	for _, n := range l.nodes {
+		if n.labelled[owner] {
+			delete(n.labelled, owner)
+			releases[n] = nil // it may have only labels to forget
+		}
+	}
 	for _, hash := range slices.SortedFunc(maps.Keys(l.catalog.owners[owner]), compareHashes) {
 		f := l.catalog.files[hash]
 		for _, h := range f.holders {
 			if h.owner == owner && (!h.durable || !keeps(hash)) {
 				releases[h.node] = append(releases[h.node], Hold{owner, piece.File{Hash: hash, Size: f.size}, h.durable})
-			} else if h.owner == owner && labelled {
-				releases[h.node] = slices.Clip(releases[h.node]) // it has only labels to forget
 			}
 		}
 	}
@@ -200,6 +203,9 @@ func (l *Lead) Owners() []piece.Owner {
 	owners := slices.Collect(maps.Keys(l.catalog.owners))
 	owners = slices.AppendSeq(owners, maps.Keys(l.catalog.labels))
 	owners = slices.AppendSeq(owners, maps.Keys(l.byOwner))
+	for _, n := range l.nodes {
+		owners = slices.AppendSeq(owners, maps.Keys(n.labelled))
+	}
 	slices.Sort(owners)
 	return slices.Compact(owners)
 }

@@ -76,6 +76,7 @@ type node struct {
 	fullUntil time.Duration
 	draining  bool
 	holds     map[holdKey]bool
+	labelled  map[piece.Owner]bool // whose labels it remembers
 	directive Directive
 }
 
@@ -102,7 +103,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	if news.Slots > 0 {
 		l.Left(name)
 		at, _ := l.find(name)
-		l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: news.Slots, holds: map[holdKey]bool{}})
+		l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: news.Slots, holds: map[holdKey]bool{}, labelled: map[piece.Owner]bool{}})
 		l.markDraining()
 		l.touchAll()
 	}
@@ -118,6 +119,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 		l.gain(n, h)
 	}
 	for _, p := range news.Products {
+		n.labelled[p.Label.Attempt] = true
 		l.label(p)
 	}
 	for _, o := range news.Outcomes {
