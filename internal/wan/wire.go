@@ -25,8 +25,8 @@ const (
 	maxRecords = 12
 	maxBatch   = 256 << 10
 	// maxUnapplied bounds the batches that a receiver keeps in memory while an
-	// earlier one is late: two thirds of a second at 2 Gbps.
-	maxUnapplied = 160 << 20
+	// earlier one is late: a second at 2 Gbps.
+	maxUnapplied = 256 << 20
 )
 
 type hello struct {

@@ -1,0 +1,191 @@
+package wan
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"time"
+)
+
+// A model is a link with an endless buffer, in simulated time.
+type model struct {
+	now     stamp
+	rate    float64
+	freeAt  stamp // when the queue will have drained
+	senders []*modelSender
+}
+
+type modelSender struct {
+	*pacer
+	rtt     time.Duration
+	offers  float64 // bytes a second that become ready to send
+	backlog float64
+	pinged  stamp
+	arrived int64
+	reports []report // on their way back
+	dueAt   []stamp
+}
+
+const modelStep = 500 * time.Microsecond
+
+func newModel(mbps float64, rtts ...time.Duration) *model {
+	m := &model{rate: mbps * 125_000}
+	for _, rtt := range rtts {
+		s := &modelSender{pacer: newPacer(), rtt: rtt, offers: 1e12, pinged: -time.Hour}
+		s.restart(0, rtt)
+		m.senders = append(m.senders, s)
+	}
+	return m
+}
+
+// run returns the share of the link that was used, and its longest queue.
+func (m *model) run(d time.Duration) (used float64, longest time.Duration) {
+	var busy time.Duration
+	for end := m.now + d; m.now < end; m.now += modelStep {
+		for _, s := range m.senders {
+			m.step(s)
+		}
+		busy += max(0, min(modelStep, m.freeAt-m.now))
+		longest = max(longest, m.freeAt-m.now)
+	}
+	return float64(busy) / float64(d), longest
+}
+
+func (m *model) step(s *modelSender) {
+	const clockOffset = -7 * time.Minute
+	for len(s.reports) > 0 && s.dueAt[0] <= m.now {
+		s.hear(m.now, s.reports[0])
+		s.reports, s.dueAt = s.reports[1:], s.dueAt[1:]
+	}
+	if m.now-s.pinged >= s.tick() {
+		at := max(m.now, m.freeAt) + s.rtt/2
+		there := at + time.Hour + clockOffset
+		s.reports = append(s.reports, report{At: there, Echo: m.now, Pinged: true, Delay: there - m.now, Received: s.arrived})
+		s.dueAt, s.pinged = append(s.dueAt, at+s.rtt/2), m.now
+		s.spend(m.now, 0)
+	}
+	s.backlog = min(s.backlog+s.offers*modelStep.Seconds(), s.offers)
+	for {
+		weight := s.batchWeight()
+		resting := s.backlog < float64(weight) && !s.probing(m.now)
+		if s.path.setResting(m.now, resting); resting || s.wait(m.now) > 0 {
+			return
+		}
+		s.spend(m.now, weight)
+		s.backlog = max(0, s.backlog-float64(weight))
+		s.arrived += int64(weight)
+		m.freeAt = max(m.now, m.freeAt) + timeFor(float64(weight), m.rate)
+	}
+}
+
+func (m *model) requireRate(t *testing.T, want float64) {
+	t.Helper()
+	if got := m.senders[0].stats(m.now).Rate; math.Abs(got/want-1) > 0.12 {
+		t.Errorf("at %v the rate is taken for %.0f, and is %.0f", m.now, got, want)
+	}
+}
+
+func eachModel(t *testing.T, slowest float64, run func(t *testing.T, m *model, rtt time.Duration)) {
+	for _, mbps := range []float64{slowest, 12, 50, 2000} {
+		for _, rtt := range []time.Duration{30, 200, 600} {
+			t.Run(fmt.Sprintf("%gMbps-%dms", mbps, rtt), func(t *testing.T) {
+				t.Parallel()
+				run(t, newModel(mbps, rtt*time.Millisecond), rtt*time.Millisecond)
+			})
+		}
+	}
+}
+
+func TestThePacerFillsALinkAndKeepsItsQueueShort(t *testing.T) {
+	eachModel(t, 1, func(t *testing.T, m *model, rtt time.Duration) {
+		m.run(3*time.Second + 25*rtt)
+		// Long enough for the floor to be forgotten twice over.
+		used, longest := m.run(3 * floorMemory)
+		if limit := max(rtt/2, 25*time.Millisecond) + timeFor(4*leastBatch, m.rate); used < 0.98 || longest > limit {
+			t.Errorf("used %.3f of the link, with a queue of up to %v", used, longest)
+		}
+		m.requireRate(t, m.rate)
+	})
+}
+
+func TestThePacerFollowsFivefoldChanges(t *testing.T) {
+	eachModel(t, 5, func(t *testing.T, m *model, rtt time.Duration) {
+		m.run(3*time.Second + 25*rtt)
+		for _, factor := range []float64{0.2, 5} {
+			m.rate *= factor
+			m.run(1500*time.Millisecond + 10*rtt)
+			m.requireRate(t, m.rate)
+			m.run(5 * time.Second)
+		}
+	})
+}
+
+func TestAProbeMeasuresAnIdleLinkAndStops(t *testing.T) {
+	eachModel(t, 5, func(t *testing.T, m *model, rtt time.Duration) {
+		s := m.senders[0]
+		s.offers = 0
+		for _, factor := range []float64{1, 0.25, 4} {
+			m.rate *= factor
+			before := s.arrived
+			s.probe(m.now)
+			m.run(30 * time.Second)
+			m.requireRate(t, m.rate)
+			if cost := timeFor(float64(s.arrived-before), m.rate); cost > time.Second+8*rtt {
+				t.Errorf("the probe cost %v of the link", cost)
+			}
+		}
+	})
+}
+
+func TestSparseTrafficSaysNothingOfTheRate(t *testing.T) {
+	m := newModel(50, 100*time.Millisecond)
+	s := m.senders[0]
+	s.offers = 20_000
+	if m.run(10 * time.Second); s.stats(m.now).Rate != 0 {
+		t.Errorf("sparse traffic gave a rate of %.0f", s.stats(m.now).Rate)
+	}
+	s.probe(m.now)
+	m.run(5 * time.Second)
+	for range 10 { // not even when others' bursts make a queue
+		m.freeAt = m.now + 300*time.Millisecond
+		m.run(time.Second)
+	}
+	m.requireRate(t, m.rate)
+}
+
+func TestACapHolds(t *testing.T) {
+	m := newModel(50, 100*time.Millisecond)
+	m.senders[0].limit = m.rate / 4
+	m.run(5 * time.Second)
+	if used, _ := m.run(10 * time.Second); used > 0.255 || used < 0.24 {
+		t.Errorf("used %.3f of the link", used)
+	}
+	m.requireRate(t, m.rate/4)
+}
+
+func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
+	m := newModel(50, 100*time.Millisecond)
+	m.run(5 * time.Second)
+	m.senders[0].rtt += 80 * time.Millisecond
+	m.run(12 * time.Second)
+	if used, _ := m.run(5 * time.Second); used < 0.95 {
+		t.Errorf("used %.3f of the link", used)
+	}
+}
+
+func TestLinksShareAnUplink(t *testing.T) {
+	m := newModel(40, 30*time.Millisecond, 120*time.Millisecond, 250*time.Millisecond)
+	late := m.senders[2]
+	late.offers = 0
+	m.run(5 * time.Second)
+	late.offers = 1e12
+	m.run(8 * time.Second)
+	if used, longest := m.run(5 * time.Second); used < 0.98 || longest > 60*time.Millisecond {
+		t.Errorf("used %.3f of the uplink, with a queue of up to %v", used, longest)
+	}
+	for _, s := range m.senders {
+		if s.rate < m.rate/8 {
+			t.Errorf("the link of %v gets %.3f of the uplink", s.rtt, s.rate/m.rate)
+		}
+	}
+}

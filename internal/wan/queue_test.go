@@ -1,0 +1,138 @@
+package wan
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+func enqueue(q *queue, text string, priority int, seq int64) *transfer {
+	file := piece.File{Hash: sha256.Sum256([]byte(text)), Size: int64(len(text))}
+	p := Parcel{Hold: store.Hold{Owner: "job", File: file}, Rank: piece.Rank{Priority: priority}, Seq: seq}
+	t := newTransfer(p, bytes.NewReader([]byte(text)))
+	q.add(0, t)
+	return t
+}
+
+func TestSmallParcelsShareABatchInOrderOfRankThenSeq(t *testing.T) {
+	q := newQueue()
+	enqueue(q, "d", 0, 1)
+	enqueue(q, "c", 1, 9)
+	enqueue(q, "b", 1, 8)
+	enqueue(q, "a", 2, 10)
+	if got := q.next(0, 1000); string(got.bytes) != "abcd" || q.unsent != 0 {
+		t.Errorf("the batch holds %q, and %d bytes are unsent", got.bytes, q.unsent)
+	}
+}
+
+func TestALowRankIsSlowedButNotStarved(t *testing.T) {
+	q := newQueue()
+	low := enqueue(q, string(make([]byte, 20_000)), 0, 0)
+	high := enqueue(q, string(make([]byte, 1<<20)), 1, 0)
+	for range 2 * fairTurn {
+		q.next(starvingAfter/2, 1000)
+	}
+	if low.offset != 0 {
+		t.Errorf("the low rank got %d bytes before it was starving", low.offset)
+	}
+	for range 2 * fairTurn {
+		q.next(2*starvingAfter, 1000)
+	}
+	if low.offset == 0 || low.offset > high.offset/10 {
+		t.Errorf("the low rank got %d bytes, and the high %d", low.offset, high.offset)
+	}
+}
+
+func TestAFileQueuedTwiceIsAskedAboutTheSecondTime(t *testing.T) {
+	q, text := newQueue(), string(make([]byte, worthAsking))
+	enqueue(q, text, 0, 0)
+	enqueue(q, text, 0, 1)
+	b := q.next(0, maxBatch)
+	if len(b.bytes) != len(text) || !slices.ContainsFunc(b.Records, func(r record) bool { return r.Offer.Ask }) {
+		t.Errorf("the batch has %d bytes, and records %+v", len(b.bytes), b.Records)
+	}
+}
+
+func TestARefusedParcelTriesEachGateway(t *testing.T) {
+	q := newQueue()
+	parcel := enqueue(q, "rows", 0, 0)
+	for _, want := range []bool{true, true, false} {
+		if q.hear(answer{Transfer: parcel.id, Verdict: full}, 3) != want {
+			t.Fatalf("after %d refusals, moving on was %v", parcel.refusals, !want)
+		}
+	}
+	if err := <-parcel.result; err != store.ErrFull {
+		t.Errorf("the parcel ended with %v", err)
+	}
+}
+
+// FuzzBatches feeds a receiver what a broken sender might. Whatever it then holds must be sound.
+func FuzzBatches(f *testing.F) {
+	q := newQueue()
+	first := enqueue(q, string(make([]byte, 300)), 0, 0)
+	enqueue(q, "rows", 0, 1)
+	var seed []byte
+	for !q.empty() {
+		b := q.next(0, 200)
+		seed = append(seed, frame(b, b.bytes)...)
+		if f.Add(slices.Clone(seed)); first.offset > 200 {
+			q.withdraw(first)
+		}
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		s, err := store.Open(t.TempDir())
+		must(t, err)
+		d := newDepot("b", s, func(p Parcel) {
+			if err := s.Verify(p.Hash); err != nil {
+				t.Error(err)
+			}
+		})
+		defer d.close()
+		u := d.unpacker(func(answer) {})
+		defer u.close()
+		for in := bufio.NewReader(bytes.NewReader(raw)); ; {
+			if b, err := readBatch(in); err != nil || u.apply(b) != nil {
+				return
+			}
+		}
+	})
+}
+
+// FuzzReplies feeds a sender what a broken receiver might. It must go on sending.
+func FuzzReplies(f *testing.F) {
+	var seed []byte
+	for i := range stamp(5) {
+		r := reply{Report: &report{At: i * 1e8, Echo: i * 1e8, Pinged: true, Received: int64(i) * 1000}, Answers: []answer{{Transfer: 1, Verdict: verdict(i + 2), Offset: 9}}}
+		seed = append(seed, frame(r, nil)...)
+		f.Add(slices.Clone(seed))
+	}
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		q, p := newQueue(), newPacer()
+		enqueue(q, string(make([]byte, 30_000)), 0, 0)
+		p.restart(0, 1e8)
+		in := bufio.NewReader(bytes.NewReader(raw))
+		for now := stamp(1e8); ; now += 1e8 {
+			var r reply
+			if readMessage(in, &r) != nil {
+				return
+			}
+			if r.Report != nil {
+				p.hear(now, *r.Report)
+			}
+			for _, a := range r.Answers {
+				q.hear(a, 1)
+			}
+			weight := p.batchWeight()
+			if !(p.pace >= leastRate) || weight < leastBatch || weight > maxBatch || p.lanes() < leastLanes || q.unsent < 0 {
+				t.Fatalf("pace %v, batch %d, lanes %d, unsent %d", p.pace, weight, p.lanes(), q.unsent)
+			}
+			p.path.setResting(now, false)
+			p.spend(now, q.next(now, weight).weight())
+		}
+	})
+}
