@@ -16,7 +16,9 @@ const (
 	targetDelay = 8 * time.Millisecond
 	targetBytes = 1500
 
-	rampGain = 2.5 // each round trip, while the rate is unknown
+	rampGain      = 2.5                   // each round trip, while the rate is unknown
+	leastRampStep = 60 * time.Millisecond // or a near link would overshoot before a sample is in
+	leastDip      = 150 * time.Millisecond
 	// When the queue runs dry, the pace goes this much over the rate, and twice as
 	// much with each further round trip.
 	firstStep = 0.05
@@ -98,14 +100,14 @@ func (p *pacer) hear(now stamp, r report) {
 		return
 	}
 	// A dip is believed only once it has lasted a round trip.
-	if long, ok := p.path.sample(p.lag()); ok && p.known && s.flow < 0.85*p.rate {
+	if long, ok := p.path.sample(max(p.lag(), leastDip)); ok && p.known && s.flow < 0.85*p.rate {
 		s.flow = max(s.flow, min(long.flow, p.rate))
 	}
 	p.last = s
 	p.learn(now, s, elapsed)
 	p.path.recalibrate(now, p.target(), p.rate, p.inFlight() > p.window())
 	// Rising smoothly overshoots about half as far as rising in steps.
-	smooth := p.pace * math.Pow(rampGain, float64(elapsed)/float64(p.roundTrip()))
+	smooth := p.pace * math.Pow(rampGain, float64(elapsed)/float64(max(p.roundTrip(), leastRampStep)))
 	p.pace = max(leastRate, min(p.rate*p.gain(now), max(smooth, p.rate)))
 }
 
