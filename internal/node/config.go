@@ -47,6 +47,9 @@ type Config struct {
 	Slots int `json:"slots,omitempty"`
 	// Memory is for all tasks together. The default is 2 GiB a slot.
 	Memory Bytes `json:"memory,omitempty"`
+	// LinkCaps bound, by the other site's name, the Mbit/s of job data that this
+	// site sends it. Any gateway may carry any link, so give them all the same.
+	LinkCaps map[piece.Site]float64 `json:"link_caps_mbps,omitempty"`
 	// AdminTokenHash admits the cluster's first administrator.
 	AdminTokenHash string `json:"admin_token_hash,omitempty"`
 	// Peers are some nodes to start from. The node learns the rest, and remembers them.
@@ -136,6 +139,11 @@ func (c *Config) Check() error {
 	if least := Bytes(c.Slots) * leastMemory; c.Memory != 0 && c.Memory < least {
 		problems = append(problems, fmt.Errorf("memory: %s is too little for %d slots: give at least %s, or fewer slots",
 			humanize.IBytes(uint64(c.Memory)), c.Slots, humanize.IBytes(uint64(least))))
+	}
+	for to, mbps := range c.LinkCaps {
+		if mbps <= 0 {
+			problems = append(problems, fmt.Errorf("link_caps_mbps.%s: %g would stop the link: give a positive rate, or remove it for no cap", to, mbps))
+		}
 	}
 	for i, peer := range c.Peers {
 		problems = append(problems, peer.check(fmt.Sprintf("peers[%d].", i)))

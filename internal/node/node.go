@@ -58,6 +58,9 @@ func Run(ctx context.Context, c Config) error {
 
 	store.Serve(m, files)
 	worker := site.NewWorker(m, files, pool, c.Slots)
+	for to, mbps := range c.LinkCaps {
+		worker.Carrier().Cap(to, mbps*1e6/8)
+	}
 	head := site.NewHead(m, book, pool)
 	office := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: head.Ended, Post: head.Post})
 	desk, err := membership.Open(membership.Config{

@@ -69,13 +69,14 @@ type Carrier struct {
 
 	mu    sync.Mutex
 	links map[piece.Site]*link
+	caps  map[piece.Site]float64
 }
 
 // New starts to receive. It calls arrived, concurrently, for each parcel that
 // is verified and held here, before the sender learns of it. A broken connection
 // can make a parcel arrive twice.
 func New(m *mesh.Mesh, s *store.Store, arrived func(Parcel)) *Carrier {
-	c := &Carrier{mesh: m, store: s, links: map[piece.Site]*link{}}
+	c := &Carrier{mesh: m, store: s, links: map[piece.Site]*link{}, caps: map[piece.Site]float64{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	r, listener := newReceiver(m.Self().Site(), s, arrived), m.Listen(service)
 	c.wg.Go(func() { r.serve(c.ctx, listener) })
@@ -132,7 +133,7 @@ func (c *Carrier) send(ctx context.Context, p Parcel) error {
 }
 
 // Open connects a link ahead of its first parcel, and keeps Down and RTT up to
-// date from then on, for about 3 kbit/s. Any other use of a link opens it too.
+// date from then on, for about 3 kbit/s. Send, Probe and Seed open it too.
 func (c *Carrier) Open(to piece.Site) { c.link(to) }
 
 // Probe measures a link's rate, by filling it until a queue just begins to
@@ -150,8 +151,13 @@ func (c *Carrier) Seed(to piece.Site, known LinkStats) {
 
 // Cap keeps a link's parcels under so many bytes a second. 0 lifts the cap.
 func (c *Carrier) Cap(to piece.Site, rate float64) {
-	l := c.link(to)
-	l.do(func() { l.pacer.limit = rate })
+	c.mu.Lock()
+	c.caps[to] = rate
+	l := c.links[to]
+	c.mu.Unlock()
+	if l != nil {
+		l.do(func() { l.pacer.limit = rate })
+	}
 }
 
 // Stats describes the open links.
@@ -170,6 +176,7 @@ func (c *Carrier) link(to piece.Site) *link {
 	defer c.mu.Unlock()
 	if c.links[to] == nil {
 		l := newLink(c.ctx, c.mesh, to)
+		l.pacer.limit = c.caps[to]
 		if c.links[to] = l; c.ctx.Err() == nil {
 			c.wg.Go(l.run)
 		}
