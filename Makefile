@@ -3,10 +3,13 @@
 # Many tests start a cluster of processes, so fewer run at once than there are cores.
 AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 
-.PHONY: build test lint clean
+.PHONY: build demo test lint clean
 
 build:
 	go build -o bin/braid ./cmd/braid
+
+demo: build
+	bin/braid demo
 
 # -count=1, because the test cache cannot see what goes into the binary that clusters run.
 test: lint

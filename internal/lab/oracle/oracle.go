@@ -18,12 +18,13 @@ import (
 // Floats may differ by these shares of the value and of the column's largest value.
 const ofValue, ofColumn = 1e-9, 1e-13
 
-// Write saves a query's rows, in the format that the path's suffix names.
-func Write(path, sql string) error {
+// Write saves a query's rows, in the format that the path's suffix names. The
+// statements of setup run first.
+func Write(path, sql string, setup ...string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	db, err := duck.Open(fmt.Sprintf("SET TimeZone = 'UTC'; COPY (%s) TO %s", sql, duck.Quote(path)))
+	db, err := duck.Open(fmt.Sprintf("SET TimeZone = 'UTC'; %s; COPY (%s) TO %s", strings.Join(setup, ";"), sql, duck.Quote(path)))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}

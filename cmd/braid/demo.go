@@ -1,0 +1,155 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+	"braid/internal/lab/cluster"
+	"braid/internal/lab/freight"
+	"braid/internal/lab/network"
+	"braid/internal/lab/oracle"
+	"braid/internal/lab/scenario"
+)
+
+func init() { verbs = append(verbs, demoVerb) }
+
+func demoVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "demo",
+		Short: "Run three jobs on a small seven-site cluster on this machine",
+		Long: `Start a small Tallowmere Freight on this machine, with seven sites and generated
+data. Run a route rollup, a fraud join and an inventory count, check each against
+single-machine DuckDB, and show where its merge ran. Nothing is left behind.
+
+As root, the links between the sites have real limits and delays.`,
+		Args: cobra.NoArgs,
+	}
+	rows := cmd.Flags().Int("rows", 150_000, "the rows of each table, for each node")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return runDemo(cmd.Context(), *rows) }
+	return cmd
+}
+
+var demoSites = []scenario.Site{
+	{Name: "hamburg", Nodes: 4}, {Name: "chicago", Nodes: 3}, {Name: "osaka", Nodes: 2}, {Name: "mumbai", Nodes: 2},
+	{Name: "santiago", Nodes: 1}, {Name: "lagos", Nodes: 1}, {Name: "sydney", Nodes: 1},
+}
+
+// demoLinks are a fortieth of the real ones, to suit the small data.
+func demoLinks() []scenario.Link {
+	links, draw := scenario.FullMesh(demoSites, 0, 0), rand.New(rand.NewPCG(1, 4))
+	for i := range links {
+		links[i].Mbps, links[i].RTTms = []float64{1, 4, 10, 25, 50}[draw.IntN(5)], float64(30+draw.IntN(220))
+	}
+	return links
+}
+
+// A demo is a loaded cluster, and a session at its first site.
+type demo struct {
+	*cluster.Cluster
+	data    []scenario.Folder
+	session session
+}
+
+func runDemo(ctx context.Context, rows int) (err error) {
+	var d demo
+	if d.Cluster, err = startDemoCluster(ctx); err != nil {
+		return err
+	}
+	defer d.Close()
+	if err := d.load(ctx, rows); err != nil {
+		return err
+	}
+	if d.session.Client, err = d.Client(demoSites[0].Name); err != nil {
+		return err
+	}
+	defer d.session.Close()
+	for _, job := range []scenario.Job{freight.RouteRollup, freight.FraudJoin, freight.InventoryCount} {
+		if err := d.run(ctx, job); err != nil {
+			return fmt.Errorf("%s: %w", job.Name, err)
+		}
+	}
+	fmt.Println("\nAll three answers are right.\nnext: docs/lab.md shows how to keep a cluster up, and how to break it")
+	return nil
+}
+
+func startDemoCluster(ctx context.Context) (*cluster.Cluster, error) {
+	program, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	fmt.Println("Starting Tallowmere Freight: seven sites, and a process for each node.")
+	config := cluster.Config{Sites: demoSites, Links: demoLinks(), Program: program}
+	c, err := cluster.Start(ctx, config)
+	if errors.Is(err, network.ErrNotPermitted) {
+		fmt.Printf("The links are unshaped, with no limits or delays, because %v.\n", err)
+		config.Links = nil
+		return cluster.Start(ctx, config)
+	} else if err == nil {
+		fmt.Println("The links carry 1 to 50 Mbps, with round trips of 30 to 250 ms.")
+	}
+	return c, err
+}
+
+func (d *demo) load(ctx context.Context, rows int) (err error) {
+	fmt.Print("Generating the day's logs, and loading each site's at that site.\n\n")
+	night := &scenario.Scenario{Dir: d.Dir(), Sites: demoSites}
+	if err := freight.Write(night, 1, rows); err != nil {
+		return err
+	}
+	if d.data, err = night.Data(); err != nil {
+		return err
+	}
+	if err := d.Load(ctx, d.data); err != nil {
+		return err
+	}
+	tables, err := d.Braid(ctx, demoSites[0].Name, "tables")
+	fmt.Print(tables)
+	return err
+}
+
+func (d *demo) run(ctx context.Context, spec scenario.Job) error {
+	fmt.Printf("\n== %s\n%s\n\n", spec.Name, spec.SQL)
+	began := time.Now()
+	job, err := d.session.Submit(ctx, &api.SubmitRequest{Name: spec.Name, Sql: spec.SQL})
+	if err != nil {
+		return err
+	}
+	if job, err = d.session.follow(ctx, job.Id); err != nil {
+		return err
+	}
+	if err := outcome(job); err != nil {
+		return err
+	}
+	took := time.Since(began).Round(100 * time.Millisecond)
+	explanation, err := d.session.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Job{Job: job.Id}})
+	if err != nil {
+		return err
+	}
+	for i, stage := range explanation.GetRun().GetStages() {
+		if stage.GroupCount > 0 {
+			fmt.Printf("stage %d: %s; its merge ran here:\n%s\n", i+1, stage.Title, explainSites(stage))
+		}
+	}
+	dir := filepath.Join(d.Dir(), "results", spec.Name)
+	output, err := d.session.Get(ctx, job.Id, dir)
+	if err != nil {
+		return err
+	}
+	if err := oracle.Check(d.data, spec.SQL, dir, oracle.AnyOrder); err != nil {
+		return err
+	}
+	var rows int64
+	for _, part := range output.Parts {
+		rows += part.Rows
+	}
+	fmt.Printf("Finished in %v. Its %s are stored at two sites, and equal single-machine DuckDB's.\n", took, count(rows, "row"))
+	return nil
+}
