@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"node"},
 	{"web", "pgwire"},
 	{"service"},
-	{"driver", "site", "keep", "wan", "load"},
+	{"driver", "site", "keep", "wan", "load", "auth"},
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel"},
 	{"mesh", "pki"},

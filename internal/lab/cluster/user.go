@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/client"
+	"braid/internal/ledger"
 	"braid/internal/piece"
 )
 
@@ -24,7 +25,7 @@ const (
 func probe(ctx context.Context, c *client.Client) error {
 	ctx, cancel := context.WithTimeout(ctx, probeLimit)
 	defer cancel()
-	_, err := c.Status(ctx, "the-lab-asks-for-no-such-job")
+	_, err := c.Status(ctx, string(ledger.IDOf("", "")))
 	if connect.CodeOf(err) == connect.CodeNotFound {
 		return nil
 	}
