@@ -8,6 +8,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"braid/internal/crash"
 	"braid/internal/job"
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -132,7 +133,9 @@ func (a *attempt) publish(manifest piece.Manifest, status job.Status) {
 	defer cancel()
 	story, err := cbor.Marshal(status)
 	if err == nil {
+		crash.BeforePublish.Reach()
 		_, err = a.term.Ledger.Publish(ctx, a.record.Attempt, a.record.Epoch, manifest, story)
+		crash.Published.Reach()
 	}
 	if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
 		slog.Warn("publish a job; will try again", "job", a.record.ID, "err", err)

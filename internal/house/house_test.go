@@ -23,6 +23,7 @@ var layers = [][]string{
 	{"node"},
 	{"web", "pgwire"},
 	{"service"},
+	{"membership"},
 	{"driver", "site", "keep", "wan", "load", "auth"},
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel"},

@@ -16,6 +16,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/api"
+	"braid/internal/crash"
 	"braid/internal/piece"
 	"braid/internal/store"
 )
@@ -52,6 +53,7 @@ func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api
 	}
 	hold := store.Hold{Owner: piece.Owner(head.Load.Id), File: file, Durable: true}
 	nodes, err := s.deal(ctx, hold, uint32(head.Index), spool)
+	crash.SplitStored.Reach()
 	return &api.PutSplitResponse{Nodes: each(nodes, text)}, err
 }
 

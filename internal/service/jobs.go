@@ -11,6 +11,7 @@ import (
 
 	"braid/api"
 	"braid/internal/auth"
+	"braid/internal/crash"
 	"braid/internal/ledger"
 )
 
@@ -91,6 +92,7 @@ func (s *Service) change(ctx context.Context, act string, req *api.ChangeRequest
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	after, err := write(ctx, before)
+	crash.JobChanged.Reach()
 	if errors.Is(err, ledger.ErrFinished) {
 		return &api.Change{Job: jobOf(after)}, nil
 	}

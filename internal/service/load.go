@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/api"
+	"braid/internal/crash"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -36,6 +37,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err
 	}
+	crash.LoadBegun.Reach()
 	return &api.BeginLoadResponse{
 		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site},
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
@@ -77,7 +79,9 @@ func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(len(sources)+len(splits))*patiencePerEntry)
 	defer cancel()
 	begun := ledger.Loading{ID: piece.Owner(req.Load.Id), Table: req.Load.Table, Site: s.site, Sources: sources}
+	crash.LoadConfirmed.Reach()
 	_, err = s.Ledger.CommitLoad(ctx, begun, columns, splits)
+	crash.LoadCommitted.Reach()
 	return new(api.Done), err
 }
 

@@ -13,6 +13,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/api"
+	"braid/internal/crash"
 	"braid/internal/ledger"
 	"braid/internal/piece"
 	"braid/internal/store"
@@ -85,7 +86,10 @@ type chunker struct {
 	stream *connect.ServerStream[api.Chunk]
 }
 
-func (c chunker) Write(p []byte) (int, error) { return len(p), c.stream.Send(&api.Chunk{Data: p}) }
+func (c chunker) Write(p []byte) (int, error) {
+	defer crash.PartHalfRead.Reach()
+	return len(p), c.stream.Send(&api.Chunk{Data: p})
+}
 
 // CopyPart writes a part from whichever holders answer. The reader checks its hash.
 func (s *Service) CopyPart(ctx context.Context, req *api.ReadPartRequest, to io.Writer) error {

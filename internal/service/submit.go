@@ -9,6 +9,7 @@ import (
 
 	"braid/api"
 	"braid/internal/auth"
+	"braid/internal/crash"
 	"braid/internal/driver"
 	"braid/internal/job"
 	"braid/internal/kernel"
@@ -49,6 +50,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 	}
 	spec.Tables = query.names
 	j, err := s.Ledger.Submit(ctx, spec, s.driverSite(), query.tables, !slices.ContainsFunc(query.tables, needsSeals))
+	crash.JobSubmitted.Reach()
 	return jobOf(j), err
 }
 

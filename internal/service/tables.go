@@ -8,6 +8,7 @@ import (
 
 	"braid/api"
 	"braid/internal/auth"
+	"braid/internal/crash"
 	"braid/internal/ledger"
 	"braid/internal/piece"
 )
@@ -91,6 +92,7 @@ func checkPartition(partition string) error {
 
 // Drop removes an output, a table or a table's partition.
 func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, error) {
+	defer crash.Dropped.Reach()
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	if req.GetTable() == "" {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"braid/internal/crash"
 	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -67,6 +68,7 @@ func (t *term) judge(owner piece.Owner) ledger.Life {
 		return ledger.Unknown
 	}
 	if fate.Life > ledger.Alive {
+		crash.OwnerJudged.Reach()
 		t.with(func(l *lead.Lead) { l.Release(owner, fate.Keeps) })
 	}
 	return fate.Life

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/crash"
 	"braid/internal/kernel"
 	"braid/internal/lead"
 	"braid/internal/piece"
@@ -33,6 +34,7 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 		err = w.store.Fetch(ctx, w.mesh, store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: true}, t.Inputs[0].From)
 	case lead.Confirm:
 		err = w.confirm(t)
+		crash.PartsConfirmed.Reach()
 	default:
 		err = w.compute(ctx, t)
 	}

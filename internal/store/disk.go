@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"braid/internal/crash"
 	"braid/internal/piece"
 )
 
@@ -116,6 +117,7 @@ func (s *Store) TempDir() (string, error) {
 // keep makes the hold survive a power cut: first the bytes, then their name.
 // The caller has the file's lock.
 func (s *Store) keep(h Hold) error {
+	crash.FileUnsynced.Reach()
 	if err := syncPaths(s.path(h.Hash)); err != nil {
 		return err
 	}

@@ -25,6 +25,7 @@ import (
 	"strings"
 	"sync"
 
+	"braid/internal/crash"
 	"braid/internal/piece"
 )
 
@@ -123,6 +124,7 @@ func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
 			unlock := s.lock(h.Hash)
 			errs = append(errs, s.end(owner, h.Hash))
 			unlock()
+			crash.HalfReleased.Reach()
 		}
 	}
 	if err := errors.Join(errs...); err != nil {

@@ -1,0 +1,25 @@
+package crash
+
+// The steps of loading, publishing and deleting, each in order.
+const (
+	LoadBegun      Point = "load-begun"      // the ledger has the load, and the client has not heard
+	FileUnsynced   Point = "file-unsynced"   // a durable file is written, and neither synced nor kept
+	SplitStored    Point = "split-stored"    // on its nodes, and the client has not heard
+	LoadConfirmed  Point = "load-confirmed"  // every split is there, and the commit is not written
+	LoadCommitted  Point = "load-committed"  // and the client has not heard
+	JobSubmitted   Point = "job-submitted"   // and the client has not heard
+	JobChanged     Point = "job-changed"     // cancelled or retried, and the client has not heard
+	PartsConfirmed Point = "parts-confirmed" // a node has vouched for its parts, and its lead has not heard
+	BeforePublish  Point = "before-publish"  // two sites have confirmed, and the ledger has not been asked
+	Published      Point = "published"       // and the driver has told no site
+	PartHalfRead   Point = "part-half-read"  // a client has some of a part
+	Dropped        Point = "dropped"         // and the client has not heard
+	OwnerJudged    Point = "owner-judged"    // the lead knows that an owner is dead, and no node does
+	HalfReleased   Point = "half-released"   // a node has deleted some of an owner's files
+)
+
+// Points lists them all.
+var Points = []Point{
+	LoadBegun, FileUnsynced, SplitStored, LoadConfirmed, LoadCommitted, JobSubmitted, JobChanged,
+	PartsConfirmed, BeforePublish, Published, PartHalfRead, Dropped, OwnerJudged, HalfReleased,
+}

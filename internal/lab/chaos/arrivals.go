@@ -1,0 +1,110 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"time"
+
+	"braid/api"
+	"braid/internal/lab/cluster"
+	"braid/internal/lab/oracle"
+	"braid/internal/lab/scenario"
+	"braid/internal/piece"
+)
+
+// The table arrivals changes all through a run: batches are loaded as
+// partitions, and dropped again. A batch's rows are numbered from 0.
+const (
+	arrivalsSQL = "SELECT batch, count(*) AS n, sum(serial) AS total FROM arrivals GROUP BY batch"
+	batchFiles  = 3
+	// Each file is too large to share a split with another.
+	fileRows    = 80_000
+	batchRows   = batchFiles * fileRows
+	batchesKept = 3
+)
+
+// A life is when a batch's load and drop began and were acknowledged.
+type life struct{ loading, loaded, dropping, dropped float64 }
+
+type arrivals struct {
+	mu    sync.Mutex
+	lives []life // by batch
+}
+
+func (r *run) mark(batch int, when func(*life) *float64) {
+	r.arrivals.mu.Lock()
+	defer r.arrivals.mu.Unlock()
+	if never := math.Inf(1); batch == len(r.arrivals.lives) {
+		r.arrivals.lives = append(r.arrivals.lives, life{never, never, never, never})
+	}
+	*when(&r.arrivals.lives[batch]) = r.now()
+}
+
+// turnOver loads a batch, and drops an old one. Batch 0 stays, so that the table does.
+func (r *run) turnOver(ctx context.Context, batch int) error {
+	if err := r.arrive(ctx, r.holders[batch%len(r.holders)].Name, batch); err != nil || batch <= batchesKept {
+		return err
+	}
+	old := batch - batchesKept
+	r.mark(old, func(l *life) *float64 { return &l.dropping })
+	err := r.remove(ctx, "loader", &api.DropRequest{Subject: &api.DropRequest_Table{Table: "arrivals"}, Partition: fmt.Sprint("batch=", old)})
+	if err == nil {
+		r.mark(old, func(l *life) *float64 { return &l.dropped })
+	}
+	return err
+}
+
+// arrive repeats a batch's load until it works, as a cron job would.
+func (r *run) arrive(ctx context.Context, site piece.Site, batch int) error {
+	dir := filepath.Join(r.cluster.Dir(), "arrivals", fmt.Sprint("batch=", batch))
+	defer os.RemoveAll(dir)
+	for i := range batchFiles {
+		rows := fmt.Sprintf("SELECT range AS serial, hash(range, %d) AS padding FROM range(%d, %d)", batch, i*fileRows, (i+1)*fileRows)
+		if err := oracle.Write(filepath.Join(dir, fmt.Sprint(i, ".parquet")), rows); err != nil {
+			return err
+		}
+	}
+	r.mark(batch, func(l *life) *float64 { return &l.loading })
+	for {
+		began := r.now()
+		printed, err := r.cluster.Braid(ctx, site, "load", "arrivals", dir)
+		r.note(Entry{Began: began, Who: "loader", What: "load", Site: string(site), Sent: filepath.Base(dir), Got: printed, Error: text(err)})
+		if err == nil {
+			r.mark(batch, func(l *life) *float64 { return &l.loaded })
+		}
+		if !cluster.Sleep(ctx, time.Second) || err == nil {
+			return err
+		}
+	}
+}
+
+// checkArrivals demands whole batches, and a set of them that the table could
+// have had between the job's submission and its end.
+func (r *run) checkArrivals(q *question, dir string) error {
+	parts, _ := filepath.Glob(filepath.Join(dir, "*.parquet"))
+	rows, err := oracle.Ask([]scenario.Folder{{Table: "output", Files: parts}}, "SELECT batch, n, total::BIGINT FROM output")
+	if err != nil {
+		return err
+	}
+	r.note(Entry{Began: r.now(), Who: q.job.Name, What: "rows", Sent: q.job.Id, Got: rows})
+	times := map[string]int{}
+	for _, row := range rows {
+		if times[row[0]]++; row[1] != strconv.Itoa(batchRows) || row[2] != strconv.Itoa(batchRows*(batchRows-1)/2) || times[row[0]] > 1 {
+			return fmt.Errorf("batch %s is not there exactly once: %v", row[0], rows)
+		}
+	}
+	r.arrivals.mu.Lock()
+	defer r.arrivals.mu.Unlock()
+	for batch, l := range r.arrivals.lives {
+		seen := times[strconv.Itoa(batch)] > 0
+		if !seen && l.loaded < q.asked && l.dropping > q.ended || seen && (l.loading > q.ended || l.dropped < q.asked) {
+			return fmt.Errorf("for a job from %.3f to %.3f s, batch %d with the life %+v is seen: %t", q.asked, q.ended, batch, l, seen)
+		}
+	}
+	return nil
+}
