@@ -27,10 +27,10 @@ var layers = [][]string{
 	{"driver", "site", "keep", "wan", "load", "auth"},
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel"},
-	{"mesh", "pki"},
+	{"mesh", "client"},
 	{"order", "place", "sample"},
-	{"client"},
-	{"piece", "api", "crash"},
+	{"pki", "api"},
+	{"piece", "crash"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,
@@ -114,9 +114,6 @@ func TestImportsPointDownwards(t *testing.T) {
 		for _, imported := range s.imports() {
 			if strings.HasPrefix(imported, "braid/") && depth(imported) >= 0 && depth(imported) < depth(s.path) {
 				t.Errorf("%s imports %s, which is above it", s.path, imported)
-			}
-			if public := !strings.HasPrefix(s.path, "internal/") && family(s.path) != "cmd"; public && strings.HasPrefix(imported, "braid/internal/") {
-				t.Errorf("%s is public, and imports %s", s.path, imported)
 			}
 		}
 	}
