@@ -59,9 +59,6 @@ type pacer struct {
 	earlier  int64 // delivered in earlier sessions
 }
 
-// unpaced is for comparison only.
-var unpaced bool
-
 func newPacer() *pacer { return &pacer{rate: firstRate, pace: firstRate} }
 
 // restart begins a session, whose receiver has a clock of its own.
@@ -233,8 +230,6 @@ func (p *pacer) wait(now stamp) time.Duration {
 	p.credit = min(p.credit+p.speed()*(now-p.creditAt).Seconds(), max(burst, p.speed()*lateness.Seconds()))
 	p.creditAt = now
 	switch {
-	case unpaced:
-		return 0
 	case p.inFlight() >= p.window(), p.inFlight()+p.path.latest.Waiting >= maxUnapplied:
 		return p.tick()
 	case p.credit < 0:

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -28,11 +27,6 @@ import (
 //	go test ./internal/wan -run - -bench Link -benchtime 1x
 
 var trace = flag.Bool("trace", false, "print a shaped link's state five times a second")
-
-func init() {
-	flag.Func("cc", "the lanes' congestion controls", func(s string) error { controls = strings.Split(s, ","); return nil })
-	flag.BoolVar(&unpaced, "unpaced", false, "leave the pace to the kernel")
-}
 
 type shape struct{ mbps, rttMs float64 }
 

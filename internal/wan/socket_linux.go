@@ -14,14 +14,12 @@ import (
 // unsentLimit is how much may wait in a lane's socket, where nothing can overtake it.
 const unsentLimit = 16 << 10
 
-var controls = []string{"bbr", "reno"}
-
 // tuneLane alternates two kinds of congestion control, since each stalls where
 // the other does not: BBR stops for two round trips every ten seconds, and Reno
 // is slow after a pause or a loss. The pacer holds both below the link's rate.
 func tuneLane(conn net.Conn, index int) {
 	withSocket(conn, func(fd int) {
-		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, controls[index%len(controls)])
+		_ = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, []string{"bbr", "reno"}[index%2])
 		_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentLimit)
 	})
 }
