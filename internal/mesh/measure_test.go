@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net"
 	"os"
@@ -101,11 +100,7 @@ func startProcesses(b *testing.B, mbps float64, sizes ...int) *processes {
 	for i, size := range sizes {
 		sites = append(sites, scenario.Site{Name: piece.Site(rune('a' + i)), Nodes: size})
 	}
-	n, err := network.Start(sites, scenario.FullMesh(sites, mbps, 200))
-	if errors.Is(err, network.ErrNotPermitted) {
-		b.Skip(err)
-	}
-	b.Cleanup(check(n, err).Close)
+	n := shape(b, sites, mbps)
 	p := &processes{B: b, net: n, running: map[piece.Node]*exec.Cmd{}, said: map[[2]string]string{}}
 	for _, site := range sites {
 		for i := range site.Nodes {
