@@ -9,8 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"braid/internal/piece"
 )
 
@@ -35,7 +33,7 @@ var (
 
 // keepAlive clears away connections whose other end has vanished. It is only a
 // backstop, and slow so that idle connections cost a link next to nothing.
-var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 3}
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 30 * time.Second, Interval: 5 * time.Second, Count: 4}
 
 // A conn is a finished handshake with another node.
 type conn struct {
@@ -88,9 +86,6 @@ func (m *Mesh) newSocket(raw net.Conn) *socket {
 	context.AfterFunc(s.closed, func() { raw.Close() })
 	if tcp, ok := raw.(*net.TCPConn); ok {
 		_ = tcp.SetKeepAliveConfig(keepAlive) // fails only if it is closed already
-		if control, err := tcp.SyscallConn(); err == nil {
-			_ = control.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, 5000) })
-		}
 	}
 	return s
 }

@@ -246,7 +246,7 @@ func (m *Mesh) sweep() (detours bool) {
 		} else if r.needlessAt.IsZero() {
 			r.needlessAt = time.Now()
 		}
-		if !r.needlessAt.IsZero() && time.Since(r.needlessAt) > healedFor {
+		if r.sound && !sound || !r.needlessAt.IsZero() && time.Since(r.needlessAt) > healedFor {
 			c.socket.abort()
 		}
 		r.sound = sound
