@@ -5,7 +5,10 @@
 // at another node; every other code is the request's.
 package api
 
-import "strings"
+import (
+	"strings"
+	"time"
+)
 
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.76.0 generate
 
@@ -19,3 +22,6 @@ func (s State) Word() string { return strings.ToLower(s.String()) }
 func (s State) Ended() bool {
 	return s == State_FINISHED || s == State_FAILED || s == State_CANCELLED
 }
+
+// RenewEvery is how often a loader calls RenewLoad.
+const RenewEvery = 5 * time.Second

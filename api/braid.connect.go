@@ -69,8 +69,14 @@ const (
 	BraidPutSplitProcedure = "/braid.v1.Braid/PutSplit"
 	// BraidCommitLoadProcedure is the fully-qualified name of the Braid's CommitLoad RPC.
 	BraidCommitLoadProcedure = "/braid.v1.Braid/CommitLoad"
+	// BraidRenewLoadProcedure is the fully-qualified name of the Braid's RenewLoad RPC.
+	BraidRenewLoadProcedure = "/braid.v1.Braid/RenewLoad"
 	// BraidAbortLoadProcedure is the fully-qualified name of the Braid's AbortLoad RPC.
 	BraidAbortLoadProcedure = "/braid.v1.Braid/AbortLoad"
+	// BraidKeepProcedure is the fully-qualified name of the Braid's Keep RPC.
+	BraidKeepProcedure = "/braid.v1.Braid/Keep"
+	// BraidBackupProcedure is the fully-qualified name of the Braid's Backup RPC.
+	BraidBackupProcedure = "/braid.v1.Braid/Backup"
 	// BraidUsersProcedure is the fully-qualified name of the Braid's Users RPC.
 	BraidUsersProcedure = "/braid.v1.Braid/Users"
 	// BraidSetUserProcedure is the fully-qualified name of the Braid's SetUser RPC.
@@ -123,8 +129,14 @@ type BraidClient interface {
 	PutSplit(context.Context) (*connect.ClientStreamForClientSimple[PutSplitRequest, PutSplitResponse], error)
 	// CommitLoad adds all of a load's splits to the table, or none.
 	CommitLoad(context.Context, *CommitLoadRequest) (*Done, error)
+	// RenewLoad keeps a load open. Call it every 5 s, until the load ends.
+	RenewLoad(context.Context, *Load) (*Done, error)
 	// AbortLoad gives up a load that was not committed, and frees its splits.
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
+	// Keep gives the policy in force, after changing the times that are set.
+	Keep(context.Context, *Policy) (*Policy, error)
+	// Backup sends a copy of the ledger.
+	Backup(context.Context, *BackupRequest) (*connect.ServerStreamForClient[Chunk], error)
 	// Users lists the users, without their tokens.
 	Users(context.Context, *UsersRequest) (*UsersResponse, error)
 	// SetUser adds a user, or replaces a user's token and roles.
@@ -254,10 +266,28 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("CommitLoad")),
 			connect.WithClientOptions(opts...),
 		),
+		renewLoad: connect.NewClient[Load, Done](
+			httpClient,
+			baseURL+BraidRenewLoadProcedure,
+			connect.WithSchema(braidMethods.ByName("RenewLoad")),
+			connect.WithClientOptions(opts...),
+		),
 		abortLoad: connect.NewClient[AbortLoadRequest, Done](
 			httpClient,
 			baseURL+BraidAbortLoadProcedure,
 			connect.WithSchema(braidMethods.ByName("AbortLoad")),
+			connect.WithClientOptions(opts...),
+		),
+		keep: connect.NewClient[Policy, Policy](
+			httpClient,
+			baseURL+BraidKeepProcedure,
+			connect.WithSchema(braidMethods.ByName("Keep")),
+			connect.WithClientOptions(opts...),
+		),
+		backup: connect.NewClient[BackupRequest, Chunk](
+			httpClient,
+			baseURL+BraidBackupProcedure,
+			connect.WithSchema(braidMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
 		users: connect.NewClient[UsersRequest, UsersResponse](
@@ -324,7 +354,10 @@ type braidClient struct {
 	beginLoad  *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit   *connect.Client[PutSplitRequest, PutSplitResponse]
 	commitLoad *connect.Client[CommitLoadRequest, Done]
+	renewLoad  *connect.Client[Load, Done]
 	abortLoad  *connect.Client[AbortLoadRequest, Done]
+	keep       *connect.Client[Policy, Policy]
+	backup     *connect.Client[BackupRequest, Chunk]
 	users      *connect.Client[UsersRequest, UsersResponse]
 	setUser    *connect.Client[SetUserRequest, Done]
 	revokeUser *connect.Client[RevokeUserRequest, Done]
@@ -471,6 +504,15 @@ func (c *braidClient) CommitLoad(ctx context.Context, req *CommitLoadRequest) (*
 	return nil, err
 }
 
+// RenewLoad calls braid.v1.Braid.RenewLoad.
+func (c *braidClient) RenewLoad(ctx context.Context, req *Load) (*Done, error) {
+	response, err := c.renewLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // AbortLoad calls braid.v1.Braid.AbortLoad.
 func (c *braidClient) AbortLoad(ctx context.Context, req *AbortLoadRequest) (*Done, error) {
 	response, err := c.abortLoad.CallUnary(ctx, connect.NewRequest(req))
@@ -478,6 +520,20 @@ func (c *braidClient) AbortLoad(ctx context.Context, req *AbortLoadRequest) (*Do
 		return response.Msg, err
 	}
 	return nil, err
+}
+
+// Keep calls braid.v1.Braid.Keep.
+func (c *braidClient) Keep(ctx context.Context, req *Policy) (*Policy, error) {
+	response, err := c.keep.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Backup calls braid.v1.Braid.Backup.
+func (c *braidClient) Backup(ctx context.Context, req *BackupRequest) (*connect.ServerStreamForClient[Chunk], error) {
+	return c.backup.CallServerStream(ctx, connect.NewRequest(req))
 }
 
 // Users calls braid.v1.Braid.Users.
@@ -579,8 +635,14 @@ type BraidHandler interface {
 	PutSplit(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error)
 	// CommitLoad adds all of a load's splits to the table, or none.
 	CommitLoad(context.Context, *CommitLoadRequest) (*Done, error)
+	// RenewLoad keeps a load open. Call it every 5 s, until the load ends.
+	RenewLoad(context.Context, *Load) (*Done, error)
 	// AbortLoad gives up a load that was not committed, and frees its splits.
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
+	// Keep gives the policy in force, after changing the times that are set.
+	Keep(context.Context, *Policy) (*Policy, error)
+	// Backup sends a copy of the ledger.
+	Backup(context.Context, *BackupRequest, *connect.ServerStream[Chunk]) error
 	// Users lists the users, without their tokens.
 	Users(context.Context, *UsersRequest) (*UsersResponse, error)
 	// SetUser adds a user, or replaces a user's token and roles.
@@ -706,10 +768,28 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("CommitLoad")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidRenewLoadHandler := connect.NewUnaryHandlerSimple(
+		BraidRenewLoadProcedure,
+		svc.RenewLoad,
+		connect.WithSchema(braidMethods.ByName("RenewLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidAbortLoadHandler := connect.NewUnaryHandlerSimple(
 		BraidAbortLoadProcedure,
 		svc.AbortLoad,
 		connect.WithSchema(braidMethods.ByName("AbortLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidKeepHandler := connect.NewUnaryHandlerSimple(
+		BraidKeepProcedure,
+		svc.Keep,
+		connect.WithSchema(braidMethods.ByName("Keep")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidBackupHandler := connect.NewServerStreamHandlerSimple(
+		BraidBackupProcedure,
+		svc.Backup,
+		connect.WithSchema(braidMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidUsersHandler := connect.NewUnaryHandlerSimple(
@@ -790,8 +870,14 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidPutSplitHandler.ServeHTTP(w, r)
 		case BraidCommitLoadProcedure:
 			braidCommitLoadHandler.ServeHTTP(w, r)
+		case BraidRenewLoadProcedure:
+			braidRenewLoadHandler.ServeHTTP(w, r)
 		case BraidAbortLoadProcedure:
 			braidAbortLoadHandler.ServeHTTP(w, r)
+		case BraidKeepProcedure:
+			braidKeepHandler.ServeHTTP(w, r)
+		case BraidBackupProcedure:
+			braidBackupHandler.ServeHTTP(w, r)
 		case BraidUsersProcedure:
 			braidUsersHandler.ServeHTTP(w, r)
 		case BraidSetUserProcedure:
@@ -883,8 +969,20 @@ func (UnimplementedBraidHandler) CommitLoad(context.Context, *CommitLoadRequest)
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.CommitLoad is not implemented"))
 }
 
+func (UnimplementedBraidHandler) RenewLoad(context.Context, *Load) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.RenewLoad is not implemented"))
+}
+
 func (UnimplementedBraidHandler) AbortLoad(context.Context, *AbortLoadRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.AbortLoad is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Keep(context.Context, *Policy) (*Policy, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Keep is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Backup(context.Context, *BackupRequest, *connect.ServerStream[Chunk]) error {
+	return connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Backup is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Users(context.Context, *UsersRequest) (*UsersResponse, error) {

@@ -3690,6 +3690,132 @@ func (x *RemoveRequest) GetForce() bool {
 	return false
 }
 
+// How long things are kept.
+type Policy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An output with a name, and one without, from its job's end.
+	Outputs *durationpb.Duration `protobuf:"bytes,1,opt,name=outputs,proto3" json:"outputs,omitempty"`
+	Unnamed *durationpb.Duration `protobuf:"bytes,2,opt,name=unnamed,proto3" json:"unnamed,omitempty"`
+	// An output whose name a newer one took.
+	Replaced *durationpb.Duration `protobuf:"bytes,3,opt,name=replaced,proto3" json:"replaced,omitempty"`
+	// The record of a job without an output, from its end.
+	History *durationpb.Duration `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	// How long a site may be out of reach before its copies are made again.
+	DarkSite *durationpb.Duration `protobuf:"bytes,5,opt,name=dark_site,json=darkSite,proto3" json:"dark_site,omitempty"`
+	// How long a load stays open without RenewLoad.
+	IdleLoad      *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_load,json=idleLoad,proto3" json:"idle_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Policy) Reset() {
+	*x = Policy{}
+	mi := &file_braid_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Policy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Policy) ProtoMessage() {}
+
+func (x *Policy) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Policy.ProtoReflect.Descriptor instead.
+func (*Policy) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *Policy) GetOutputs() *durationpb.Duration {
+	if x != nil {
+		return x.Outputs
+	}
+	return nil
+}
+
+func (x *Policy) GetUnnamed() *durationpb.Duration {
+	if x != nil {
+		return x.Unnamed
+	}
+	return nil
+}
+
+func (x *Policy) GetReplaced() *durationpb.Duration {
+	if x != nil {
+		return x.Replaced
+	}
+	return nil
+}
+
+func (x *Policy) GetHistory() *durationpb.Duration {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *Policy) GetDarkSite() *durationpb.Duration {
+	if x != nil {
+		return x.DarkSite
+	}
+	return nil
+}
+
+func (x *Policy) GetIdleLoad() *durationpb.Duration {
+	if x != nil {
+		return x.IdleLoad
+	}
+	return nil
+}
+
+type BackupRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupRequest) Reset() {
+	*x = BackupRequest{}
+	mi := &file_braid_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupRequest) ProtoMessage() {}
+
+func (x *BackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
+func (*BackupRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{58}
+}
+
 var File_braid_proto protoreflect.FileDescriptor
 
 const file_braid_proto_rawDesc = "" +
@@ -3944,7 +4070,15 @@ const file_braid_proto_rawDesc = "" +
 	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force*a\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xce\x02\n" +
+	"\x06Policy\x123\n" +
+	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
+	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
+	"\breplaced\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\breplaced\x123\n" +
+	"\ahistory\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\ahistory\x126\n" +
+	"\tdark_site\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdarkSite\x126\n" +
+	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\"\x0f\n" +
+	"\rBackupRequest*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aWAITING\x10\x01\x12\v\n" +
@@ -3952,8 +4086,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xf2\n" +
-	"\n" +
+	"\tCANCELLED\x10\x052\x81\f\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -3972,8 +4105,11 @@ const file_braid_proto_rawDesc = "" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x129\n" +
 	"\n" +
-	"CommitLoad\x12\x1b.braid.v1.CommitLoadRequest\x1a\x0e.braid.v1.Done\x127\n" +
-	"\tAbortLoad\x12\x1a.braid.v1.AbortLoadRequest\x1a\x0e.braid.v1.Done\x128\n" +
+	"CommitLoad\x12\x1b.braid.v1.CommitLoadRequest\x1a\x0e.braid.v1.Done\x12+\n" +
+	"\tRenewLoad\x12\x0e.braid.v1.Load\x1a\x0e.braid.v1.Done\x127\n" +
+	"\tAbortLoad\x12\x1a.braid.v1.AbortLoadRequest\x1a\x0e.braid.v1.Done\x12*\n" +
+	"\x04Keep\x12\x10.braid.v1.Policy\x1a\x10.braid.v1.Policy\x124\n" +
+	"\x06Backup\x12\x17.braid.v1.BackupRequest\x1a\x0f.braid.v1.Chunk0\x01\x128\n" +
 	"\x05Users\x12\x16.braid.v1.UsersRequest\x1a\x17.braid.v1.UsersResponse\x123\n" +
 	"\aSetUser\x12\x18.braid.v1.SetUserRequest\x1a\x0e.braid.v1.Done\x129\n" +
 	"\n" +
@@ -3996,7 +4132,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -4056,18 +4192,20 @@ var file_braid_proto_goTypes = []any{
 	(*DrainRequest)(nil),          // 55: braid.v1.DrainRequest
 	(*DrainResponse)(nil),         // 56: braid.v1.DrainResponse
 	(*RemoveRequest)(nil),         // 57: braid.v1.RemoveRequest
-	(*timestamppb.Timestamp)(nil), // 58: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 59: google.protobuf.Duration
+	(*Policy)(nil),                // 58: braid.v1.Policy
+	(*BackupRequest)(nil),         // 59: braid.v1.BackupRequest
+	(*timestamppb.Timestamp)(nil), // 60: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 61: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	58, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	58, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	58, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	59, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	60, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	60, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	60, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	61, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
 	2,  // 5: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,  // 6: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	59, // 7: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	61, // 7: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	10, // 8: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
 	15, // 9: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	16, // 10: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
@@ -4076,7 +4214,7 @@ var file_braid_proto_depIdxs = []int32{
 	13, // 13: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	14, // 14: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	17, // 15: braid.v1.Group.moves:type_name -> braid.v1.Move
-	59, // 16: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	61, // 16: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	20, // 17: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	22, // 18: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	9,  // 19: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
@@ -4104,63 +4242,75 @@ var file_braid_proto_depIdxs = []int32{
 	45, // 41: braid.v1.UsersResponse.users:type_name -> braid.v1.User
 	45, // 42: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
 	50, // 43: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	59, // 44: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	58, // 45: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	3,  // 46: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	5,  // 47: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	4,  // 48: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	4,  // 49: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	6,  // 50: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18, // 51: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	7,  // 52: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	7,  // 53: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	4,  // 54: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	26, // 55: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	28, // 56: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	32, // 57: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	33, // 58: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	34, // 59: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	36, // 60: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	39, // 61: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	41, // 62: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	42, // 63: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	46, // 64: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	48, // 65: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	49, // 66: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	51, // 67: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	53, // 68: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	55, // 69: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	57, // 70: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 71: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 72: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 73: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	9,  // 74: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	9,  // 75: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	19, // 76: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	8,  // 77: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	8,  // 78: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	23, // 79: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	27, // 80: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	29, // 81: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 82: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 83: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 84: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	37, // 85: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	40, // 86: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 87: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 88: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	47, // 89: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 90: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 91: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	52, // 92: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	54, // 93: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	56, // 94: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 95: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	71, // [71:96] is the sub-list for method output_type
-	46, // [46:71] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	61, // 44: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	60, // 45: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	61, // 46: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	61, // 47: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	61, // 48: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	61, // 49: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	61, // 50: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	61, // 51: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	3,  // 52: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	5,  // 53: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	4,  // 54: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	4,  // 55: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	6,  // 56: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18, // 57: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	7,  // 58: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	7,  // 59: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	4,  // 60: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	26, // 61: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	28, // 62: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	32, // 63: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	33, // 64: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	34, // 65: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	36, // 66: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	39, // 67: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	41, // 68: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	38, // 69: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	42, // 70: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	58, // 71: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	59, // 72: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	46, // 73: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	48, // 74: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	49, // 75: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	51, // 76: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	53, // 77: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	55, // 78: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	57, // 79: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 80: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 81: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 82: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	9,  // 83: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	9,  // 84: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	19, // 85: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	8,  // 86: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	8,  // 87: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	23, // 88: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	27, // 89: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	29, // 90: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 91: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 92: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 93: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	37, // 94: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	40, // 95: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 96: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 97: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,  // 98: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	58, // 99: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	27, // 100: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	47, // 101: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 102: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 103: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	52, // 104: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	54, // 105: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	56, // 106: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 107: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	80, // [80:108] is the sub-list for method output_type
+	52, // [52:80] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -4186,7 +4336,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   57,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"time"
 
 	"braid/api"
 )
@@ -107,4 +108,17 @@ func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.
 func (l *Load) Abort(ctx context.Context) error {
 	_, err := ask(ctx, l.client, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: l.load})
 	return err
+}
+
+// Hold keeps the load open until the context ends. The site gives up a load that
+// is not held, after a minute by default.
+func (l *Load) Hold(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(api.RenewEvery):
+			_, _ = ask(ctx, l.client, api.BraidClient.RenewLoad, l.load) // if the load is lost, Commit says so
+		}
+	}
 }

@@ -2,6 +2,7 @@ package lead
 
 import (
 	"hash/fnv"
+	"math"
 	"slices"
 	"time"
 
@@ -110,4 +111,19 @@ func (l *Lead) Short() (n int) {
 		}
 	}
 	return n
+}
+
+// Ship sends a synced file to another site, behind the traffic of jobs, and calls
+// ended when that has succeeded or failed.
+func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, ended func(Outcome)) {
+	carrier := l.links.carriers[to]
+	if carrier == nil || len(l.Locate(file.Hash)) == 0 {
+		ended(Outcome{Fault: Lost, Error: "no live node holds the file, or none carries the link"})
+		return
+	}
+	task := Task{
+		Op: Send, Owner: owner, Inputs: l.catalog.inputs([]piece.File{file}), Durable: true,
+		To: to, Rank: piece.Rank{Work: math.MaxInt8}, Again: true,
+	}
+	l.start(carrier, task, nil, func(_ *run, o Outcome) { ended(o) })
 }

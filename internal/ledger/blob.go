@@ -40,7 +40,7 @@ func (l *Ledger) stage(ctx context.Context, owner piece.Owner, v any) (blob Blob
 	value := encode(v)
 	blob = Blob{Hash: sha256.Sum256(value), Size: len(value)}
 	put := func(i int) clientv3.Op {
-		return clientv3.OpPut(blob.key(owner, i), string(value[i*chunkSize:min((i+1)*chunkSize, len(value))]))
+		return clientv3.OpPut(blob.key(owner, i), string(summed(value[i*chunkSize:min((i+1)*chunkSize, len(value))])))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)
@@ -74,7 +74,7 @@ func (l *Ledger) readBlob(ctx context.Context, owner piece.Owner, blob Blob, int
 				if kvs[0] == nil {
 					return 0, fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, ErrNotFound)
 				}
-				return copy(value[i*chunkSize:], kvs[0].Value), nil
+				return copy(value[i*chunkSize:], content(kvs[0].Value)), nil
 			})
 			return err
 		})

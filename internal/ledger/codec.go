@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -54,18 +55,29 @@ func encode(v any) []byte {
 	if len(value) > len(plain) {
 		value = append([]byte{formatCBOR}, plain...)
 	}
-	return binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value))
+	return summed(value)
 }
 
-func decode(value []byte, into any) (err error) {
+func summed(content []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE(content))
+}
+
+// Intact reports whether a value ends in its checksum, as all of the ledger's do.
+func Intact(value []byte) bool {
 	end := len(value) - crc32.Size
-	if end < 1 || binary.BigEndian.Uint32(value[end:]) != crc32.ChecksumIEEE(value[:end]) {
+	return end > 0 && binary.BigEndian.Uint32(value[end:]) == crc32.ChecksumIEEE(value[:end])
+}
+
+func content(value []byte) []byte { return value[:max(0, len(value)-crc32.Size)] }
+
+func decode(value []byte, into any) (err error) {
+	if !Intact(value) {
 		return errCorrupt
 	}
 	if value[0] != formatCBOR && value[0] != formatZstd {
 		return fmt.Errorf("a ledger record has a format that this version of braid does not know; upgrade this node")
 	}
-	plain := value[1:end]
+	plain := content(value)[1:]
 	if value[0] == formatZstd {
 		plain, err = codec().decompress.DecodeAll(plain, nil)
 	}

@@ -28,10 +28,10 @@ func jobKeys(id JobID) []string {
 }
 
 // nameValue sorts by age, so that etcd can tell the newer job without a read.
-func (j Job) nameValue() string { return fmt.Sprintf("%016x %s", uint64(j.Seq)+1<<63, j.ID) }
+func (j Job) nameValue() string { return string(summed(fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))) }
 
 func named(value []byte) JobID {
-	_, id, _ := strings.Cut(string(value), " ")
+	_, id, _ := strings.Cut(string(content(value)), " ")
 	return JobID(id)
 }
 

@@ -47,7 +47,7 @@ const (
 	// So many submissions are under a second of the slowest link. The rest of a
 	// burst waits here, where it delays no publishing write.
 	submitWindow = 96
-	cachedBlobs  = 256
+	cachedBlobs  = 1024
 	cachedTables = 64
 )
 

@@ -118,6 +118,9 @@ func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err 
 	if l.open, err = c.BeginLoad(ctx, l.Table, offer); err != nil || l.open == nil {
 		return err
 	}
+	holding, release := context.WithCancel(ctx)
+	defer release()
+	go l.open.Hold(holding)
 	var fresh []*source
 	for _, wanted := range l.open.Sources {
 		s := byID[string(wanted.Id)]

@@ -16,6 +16,7 @@ import (
 
 	"braid/internal/auth"
 	"braid/internal/driver"
+	"braid/internal/keep"
 	"braid/internal/kernel"
 	"braid/internal/ledger/voter"
 	"braid/internal/membership"
@@ -69,13 +70,14 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
+	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
 	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
-	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
+	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, BackUp: seat.Backup, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
 
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return desk.Run(ctx) })
-	together(ctx, files.Scrub, worker.Run, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run, desk.Lead) })
+	together(ctx, files.Scrub, worker.Run, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run, keeper.Run, desk.Lead) })
 	return running.Wait()
 }
 

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"regexp"
 	"time"
@@ -50,6 +51,8 @@ type Config struct {
 	Pool   *kernel.Pool
 	Gate   *auth.Gate
 	Desk   *membership.Desk
+	// BackUp writes a copy of the ledger.
+	BackUp func(context.Context, io.Writer) error
 	// Locate lists the live nodes of a site that hold each file.
 	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
 	// Ask gets a job's progress from its driver's site, with or without its groups.
@@ -104,6 +107,9 @@ var roles = map[string]auth.Role{
 	api.BraidPutSplitProcedure:   auth.Load,
 	api.BraidCommitLoadProcedure: auth.Load,
 	api.BraidAbortLoadProcedure:  auth.Load,
+	api.BraidRenewLoadProcedure:  auth.Load,
+	api.BraidKeepProcedure:       auth.Read, // to change it: Administer
+	api.BraidBackupProcedure:     auth.Administer,
 	api.BraidSealProcedure:       auth.Load,
 	api.BraidDeclareProcedure:    auth.Administer,
 	api.BraidNodesProcedure:      auth.Read,

@@ -146,11 +146,14 @@ func (w *Worker) send(ctx context.Context, t lead.Task) error {
 		return err
 	}
 	parcel := wan.Parcel{Hold: store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: t.Durable}, To: t.To, Rank: t.Rank, Seq: t.Seq, Again: t.Again}
-	// The parcel names its owner and its file already.
-	product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum}
-	product.Label.Attempt = ""
 	var err error
-	if parcel.Label, err = cbor.Marshal(product); err == nil {
+	if t.Product != nil { // a copy of a published part has no label
+		// The parcel names its owner and its file already.
+		product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum}
+		product.Label.Attempt = ""
+		parcel.Label, err = cbor.Marshal(product)
+	}
+	if err == nil {
 		err = w.carrier.Send(ctx, parcel)
 	}
 	if err != nil {

@@ -68,7 +68,7 @@ func runChild(text string) error {
 	if err := json.Unmarshal([]byte(text), &orders); err != nil {
 		return err
 	}
-	control := &Control{started: make(chan struct{})}
+	control := &Control{era: orders.Roll.Era, started: make(chan struct{})}
 	calls := rpc.NewServer()
 	if err := calls.Register(control); err != nil {
 		return err
@@ -80,9 +80,13 @@ func runChild(text string) error {
 	if err != nil {
 		return err
 	}
+	if err := scrub(etcd.Server); err != nil {
+		return err
+	}
 	control.server = etcd.Server
 	close(control.started)
-	failed := make(chan error, 1)
+	failed := make(chan error, 2)
+	go func() { failed <- keepScrubbing(etcd.Server) }()
 	go func() { failed <- serveClients(etcd.Server) }()
 	select {
 	case err = <-failed:
@@ -151,6 +155,7 @@ func serveClients(s *etcdserver.EtcdServer) error {
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(2*maxRequest), grpc.UnaryInterceptor(endWithLeader(s)))
 	pb.RegisterKVServer(server, v3rpc.NewQuotaKVServer(s))
 	pb.RegisterWatchServer(server, v3rpc.NewWatchServer(s))
+	pb.RegisterMaintenanceServer(server, v3rpc.NewMaintenanceServer(s, nil))
 	return server.Serve(listener)
 }
 
@@ -176,6 +181,7 @@ func endWithLeader(s *etcdserver.EtcdServer) grpc.UnaryServerInterceptor {
 type Control struct {
 	server  *etcdserver.EtcdServer
 	started chan struct{}
+	era     uint64
 }
 
 // A Report is what a child knows.
@@ -205,7 +211,7 @@ func (c *Control) Report(_ struct{}, r *Report) error {
 		member.Learner = m.IsLearner
 		members = append(members, member)
 	}
-	r.Roll = newRoll(index, members)
+	r.Roll = newRoll(c.era, index, members)
 	return nil
 }
 

@@ -76,7 +76,7 @@ func writeSeat(dir string, seat Seat, roll Roll) error {
 		err = replace(filepath.Join(dir, seatFile), text)
 	}
 	if err == nil {
-		err = syncDir(filepath.Dir(dir))
+		err = syncPath(filepath.Dir(dir))
 	}
 	if err != nil {
 		return fmt.Errorf("record the ledger's voters: %w", err)
@@ -96,10 +96,10 @@ func replace(path string, content []byte) error {
 	if err := os.Rename(f.Name(), path); err != nil {
 		return err
 	}
-	return syncDir(filepath.Dir(path))
+	return syncPath(filepath.Dir(path))
 }
 
-func syncDir(dir string) error {
+func syncPath(dir string) error {
 	d, err := os.Open(dir)
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func vacate(dir string) error {
 	} else if err != nil {
 		return err
 	}
-	if err := syncDir(dir); err != nil {
+	if err := syncPath(dir); err != nil {
 		return err
 	}
 	return os.RemoveAll(dir)

@@ -43,13 +43,23 @@ func parseName(name string) (Member, error) {
 
 // A Roll lists the members, in order of seat, as of an index in the log.
 type Roll struct {
+	// Era is 0 until the ledger is restored, and then the minute of that.
+	Era     uint64 `cbor:",omitempty"`
 	Index   uint64
 	Members []Member
 }
 
-func newRoll(index uint64, members []Member) Roll {
+func newRoll(era, index uint64, members []Member) Roll {
 	slices.SortFunc(members, func(a, b Member) int { return cmp.Compare(a.Seat, b.Seat) })
-	return Roll{index, members}
+	return Roll{era, index, members}
+}
+
+// edition rises with each newer roll. It is 0 for none.
+func (r Roll) edition() uint64 {
+	if len(r.Members) == 0 {
+		return 0
+	}
+	return r.Era<<36 + r.Index + 1
 }
 
 func (r Roll) has(seat Seat) bool {
@@ -66,7 +76,7 @@ func foundingRoll(founders []piece.Node) Roll {
 		id := piece.Name(node)
 		members = append(members, Member{Seat: Seat(binary.BigEndian.Uint64(id[:])), Node: node})
 	}
-	return newRoll(0, members)
+	return newRoll(0, 0, members)
 }
 
 const maxVoters = 7

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -41,7 +40,7 @@ func (s *steward) act(ctx context.Context, answers map[Seat]answer) (busy bool) 
 	step, short := seating(sites, members)
 	for _, site := range short {
 		if node, ok := s.candidate(ctx, site, members); ok {
-			step = Step{add, Member{Seat: Seat(rand.Uint64() | 1), Node: node, Learner: true}}
+			step = Step{add, Member{Seat: newSeat(), Node: node, Learner: true}}
 			break
 		}
 	}

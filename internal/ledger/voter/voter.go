@@ -49,6 +49,7 @@ type Voter struct {
 	config Config
 	mesh   *mesh.Mesh
 	ledger *ledger.Ledger
+	finder *finder
 	ctx    context.Context
 	cancel func()
 	tasks  sync.WaitGroup
@@ -81,7 +82,8 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	}
 	v := &Voter{config: config, mesh: m, roll: roll}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
-	v.ledger = ledger.New(newFinder(v), func() int { return len(m.Sites()) })
+	v.finder = newFinder(v)
+	v.ledger = ledger.New(v.finder, func() int { return len(m.Sites()) })
 	if seat != 0 {
 		v.sit(seat, false)
 	}
@@ -122,7 +124,7 @@ func (v *Voter) known() (Roll, *tenure) {
 func (v *Voter) learn(roll Roll) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if roll.Index > v.roll.Index || len(v.roll.Members) == 0 {
+	if roll.edition() > v.roll.edition() {
 		v.roll = roll
 	}
 }
@@ -146,10 +148,10 @@ func (p Phase) String() string {
 
 // A greeting asks how a node is. From a member, it also gives its mark.
 type greeting struct {
-	Seat  Seat   `cbor:",omitempty"`
-	Mark  uint64 `cbor:",omitempty"`
-	Index uint64 `cbor:",omitempty"` // of the caller's roll, plus one
-	from  piece.Node
+	Seat    Seat   `cbor:",omitempty"`
+	Mark    uint64 `cbor:",omitempty"`
+	Edition uint64 `cbor:",omitempty"` // of the caller's roll
+	from    piece.Node
 }
 
 type answer struct {
@@ -168,19 +170,11 @@ func (a answer) phaseOf(seat Seat) Phase {
 	return a.Phase
 }
 
-// edition tells no roll from the founders' roll, whose index is 0.
-func (r Roll) edition() uint64 {
-	if len(r.Members) == 0 {
-		return 0
-	}
-	return r.Index + 1
-}
-
 func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
 	g.from = mesh.Caller(ctx)
 	v.mu.Lock()
 	roll, tenure := v.roll, v.tenure
-	if g.Index > roll.edition() && g.Index >= v.tip.Index {
+	if g.Edition > roll.edition() && g.Edition >= v.tip.Edition {
 		v.tip = *g
 	}
 	v.mu.Unlock()
@@ -188,7 +182,7 @@ func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
 	if tenure != nil {
 		a = tenure.hear(*g, roll)
 	}
-	if roll.edition() > g.Index {
+	if roll.edition() > g.Edition {
 		a.Roll = &roll
 	}
 	return &a, nil
@@ -198,7 +192,7 @@ func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
 func (v *Voter) tipped() []piece.Node {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if v.tip.Index > v.roll.edition() {
+	if v.tip.Edition > v.roll.edition() {
 		return []piece.Node{v.tip.from}
 	}
 	return nil
@@ -211,7 +205,7 @@ func (v *Voter) greet(ctx context.Context, nodes []piece.Node, g greeting, enoug
 		answer
 	}
 	roll, _ := v.known()
-	g.Index = roll.edition()
+	g.Edition = roll.edition()
 	answers, results := map[piece.Node]answer{}, make(chan result, len(nodes))
 	for _, node := range nodes {
 		if _, twice := answers[node]; twice {
@@ -279,7 +273,7 @@ func (v *Voter) join(_ context.Context, in *invitation) (*struct{}, error) {
 	v.seating.Lock()
 	defer v.seating.Unlock()
 	roll, old := v.known()
-	if v.ctx.Err() != nil || !in.Roll.has(in.Seat) || roll.Index > in.Roll.Index && !roll.has(in.Seat) {
+	if v.ctx.Err() != nil || !in.Roll.has(in.Seat) || roll.edition() > in.Roll.edition() && !roll.has(in.Seat) {
 		return nil, fmt.Errorf("the invitation to seat %v is out of date", in.Seat)
 	}
 	if old != nil {

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -150,4 +151,47 @@ func TestACutLinkIsGoneRound(t *testing.T) {
 		all, err := local.All(c.ctx)
 		return err == nil && len(all) == 1
 	})
+}
+
+func TestACorruptRecordCostsTheSeat(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.write("a/0", "note")
+	_, held := c.voters["a/0"].known()
+	path := filepath.Join(c.data("a/0"), etcdDir, "member", "snap", "db")
+	c.until("the record is in the database", func() bool { return bytes.Contains(must(os.ReadFile(path)), []byte("written")) })
+	c.write("a/0", "another") // so that the first is not replayed from the log
+	c.until("both are", func() bool { return bytes.Contains(must(os.ReadFile(path)), []byte("another")) })
+	c.kill("a/0")
+	c.check(os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte("written"), []byte("wrotten")), 0o600))
+	c.start("a/0")
+	c.read("a/0", "note")
+	c.until("the node serves in a new seat", func() bool {
+		a := c.status("a/0")
+		return a.Phase == Serving && a.Seat != held.seat
+	})
+}
+
+func TestABackupOutlivesTheQuorum(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "b/0", "c/0"}
+	c := startCluster(t, nodes...)
+	c.write("a/0", "saved")
+	var backup bytes.Buffer
+	c.check(c.voters["b/0"].Backup(c.ctx, &backup))
+	c.write("a/0", "forgotten")
+	c.kill(nodes...)
+	c.check(errors.Join(os.RemoveAll(c.data("a/0")), os.RemoveAll(c.data("b/0"))))
+
+	if Restore(c.data("c/0"), "c/0", bytes.NewReader(backup.Bytes()[:backup.Len()-9])) == nil {
+		t.Fatal("a backup that was cut short was restored")
+	}
+	c.check(Restore(c.data("a/0"), "a/0", &backup))
+	c.start(nodes...)
+	c.settle("a/0", 3)
+	c.kill("a/0")
+	c.read("c/0", "saved")
+	if _, err := c.shelf("c/0").Get(c.ctx, "forgotten"); !errors.Is(err, ledger.ErrNotFound) {
+		t.Fatalf("the voter of the old ledger still has its records: %v", err)
+	}
 }

@@ -1,0 +1,162 @@
+package keep
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+const (
+	// missingFor lets a part's nodes restart before it crosses a link again.
+	missingFor = 10 * time.Second
+	// Enough to fill long links with small outputs or with one large one.
+	outputsAtOnce, partsAtOnce = 8, 16
+)
+
+// outputs visits each kept output that names a site that is wanted.
+func outputs(ctx context.Context, l *ledger.Ledger, wanted func(piece.Site) bool, visit func(ledger.Job, piece.Manifest) error) error {
+	jobs, err := l.Jobs(ctx)
+	for _, j := range jobs {
+		if j.Life(j.Attempt) != ledger.Kept || !slices.ContainsFunc(j.Output.Sites, wanted) {
+			continue
+		}
+		m, failure := l.Manifest(ctx, j)
+		if failure == nil {
+			failure = visit(j, m)
+		}
+		if err == nil && !errors.Is(failure, ledger.ErrNotFound) { // which means dropped meanwhile
+			err = failure
+		}
+	}
+	return err
+}
+
+// Exposed counts the parts that would be at too few sites without those that are being drained.
+func Exposed(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (parts int, err error) {
+	leaving := func(site piece.Site) bool { return m.SiteStanding(site) != mesh.Serving }
+	staying := func(sites []piece.Site) int { return len(slices.DeleteFunc(slices.Clone(sites), leaving)) }
+	enough := min(2, staying(m.Sites()))
+	err = outputs(ctx, l, leaving, func(_ ledger.Job, manifest piece.Manifest) error {
+		for _, part := range manifest.Parts {
+			if staying(part.Sites) < enough {
+				parts++
+			}
+		}
+		return nil
+	})
+	return parts, err
+}
+
+func (k *Keeper) here(site piece.Site) bool { return site == k.site }
+
+// audit finds the parts that this site should hold and does not.
+func (t *term) audit(ctx context.Context, _ Policy) error {
+	var missing []piece.Hash
+	err := outputs(ctx, t.Ledger.Local(), t.here, func(_ ledger.Job, m piece.Manifest) error {
+		var hashes []piece.Hash
+		for _, part := range m.Parts {
+			if slices.Contains(part.Sites, t.site) {
+				hashes = append(hashes, part.Hash)
+			}
+		}
+		holders, err := t.Locate(ctx, t.Mesh, t.site, hashes)
+		for i, nodes := range holders {
+			if len(nodes) == 0 {
+				missing = append(missing, hashes[i])
+			}
+		}
+		return err
+	})
+	now := time.Now()
+	t.missing = t.missing.see(now, missing)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.lacks = slices.DeleteFunc(missing, func(h piece.Hash) bool { return t.missing.length(now, h) < missingFor })
+	return err
+}
+
+// survey asks every site's lead what it lacks.
+func (t *term) survey(ctx context.Context, policy Policy) map[piece.Site]peer {
+	names := t.Mesh.Sites()
+	answers := make([]*[]piece.Hash, len(names))
+	var asking sync.WaitGroup
+	for i, site := range names {
+		asking.Go(func() { answers[i], _ = ask[struct{}, []piece.Hash](ctx, t.Mesh, site, lacksMethod, struct{}{}) })
+	}
+	asking.Wait()
+	var silent []piece.Site
+	for i, site := range names {
+		if answers[i] == nil {
+			silent, answers[i] = append(silent, site), new([]piece.Hash)
+		}
+	}
+	now := time.Now()
+	t.silent = t.silent.see(now, silent)
+	sites := map[piece.Site]peer{}
+	for i, site := range names {
+		s := peer{
+			serving: t.Mesh.SiteStanding(site) == mesh.Serving, linked: site != t.site && t.Mesh.LinkUp(site),
+			silent: slices.Contains(silent, site), lost: t.silent.length(now, site) >= policy.DarkSite, lacks: map[piece.Hash]bool{},
+		}
+		for _, hash := range *answers[i] {
+			s.lacks[hash] = true
+		}
+		sites[site] = s
+	}
+	return sites
+}
+
+// mend sends this site's parts to wherever they are needed.
+func (t *term) mend(ctx context.Context, policy Policy) error {
+	var sites map[piece.Site]peer
+	var mending errgroup.Group
+	mending.SetLimit(outputsAtOnce)
+	err := outputs(ctx, t.Ledger.Local(), t.here, func(j ledger.Job, m piece.Manifest) error {
+		if sites == nil { // so a site with no output sends nothing over its links
+			sites = t.survey(ctx, policy)
+		}
+		if due := repairs(t.site, sites, m); len(due) > 0 {
+			mending.Go(func() error { return t.copyParts(ctx, j, due) })
+		}
+		return nil
+	})
+	if sites == nil {
+		t.silent = nil
+	}
+	return errors.Join(err, mending.Wait())
+}
+
+// copyParts names in the manifest only the copies that have arrived, synced.
+func (k *Keeper) copyParts(ctx context.Context, j ledger.Job, due []repair) error {
+	var mu sync.Mutex
+	copies := map[piece.Hash][]piece.Site{}
+	var sending errgroup.Group
+	sending.SetLimit(partsAtOnce)
+	for _, r := range due {
+		sending.Go(func() error {
+			if err := k.Ship(ctx, j.Attempt, r.File, r.to); err != nil {
+				return fmt.Errorf("copy a part of job %s to %s: %w", j.ID, r.to, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			copies[r.Hash] = append(copies[r.Hash], r.to)
+			return nil
+		})
+	}
+	err := sending.Wait()
+	if len(copies) > 0 {
+		slog.Info("copied parts to other sites", "job", j.ID, "parts", len(copies))
+		err = errors.Join(err, k.Ledger.AddCopies(ctx, j.ID, copies))
+	}
+	return err
+}

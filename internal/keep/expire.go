@@ -1,0 +1,88 @@
+package keep
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+const (
+	tidyEvery    = time.Minute
+	writesAtOnce = 8
+)
+
+// inCharge picks one site for what concerns them all.
+func (k *Keeper) inCharge() bool {
+	sites := k.Mesh.Sites()
+	i := slices.IndexFunc(sites, func(site piece.Site) bool { return k.here(site) || k.Mesh.Reachable(site) })
+	return i >= 0 && k.here(sites[i])
+}
+
+// abandon gives up this site's loads that nobody renews, and those of sites that
+// were removed. The ledger's write decides between that and a late commit.
+func (t *term) abandon(ctx context.Context, policy Policy) error {
+	open, err := t.Ledger.Local().OpenLoads(ctx)
+	var mine []piece.Owner
+	for _, load := range open {
+		if t.here(load.Site) || t.inCharge() && !slices.Contains(t.Mesh.Sites(), load.Site) {
+			mine = append(mine, load.ID)
+		}
+	}
+	now := time.Now()
+	t.mu.Lock()
+	t.idle = t.idle.see(now, mine)
+	idle := slices.DeleteFunc(mine, func(load piece.Owner) bool { return t.idle.length(now, load) < policy.IdleLoad })
+	t.mu.Unlock()
+	for _, load := range idle {
+		slog.Info("giving up a load whose loader has gone", "load", load)
+		// The loader may be back long before the ledger is.
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		err = errors.Join(err, t.Ledger.AbandonLoad(ctx, load))
+		cancel()
+	}
+	return err
+}
+
+// expire applies the policy to outputs and to the history.
+func (t *term) expire(ctx context.Context, policy Policy) error {
+	if !t.inCharge() {
+		t.replaced = nil
+		return nil
+	}
+	jobs, err := t.Ledger.Local().Jobs(ctx)
+	if err != nil {
+		return err
+	}
+	names, err := t.Ledger.Local().Names(ctx) // second, so that it knows of all those jobs
+	if err != nil {
+		return err
+	}
+	now := time.Now()
+	t.replaced = t.replaced.see(now, superseded(jobs, names))
+	var writing errgroup.Group
+	writing.SetLimit(writesAtOnce)
+	for _, j := range jobs {
+		if reason := policy.expiry(j, now, t.replaced.length(now, j.ID)); reason != "" && j.Life(j.Attempt) == ledger.Kept {
+			writing.Go(func() error {
+				slog.Info("dropping an output", "job", j.ID, "why", reason)
+				_, err := t.Ledger.DropOutput(ctx, j.ID, reason)
+				return err
+			})
+		} else if policy.forgets(j, now) {
+			writing.Go(func() error { return t.Ledger.Forget(ctx, j.Attempt) })
+		}
+	}
+	if err := writing.Wait(); err != nil || time.Since(t.tidied) < tidyEvery {
+		return err
+	}
+	t.tidied = now
+	_, err = t.Ledger.Tidy(ctx)
+	return err
+}

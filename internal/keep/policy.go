@@ -1,0 +1,63 @@
+package keep
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"braid/api"
+	"braid/internal/ledger"
+)
+
+// A Policy says how long things are kept. There is one for the whole cluster.
+type Policy struct {
+	// Outputs is for those with a name, and Unnamed for the rest, from the job's end.
+	Outputs, Unnamed time.Duration
+	// Replaced lets downloads of an output end after a newer one took its name.
+	Replaced time.Duration
+	// History is for the record of a job that has no output, from the job's end.
+	History time.Duration
+	// DarkSite is how long a site may be out of reach before its copies are made again.
+	DarkSite time.Duration
+	// IdleLoad is how long a load stays open without word from its loader.
+	IdleLoad time.Duration
+}
+
+const day = 24 * time.Hour
+
+// defaults leave alone a site that is dark for a minute, since copying its
+// outputs would take the links from that night's jobs.
+var defaults = Policy{
+	Outputs: 30 * day, Unnamed: day, Replaced: 5 * time.Minute, History: 30 * day,
+	DarkSite: 90 * time.Second, IdleLoad: time.Minute,
+}
+
+const policyKey = "cluster"
+
+// over fills a policy's zero fields from another.
+func (p Policy) over(q Policy) Policy {
+	return Policy{
+		cmp.Or(p.Outputs, q.Outputs), cmp.Or(p.Unnamed, q.Unnamed), cmp.Or(p.Replaced, q.Replaced),
+		cmp.Or(p.History, q.History), cmp.Or(p.DarkSite, q.DarkSite), cmp.Or(p.IdleLoad, q.IdleLoad),
+	}
+}
+
+func policies(l *ledger.Ledger) ledger.Shelf[Policy] { return ledger.NewShelf[Policy](l, "keep") }
+
+// ReadPolicy returns the policy in force.
+func ReadPolicy(ctx context.Context, l *ledger.Ledger) (Policy, error) {
+	all, err := policies(l).All(ctx)
+	return all[policyKey].over(defaults), err
+}
+
+// ChangePolicy sets the fields that are not zero.
+func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
+	p := change.over(defaults)
+	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite) < time.Second || p.IdleLoad < 2*api.RenewEvery {
+		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, 2*api.RenewEvery)
+	}
+	return policies(l).Update(ctx, policyKey, func(old *Policy) (*Policy, error) {
+		return new(change.over(*cmp.Or(old, &Policy{}))), nil
+	})
+}

@@ -1,0 +1,59 @@
+package ledger_test
+
+import (
+	"sync"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+func (f fixture) blobs() int64 {
+	return ok(f.kv.Get(f.ctx, "blob/", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
+}
+
+func TestCopiesFromTwoSitesAreBothRecorded(t *testing.T) {
+	f := setUp(t)
+	before := ok(f.publish(f.submit("r", "")))
+	f.loseNextAnswer(func() {})
+	var both sync.WaitGroup
+	for _, site := range []piece.Site{"c", "d"} {
+		both.Go(func() { ok(0, f.AddCopies(f.ctx, before.ID, map[piece.Hash][]piece.Site{hash("part0"): {site}})) })
+	}
+	both.Wait()
+	after := ok(f.Job(f.ctx, before.ID))
+	f.same(after.Output.Sites, "[a b c d]")
+	f.same(len(ok(f.Manifest(f.ctx, after)).Parts[0].Sites), 4)
+	f.same(ok(f.Manifest(f.ctx, before)).Parts[0].Sites, "[a b]")
+
+	ok(f.DropOutput(f.ctx, before.ID, ""))
+	f.is(f.AddCopies(f.ctx, before.ID, nil), ledger.ErrNotFound)
+}
+
+func TestAForgottenJobStaysDead(t *testing.T) {
+	f := setUp(t)
+	j := ok(f.publish(f.submit("r", "")))
+	f.is(f.Forget(f.ctx, j.Attempt), ledger.ErrChanged)
+	ok(f.DropOutput(f.ctx, j.ID, ""))
+	f.is(f.Forget(f.ctx, j.Attempt), nil)
+	f.same([]any{len(ok(f.Jobs(f.ctx))), f.blobs(), f.life(j.Attempt)}, []any{0, 0, ledger.Dead})
+	f.is(errOf(f.Submit(f.ctx, j.Spec, "a", nil, true)), ledger.ErrInvalid)
+}
+
+func TestTidySparesWhatIsNamedOrPinned(t *testing.T) {
+	f := setUp(t)
+	dropped, kept := f.load("t", "a", file{"x", "day=1"}), f.load("t", "a", file{"y", "day=2"})
+	reader, finished, fenced := f.submit("1", "", "t"), ok(f.publish(f.submit("2", ""))), f.submit("3", "")
+	ok(f.DropPartitions(f.ctx, "t", "day=1"))
+	named := f.blobs()
+
+	ok(f.Cancel(f.ctx, fenced.ID, ""))
+	f.is(errOf(f.Publish(f.ctx, fenced.Attempt, fenced.Epoch, manifest("part", 5000), nil)), ledger.ErrFenced)
+	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named})
+
+	ok(f.Cancel(f.ctx, reader.ID, ""))
+	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named - 2})
+	f.same([]any{f.life(dropped.ID), f.life(kept.ID), f.life(finished.Attempt)}, []any{ledger.Dead, ledger.Kept, ledger.Kept})
+}

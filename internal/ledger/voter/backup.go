@@ -1,0 +1,116 @@
+package voter
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/klauspost/compress/zstd"
+	"go.etcd.io/etcd/etcdutl/v3/snapshot"
+	"go.uber.org/zap"
+
+	"braid/internal/piece"
+)
+
+// A backup is this line, then etcd's snapshot, compressed. That ends in its SHA-256.
+const backupHeader = "braid ledger backup 1\n"
+
+// revisionJump keeps revisions rising, and with them the order of jobs, however
+// much was written after the backup.
+const revisionJump = 1 << 32
+
+// Backup writes a copy of the ledger that has every write that ended before the call.
+func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
+	client, err := v.finder.Pick(ctx)
+	if err != nil {
+		return err
+	}
+	current, cancel := context.WithTimeout(ctx, changeTimeout)
+	defer cancel()
+	if _, err := client.Get(current, "any key"); err != nil {
+		return fmt.Errorf("ask the ledger's leader how far it is: %w", err)
+	}
+	database, err := client.SnapshotWithVersion(ctx)
+	if err != nil {
+		return fmt.Errorf("back up the ledger: %w", err)
+	}
+	defer database.Snapshot.Close()
+	if _, err := io.WriteString(to, backupHeader); err != nil {
+		return err
+	}
+	packer, err := zstd.NewWriter(to, zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return err
+	}
+	if _, err := io.Copy(packer, database.Snapshot); err != nil {
+		return fmt.Errorf("back up the ledger: %w", err)
+	}
+	return packer.Close()
+}
+
+// Restore makes a stopped node the one voter of a ledger with a backup's records.
+// Other nodes give up their seats when they hear of it, and are given new ones.
+// A backup that is not whole changes nothing.
+func Restore(dir string, self piece.Node, backup io.Reader) error {
+	work, err := os.MkdirTemp(filepath.Dir(dir), "restore-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(work)
+	database, restored := filepath.Join(work, "database"), filepath.Join(work, "ledger")
+	if err := unpack(backup, database); err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+	member := Member{Seat: newSeat(), Node: self}
+	if err := snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
+		SnapshotPath: database, OutputDataDir: filepath.Join(restored, etcdDir),
+		Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
+		RevisionBump: revisionJump, MarkCompacted: true,
+	}); err != nil {
+		return fmt.Errorf("read the backup: %w", err)
+	}
+	_, last, _ := readSeat(dir, self) // there may be none
+	roll := Roll{Era: max(uint64(time.Now().Unix()/60), last.Era+1), Members: []Member{member}}
+	if err := errors.Join(syncTree(restored), writeSeat(restored, member.Seat, roll)); err != nil {
+		return err
+	}
+	if err := vacate(dir); err != nil {
+		return err
+	}
+	return errors.Join(os.Rename(restored, dir), syncPath(filepath.Dir(dir)))
+}
+
+func newSeat() Seat { return Seat(rand.Uint64() | 1) }
+
+func syncTree(root string) error {
+	return filepath.WalkDir(root, func(path string, _ os.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		return syncPath(path)
+	})
+}
+
+func unpack(backup io.Reader, path string) error {
+	packed := bufio.NewReader(backup)
+	if line, _ := packed.ReadSlice('\n'); string(line) != backupHeader {
+		return fmt.Errorf("it does not begin with %q: name a file that this release's `braid backup` wrote", backupHeader)
+	}
+	unpacker, err := zstd.NewReader(packed)
+	if err != nil {
+		return err
+	}
+	defer unpacker.Close()
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(file, unpacker)
+	return errors.Join(err, file.Close())
+}

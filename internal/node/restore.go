@@ -1,0 +1,20 @@
+package node
+
+import (
+	"io"
+
+	"braid/internal/ledger/voter"
+)
+
+// Restore makes a stopped node the one voter of a ledger with a backup's records.
+func Restore(c Config, backup io.Reader) error {
+	if err := c.Check(); err != nil {
+		return err
+	}
+	lock, err := c.claimData()
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	return voter.Restore(c.LedgerDir(), c.Name, backup)
+}

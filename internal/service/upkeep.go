@@ -1,0 +1,56 @@
+package service
+
+import (
+	"bufio"
+	"context"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/keep"
+	"braid/internal/piece"
+)
+
+// Keep gives the policy in force, after changing the times that are set.
+func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if change := (keep.Policy{
+		Outputs: req.Outputs.AsDuration(), Unnamed: req.Unnamed.AsDuration(), Replaced: req.Replaced.AsDuration(),
+		History: req.History.AsDuration(), DarkSite: req.DarkSite.AsDuration(), IdleLoad: req.IdleLoad.AsDuration(),
+	}); change != (keep.Policy{}) {
+		err := auth.From(ctx).Need(auth.Administer)
+		if err == nil {
+			err = keep.ChangePolicy(ctx, s.Ledger, change)
+		}
+		if auth.Audit(ctx, "change the policy", err, "to", change); err != nil {
+			return nil, err
+		}
+	}
+	p, err := keep.ReadPolicy(ctx, s.Ledger)
+	return &api.Policy{
+		Outputs: durationpb.New(p.Outputs), Unnamed: durationpb.New(p.Unnamed), Replaced: durationpb.New(p.Replaced),
+		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), IdleLoad: durationpb.New(p.IdleLoad),
+	}, err
+}
+
+// Backup sends a copy of the ledger.
+func (s *Service) Backup(ctx context.Context, _ *api.BackupRequest, stream *connect.ServerStream[api.Chunk]) error {
+	chunks := bufio.NewWriterSize(chunker{stream}, api.ChunkSize)
+	err := s.BackUp(ctx, chunks)
+	if err == nil {
+		err = chunks.Flush()
+	}
+	auth.Audit(ctx, "back up the ledger", err)
+	return err
+}
+
+// RenewLoad keeps a load open.
+func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, error) {
+	if err := s.checkSite(req.Site); err != nil {
+		return nil, err
+	}
+	return new(api.Done), keep.Renew(ctx, s.Mesh, piece.Owner(req.Id))
+}
