@@ -23,11 +23,12 @@ const (
 	outputsAtOnce, partsAtOnce = 8, 16
 )
 
-// outputs visits each kept output that names a site that is wanted.
-func outputs(ctx context.Context, l *ledger.Ledger, wanted func(piece.Site) bool, visit func(ledger.Job, piece.Manifest) error) error {
+// outputs visits each kept output that has a part at this site.
+func (k *Keeper) outputs(ctx context.Context, visit func(ledger.Job, piece.Manifest) error) error {
+	l := k.Ledger.Local()
 	jobs, err := l.Jobs(ctx)
 	for _, j := range jobs {
-		if j.Life(j.Attempt) != ledger.Kept || !slices.ContainsFunc(j.Output.Sites, wanted) {
+		if j.Life(j.Attempt) != ledger.Kept || !slices.Contains(j.Output.Sites, k.site) {
 			continue
 		}
 		m, failure := l.Manifest(ctx, j)
@@ -41,28 +42,10 @@ func outputs(ctx context.Context, l *ledger.Ledger, wanted func(piece.Site) bool
 	return err
 }
 
-// Exposed counts the parts that would be at too few sites without those that are being drained.
-func Exposed(ctx context.Context, m *mesh.Mesh, l *ledger.Ledger) (parts int, err error) {
-	leaving := func(site piece.Site) bool { return m.SiteStanding(site) != mesh.Serving }
-	staying := func(sites []piece.Site) int { return len(slices.DeleteFunc(slices.Clone(sites), leaving)) }
-	enough := min(2, staying(m.Sites()))
-	err = outputs(ctx, l, leaving, func(_ ledger.Job, manifest piece.Manifest) error {
-		for _, part := range manifest.Parts {
-			if staying(part.Sites) < enough {
-				parts++
-			}
-		}
-		return nil
-	})
-	return parts, err
-}
-
-func (k *Keeper) here(site piece.Site) bool { return site == k.site }
-
 // audit finds the parts that this site should hold and does not.
 func (t *term) audit(ctx context.Context, _ Policy) error {
 	var missing []piece.Hash
-	err := outputs(ctx, t.Ledger.Local(), t.here, func(_ ledger.Job, m piece.Manifest) error {
+	err := t.outputs(ctx, func(_ ledger.Job, m piece.Manifest) error {
 		var hashes []piece.Hash
 		for _, part := range m.Parts {
 			if slices.Contains(part.Sites, t.site) {
@@ -121,7 +104,7 @@ func (t *term) mend(ctx context.Context, policy Policy) error {
 	var sites map[piece.Site]peer
 	var mending errgroup.Group
 	mending.SetLimit(outputsAtOnce)
-	err := outputs(ctx, t.Ledger.Local(), t.here, func(j ledger.Job, m piece.Manifest) error {
+	err := t.outputs(ctx, func(j ledger.Job, m piece.Manifest) error {
 		if sites == nil { // so a site with no output sends nothing over its links
 			sites = t.survey(ctx, policy)
 		}

@@ -21,17 +21,17 @@ const (
 // inCharge picks one site for what concerns them all.
 func (k *Keeper) inCharge() bool {
 	sites := k.Mesh.Sites()
-	i := slices.IndexFunc(sites, func(site piece.Site) bool { return k.here(site) || k.Mesh.Reachable(site) })
-	return i >= 0 && k.here(sites[i])
+	i := slices.IndexFunc(sites, func(site piece.Site) bool { return site == k.site || k.Mesh.Reachable(site) })
+	return i >= 0 && sites[i] == k.site
 }
 
-// abandon gives up this site's loads that nobody renews, and those of sites that
-// were removed. The ledger's write decides between that and a late commit.
+// abandon gives up this site's loads that nobody renews. The ledger's write decides
+// between that and a late commit.
 func (t *term) abandon(ctx context.Context, policy Policy) error {
 	open, err := t.Ledger.Local().OpenLoads(ctx)
 	var mine []piece.Owner
 	for _, load := range open {
-		if t.here(load.Site) || t.inCharge() && !slices.Contains(t.Mesh.Sites(), load.Site) {
+		if load.Site == t.site {
 			mine = append(mine, load.ID)
 		}
 	}

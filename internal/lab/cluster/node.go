@@ -97,7 +97,7 @@ func (n *Node) start() error {
 		return err
 	}
 	defer log.Close()
-	p := &process{exec.Command(n.cluster.Program, "node", "--config", n.cluster.prepared.Config(n.Name)), make(chan struct{})}
+	p := &process{exec.Command(n.cluster.Program, "node", "--config", n.Config()), make(chan struct{})}
 	p.Stdout, p.Stderr = log, log
 	// Go would give each node threads for the whole machine, and run it out of process ids.
 	p.Env = n.cluster.environment(fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), n.slots+2)))
@@ -167,6 +167,9 @@ func (n *Node) Crashes() []Crash {
 	defer n.mu.Unlock()
 	return slices.Clone(n.crashes)
 }
+
+// Config is the node's configuration file.
+func (n *Node) Config() string { return n.cluster.prepared.Config(n.Name) }
 
 // Log is the file that gets all of the node's output, across restarts.
 func (n *Node) Log() string { return filepath.Join(n.cluster.Logs, string(n.Name)+".log") }
