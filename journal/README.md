@@ -1,3 +1,5 @@
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed 2 s ahead
 - [Orders and reports](orders-and-reports.md): drivers and leads compare pictures, so a loss needs no recovery path
 - [Sampling](sample-after-map.md): sample all map output, with one lot for each key
+- [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
+- [Carrying parcels](carrying.md): one ordered stream of small batches over many connections, in place of a request for each file

@@ -1,0 +1,31 @@
+# One ordered stream of batches over many connections
+
+**Problem.** The design said "parallel HTTP/1.1 connections with resumable transfers". A link's parcels run from 100 bytes to
+hundreds of megabytes, and on the benchmark's links a typical one takes about as long as a round trip.
+
+**Options.**
+
+1. *A request for each parcel.* A connection idles for a round trip after each one, so a link needs as many connections as it
+   has parcels in flight. They then share the link evenly, which is the opposite of sending in rank order. One large
+   parcel is also held to one connection's 4 MiB a round trip. Rejected unbuilt.
+2. *Ranges of files over many connections, written where they belong.* No connection waits for another, but the receiver has to
+   track holes, read the file back to hash it, and answer "where was I?" with a set of ranges. Rejected unbuilt.
+3. *One stream of numbered batches, dealt to the lanes and put back in order.* A batch is 5 ms of sending, and may hold the ends and
+   beginnings of several parcels.
+
+**Chosen: 3.** Overtaking is just the choice of the next batch. The receiver hashes as it writes, resuming needs one offset, and a
+question ("do you have this?") is ordered after the bytes before it, so its answer is exact. Only a parcel that may be there
+already asks, and others use the link meanwhile.
+
+**Its cost** is that one late batch holds up all later ones. The link stays full, since they wait in the receiver's memory, but an urgent
+parcel waits too. The worst seen was 2.5 s, after a burst of losses at 600 ms; at 2 Gbps up to 100 MB waited. So the sender
+asks the kernel which lane has room in its window, and gives a crowded lane only two packets.
+
+**Failures** (`BenchmarkLinkCut`, 20 Mbps, 200 ms, `0e67ddf`). With only the way back cut, the link was called down after 4.0 s.
+It was up 0.4 s after healing, because new attempts overlap and TCP's back-off is never waited for. An idle link cost 4 kbit/s, the
+mesh's own traffic included.
+
+**The store** names every file `scratch/<hash>`, and links durable holds as `kept/<owner>/<hash>`. The first plan had only the owners'
+names. Two jobs often make the same piece, though, and a task could have been handed the path of the job that was about to be released.
+Verifying after every task costs little: SHA-256 read 1.2 GB/s, and the XXH3 digest remembered from that first pass 10.7 GB/s
+(`BenchmarkVerify`).

@@ -1,0 +1,74 @@
+# Pacing a link
+
+**Problem.** Links must be full, yet the ledger and small jobs share them. A TCP sender left alone fills the router's
+queue, and everything else waits behind it. Placement also needs each link's rate, which nobody configures.
+
+All figures are from `go test ./internal/wan -run - -bench Link -benchtime 1x` (root; add `-trace` to watch): two carriers
+under TLS on the lab's network, single runs on a machine that others were using. "Full" floods both directions for 20 s.
+*Goodput* is parcels' bytes over the link's rate; packet headers and the other direction's acknowledgements leave about 95%
+at best, and 92.5% at 1 to 4 Mbps. *Trip* is a 100-byte echo on its own connection, as a multiple of the idle round trip.
+
+## Options, all built (`1e0c8bc`, with the flags `-unpaced` and `-cc`)
+
+Goodput % and trip at the median / 99th percentile, on six lanes or more:
+
+| Link | unpaced Cubic | unpaced BBR | pacer on BBR | pacer on Reno | **pacer on both** |
+|---|---|---|---|---|---|
+| 1 Mbps, 100 ms | 93, 18.9 / 21.5 | 97, 9.9 / 13.5 | 92, 1.6 / 2.5 | 92, 1.8 / 2.0 | 92, 1.8 / 3.5 |
+| 1 Mbps, 600 ms | 90, 3.4 / 4.3 | 86, 2.6 / 3.9 | 91, 1.1 / 1.7 | 92, 1.1 / 1.5 | 93, 1.1 / 1.3 |
+| 4 Mbps, 30 ms | 94, 13.5 / 28.9 | 93, 8.3 / 9.3 | 92, 2.0 / 2.4 | 93, 2.0 / 2.2 | 92, 2.0 / 2.2 |
+| 4 Mbps, 250 ms | 92, 2.1 / 2.6 | 89, 2.6 / 3.1 | 91, 1.1 / 2.2 | 93, 1.1 / 1.3 | 93, 1.1 / 1.4 |
+| 20 Mbps, 120 ms | 93, 1.8 / 2.1 | 91, 2.5 / 8.9 | 93, 1.2 / 2.0 | 94, 1.1 / 1.2 | 94, 1.2 / 1.2 |
+| 50 Mbps, 250 ms | 90, 1.3 / 1.4 | 89, 1.7 / 7.7 | 95, 1.1 / 1.2 | 95, 1.1 / 1.4 | 95, 1.1 / 1.2 |
+| 50 Mbps, 600 ms | 92, 1.1 / 1.2 | 73, 1.2 / 3.9 | 96, 1.0 / 1.2 | 83, 1.0 / 1.2 | 94, 1.1 / 1.2 |
+| 400 Mbps, 100 ms | 92, 1.7 / 2.2 | 87, 2.6 / 3.0 | 95, 1.3 / 1.7 | 96, 1.2 / 1.6 | 96, 1.2 / 1.7 |
+
+A link falls to a fifth, and 8 s later recovers. Seconds to reach 80% again, and goodput over those 8 s:
+
+| Link | unpaced Cubic | unpaced BBR | pacer on BBR | pacer on Reno | **pacer on both** |
+|---|---|---|---|---|---|
+| 5 Mbps, 120 ms | 1.1, 92 | 0.9, 94 | 1.6, 84 | 1.5, 84 | 1.5, 84 |
+| 20 Mbps, 250 ms | 5.8, 59 | 3.0, 49 | 2.0, 78 | 2.5, 73 | 2.0, 78 |
+| 50 Mbps, 200 ms | 5.4, 60 | 0.7, 59 | 1.6, 83 | 1.7, 83 | 1.6, 83 |
+| 1 Gbps, 100 ms | 8.0, 46 | 0.4, 93 | 0.8, 90 | 0.9, 89 | 0.8, 89 |
+
+The fall itself showed in the rate after 0.1 to 0.7 s.
+
+**Chosen: the pacer, over lanes that alternate BBR and Reno.** Pacing cost next to no goodput, and on most links gained some,
+because nothing is dropped. The mix is the weaker finding: Reno alone was slow to recover from a loss at 600 ms, and BBR
+alone had the longer tails in the middle of the range, but single runs differ by nearly as much. With 0.5% of packets dropped
+at random (a one-line change to the delay line, not kept), the mix gave 90 to 94% from 4 to 400 Mbps, and BBR alone 86 to 93%.
+
+The pacer steers the *one-way* delay of pings to 8 ms and one packet above its floor. A round trip would not do: with both
+directions full, each would yield to the other's queue. While a queue stands, the arrival rate is the link's rate, so
+the same loop measures the link, and traffic too sparse to make a queue says nothing and changes nothing.
+
+## What went wrong on the way
+
+- **Counting bytes as the receiver reads them** (`0e67ddf`). One lost packet hides everything behind it for a round trip, so
+  the flow read 0 and then 143 Mbps on a 50 Mbps link. The pacer chased both, lost more, and got 49% at 600 ms. Adding the bytes
+  that the kernel has seen selectively acknowledged gave 93% (`d7d3c7a`). I had expected delay to be the noisy signal. It was the rate.
+- **Believing one sample.** Reports that were held up together still made a flow of zero, and then a 6 s climb back. A dip now
+  counts only once it has lasted a round trip by both clocks (`731cfbc`).
+- **A busy machine looks like a queue.** With twelve spinning processes on the benchmark's two cores, 50 Mbps at 30 ms gave 56%.
+  A real queue does not zigzag, so the target now rises with the zigzag: 87% (`1cd2526`).
+- **Two gigabits needed nothing special** but more lanes (one for each 1.5 MB in flight): 94.6% each way at 200 ms with
+  default socket buffers, trip 1.08 / 1.56. It took 5.1 s to reach 80%.
+
+## Probes
+
+A probe is the same ramp with filler, stopped at the first standing queue. Timing a short burst would be cheaper, but any
+token bucket passes a short burst at infinite speed; not built. At `1e0c8bc`:
+
+| Link | 1 Mbps, 100 ms | 4, 250 | 20, 120 | 50, 30 | 50, 250 | 50, 600 | 400, 100 |
+|---|---|---|---|---|---|---|---|
+| seconds | 0.2 | 1.0 | 0.8 | 0.3 | 1.8 | 4.6 | 1.2 |
+| estimate, % of the wire rate | 101 | 95 | 98 | 102 | 96 | 96 | 102 |
+| cost, in seconds of the link | 0.6 | 1.3 | 0.7 | 0.3 | 1.1 | 2.5 | 0.6 |
+
+## Limits
+
+- The trip is over twice idle where the round trip is short and the link slow (4 Mbps at 30 ms), since two packets each way
+  are already a large part of it, and for a few seconds after a 1 Mbps link's first ramp.
+- Against others' traffic that fills the queue regardless, braid yields for 4 s at a time and then takes the longer delay as
+  its floor. That was tested only on the model link in `pacer_test.go`, as a change of route.
