@@ -3,7 +3,8 @@ package piece
 // A Stage is one map, combine and reduce over one key. It is all that a node
 // needs to know of a job's SQL.
 type Stage struct {
-	// ID is derived from everything below, so it covers the stages before too.
+	// ID is derived from everything below but the title and the guesses, so it
+	// covers the stages before too.
 	ID    ID
 	Title string // one line for people
 	// Sides are the stage's inputs: one for a rollup, two for a join. Rows with
@@ -20,6 +21,8 @@ type Stage struct {
 	Single bool
 	// Yield guesses the bytes that Reduce writes for each byte that it reads.
 	Yield float64
+	// Bytes guesses the size of all sides' pieces, each site's combined.
+	Bytes int64
 }
 
 // A Side is one input of a stage.
@@ -43,7 +46,10 @@ type Side struct {
 // A Scan reads a table's pinned splits.
 type Scan struct {
 	Table   string
-	Columns []Column // the table's, as pinned
+	Columns []Column // those of the table that Map reads, as pinned
+	// Keep is a condition on a split's statistics, for plan.Prune. If it is false
+	// then Map would find no row there. If empty, every split must be read.
+	Keep string
 }
 
 // A KeyTerm is one column of a key, over the columns of a side's Map. The sides

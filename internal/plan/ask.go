@@ -52,8 +52,30 @@ func (d *duck) ask(sql string, args ...string) ([][]string, error) {
 }
 
 // askAfter asks a question that needs a script to have run first.
-func (d *duck) askAfter(script, sql string, args ...string) (rows [][]string, err error) {
-	question := piece.Name(script, sql, args)
+func (d *duck) askAfter(script, sql string, args ...string) ([][]string, error) {
+	return d.recall(piece.Name(script, sql, args), func() ([][]string, error) {
+		if script != "" {
+			if err := d.session.Exec(d.ctx, script); err != nil {
+				return nil, err
+			}
+		}
+		return d.session.Query(d.ctx, sql, args...)
+	})
+}
+
+// keySQL gives the SQL for a row's key, or nothing if DuckDB could not say.
+func (d *duck) keySQL(side piece.Side) string {
+	rows, err := d.recall(piece.Name(side.Key, side.Columns), func() ([][]string, error) {
+		sql, err := d.session.KeySQL(d.ctx, side)
+		return [][]string{{sql}}, err
+	})
+	if err != nil {
+		return ""
+	}
+	return rows[0][0]
+}
+
+func (d *duck) recall(question piece.ID, find func() ([][]string, error)) ([][]string, error) {
 	memo.Lock()
 	rows, known := memo.answers[question]
 	memo.Unlock()
@@ -66,12 +88,7 @@ func (d *duck) askAfter(script, sql string, args ...string) (rows [][]string, er
 	if d.trouble != nil {
 		return nil, d.trouble
 	}
-	if script != "" {
-		err = d.session.Exec(d.ctx, script)
-	}
-	if err == nil {
-		rows, err = d.session.Query(d.ctx, sql, args...)
-	}
+	rows, err := find()
 	switch {
 	case err == nil:
 		remember(question, rows)
@@ -88,6 +105,7 @@ func remember(question piece.ID, rows [][]string) {
 		memo.answers, memo.bytes = map[piece.ID][][]string{}, 0
 	}
 	memo.answers[question] = rows
+	memo.bytes += 64
 	for _, row := range rows {
 		for _, cell := range row {
 			memo.bytes += len(cell) + 32

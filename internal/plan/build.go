@@ -1,54 +1,107 @@
 package plan
 
 import (
-	"context"
 	"fmt"
+	"slices"
 	"strings"
 
-	"braid/internal/kernel"
 	"braid/internal/piece"
+	"braid/internal/plan/bind"
+	"braid/internal/plan/rel"
+	"braid/internal/plan/rewrite"
+	"braid/internal/plan/split"
 	"braid/internal/plan/syntax"
 )
 
-// build sends the columns that the query mentions to one reducer.
-func build(d *duck, tree syntax.Node, tables []Table, columns []piece.Column) (*Plan, error) {
-	stage := piece.Stage{Title: "run the query at one reducer", Single: true, Columns: columns, Yield: 1}
-	mentions := syntax.Mentions(tree)
-	views := map[string]string{}
-	for i, t := range tables {
-		side := piece.Side{Scan: &piece.Scan{Table: t.Name, Columns: t.Columns}}
-		var names []string
-		for j, c := range t.Columns {
-			if mentions(t.Name, c.Name) || j == len(t.Columns)-1 && names == nil {
-				side.Columns, names = append(side.Columns, c), append(names, syntax.Name(c.Name))
-			}
-		}
-		side.Map = "SELECT " + strings.Join(names, ", ") + " FROM input"
-		stage.Sides, views[syntax.Fold(t.Name)] = append(stage.Sides, side), fmt.Sprint("side", i)
+// A builder makes the plan of a query that DuckDB has accepted.
+type builder struct {
+	*duck
+	Query
+	tree    syntax.Node
+	columns []piece.Column
+}
+
+// build splits the query. DuckDB then checks the result, and if it finds fault
+// the query runs unsplit: a gap in the planner costs bytes, not the answer.
+func (b builder) build() (*Plan, error) {
+	tables := rel.Each(b.Tables, Table.shaped)
+	plan, err := b.buildFrom(func(t *rel.Typist) (*rel.Query, error) { return bind.Query(t, b.tree, tables) })
+	if err == nil {
+		return plan, nil
 	}
-	syntax.FreeTables(tree, func(ref syntax.Node) { syntax.Redirect(ref, views[syntax.Fold(ref.Text("table_name"))]) })
-	sql, err := syntax.Print(d.ask, tree)
+	reason, _, _ := strings.Cut(err.Error(), "\n")
+	plan, err = b.buildFrom(func(t *rel.Typist) (*rel.Query, error) {
+		return bind.Whole(t, b.tree, tables, "SQL that the planner could not take apart ("+reason+")")
+	})
+	if err != nil {
+		return nil, &Refusal{Reason: "braid cannot run this query: " + err.Error()}
+	}
+	return plan, nil
+}
+
+func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, error) {
+	typist := &rel.Typist{Ask: b.ask}
+	q, err := bound(typist)
 	if err != nil {
 		return nil, err
 	}
-	var names []string
-	for _, c := range columns {
-		names = append(names, syntax.Name(c.Name))
+	if !slices.EqualFunc(q.Columns, b.columns, func(got *rel.Column, want piece.Column) bool { return storable(got.Type) == want.Type }) {
+		return nil, fmt.Errorf("the columns came out as %s", rel.Stub(q.Columns))
 	}
-	stage.Reduce = fmt.Sprintf("SELECT * FROM (%s) output(%s)", sql, strings.Join(names, ", "))
-	stage.ID = piece.Name(stage)
-	return &Plan{Stages: []piece.Stage{stage}, Columns: columns, Warnings: []string{"all rows go through one reducer"}}, nil
+	rewrite.Query(typist, q)
+	plan := &Plan{Columns: b.columns}
+	q.Walk(func(n *rel.Node) {
+		if n.Op == rel.Scan {
+			plan.scans = append(plan.scans, n)
+		}
+	})
+	job := split.Job{Query: q, Columns: b.columns, Sites: countSites(b.Tables), Observed: b.Observed, KeySQL: b.keySQL}
+	plan.Stages, plan.Warnings = split.Stages(job)
+	return plan, b.check(plan.Stages)
 }
 
-// Prune drops the splits in which the scan's filter can find no row.
-func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []piece.Split) ([]piece.Split, error) {
-	return splits, nil
+// storable gives a column that holds only NULLs the type that DuckDB stores it as.
+func storable(typ string) string { return strings.ReplaceAll(typ, `"NULL"`, "INTEGER") }
+
+// check has DuckDB bind all of the stages' SQL.
+func (b builder) check(stages []piece.Stage) error {
+	outputs := map[piece.ID][]piece.Column{}
+	for _, stage := range stages {
+		var queries []string
+		add := func(sql string, wholes []piece.ID, views ...string) {
+			for _, id := range wholes {
+				views = append(views, emptyView(piece.WholeView(id), outputs[id]))
+			}
+			if len(views) > 0 {
+				sql = "WITH " + strings.Join(views, ", ") + " FROM (" + sql + ")"
+			}
+			queries = append(queries, "("+sql+")")
+		}
+		var sides []string
+		for i, side := range stage.Sides {
+			input := outputs[side.From]
+			if side.Scan != nil {
+				input = side.Scan.Columns
+			}
+			add(untagged.Replace(side.Map), side.Wholes, emptyView("input", input))
+			if side.Combine != "" {
+				add(side.Combine, nil, emptyView("input", side.Columns))
+			}
+			sides = append(sides, emptyView(fmt.Sprint("side", i), side.Columns))
+		}
+		add(stage.Reduce, stage.Wholes, sides...)
+		if _, err := b.ask("DESCRIBE SELECT 1 FROM " + strings.Join(queries, ", ")); err != nil {
+			return err
+		}
+		outputs[stage.ID] = stage.Columns
+	}
+	return nil
 }
 
-// Partitions lists the partitions of a table that must be sealed before the
-// plan's input is pinned: those that its filters name, and those that were
-// begun and that the filters do not exclude. By names the columns of a
-// partition, in order.
-func Partitions(ctx context.Context, pool *kernel.Pool, plan *Plan, table string, by, begun []string) ([]string, error) {
-	return begun, nil
+var untagged = strings.NewReplacer("braid_share()", "0", "braid_batch()", "0")
+
+func emptyView(name string, columns []piece.Column) string {
+	return name + " AS (SELECT " + strings.Join(rel.Each(columns, func(c piece.Column) string {
+		return fmt.Sprintf("CAST(NULL AS %s) AS %s", c.Type, syntax.Name(c.Name))
+	}), ", ") + ")"
 }

@@ -16,6 +16,7 @@ import (
 
 	"braid/internal/kernel"
 	"braid/internal/piece"
+	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )
 
@@ -35,6 +36,8 @@ type Plan struct {
 	Stages   []piece.Stage
 	Columns  []piece.Column
 	Warnings []string
+
+	scans []*rel.Node
 }
 
 // A Refusal is an error in the user's SQL, in words for that user.
@@ -69,7 +72,7 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err erro
 		if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
 			return err
 		}
-		plan, err = build(d, tree, tables, columns)
+		plan, err = builder{d, Query{Tables: tables, Observed: q.Observed}, tree, columns}.build()
 		return err
 	})
 	return plan, err
@@ -117,11 +120,7 @@ var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)
 func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err error) {
 	var script strings.Builder
 	for _, t := range tables {
-		var nulls []string
-		for _, c := range t.Columns {
-			nulls = append(nulls, fmt.Sprintf("CAST(NULL AS %s) AS %s", c.Type, syntax.Name(c.Name)))
-		}
-		fmt.Fprintf(&script, "CREATE VIEW %s AS SELECT %s;", syntax.Name(t.Name), strings.Join(nulls, ", "))
+		fmt.Fprintf(&script, "CREATE OR REPLACE VIEW %s;", emptyView(syntax.Name(t.Name), t.Columns))
 	}
 	rows, err := d.askAfter(script.String(), "DESCRIBE\n"+sql)
 	if err != nil {
@@ -137,7 +136,7 @@ func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err 
 			name = fmt.Sprintf("%s_%d", row[0], n)
 		}
 		taken[syntax.Fold(name)] = true
-		columns = append(columns, piece.Column{Name: name, Type: strings.ReplaceAll(row[1], `"NULL"`, "INTEGER")})
+		columns = append(columns, piece.Column{Name: name, Type: storable(row[1])})
 	}
 	return columns, nil
 }

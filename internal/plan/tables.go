@@ -1,9 +1,12 @@
 package plan
 
 import (
+	"slices"
 	"strconv"
 
 	"braid/internal/piece"
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
 )
 
 // A Table is what the planner knows of a table's pinned splits.
@@ -82,4 +85,76 @@ func less(a, b string) bool {
 		return x < y
 	}
 	return a < b
+}
+
+func countSites(tables []Table) int {
+	sites := map[piece.Site]bool{}
+	for _, t := range tables {
+		for _, s := range t.Sites {
+			sites[s.Site] = true
+		}
+	}
+	return len(sites)
+}
+
+func (s SiteStats) of(column string) (piece.Stats, bool) {
+	i := slices.IndexFunc(s.Stats, func(st piece.Stats) bool { return syntax.Fold(st.Column) == syntax.Fold(column) })
+	if i < 0 {
+		return piece.Stats{}, false
+	}
+	return s.Stats[i], true
+}
+
+// shaped guesses from the statistics what the table's columns are like.
+func (t Table) shaped() *rel.Table {
+	sum := Sum(t.Sites...)
+	table := &rel.Table{Name: t.Name, Columns: t.Columns, Rows: float64(sum.Rows)}
+	for _, c := range t.Columns {
+		shape := rel.Shape{Distinct: max(1, table.Rows), TableRows: table.Rows, Width: rel.TypeWidth(c.Type)}
+		if stats, ok := sum.of(c.Name); ok {
+			t.refine(&shape, c, stats)
+		}
+		table.Shapes = append(table.Shapes, shape)
+	}
+	return table
+}
+
+func (t Table) refine(shape *rel.Shape, c piece.Column, sum piece.Stats) {
+	if sum.Bytes > 0 {
+		shape.Width = float64(sum.Bytes) / max(1, shape.TableRows)
+	}
+	distinct := float64(sum.Distinct)
+	if shape.Local = t.isLocal(c.Name); shape.Local {
+		distinct = 0
+		for _, site := range t.Sites {
+			stats, _ := site.of(c.Name)
+			distinct += float64(stats.Distinct)
+		}
+	}
+	if distinct > 0 {
+		shape.Distinct = min(shape.Distinct, distinct)
+	}
+	low, okLow := rel.Measure(sum.Min)
+	high, okHigh := rel.Measure(sum.Max)
+	if okLow && okHigh && c.Type != "VARCHAR" {
+		shape.Min, shape.Max = low, high
+		if rel.IsInteger(c.Type) {
+			shape.Distinct = min(shape.Distinct, high-low+1)
+		}
+	}
+}
+
+// isLocal reports whether most pairs of sites hold ranges of a column that do not overlap.
+func (t Table) isLocal(column string) bool {
+	pairs, apart := 0, 0
+	for i, site := range t.Sites {
+		for _, other := range t.Sites[:i] {
+			a, _ := site.of(column)
+			b, _ := other.of(column)
+			if pairs++; a.Min != "" && b.Min != "" && (less(a.Max, b.Min) || less(b.Max, a.Min)) {
+				apart++
+			}
+		}
+	}
+	return 2*apart > pairs
 }

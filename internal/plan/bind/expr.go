@@ -1,0 +1,300 @@
+package bind
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+var comparisons = map[string]string{
+	"COMPARE_EQUAL": "=", "COMPARE_NOTEQUAL": "<>",
+	"COMPARE_LESSTHAN": "<", "COMPARE_LESSTHANOREQUALTO": "<=",
+	"COMPARE_GREATERTHAN": ">", "COMPARE_GREATERTHANOREQUALTO": ">=",
+	"COMPARE_DISTINCT_FROM": "IS DISTINCT FROM", "COMPARE_NOT_DISTINCT_FROM": rel.Same,
+}
+
+func (k *block) expr(n syntax.Node) *rel.Expr {
+	switch n.Text("class") {
+	case "COLUMN_REF":
+		return k.column(n.Texts("column_names"))
+	case "CONSTANT":
+		return literal(n.Child("literal"))
+	case "FUNCTION":
+		return k.function(n)
+	case "WINDOW":
+		return k.window(n)
+	case "OPERATOR", "CONJUNCTION":
+		return k.operator(n)
+	case "SUBQUERY":
+		return k.subquery(n)
+	case "LAMBDA":
+		return k.lambda(n)
+	case "CASE":
+		return k.cases(n)
+	case "COMPARISON":
+		if op, ok := comparisons[n.Text("type")]; ok {
+			return rel.Infix(op, k.expr(n.Child("left")), k.expr(n.Child("right")))
+		}
+	case "BETWEEN":
+		return between(k.expr(n.Child("input")), k.expr(n.Child("lower")), k.expr(n.Child("upper")))
+	case "CAST":
+		if n.Flag("try_cast") {
+			return rel.Form("", "TRY_CAST("+rel.Hole+" AS "+typeName(n.Child("type_expr"))+")", k.expr(n.Child("child")))
+		}
+		return rel.Form(rel.CastOp, "CAST("+rel.Hole+" AS "+typeName(n.Child("type_expr"))+")", k.expr(n.Child("child")))
+	}
+	panic(unfollowed("a " + strings.ToLower(n.Text("class")) + " expression of this form"))
+}
+
+func between(x, low, high *rel.Expr) *rel.Expr {
+	return rel.Form(rel.Between, "("+rel.Hole+" BETWEEN "+rel.Hole+" AND "+rel.Hole+")", x, low, high)
+}
+
+func literal(n syntax.Node) *rel.Expr {
+	text := n.Text("text")
+	switch n.Text("kind") {
+	case "NULL_LITERAL":
+		return rel.Constant("NULL", "")
+	case "STRING":
+		if !strings.Contains(text, rel.Hole) {
+			return rel.Constant(syntax.String(text), text)
+		}
+	case "INTEGER", "NUMERIC", "BOOLEAN":
+		if strings.HasPrefix(text, "-") {
+			return rel.Constant("("+text+")", text)
+		}
+		return rel.Constant(text, text)
+	case "HEX":
+		return rel.Constant("x"+syntax.String(text), "")
+	}
+	panic(unfollowed("a literal of this form"))
+}
+
+var simpleName = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+
+func typeName(n syntax.Node) string {
+	if n.Text("class") == "CONSTANT" {
+		return literal(n.Child("literal")).String()
+	}
+	name := n.Text("type_name")
+	if n.Text("class") != "TYPE" || len(n.Child("qualified_name").List("path")) != 1 {
+		giveUp("a type of this form")
+	}
+	parts := rel.Each(n.Children("children"), func(child syntax.Node) string {
+		if alias := child.Text("alias"); alias != "" {
+			return syntax.Name(alias) + " " + typeName(child)
+		}
+		return typeName(child)
+	})
+	switch {
+	case syntax.Fold(name) == "list" && len(parts) == 1:
+		return parts[0] + "[]"
+	case syntax.Fold(name) == "array" && len(parts) == 2:
+		return parts[0] + "[" + parts[1] + "]"
+	case !simpleName.MatchString(name) || syntax.Fold(name) == "null":
+		name = syntax.Name(name)
+	}
+	if len(parts) == 0 {
+		return name
+	}
+	return name + "(" + strings.Join(parts, ", ") + ")"
+}
+
+// column resolves a name: a lambda's parameter, then in each enclosing block
+// a table's column, a column's field, or an item of the select list.
+func (k *block) column(path []string) *rel.Expr {
+	for _, p := range slices.Backward(k.params) {
+		if p.name == syntax.Fold(path[0]) {
+			if len(lookup(k.fields, "", p.name)) > 0 || len(path) > 1 && len(lookup(k.fields, path[0], path[1])) > 0 {
+				giveUp("a lambda whose parameter hides a column")
+			}
+			return member(p.expr, path[1:])
+		}
+	}
+	for scope := k; scope != nil; scope = scope.outer {
+		found, rest := lookup(scope.fields, "", path[0]), path[1:]
+		if len(path) > 1 {
+			if qualified := lookup(scope.fields, path[0], path[1]); len(qualified) > 0 {
+				found, rest = qualified, path[2:]
+			}
+		}
+		isTable := slices.ContainsFunc(scope.fields, func(f field) bool { return syntax.Fold(f.table) == syntax.Fold(path[0]) })
+		switch {
+		case len(found) == 1 && len(path) == 1 && scope.inHaving:
+			return scope.havingColumn(found[0])
+		case len(found) == 1:
+			return member(rel.Ref(found[0].column), rest)
+		case len(found) > 1, isTable && len(path) == 1:
+			giveUp("an unclear name, %s", path[0])
+		case len(path) == 1 && scope.alias(path[0]) != nil:
+			return scope.alias(path[0])
+		}
+	}
+	panic(unfollowed("a name that only DuckDB can resolve, " + strings.Join(path, ".")))
+}
+
+// havingColumn resolves a name in HAVING, where an alias hides a column unless
+// that column is grouped by.
+func (k *block) havingColumn(f field) *rel.Expr {
+	column, alias := rel.Ref(f.column), k.alias(f.name)
+	switch {
+	case alias == nil, slices.ContainsFunc(k.groups, column.Equal):
+		return column
+	case slices.Contains(rel.Uses(k.groups...), f.column):
+		giveUp("an unclear name in HAVING, %s", f.name)
+	}
+	return alias
+}
+
+func (k *block) alias(name string) *rel.Expr {
+	items := rel.Keep(k.items, func(it item) bool { return it.aliased && syntax.Fold(it.name) == syntax.Fold(name) })
+	if len(items) > 1 {
+		giveUp("a repeated alias, %s", name)
+	}
+	if len(items) == 0 {
+		return nil
+	}
+	return items[0].expr
+}
+
+func member(e *rel.Expr, path []string) *rel.Expr {
+	for _, name := range path {
+		e = rel.Form("", "("+rel.Hole+")."+syntax.Name(name), e)
+	}
+	return e
+}
+
+var infixes = syntax.Set("+ - * / // % || ~~ !~~ ~~* !~~* & | << >> ** ^")
+
+func (k *block) function(n syntax.Node) *rel.Expr {
+	name := syntax.Fold(n.Text("function_name"))
+	switch {
+	case rel.Aggregators[name]:
+		return k.aggregate(n, name)
+	case aggregateMacros[name]:
+		return k.aggregateMacro(n, name)
+	case name == "alias":
+		giveUp("alias()")
+	}
+	args, form := k.arguments(n)
+	switch {
+	case infixes[name] && len(args) == 2:
+		return rel.Infix(name, args...)
+	case simpleName.MatchString(name) && !keywords[name]:
+		return rel.Form(name, name+"("+form+")", args...)
+	}
+	return rel.Form(name, syntax.Name(name)+"("+form+")", args...)
+}
+
+// keywords are functions whose names have a grammar of their own.
+var keywords = syntax.Set("position overlay trim substring extract left right row if nullif map struct array")
+
+// arguments reads those of a scalar function.
+func (k *block) arguments(n syntax.Node) (args []*rel.Expr, form string) {
+	if n.Flag("distinct") || n["filter"] != nil || len(n.Child("order_bys").List("orders")) > 0 || n.Flag("export_state") {
+		giveUp("%s() with DISTINCT, FILTER or ORDER BY", n.Text("function_name"))
+	}
+	return k.namedArguments(n)
+}
+
+func (k *block) namedArguments(n syntax.Node) (args []*rel.Expr, form string) {
+	var holes []string
+	for _, argument := range syntax.Arguments(n) {
+		hole, value := rel.Hole, argument.Child("expression")
+		if name := argument.Text("name"); name != "" {
+			hole = syntax.Name(name) + " := " + hole
+		} else if path := value.Texts("column_names"); len(path) > 0 && namesFields(n) && (len(holes) > 0 || namesFirst(n)) {
+			hole = syntax.Name(path[len(path)-1]) + " := " + hole
+		}
+		args, holes = append(args, k.expr(value)), append(holes, hole)
+	}
+	return args, strings.Join(holes, ", ")
+}
+
+// Some functions name a struct's fields after the columns that they are given,
+// and the planner renames columns.
+func namesFields(call syntax.Node) bool {
+	name := syntax.Fold(call.Text("function_name"))
+	return namesFirst(call) || name == "struct_insert" || name == "struct_update"
+}
+
+func namesFirst(call syntax.Node) bool {
+	name := syntax.Fold(call.Text("function_name"))
+	return name == "struct_pack" || name == "union_value"
+}
+
+func (k *block) operator(n syntax.Node) *rel.Expr {
+	children, kind := n.Children("children"), n.Text("type")
+	args := rel.Each(children, k.expr)
+	switch kind {
+	case "CONJUNCTION_AND":
+		return rel.And(args...)
+	case "CONJUNCTION_OR":
+		return rel.Or(args...)
+	case "OPERATOR_NOT":
+		return rel.Not(args[0])
+	case "OPERATOR_IS_NULL":
+		return rel.Postfix(args[0], rel.IsNull)
+	case "OPERATOR_IS_NOT_NULL":
+		return rel.Postfix(args[0], rel.IsNotNull)
+	case "OPERATOR_COALESCE":
+		return rel.Call("coalesce", args...)
+	case "OPERATOR_TRY":
+		return rel.Call("try", args...)
+	case "COMPARE_IN":
+		return rel.In(args[0], args[1:]...)
+	case "COMPARE_NOT_IN":
+		return rel.Not(rel.In(args[0], args[1:]...))
+	case "ARRAY_CONSTRUCTOR":
+		return rel.Call("list_value", args...)
+	case "ARRAY_EXTRACT":
+		return rel.SQL("(?)[?]", args...)
+	case "ARRAY_SLICE":
+		return rel.SQL("(?)["+rel.Holes(len(args)-1, ":")+"]", args...)
+	case "STRUCT_EXTRACT":
+		return member(args[0], []string{args[1].Value})
+	case "GROUPING_FUNCTION":
+		return k.grouping(args)
+	}
+	panic(unfollowed("the operator " + kind))
+}
+
+func (k *block) cases(n syntax.Node) *rel.Expr {
+	var args []*rel.Expr
+	for _, check := range n.Children("case_checks") {
+		args = append(args, k.expr(check.Child("when_expr")), k.expr(check.Child("then_expr")))
+	}
+	if n["case_expr"] != nil {
+		giveUp("a CASE of this form")
+	}
+	return rel.SQL("CASE"+strings.Repeat(" WHEN ? THEN ?", len(args)/2)+" ELSE ? END", append(args, k.expr(n.Child("else_expr")))...)
+}
+
+// A param is a lambda's parameter, under a name that no column has.
+type param struct {
+	name string
+	expr *rel.Expr
+}
+
+func (k *block) lambda(n syntax.Node) *rel.Expr {
+	if n.Text("syntax_type") != "LAMBDA_KEYWORD" { // the arrow that reaches into JSON
+		return rel.SQL("(? -> ?)", k.expr(n.Child("lhs")), k.expr(n.Child("expr")))
+	}
+	defer func(outer []param) { k.params = outer }(k.params)
+	var names []string
+	n.Child("lhs").Walk(func(m syntax.Node) bool {
+		for _, name := range m.Texts("column_names") {
+			fresh := "item" + strings.Repeat("x", len(k.params))
+			k.params, names = append(k.params, param{syntax.Fold(name), rel.SQL(fresh)}), append(names, fresh)
+		}
+		return true
+	})
+	return rel.SQL("lambda "+strings.Join(names, ", ")+": ?", k.expr(n.Child("expr")))
+}
+
+func (k *block) order(terms []syntax.Node) []rel.Order {
+	return rel.Each(terms, func(term syntax.Node) rel.Order { return direction(term, k.expr(term.Child("expression"))) })
+}

@@ -1,0 +1,156 @@
+package bind
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// inlineRows is the guess at the size of a VALUES list or a table function.
+const inlineRows = 100
+
+func (b *binder) from(ref syntax.Node, ctes *cte) relation {
+	if ref["sample"] != nil || ref["at_clause"] != nil {
+		giveUp("a sample")
+	}
+	alias, names := ref.Text("alias"), ref.Texts("column_name_alias")
+	switch ref.Text("type") {
+	case "EMPTY":
+		return relation{node: &rel.Node{Op: rel.Inline, Size: rel.Exactly(1)}}
+	case "BASE_TABLE":
+		return b.named(ref, ctes).renamed(cmp.Or(alias, ref.Text("table_name")), names)
+	case "SUBQUERY":
+		return b.query(ref.Child("subquery").Child("node"), ctes).renamed(alias, names)
+	case "TABLE_FUNCTION", "EXPRESSION_LIST":
+		return b.inline(ref).renamed(cmp.Or(alias, ref.Child("function").Text("function_name")), nil)
+	case "JOIN":
+		if alias == "" {
+			return b.join(ref, ctes)
+		}
+	}
+	panic(unfollowed("a " + strings.ToLower(ref.Text("type")) + " of this form"))
+}
+
+func (b *binder) inline(ref syntax.Node) relation {
+	n, err := syntax.Parse(b.Ask, "FROM t")
+	must(err)
+	n["from_table"] = map[string]any(ref)
+	syntax.FreeTables(n, func(syntax.Node) { giveUp("a table read in a table function or in VALUES") })
+	r := b.newOpaque(n, nil).finish("")
+	r.node.Op, r.node.Size = rel.Inline, rel.Exactly(inlineRows)
+	return r
+}
+
+var joinKinds = map[string]rel.Kind{
+	"INNER": rel.Inner, "LEFT": rel.Left, "RIGHT": rel.Left, "FULL": rel.Full, "OUTER": rel.Full, "SEMI": rel.Semi, "ANTI": rel.Anti,
+	"ASOF INNER": rel.AsOf, "ASOF LEFT": rel.AsOfLeft,
+}
+
+func (b *binder) join(ref syntax.Node, ctes *cte) relation {
+	how, form := ref.Text("join_type"), ref.Text("ref_type")
+	if form != "REGULAR" && form != "CROSS" && form != "NATURAL" {
+		how = form + " " + how
+	}
+	kind, known := joinKinds[how]
+	if !known {
+		giveUp("a %s join", strings.ToLower(how))
+	}
+	left := b.from(ref.Child("left"), ctes)
+	if r, ok := b.unnest(ref, left, ctes); ok {
+		return r
+	}
+	right := b.from(ref.Child("right"), ctes)
+	on := &block{binder: b, ctes: ctes, fields: slices.Concat(left.fields, right.fields)}
+	conds, merged := using(ref, left, right)
+	if condition := ref.Child("condition"); condition != nil {
+		conds = rel.Conjuncts(on.expr(condition))
+	}
+	if how == "RIGHT" {
+		left, right = right, left
+	}
+	if kind == rel.Inner { // its condition may have subqueries, as a WHERE may
+		on.node = rel.NewJoin(kind, left.node, right.node, nil)
+		on.filter(conds...)
+	} else {
+		need(slices.Concat(left.node.Out, right.node.Out), conds...)
+		on.node = rel.NewJoin(kind, left.node, right.node, nil, conds...)
+	}
+	if kind.Tests() {
+		return relation{on.node, left.fields}
+	}
+	for _, pair := range merged {
+		on.mergeUsing(pair, how)
+	}
+	return relation{on.node, on.fields}
+}
+
+// using gives the conditions of USING or NATURAL, and the places of the fields
+// that they merge, among those of both sides.
+func using(ref syntax.Node, left, right relation) (conds []*rel.Expr, merged [][2]field) {
+	names := ref.Texts("using_columns")
+	if ref.Text("ref_type") == "NATURAL" {
+		for _, f := range slices.Concat(left.fields, right.fields) {
+			if f.name == "" {
+				giveUp("a natural join on unnamed columns")
+			}
+			if len(lookup(left.fields, "", f.name)) > 0 && len(lookup(right.fields, "", f.name)) > 0 {
+				names = rel.Merge(names, []string{syntax.Fold(f.name)})
+			}
+		}
+	}
+	for i, name := range names {
+		l, r := lookup(left.fields, "", name), lookup(right.fields, "", name)
+		if len(l) != 1 || len(r) != 1 {
+			giveUp("an unclear USING")
+		}
+		op := "="
+		if ref.Text("ref_type") == "ASOF" && i == len(names)-1 {
+			op = ">="
+		}
+		conds = append(conds, rel.Infix(op, rel.Ref(l[0].column), rel.Ref(r[0].column)))
+		merged = append(merged, [2]field{l[0], r[0]})
+	}
+	return conds, merged
+}
+
+// mergeUsing hides two fields behind one, which takes the left one's place.
+func (k *block) mergeUsing(pair [2]field, how string) {
+	merged := field{name: pair[0].name, column: pair[0].column}
+	switch joinKinds[how] {
+	case rel.Full:
+		merged.column = k.compute(rel.Call("coalesce", rel.Ref(pair[0].column), rel.Ref(pair[1].column)))[0]
+	case rel.Left:
+		if how == "RIGHT" {
+			merged.column = pair[1].column
+		}
+	}
+	l, r := slices.Index(k.fields, pair[0]), slices.Index(k.fields, pair[1])
+	k.fields[l].hidden, k.fields[r].hidden = true, true
+	k.fields = slices.Insert(k.fields, l, merged)
+}
+
+// unnest binds "FROM t, unnest(t.list) u(item)", which needs no join.
+func (b *binder) unnest(ref syntax.Node, left relation, ctes *cte) (relation, bool) {
+	right := ref.Child("right")
+	call, names := right.Child("function"), right.Texts("column_name_alias")
+	if ref.Text("ref_type") != "CROSS" || syntax.Fold(call.Text("function_name")) != "unnest" || len(names) != 1 ||
+		len(call.List("arguments")) != 1 || right.Text("with_ordinality") != "WITHOUT_ORDINALITY" || right["sample"] != nil {
+		return relation{}, false
+	}
+	k := &block{binder: b, ctes: ctes, node: left.node, fields: left.fields}
+	item := field{table: right.Text("alias"), name: names[0], column: k.compute(k.expr(call))[0]}
+	return relation{k.node, append(slices.Clone(left.fields), item)}, true
+}
+
+// lookup finds the fields that a name may mean. The table may be empty.
+func lookup(fields []field, table, name string) []field {
+	return rel.Keep(fields, func(f field) bool {
+		if syntax.Fold(f.name) != syntax.Fold(name) {
+			return false
+		}
+		return table == "" && !f.hidden || table != "" && syntax.Fold(f.table) == syntax.Fold(table)
+	})
+}

@@ -1,0 +1,192 @@
+package bind
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// maxSetKeys is as many keys as GROUPING() has bits for.
+const maxSetKeys = 62
+
+// readGroups reads GROUP BY, and returns its sets as places in k.groups.
+func (k *block) readGroups() (sets [][]int) {
+	if k.tree.Text("aggregate_handling") == "FORCE_AGGREGATES" {
+		k.groupByAll()
+		return nil
+	}
+	for _, n := range k.tree.Children("group_expressions") {
+		if place, ok := integer(n); ok {
+			k.groups = append(k.groups, k.itemAt(place))
+		} else {
+			k.groups = append(k.groups, k.expr(n))
+		}
+	}
+	for _, set := range k.tree.List("group_sets") {
+		members, _ := set.([]any)
+		sets = append(sets, rel.Each(members, func(member any) int {
+			place, err := strconv.Atoi(fmt.Sprint(member))
+			must(err)
+			return place
+		}))
+	}
+	return sets
+}
+
+func (k *block) groupByAll() {
+	for _, it := range k.items {
+		switch used := rel.Uses(it.expr); {
+		case len(used) > 0 && it.expr.Within(k.node.Out):
+			k.groups = append(k.groups, it.expr)
+		case slices.ContainsFunc(used, func(c *rel.Column) bool { return k.postponed[c] != nil }):
+			giveUp("GROUP BY ALL with a subquery")
+		}
+	}
+	if len(k.groups)+len(k.aggregates) == 0 {
+		giveUp("GROUP BY ALL of constants")
+	}
+}
+
+// aggregate reads a call of an aggregate function.
+func (k *block) aggregate(n syntax.Node, name string) *rel.Expr {
+	if n.Flag("export_state") || len(k.params) > 0 {
+		giveUp("an aggregate of this form")
+	}
+	defer func(was bool) { k.inHaving = was }(k.inHaving)
+	k.inHaving = false
+	a := &rel.Aggregate{Function: name, Distinct: n.Flag("distinct"), Order: k.order(n.Child("order_bys").Children("orders"))}
+	for _, argument := range syntax.Arguments(n) {
+		if argument.Text("name") != "" {
+			giveUp("an aggregate with named arguments")
+		}
+		a.Args = append(a.Args, k.expr(argument.Child("expression")))
+	}
+	if filter := n.Child("filter"); filter != nil {
+		a.Filter = rel.Cast(k.expr(filter), "BOOLEAN")
+	}
+	return k.register(a)
+}
+
+func (k *block) register(a *rel.Aggregate) *rel.Expr {
+	for _, other := range k.aggregates {
+		if other.Call().Equal(a.Call()) {
+			return rel.Ref(other.Out)
+		}
+	}
+	a.Out = k.Column(a.Function, nil)
+	k.aggregates = append(k.aggregates, a)
+	return rel.Ref(a.Out)
+}
+
+// aggregateMacros hide aggregates behind what looks like a scalar function.
+var aggregateMacros = syntax.Set(`geomean geometric_mean wavg weighted_avg
+	json_group_array json_group_object json_group_structure variant_group_array`)
+
+func (k *block) aggregateMacro(n syntax.Node, name string) *rel.Expr {
+	defer func(was bool) { k.inHaving = was }(k.inHaving)
+	k.inHaving = false
+	args, plain := k.arguments(n)
+	of := func(function string, arg *rel.Expr) *rel.Expr {
+		return k.register(&rel.Aggregate{Function: function, Args: []*rel.Expr{arg}})
+	}
+	switch {
+	case plain != rel.Holes(len(args), ", "):
+	case name == "geomean", name == "geometric_mean":
+		return rel.Call("exp", of("avg", rel.Call("ln", args[0])))
+	case name == "wavg", name == "weighted_avg":
+		weight := rel.SQL("CASE WHEN ? IS NOT NULL THEN ? ELSE 0 END", args...)
+		return rel.Infix("/", of("sum", rel.Infix("*", args...)), of("sum", weight))
+	}
+	panic(unfollowed(name + "()"))
+}
+
+// grouping reads GROUPING(a, b, ...) as bits of the set's id. Which bits is
+// settled by group, as GROUP BY may not have been read yet.
+func (k *block) grouping(args []*rel.Expr) *rel.Expr {
+	if k.setID == nil {
+		k.setID = k.Column("grouping", nil)
+	}
+	return k.postpone(func() *rel.Expr {
+		bits := rel.Constant("0", "0")
+		for _, arg := range args {
+			place := slices.Index(rel.Merge(k.keys), k.resolve(arg).Column)
+			if place < 0 {
+				giveUp("GROUPING() of something else than a key")
+			}
+			bits = rel.SQL(fmt.Sprintf("(? * 2 + ((? >> %d) & 1))", len(rel.Merge(k.keys))-1-place), bits, rel.Ref(k.setID))
+		}
+		return rel.Cast(bits, "BIGINT")
+	})
+}
+
+// group computes the keys and the aggregates' operands, and groups by them.
+func (k *block) group(sets [][]int) {
+	var operands []**rel.Expr
+	for _, a := range k.aggregates {
+		for i := range a.Args {
+			operands = append(operands, &a.Args[i])
+		}
+		for i := range a.Order {
+			operands = append(operands, &a.Order[i].Expr)
+		}
+		if a.Filter != nil {
+			operands = append(operands, &a.Filter)
+		}
+	}
+	// Constants stay as they are: some arguments must be constant.
+	operands = rel.Keep(operands, func(e **rel.Expr) bool { return !(*e).IsConstant() })
+	columns := k.compute(slices.Concat(k.groups, rel.Each(operands, func(e **rel.Expr) *rel.Expr { return *e }))...)
+	k.keys = columns[:len(k.groups)]
+	for i, operand := range operands {
+		*operand = rel.Ref(columns[len(k.groups)+i])
+	}
+	k.node = k.newGroup(k.node, rel.Merge(k.keys), k.aggregates...)
+	if len(sets) > 1 || k.setID != nil {
+		k.groupingSets(sets)
+	}
+}
+
+func (k *block) groupingSets(sets [][]int) {
+	n := k.node
+	if len(n.Keys) == 0 || len(n.Keys) > maxSetKeys || len(sets) == 0 || len(n.Keys) < len(k.keys) {
+		giveUp("grouping sets of this form")
+	}
+	for _, places := range sets {
+		set := rel.Among(n.Keys, rel.Each(places, func(place int) *rel.Column { return k.keys[place] }))
+		if slices.ContainsFunc(n.Sets, func(other []*rel.Column) bool { return slices.Equal(other, set) }) {
+			giveUp("a repeated grouping set")
+		}
+		n.Sets = append(n.Sets, set)
+	}
+	if n.SetID = k.setID; n.SetID == nil {
+		n.SetID = k.Column("grouping", nil)
+	}
+	n.SetID.Type, n.SetID.Def = "BIGINT", rel.Call("grouping", rel.Refs(n.Keys)...)
+	n.SetID.Shape = rel.Shape{Distinct: 2, Width: 0.1}
+	n.Out = append(n.Out, n.SetID)
+}
+
+// newGroup groups a node. The aggregates' operands must be columns or constants.
+func (b *binder) newGroup(input *rel.Node, keys []*rel.Column, aggregates ...*rel.Aggregate) *rel.Node {
+	var values, states []*rel.Column
+	for _, a := range aggregates {
+		a.Out.Def, values = a.Call(), append(values, a.Out)
+	}
+	must(b.Type(values...))
+	for _, a := range aggregates {
+		a.Out.Distinct = rel.Unknown
+		b.Decompose(a)
+		states = append(states, rel.Each(a.States, func(s rel.State) *rel.Column { return s.Column })...)
+	}
+	must(b.Type(states...))
+	n := &rel.Node{Op: rel.Group, Inputs: []*rel.Node{input}, Keys: keys, Aggregates: aggregates, Out: slices.Concat(keys, values)}
+	return n.Sized()
+}
+
+// newAggregate makes an aggregate that the query did not ask for.
+func (b *binder) newAggregate(function string, args ...*rel.Column) *rel.Aggregate {
+	return &rel.Aggregate{Out: b.Column(function, nil), Function: function, Args: rel.Refs(args)}
+}

@@ -1,0 +1,134 @@
+package bind
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// An opaque is a query on its way to being an Opaque node. Its inputs are cut
+// out of a copy of its tree, and views are named in their place.
+type opaque struct {
+	*binder
+	tree     syntax.Node
+	ctes     *cte
+	node     *rel.Node
+	mentions func(table, column string) bool
+}
+
+func (b *binder) newOpaque(n syntax.Node, ctes *cte) *opaque {
+	return &opaque{b, n.Clone(), ctes, &rel.Node{Op: rel.Opaque}, syntax.Mentions(n)}
+}
+
+// opaque leaves to DuckDB as little of a query as it can: WITH entries,
+// subqueries in FROM and simple filters are still planned.
+func (b *binder) opaque(n syntax.Node, ctes *cte, reason string) relation {
+	o := b.newOpaque(n, ctes)
+	if !collates(n.Child("cte_map")) {
+		o.ctes = with(n, ctes)
+		o.tree["cte_map"] = map[string]any{"map": []any{}}
+		var conds []syntax.Node
+		if n["sample"] == nil {
+			conds = conjuncts(n.Child("where_clause"))
+		}
+		o.cutFrom(o.tree.Child("from_table"), conds)
+	}
+	return o.finish(reason)
+}
+
+// cutFrom makes inputs of the tables and subqueries in a FROM. The conditions
+// hold for all of the FROM's rows that matter.
+func (o *opaque) cutFrom(ref syntax.Node, conds []syntax.Node) {
+	if ref["sample"] != nil {
+		conds = nil
+	}
+	switch ref.Text("type") {
+	case "JOIN":
+		if form := ref.Text("ref_type"); ref.Text("join_type") != "INNER" || form != "REGULAR" && form != "CROSS" ||
+			len(ref.List("using_columns")) > 0 {
+			conds = nil
+		}
+		o.cutFrom(ref.Child("left"), conds)
+		o.cutFrom(ref.Child("right"), conds)
+	case "PIVOT":
+		o.cutFrom(ref.Child("source"), nil)
+	case "BASE_TABLE":
+		o.cut(ref, o.filtered(o.named(ref, o.ctes), ref, conds))
+	case "SUBQUERY":
+		body := ref.Child("subquery").Child("node")
+		r, err := attempt(func() relation { return o.query(body, o.ctes).renamed("", nil) })
+		if err == nil && !collates(body) && !slices.ContainsFunc(r.fields, func(f field) bool { return f.name == "" }) {
+			o.cut(ref, o.filtered(r, ref, conds))
+		}
+	}
+}
+
+// filtered applies those conditions that can be read from this input alone.
+func (o *opaque) filtered(r relation, ref syntax.Node, conds []syntax.Node) relation {
+	fields := r.renamed(cmp.Or(ref.Text("alias"), ref.Text("table_name")), ref.Texts("column_name_alias")).fields
+	for _, cond := range conds {
+		k := &block{binder: o.binder, fields: fields}
+		if e, err := attempt(func() *rel.Expr { return k.expr(cond) }); err == nil && e.Within(r.node.Out) && !e.Raises() {
+			r.node = rel.NewFilter(r.node, e)
+		}
+	}
+	return r
+}
+
+func (o *opaque) cut(ref syntax.Node, r relation) {
+	view := rel.View{Name: o.Column("braid_view", nil).Name}
+	for i, f := range r.fields {
+		last := i == len(r.fields)-1 && len(view.Names) == 0
+		if ref.Text("type") == "SUBQUERY" || f.name == "" || o.mentions(ref.Text("table_name"), f.name) || last {
+			view.Columns = append(view.Columns, f.column)
+			view.Names = append(view.Names, cmp.Or(f.name, f.column.Name))
+		}
+	}
+	o.node.Inputs, o.node.Views = append(o.node.Inputs, r.node), append(o.node.Views, view)
+	delete(ref, "subquery")
+	ref["type"] = "BASE_TABLE"
+	syntax.Redirect(ref, view.Name)
+}
+
+// finish makes inputs of all the tables that are left.
+func (o *opaque) finish(reason string) (r relation) {
+	syntax.FreeTables(o.tree, func(ref syntax.Node) {
+		if !slices.ContainsFunc(o.node.Views, func(v rel.View) bool { return v.Name == ref.Text("table_name") }) {
+			o.cut(ref, o.named(ref, o.ctes))
+		}
+	})
+	sql, err := syntax.Print(o.Ask, o.tree)
+	must(err)
+	o.node.SQL, o.node.Reason = sql, reason
+	stubs := rel.Each(o.node.Views, func(v rel.View) string { return v.Over(rel.Stub(rel.Merge(v.Columns))) })
+	if len(stubs) > 0 {
+		sql = fmt.Sprintf("WITH %s FROM (%s)", strings.Join(stubs, ", "), sql)
+	}
+	names, types, err := o.Describe(sql)
+	must(err)
+	for i, name := range names {
+		c := o.Column(name, nil)
+		c.Type, c.Shape = types[i], rel.Shape{Distinct: rel.Unknown, Width: rel.TypeWidth(types[i])}
+		r.fields = append(r.fields, field{name: name, column: c})
+	}
+	o.node.Out, o.node.Columns = r.columns(), r.columns()
+	r.node = o.node.Sized()
+	return r
+}
+
+func conjuncts(n syntax.Node) (conds []syntax.Node) {
+	switch {
+	case n == nil:
+		return nil
+	case n.Text("type") != "CONJUNCTION_AND":
+		return []syntax.Node{n}
+	}
+	for _, child := range n.Children("children") {
+		conds = append(conds, conjuncts(child)...)
+	}
+	return conds
+}

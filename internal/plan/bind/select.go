@@ -1,0 +1,313 @@
+package bind
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// A block is one SELECT while it is being bound. Expressions are all read over
+// the FROM's fields. An aggregate, window or subquery in one stands there as a
+// column, which the block's node gains when that clause's turn comes.
+type block struct {
+	*binder
+	tree   syntax.Node
+	ctes   *cte
+	outer  *block
+	node   *rel.Node
+	fields []field
+
+	items      []item
+	groups     []*rel.Expr
+	keys       []*rel.Column // of groups, once the node is grouped
+	setID      *rel.Column
+	aggregates []*rel.Aggregate
+	windows    []*window
+	postponed  map[*rel.Column]func() *rel.Expr
+	correlated []*rel.Expr // conditions of WHERE that read the outer block
+
+	params   []param // of the lambdas around the expression being read
+	inHaving bool
+}
+
+// An item is one column of the select list.
+type item struct {
+	name    string
+	aliased bool
+	expr    *rel.Expr
+}
+
+// newBlock binds a SELECT as far as its WHERE.
+func (b *binder) newBlock(n syntax.Node, ctes *cte, outer *block) *block {
+	if n["sample"] != nil {
+		giveUp("a sample")
+	}
+	k := &block{binder: b, tree: n, ctes: with(n, ctes), outer: outer}
+	from := b.from(n.Child("from_table"), k.ctes)
+	k.node, k.fields = from.node, from.fields
+	for _, entry := range n.Children("select_list") {
+		k.selectItem(entry)
+	}
+	k.where(n.Child("where_clause"))
+	return k
+}
+
+func (k *block) selectItem(n syntax.Node) {
+	if n.Text("class") != "STAR" {
+		it := item{name: n.Text("alias"), aliased: n.Text("alias") != "", expr: k.expr(n)}
+		if path := n.Texts("column_names"); len(path) > 0 {
+			it.name = cmp.Or(it.name, path[len(path)-1])
+		}
+		k.items = append(k.items, it)
+		return
+	}
+	if n.Flag("columns") || n["expr"] != nil || len(n.List("rename_list"))+len(n.List("qualified_exclude_list")) > 0 ||
+		n.Text("alias") != "" {
+		giveUp("COLUMNS or RENAME")
+	}
+	table, before := syntax.Fold(n.Text("relation_name")), len(k.items)
+	excluded := rel.Each(n.Texts("exclude_list"), syntax.Fold)
+	for _, f := range k.fields {
+		if table == "" && f.hidden || table != "" && syntax.Fold(f.table) != table || slices.Contains(excluded, syntax.Fold(f.name)) {
+			continue
+		}
+		it := item{name: f.name, expr: rel.Ref(f.column)}
+		for _, replacement := range n.Children("replace_list") {
+			if syntax.Fold(replacement.Text("key")) == syntax.Fold(f.name) {
+				it.expr, it.aliased = k.expr(replacement.Child("value")), true
+			}
+		}
+		k.items = append(k.items, it)
+	}
+	if len(k.items) == before {
+		giveUp("a star over a struct")
+	}
+}
+
+func (k *block) where(clause syntax.Node) {
+	var plain []*rel.Expr
+	var tests []syntax.Node
+	for _, cond := range conjuncts(clause) {
+		if test, _ := subqueryTest(cond); test != nil {
+			tests = append(tests, cond)
+		} else {
+			plain = append(plain, rel.Conjuncts(k.expr(cond))...)
+		}
+	}
+	plain, k.correlated = rel.Part(plain, func(cond *rel.Expr) bool {
+		return rel.All(rel.Without(rel.Uses(cond), k.node.Out), func(c *rel.Column) bool { return k.postponed[c] != nil })
+	})
+	k.filter(plain...)
+	for _, cond := range tests {
+		k.filterBySubquery(subqueryTest(cond))
+	}
+}
+
+func (k *block) filter(conds ...*rel.Expr) {
+	conds = rel.Each(conds, k.resolve)
+	need(k.node.Out, conds...)
+	k.node = rel.NewFilter(k.node, conds...)
+}
+
+func (k *block) compute(exprs ...*rel.Expr) (columns []*rel.Column) {
+	exprs = rel.Each(exprs, k.resolve)
+	k.node, columns = k.binder.compute(k.node, exprs...)
+	return columns
+}
+
+// resolve makes an expression readable from the block's node: it reads keys in
+// place of what was grouped by, and joins the subqueries that it needs.
+func (k *block) resolve(e *rel.Expr) *rel.Expr {
+	return e.Replace(func(part *rel.Expr) *rel.Expr {
+		for i, key := range k.keys {
+			// A constant stands for a key only where it was named as one.
+			if group := k.groups[i]; part == group || part.Equal(group) && !part.IsConstant() {
+				return rel.Ref(key)
+			}
+		}
+		if bind := k.postponed[part.Column]; bind != nil {
+			return bind()
+		}
+		return nil
+	})
+}
+
+// postpone gives a stand-in for an expression that can be bound only when its
+// clause's turn has come, such as a subquery.
+func (k *block) postpone(bind func() *rel.Expr) *rel.Expr {
+	if k.postponed == nil {
+		k.postponed = map[*rel.Column]func() *rel.Expr{}
+	}
+	var bound *rel.Expr
+	c := k.Column("later", nil)
+	k.postponed[c] = func() *rel.Expr {
+		if bound == nil {
+			bound = bind()
+		}
+		return bound
+	}
+	return rel.Ref(c)
+}
+
+// finish binds all that follows the WHERE.
+func (k *block) finish() relation {
+	need(nil, k.correlated...)
+	sets := k.readGroups()
+	var having, qualify []*rel.Expr
+	if clause := k.tree.Child("having"); clause != nil {
+		k.inHaving = true
+		having = []*rel.Expr{k.expr(clause)}
+		k.inHaving = false
+	}
+	if clause := k.tree.Child("qualify"); clause != nil {
+		qualify = []*rel.Expr{k.expr(clause)}
+	}
+	m := k.readModifiers()
+	if len(k.groups)+len(k.aggregates)+len(having)+len(sets) > 0 {
+		k.group(sets)
+	}
+	k.filter(having...)
+	k.placeWindows()
+	k.filter(qualify...)
+	return k.output(m)
+}
+
+// modifiers are what a query says of DISTINCT, ORDER BY and LIMIT.
+type modifiers struct {
+	distinct      bool
+	distinctOn    []*rel.Expr
+	order         []rel.Order
+	offset, limit int64
+}
+
+func (k *block) readModifiers() modifiers {
+	m := modifiers{limit: rel.NoLimit}
+	for _, n := range k.tree.Children("modifiers") {
+		switch {
+		case m.limit != rel.NoLimit || m.offset != 0 || m.order != nil && n.Text("type") != "LIMIT_MODIFIER":
+			giveUp("two ORDER BYs or LIMITs on one query")
+		case n.Text("type") == "DISTINCT_MODIFIER":
+			m.distinct, m.distinctOn = true, rel.Each(n.Children("distinct_on_targets"), k.outputTerm)
+		case n.Text("type") == "ORDER_MODIFIER":
+			m.order = k.outputOrder(n.Children("orders"))
+		case n.Text("type") == "LIMIT_MODIFIER" && n.Text("limit_type") == "ROW_COUNT":
+			m.limit, m.offset = count(n.Child("limit"), rel.NoLimit), count(n.Child("offset"), 0)
+		default:
+			giveUp("a LIMIT in percent")
+		}
+	}
+	return m
+}
+
+func count(n syntax.Node, absent int64) int64 {
+	if n == nil || n.Child("literal").Text("kind") == "NULL_LITERAL" {
+		return absent
+	}
+	value, ok := integer(n)
+	if !ok || value < 0 || value > 1<<60 {
+		giveUp("a computed LIMIT or OFFSET")
+	}
+	return value
+}
+
+func integer(n syntax.Node) (int64, bool) {
+	if n.Child("literal").Text("kind") != "INTEGER" {
+		return 0, false
+	}
+	value, err := strconv.ParseInt(n.Child("literal").Text("text"), 10, 64)
+	if err != nil {
+		giveUp("an unusual number")
+	}
+	return value, true
+}
+
+func (k *block) outputOrder(terms []syntax.Node) (order []rel.Order) {
+	for _, term := range terms {
+		n := term.Child("expression")
+		if n.Text("class") != "STAR" || !n.Flag("columns") || n["expr"] != nil || len(terms) > 1 || len(n.List("exclude_list")) > 0 {
+			order = append(order, direction(term, k.outputTerm(n)))
+			continue
+		}
+		for _, it := range k.items { // ORDER BY ALL
+			order = append(order, direction(term, it.expr))
+		}
+	}
+	return order
+}
+
+func direction(term syntax.Node, e *rel.Expr) rel.Order {
+	return rel.Order{Expr: e, Descending: term.Text("type") == "DESCENDING", NullsFirst: term.Text("null_order") == "NULLS FIRST"}
+}
+
+// outputTerm reads a term of ORDER BY or DISTINCT ON, where a bare name or
+// number means an item of the select list before anything else.
+func (k *block) outputTerm(n syntax.Node) *rel.Expr {
+	if place, ok := integer(n); ok {
+		return k.itemAt(place)
+	}
+	path := n.Texts("column_names")
+	if len(path) != 1 {
+		return k.expr(n)
+	}
+	if e := k.alias(path[0]); e != nil {
+		return e
+	}
+	meanings := rel.Each(lookup(k.fields, "", path[0]), func(f field) *rel.Expr { return rel.Ref(f.column) })
+	if len(meanings) != 1 {
+		meanings = nil
+	}
+	for _, it := range k.items {
+		if syntax.Fold(it.name) == syntax.Fold(path[0]) {
+			meanings = append(meanings, it.expr)
+		}
+	}
+	if len(meanings) == 0 || !rel.All(meanings, meanings[0].Equal) {
+		giveUp("an unclear name in ORDER BY")
+	}
+	return meanings[0]
+}
+
+func (k *block) itemAt(place int64) *rel.Expr {
+	if place < 1 || place > int64(len(k.items)) {
+		giveUp("a position outside the select list")
+	}
+	return k.items[place-1].expr
+}
+
+func (k *block) itemExprs() []*rel.Expr {
+	return rel.Each(k.items, func(it item) *rel.Expr { return it.expr })
+}
+
+// output computes the select list, and applies the modifiers.
+func (k *block) output(m modifiers) relation {
+	all := k.compute(slices.Concat(k.itemExprs(), rel.Terms(m.order), m.distinctOn)...)
+	columns, terms, on := all[:len(k.items)], all[len(k.items):][:len(m.order)], all[len(k.items)+len(m.order):]
+	for i, c := range terms {
+		m.order[i].Expr = rel.Ref(c)
+	}
+	switch {
+	case len(on) > 0:
+		first := k.Column("place", rel.SQL("row_number() OVER (?)", overClause(rel.Refs(on), m.order)))
+		must(k.Type(first))
+		k.node = rel.NewFilter(newWindow(k.node, rel.Merge(on), first), rel.Infix("=", rel.Ref(first), rel.Constant("1", "1")))
+	case m.distinct:
+		if len(rel.Without(terms, columns)) > 0 {
+			giveUp("DISTINCT with an ORDER BY on other columns")
+		}
+		k.node = k.newGroup(k.node, rel.Merge(columns))
+	}
+	if m.order != nil || m.limit != rel.NoLimit || m.offset > 0 {
+		k.node = &rel.Node{Op: rel.Sort, Inputs: []*rel.Node{k.node}, Out: k.node.Out, Order: m.order, Offset: m.offset, Limit: m.limit}
+	}
+	r := relation{node: k.node.Sized()}
+	for i, it := range k.items {
+		if it.aliased && columns[i].Def != nil {
+			columns[i].Label = it.name
+		}
+		r.fields = append(r.fields, field{name: it.name, column: columns[i]})
+	}
+	return r
+}

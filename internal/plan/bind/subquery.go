@@ -1,0 +1,222 @@
+package bind
+
+import (
+	"slices"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// An inner is a bound subquery: rows, the conditions that tie them to a row of
+// the outer block, and the select list over both.
+type inner struct {
+	node   *rel.Node
+	conds  []*rel.Expr
+	values []*rel.Expr
+}
+
+// subqueryTest reads a condition as EXISTS, IN or ANY, perhaps negated.
+func subqueryTest(cond syntax.Node) (test syntax.Node, negated bool) {
+	if cond.Text("type") == "OPERATOR_NOT" {
+		cond, negated = cond.Children("children")[0], true
+	}
+	if kind := cond.Text("subquery_type"); kind == "EXISTS" || kind == "ANY" {
+		return cond, negated
+	}
+	return nil, false
+}
+
+// filterBySubquery applies a test that is all of a condition. NULL then drops a
+// row as false does, and so a semi or anti join will do.
+func (k *block) filterBySubquery(test syntax.Node, negated bool) {
+	if test.Text("subquery_type") == "ANY" && negated {
+		match, doubt := k.any(test, k.expr(test.Child("child")), func(s inner) *rel.Expr {
+			k.joinInner(rel.Anti, s, nil)
+			return rel.Constant("false", "false")
+		})
+		k.filter(rel.Not(rel.Or(match, doubt)))
+		return
+	}
+	var operand *rel.Expr
+	if test.Child("child") != nil {
+		operand = k.resolve(k.expr(test.Child("child")))
+	}
+	s := k.rows(test)
+	if operand != nil {
+		s.conds = append(s.conds, compare(test, operand, s))
+	}
+	if negated {
+		k.joinInner(rel.Anti, s, nil)
+	} else {
+		k.joinInner(rel.Semi, s, nil)
+	}
+}
+
+// subquery reads a subquery that gives a value.
+func (k *block) subquery(n syntax.Node) *rel.Expr {
+	if len(k.params) > 0 {
+		giveUp("a subquery in a lambda")
+	}
+	switch n.Text("subquery_type") {
+	case "SCALAR":
+		return k.postpone(func() *rel.Expr { return k.scalar(n) })
+	case "EXISTS":
+		return k.postpone(func() *rel.Expr { return k.mark(k.rows(n)) })
+	case "ANY":
+		operand := k.expr(n.Child("child"))
+		return k.postpone(func() *rel.Expr {
+			match, doubt := k.any(n, operand, k.mark)
+			return rel.SQL("CASE WHEN ? THEN true WHEN ? THEN NULL ELSE false END", match, doubt)
+		})
+	}
+	panic(unfollowed("a subquery of this form"))
+}
+
+func (k *block) joinInner(kind rel.Kind, s inner, mark *rel.Column) {
+	need(slices.Concat(k.node.Out, s.node.Out), s.conds...)
+	k.node = rel.NewJoin(kind, k.node, s.node, mark, s.conds...)
+}
+
+func (k *block) mark(s inner) *rel.Expr {
+	mark := k.Column("found", nil)
+	mark.Type, mark.Shape = "BOOLEAN", rel.Shape{Distinct: 2, Width: rel.TypeWidth("BOOLEAN")}
+	k.joinInner(rel.Mark, s, mark)
+	return rel.Ref(mark)
+}
+
+func compare(test syntax.Node, operand *rel.Expr, s inner) *rel.Expr {
+	op, known := comparisons[test.Text("comparison_type")]
+	if !known || len(s.values) != 1 || operand.Op == "row" {
+		giveUp("a subquery that compares whole rows")
+	}
+	return rel.Infix(op, operand, s.values[0])
+}
+
+// any binds "operand = ANY (subquery)" as two truths: some row matches, and
+// some row's comparison is NULL. Exists joins rows, and says if there were any.
+func (k *block) any(test syntax.Node, operand *rel.Expr, exists func(inner) *rel.Expr) (match, doubt *rel.Expr) {
+	operand = k.resolve(operand)
+	s := k.rows(test)
+	compare(test, operand, s)
+	read := k.shareInner(s)
+	first, second := read(), read()
+	first.conds = append(first.conds, compare(test, operand, first))
+	match = exists(first)
+	if len(s.conds) > 0 || !s.values[0].Within(s.node.Out) {
+		second.conds = append(second.conds, rel.Postfix(compare(test, operand, second), rel.IsNull))
+		return match, exists(second)
+	}
+	node, value := k.binder.compute(second.node, second.values...)
+	rows, known := k.newAggregate("count_star"), k.newAggregate("count", value...)
+	k.node = rel.NewJoin(rel.Scalar, k.node, k.newGroup(node, nil, rows, known), nil)
+	return match, rel.SQL("(? > ? OR ? > 0 AND ? IS NULL)", rel.Ref(rows.Out), rel.Ref(known.Out), rel.Ref(rows.Out), operand)
+}
+
+func (k *block) shareInner(s inner) func() inner {
+	used := rel.Among(s.node.Out, rel.Uses(slices.Concat(s.conds, s.values)...))
+	read := k.share(relation{s.node, rel.Each(used, func(c *rel.Column) field { return field{column: c} })})
+	return func() inner {
+		r := read()
+		rename := func(e *rel.Expr) *rel.Expr { return e.Rename(used, r.columns()) }
+		return inner{r.node, rel.Each(s.conds, rename), rel.Each(s.values, rename)}
+	}
+}
+
+// open binds a subquery. If its WHERE reads the outer block, it stops there and
+// returns the block. Otherwise it returns the finished rows.
+func (k *block) open(n syntax.Node) (*block, inner) {
+	body := n.Child("subquery").Child("node")
+	if body.Text("type") == "SELECT_NODE" {
+		if sub, err := attempt(func() *block { return k.newBlock(body, k.ctes, k) }); err == nil {
+			if len(sub.correlated) > 0 {
+				sub.checkSimple()
+				return sub, inner{}
+			}
+			if r, err := attempt(sub.finish); err == nil {
+				return nil, inner{node: r.node, values: rel.Refs(r.columns())}
+			}
+		}
+	}
+	r := k.query(body, k.ctes)
+	return nil, inner{node: r.node, values: rel.Refs(r.columns())}
+}
+
+// checkSimple gives up unless a correlated block is a filter and a select list.
+func (k *block) checkSimple() {
+	t := k.tree
+	if len(t.List("modifiers"))+len(t.List("group_sets"))+len(k.windows) > 0 || t["having"] != nil || t["qualify"] != nil ||
+		t.Text("aggregate_handling") != "STANDARD_HANDLING" || slices.ContainsFunc(k.itemExprs(), (*rel.Expr).Expands) {
+		giveUp("a correlated subquery with GROUP BY, ORDER BY or a window")
+	}
+}
+
+// rows binds the subquery of EXISTS or ANY.
+func (k *block) rows(n syntax.Node) inner {
+	sub, s := k.open(n)
+	if sub == nil {
+		return s
+	}
+	if len(sub.aggregates) > 0 {
+		giveUp("a correlated aggregate under EXISTS or IN")
+	}
+	s.conds = rel.Each(sub.correlated, sub.resolve)
+	if n.Text("subquery_type") == "ANY" {
+		s.values = rel.Each(sub.itemExprs(), sub.resolve)
+		if !slices.ContainsFunc(s.values, func(e *rel.Expr) bool { return !e.Within(sub.node.Out) }) {
+			s.values = rel.Refs(sub.compute(s.values...))
+		}
+	}
+	s.node = sub.node
+	return s
+}
+
+func (k *block) scalar(n syntax.Node) *rel.Expr {
+	sub, s := k.open(n)
+	if sub == nil {
+		k.joinInner(rel.Scalar, s, nil)
+		return s.values[0]
+	}
+	value := sub.items[0].expr
+	if len(sub.aggregates) == 0 {
+		rows := sub.register(&rel.Aggregate{Function: "count_star"})
+		only := sub.register(&rel.Aggregate{Function: "first", Args: rel.Refs(sub.compute(value))})
+		tooMany := rel.Call("error", rel.Constant("'More than one row returned by a subquery used as an expression'", ""))
+		value = rel.SQL("CASE WHEN ? > 1 THEN ? ELSE ? END", rows, tooMany, only)
+	}
+	s = sub.groupByCorrelation(k.node.Out)
+	k.joinInner(rel.Left, s, nil)
+	value = value.Replace(func(e *rel.Expr) *rel.Expr {
+		// An outer row without partners has no group, and counts nothing.
+		if slices.ContainsFunc(sub.aggregates, func(a *rel.Aggregate) bool { return a.Out == e.Column && rel.Counters[a.Function] }) {
+			return rel.Cast(rel.Call("coalesce", e, rel.Constant("0", "0")), e.Column.Type)
+		}
+		return nil
+	})
+	if value.IsConstant() {
+		giveUp("a correlated subquery of a constant")
+	}
+	return value
+}
+
+// groupByCorrelation aggregates a correlated block once for all outer rows.
+func (k *block) groupByCorrelation(outer []*rel.Column) (s inner) {
+	for _, cond := range rel.Each(k.correlated, k.resolve) {
+		if cond.Within(outer) {
+			s.conds = append(s.conds, cond)
+			continue
+		}
+		var l, r *rel.Column
+		left, right, ok := cond.Sides(outer, k.node.Out)
+		if ok {
+			l, r, ok = k.Keys(left, right)
+		}
+		if !ok {
+			giveUp("a correlated aggregate whose condition is not an equality")
+		}
+		k.node, k.groups = rel.Extend(k.node, r), append(k.groups, rel.Ref(r))
+		s.conds = append(s.conds, rel.Infix(cond.Op, rel.Cast(left, l.Type), rel.Ref(r)))
+	}
+	k.group(nil)
+	s.node = k.node
+	return s
+}

@@ -1,0 +1,129 @@
+package bind
+
+import (
+	"slices"
+	"strings"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// A window is one call of a window function.
+type window struct {
+	out       *rel.Column
+	name      string
+	call      *rel.Expr
+	partition []*rel.Expr
+	order     []rel.Order
+	frame     *rel.Expr
+}
+
+func (k *block) window(n syntax.Node) *rel.Expr {
+	name := syntax.Fold(n.Text("function_name"))
+	if aggregateMacros[name] || !simpleName.MatchString(name) || len(k.params) > 0 {
+		giveUp("%s() as a window", name)
+	}
+	args, form := k.namedArguments(n)
+	if n.Flag("distinct") {
+		form = "DISTINCT " + form
+	}
+	if order := k.order(n.Children("arg_orders")); len(order) > 0 {
+		form, args = form+" ORDER BY "+strings.Join(rel.Each(order, rel.Order.Form), ", "), append(args, rel.Terms(order)...)
+	}
+	if n.Flag("ignore_nulls") {
+		form += " IGNORE NULLS"
+	}
+	w := &window{name: name, call: rel.Form("", name+"("+form+")", args...), frame: k.frame(n)}
+	if filter := n.Child("filter_expr"); filter != nil {
+		w.call = rel.SQL("? FILTER (WHERE ?)", w.call, k.expr(filter))
+	}
+	w.partition, w.order = rel.Each(n.Children("partitions"), k.expr), k.order(n.Children("orders"))
+	for _, other := range k.windows {
+		if other.over(other.partition).Equal(w.over(w.partition)) {
+			return rel.Ref(other.out)
+		}
+	}
+	w.out = k.Column(name, nil)
+	k.windows = append(k.windows, w)
+	return rel.Ref(w.out)
+}
+
+func (w *window) over(partition []*rel.Expr) *rel.Expr {
+	return rel.Form(w.name, rel.Hole+" OVER ("+rel.Hole+rel.Hole+")", w.call, overClause(partition, w.order), w.frame)
+}
+
+func overClause(partition []*rel.Expr, order []rel.Order) *rel.Expr {
+	var clauses []string
+	if len(partition) > 0 {
+		clauses = append(clauses, "PARTITION BY "+rel.Holes(len(partition), ", "))
+	}
+	if len(order) > 0 {
+		clauses = append(clauses, "ORDER BY "+strings.Join(rel.Each(order, rel.Order.Form), ", "))
+	}
+	return rel.Form("", strings.Join(clauses, " "), slices.Concat(partition, rel.Terms(order))...)
+}
+
+var exclusions = map[string]string{"NO_OTHER": "", "CURRENT_ROW": " EXCLUDE CURRENT ROW", "GROUP": " EXCLUDE GROUP", "TIES": " EXCLUDE TIES"}
+
+func (k *block) frame(n syntax.Node) *rel.Expr {
+	exclusion, known := exclusions[n.Text("exclude_clause")]
+	if !known {
+		giveUp("a window frame of this form")
+	}
+	if n.Text("start") == "UNBOUNDED_PRECEDING" && n.Text("end") == "CURRENT_ROW_RANGE" && exclusion == "" {
+		return rel.SQL("")
+	}
+	unit := "ROWS"
+	bound := func(edge string) *rel.Expr {
+		words := strings.Split(n.Text(edge), "_") // such as EXPR_PRECEDING_ROWS
+		if len(words) == 3 {
+			unit = words[2]
+		}
+		if words[0] == "EXPR" {
+			return rel.SQL("? "+words[1], k.expr(n.Child(edge+"_expr")))
+		}
+		return rel.SQL(words[0] + " " + words[1])
+	}
+	start, end := bound("start"), bound("end")
+	return rel.SQL(" "+unit+" BETWEEN ? AND ?"+exclusion, start, end)
+}
+
+// placeWindows adds one Window node for each different partition, the finest
+// first: rows that were exchanged for it often suit a coarser one too.
+func (k *block) placeWindows() {
+	var partitions []*rel.Expr
+	for _, w := range k.windows {
+		partitions = append(partitions, w.partition...)
+	}
+	columns := k.compute(partitions...)
+	keys := map[*window][]*rel.Column{}
+	for _, w := range k.windows {
+		keys[w], columns = rel.Merge(columns[:len(w.partition)]), columns[len(w.partition):]
+		w.partition = nil
+		w.call, w.frame = k.resolve(w.call), k.resolve(w.frame)
+		for i := range w.order {
+			w.order[i].Expr = k.resolve(w.order[i].Expr)
+		}
+		w.out.Def = w.over(rel.Refs(keys[w]))
+		need(k.node.Out, w.out.Def)
+	}
+	outs := func(windows []*window) []*rel.Column {
+		return rel.Each(windows, func(w *window) *rel.Column { return w.out })
+	}
+	must(k.Type(outs(k.windows)...))
+	rest := slices.Clone(k.windows)
+	slices.SortStableFunc(rest, func(a, b *window) int { return len(keys[b]) - len(keys[a]) })
+	for len(rest) > 0 {
+		var same []*window
+		key := keys[rest[0]]
+		same, rest = rel.Part(rest, func(w *window) bool { return len(keys[w]) == len(key) && len(rel.Without(keys[w], key)) == 0 })
+		k.node = newWindow(k.node, key, outs(same)...)
+	}
+}
+
+func newWindow(input *rel.Node, keys []*rel.Column, columns ...*rel.Column) *rel.Node {
+	for _, c := range columns {
+		c.Distinct = rel.Unknown
+	}
+	return (&rel.Node{Op: rel.Window, Inputs: []*rel.Node{input}, Keys: keys, Out: slices.Concat(input.Out, columns)}).Sized()
+}

@@ -1,0 +1,37 @@
+package plan_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+var statement = regexp.MustCompile(`(?ms)^([A-Z].*?);( -- \w+)?$`)
+
+func TestCasesEqualDuckDB(t *testing.T) {
+	t.Parallel()
+	script, err := os.ReadFile("testdata/cases.sql")
+	check(t, err)
+	w := randomWorld(t, rand.New(rand.NewPCG(2, 2)))
+	if rows, _ := w.rows("SELECT (SELECT count(*) FROM t1) >= 40 AND (SELECT count(*) FROM t2) >= 40"); rows[0][0] != "true" {
+		t.Fatal("the tables are too small to tell right answers from wrong ones")
+	}
+	for i, found := range statement.FindAllStringSubmatch(string(script), -1) {
+		t.Run(fmt.Sprint(i), func(t *testing.T) {
+			t.Parallel()
+			for _, scale := range []int64{1, 1e6} {
+				r := w.newRun(t, uint64(i), scale)
+				r.verify(t, found[1], strings.Contains(found[2], "ordered"))
+				if r.plan == nil {
+					t.Fatalf("refused: %s", found[1])
+				}
+				if len(r.plan.Warnings) > 0 && !strings.Contains(found[2], "whole") {
+					t.Errorf("not split: %s\n%s", found[1], show(r.plan))
+				}
+			}
+		})
+	}
+}

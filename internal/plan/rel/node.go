@@ -1,0 +1,228 @@
+// Package rel is the planner's algebra: a tree of operators over columns, with
+// every name resolved and every type known.
+//
+// A tree says what rows are wanted and nothing of where they are computed. It
+// is made by package bind, improved by rewrite, and cut into stages by split.
+package rel
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+	"braid/internal/plan/syntax"
+)
+
+// An Op is what a node does to its inputs' rows.
+type Op int
+
+const (
+	// Scan reads the columns Out of Table. Rows that fail Conds are of no use.
+	Scan Op = iota + 1
+	// Inline is SQL that reads no table, so any node can run it for itself.
+	Inline
+	// Opaque is SQL that the planner does not follow. It reads input i as the
+	// view Views[i], and must see all rows at once.
+	Opaque
+	// Filter keeps the rows that pass all Conds.
+	Filter
+	// Project computes those of Out that its input lacks.
+	Project
+	// Join pairs rows that pass all Conds, in the way that Kind says.
+	Join
+	// Group makes a row of Keys and Aggregates for each value of Keys, or of
+	// each of Sets if there are any.
+	Group
+	// Window computes those of Out that its input lacks, over the rows that
+	// share Keys.
+	Window
+	// Sort orders rows by Order, if there is one, then applies Offset and Limit.
+	Sort
+	// Union puts its inputs' rows together. Out[j] is From[i][j] of input i.
+	Union
+	// Reuse reads the rows of Shared. Out[j] is From[0][j] of them.
+	Reuse
+)
+
+// A Node is one operator. Op says which fields it uses.
+type Node struct {
+	Op     Op
+	Inputs []*Node
+	Out    []*Column
+	Size   Size
+
+	Table *Table
+	Conds []*Expr
+	Keys  []*Column
+
+	SQL     string
+	Columns []*Column // that SQL gives, of which Out may be only some
+	Views   []View
+	Reason  string // why the node is Opaque
+
+	Kind  Kind
+	Pairs []Pair  // those of Conds that equate two columns of one type
+	Mark  *Column // of a Mark join
+
+	Aggregates []*Aggregate
+	Sets       [][]*Column
+	SetID      *Column // GROUPING() of all Keys
+
+	Order         []Order
+	Offset, Limit int64 // Limit is NoLimit if there is none
+	// Together keeps a Sort's rows in one place, for an operator above it that
+	// depends on their order.
+	Together bool
+
+	From   [][]*Column
+	Shared *Shared
+}
+
+// NoLimit is the Limit of a Sort that keeps all rows.
+const NoLimit = -1
+
+// A Table is a table with the shapes of its columns.
+type Table struct {
+	Name    string
+	Columns []piece.Column
+	Shapes  []Shape
+	Rows    float64
+}
+
+// A View is how Opaque SQL sees an input.
+type View struct {
+	Name    string
+	Columns []*Column
+	Names   []string
+}
+
+// Over defines the view over a query that gives its columns, for a WITH.
+func (v View) Over(query string) string {
+	names := strings.Join(Each(v.Names, syntax.Name), ", ")
+	return fmt.Sprintf("%s(%s) AS (SELECT %s FROM (%s))", v.Name, names, List(v.Columns), query)
+}
+
+// A Shared tree is computed once, and read in several places.
+type Shared struct{ Node *Node }
+
+// A Kind of join says which rows come out.
+type Kind string
+
+// The kinds of join. All but the last two are spelled as in SQL.
+const (
+	Inner    Kind = "INNER"
+	Left     Kind = "LEFT"
+	Full     Kind = "FULL"
+	Semi     Kind = "SEMI"
+	Anti     Kind = "ANTI"
+	AsOf     Kind = "ASOF"
+	AsOfLeft Kind = "ASOF LEFT"
+	// Mark gives each left row once, and says in Mark whether it has a partner.
+	Mark Kind = "MARK"
+	// Scalar adds the right's only row to each left row: NULLs if there is none,
+	// an error if there are more.
+	Scalar Kind = "SCALAR"
+)
+
+// Tests reports whether the join only asks if a left row has a partner.
+func (k Kind) Tests() bool { return k == Semi || k == Anti || k == Mark }
+
+// DropsLeft reports whether left rows without a partner are left out.
+func (k Kind) DropsLeft() bool { return k == Inner || k == Semi || k == AsOf }
+
+// A Pair is one column of a join's key.
+type Pair struct {
+	Left, Right *Column
+	Nulls       bool // NULL is a partner of NULL
+}
+
+// An Order is one term of an ORDER BY.
+type Order struct {
+	Expr                   *Expr
+	Descending, NullsFirst bool
+}
+
+// Form is the term's SQL with a hole for its expression.
+func (o Order) Form() string {
+	form := Hole
+	if o.Descending {
+		form += " DESC"
+	}
+	if o.NullsFirst {
+		form += " NULLS FIRST"
+	}
+	return form
+}
+
+func (o Order) String() string { return Form("", o.Form(), o.Expr).String() }
+
+// Terms lists the expressions of an ORDER BY.
+func Terms(order []Order) []*Expr { return Each(order, func(o Order) *Expr { return o.Expr }) }
+
+// NewFilter filters a node, if there are conditions.
+func NewFilter(input *Node, conds ...*Expr) *Node {
+	if len(conds) == 0 {
+		return input
+	}
+	return (&Node{Op: Filter, Inputs: []*Node{input}, Out: input.Out, Conds: conds}).Sized()
+}
+
+// Extend adds those of the columns that a node lacks.
+func Extend(input *Node, columns ...*Column) *Node {
+	out := Merge(input.Out, columns)
+	if len(out) == len(input.Out) {
+		return input
+	}
+	return (&Node{Op: Project, Inputs: []*Node{input}, Out: out}).Sized()
+}
+
+// NewJoin joins two nodes. Only a Mark join has a mark.
+func NewJoin(kind Kind, left, right *Node, mark *Column, conds ...*Expr) *Node {
+	n := &Node{Op: Join, Kind: kind, Inputs: []*Node{left, right}, Conds: conds, Mark: mark, Out: left.Out}
+	switch {
+	case kind == Mark:
+		n.Out = slices.Concat(left.Out, []*Column{mark})
+	case !kind.Tests():
+		n.Out = slices.Concat(left.Out, right.Out)
+	}
+	return n.Sized()
+}
+
+// Computed lists the columns that a Project or a Window makes.
+func (n *Node) Computed() []*Column { return Without(n.Out, n.Inputs[0].Out) }
+
+// CommonKeys lists the keys of a Group that all its sets have.
+func (n *Node) CommonKeys() []*Column {
+	keys := n.Keys
+	for _, set := range n.Sets {
+		keys = Among(keys, set)
+	}
+	return keys
+}
+
+// Walk visits n and the nodes below it, parents first, but no Shared tree.
+func (n *Node) Walk(visit func(*Node)) {
+	visit(n)
+	for _, input := range n.Inputs {
+		input.Walk(visit)
+	}
+}
+
+// Defs lists the definitions of columns.
+func Defs(columns []*Column) []*Expr { return Each(columns, func(c *Column) *Expr { return c.Def }) }
+
+// A Query is a tree and the columns that it outputs.
+type Query struct {
+	Root    *Node
+	Columns []*Column
+	Shared  []*Shared // each before those that read it
+}
+
+// Walk visits every node of the query.
+func (q *Query) Walk(visit func(*Node)) {
+	q.Root.Walk(visit)
+	for _, shared := range q.Shared {
+		shared.Node.Walk(visit)
+	}
+}

@@ -1,0 +1,143 @@
+package rewrite
+
+import (
+	"cmp"
+	"slices"
+
+	"braid/internal/plan/rel"
+)
+
+// A region is a stretch of inner joins and filters, which may be done in any order.
+type region struct {
+	leaves []*rel.Node
+	conds  []*rel.Expr
+	// riders are semi, anti and scalar joins. Each may be done as soon as the
+	// columns that it reads are there.
+	riders []*rel.Node
+}
+
+// inRegion reports whether a node belongs inside a region that has these conditions.
+func inRegion(n *rel.Node, conds []*rel.Expr) bool {
+	if slices.ContainsFunc(n.Conds, (*rel.Expr).Raises) || n.Op != rel.Join && n.Op != rel.Filter {
+		return false
+	}
+	switch n.Kind {
+	case rel.Left:
+		return rejectsNulls(conds, n.Inputs[1].Out)
+	case rel.Full, rel.Mark, rel.AsOf, rel.AsOfLeft:
+		return false
+	}
+	return true
+}
+
+func (r *region) add(n *rel.Node) {
+	switch {
+	case !inRegion(n, r.conds):
+		r.leaves = append(r.leaves, n)
+	case n.Kind == rel.Semi || n.Kind == rel.Anti || n.Kind == rel.Scalar:
+		r.add(n.Inputs[0])
+		r.riders = append(r.riders, n)
+	default:
+		r.conds = slices.Concat(rel.Conjuncts(rel.And(n.Conds...)), r.conds)
+		for _, input := range n.Inputs {
+			r.add(input)
+		}
+	}
+}
+
+// orderJoins rebuilds the region that n heads. It always joins next the two
+// inputs that give the fewest rows, so that small tables meet each other, and
+// filter a large one, before that is exchanged.
+func (p pusher) orderJoins(n *rel.Node, conds []*rel.Expr) *rel.Node {
+	r := &region{conds: conds}
+	r.add(n)
+	r.deduce()
+	for _, rider := range r.riders {
+		var own []*rel.Expr
+		own, rider.Conds = rel.Part(rider.Conds, within(rider.Inputs[1]))
+		own = append(own, carried(r.conds, rider.Conds, rider.Inputs[1].Out)...)
+		rider.Inputs[1] = p.push(rider.Inputs[1], own)
+	}
+	for i, leaf := range r.leaves {
+		r.leaves[i] = r.ride(p.push(leaf, r.take(leaf.Out)), false)
+	}
+	for len(r.leaves) > 1 {
+		i, j := r.cheapestPair()
+		left, right := r.leaves[i], r.leaves[j]
+		joined := rel.NewJoin(rel.Inner, left, right, nil, r.take(slices.Concat(left.Out, right.Out))...)
+		r.leaves = slices.Delete(r.leaves, j, j+1)
+		r.leaves[i] = r.ride(joined, false)
+	}
+	return r.ride(r.leaves[0], true)
+}
+
+// deduce adds the conditions on single leaves that follow from the others.
+func (r *region) deduce() {
+	var all []*rel.Column
+	for _, leaf := range r.leaves {
+		all = append(all, leaf.Out...)
+	}
+	add := func(cond *rel.Expr) {
+		if cond != nil && !slices.ContainsFunc(r.conds, cond.Equal) {
+			r.conds = append(r.conds, cond)
+		}
+	}
+	for i := 0; i < len(r.conds); i++ {
+		for _, leaf := range r.leaves {
+			add(implied(r.conds[i], leaf))
+		}
+		for _, cond := range carried(r.conds[i:i+1], r.conds, all) {
+			add(cond)
+		}
+	}
+}
+
+// take removes the conditions that read only these columns, and returns them.
+func (r *region) take(columns []*rel.Column) (taken []*rel.Expr) {
+	taken, r.conds = rel.Part(r.conds, func(cond *rel.Expr) bool { return cond.Within(columns) })
+	return taken
+}
+
+// ride applies to a node the riders that should not wait, or all that are left.
+func (r *region) ride(n *rel.Node, all bool) *rel.Node {
+	var waiting []*rel.Node
+	for _, rider := range r.riders {
+		right := rider.Inputs[1]
+		both := slices.Concat(n.Out, right.Out)
+		reads := func(cond *rel.Expr) bool { return cond.Within(both) }
+		early := rel.All(rider.Conds, reads) && right.Size.Rows < n.Size.Rows
+		if rider.Kind == rel.Scalar {
+			early = slices.ContainsFunc(r.conds, reads)
+		}
+		if !early && !all {
+			waiting = append(waiting, rider)
+			continue
+		}
+		n = rel.NewJoin(rider.Kind, n, right, nil, rider.Conds...)
+		n = rel.NewFilter(n, r.take(n.Out)...)
+	}
+	r.riders = waiting
+	return n
+}
+
+// cheapestPair prefers two leaves that an equality ties to any that none does.
+func (r *region) cheapestPair() (first, second int) {
+	type pair struct {
+		i, j, loose int
+		rows        float64
+	}
+	var pairs []pair
+	for j, right := range r.leaves {
+		for i, left := range r.leaves[:j] {
+			both := slices.Concat(left.Out, right.Out)
+			conds := rel.Keep(r.conds, func(cond *rel.Expr) bool { return cond.Within(both) })
+			p := pair{i, j, 1, rel.NewJoin(rel.Inner, left, right, nil, conds...).Size.Rows}
+			if slices.ContainsFunc(conds, func(cond *rel.Expr) bool { _, _, ok := cond.Sides(left.Out, right.Out); return ok }) {
+				p.loose = 0
+			}
+			pairs = append(pairs, p)
+		}
+	}
+	best := slices.MinFunc(pairs, func(a, b pair) int { return cmp.Or(a.loose-b.loose, cmp.Compare(a.rows, b.rows)) })
+	return best.i, best.j
+}

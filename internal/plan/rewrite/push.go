@@ -1,0 +1,167 @@
+package rewrite
+
+import (
+	"slices"
+
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// A pusher moves filters down. It gathers what each reader of a shared tree
+// wants of it.
+type pusher struct {
+	wanted map[*rel.Shared][]*rel.Expr
+}
+
+// push returns a node with the rows of n that pass the conditions.
+func (p pusher) push(n *rel.Node, conds []*rel.Expr) *rel.Node {
+	if inRegion(n, conds) {
+		return p.orderJoins(n, conds)
+	}
+	below := make([][]*rel.Expr, len(n.Inputs))
+	switch n.Op {
+	case rel.Scan:
+		n.Conds = conds
+	case rel.Reuse:
+		p.wanted[n.Shared] = append(p.wanted[n.Shared], rel.And(rename(rel.Keep(conds, isHarmless), n.Out, n.From[0])...))
+	case rel.Project:
+		below[0], conds = throughProject(n, conds)
+	case rel.Group, rel.Window:
+		// Equal floats can differ, and a filter could tell them apart.
+		keys := rel.Keep(n.CommonKeys(), func(c *rel.Column) bool { return rel.IsPlain(c.Type) })
+		below[0], conds = rel.Part(conds, func(cond *rel.Expr) bool { return cond.Within(keys) && !cond.IsConstant() })
+	case rel.Sort:
+		if n.Limit == rel.NoLimit && n.Offset == 0 {
+			below[0], conds = conds, nil
+		}
+	case rel.Union:
+		for i := range below {
+			below[i] = rename(conds, n.Out, n.From[i])
+		}
+		conds = nil
+	case rel.Filter: // one that raises errors, and so stays where it is
+		n.Conds, below[0] = rel.Part(rel.Conjuncts(rel.And(n.Conds...)), (*rel.Expr).Raises)
+	case rel.Join:
+		below[0], below[1], conds = throughJoin(n, conds)
+	}
+	for i, input := range n.Inputs {
+		n.Inputs[i] = p.push(input, below[i])
+	}
+	return rel.NewFilter(n.Sized(), conds...)
+}
+
+func rename(conds []*rel.Expr, from, to []*rel.Column) []*rel.Expr {
+	return rel.Each(conds, func(cond *rel.Expr) *rel.Expr { return cond.Rename(from, to) })
+}
+
+// maxSubstituted keeps a chain of projections from doubling a filter's text at
+// each step.
+const maxSubstituted = 4000
+
+func throughProject(n *rel.Node, conds []*rel.Expr) (below, above []*rel.Expr) {
+	computed := n.Computed()
+	for _, cond := range conds {
+		lower := cond.Replace(func(e *rel.Expr) *rel.Expr {
+			switch {
+			case !slices.Contains(computed, e.Column):
+				return nil
+			case e.Column.Def.IsConstant(): // a bare literal would adapt its type to its neighbours
+				return rel.Cast(e.Column.Def, e.Column.Type)
+			}
+			return e.Column.Def
+		})
+		if lower.Expands() || lower.Raises() || len(lower.String()) > max(maxSubstituted, len(cond.String())) {
+			above = append(above, cond)
+		} else {
+			below = append(below, rel.Conjuncts(lower)...)
+		}
+	}
+	return below, above
+}
+
+// throughJoin handles the joins that cannot be reordered.
+func throughJoin(n *rel.Node, conds []*rel.Expr) (left, right, above []*rel.Expr) {
+	if n.Kind == rel.Full {
+		if rejectsNulls(conds, n.Inputs[1].Out) {
+			slices.Reverse(n.Inputs)
+		}
+		if !rejectsNulls(conds, n.Inputs[0].Out) {
+			return nil, nil, conds
+		}
+		n.Kind = rel.Left
+	}
+	left, above = rel.Part(conds, within(n.Inputs[0]))
+	if n.Kind != rel.AsOf && n.Kind != rel.AsOfLeft {
+		right, n.Conds = rel.Part(n.Conds, within(n.Inputs[1]))
+	}
+	return left, slices.Concat(right, carried(left, n.Conds, n.Inputs[1].Out)), above
+}
+
+func within(n *rel.Node) func(*rel.Expr) bool {
+	return func(cond *rel.Expr) bool { return cond.Within(n.Out) && !cond.Raises() }
+}
+
+// strict operators give NULL for any NULL operand.
+var strict = syntax.Set("= <> < <= > >= + - * / ~~ !~~ " + rel.CastOp)
+
+// rejectsNulls reports whether a row fails the conditions if all the columns are NULL.
+func rejectsNulls(conds []*rel.Expr, columns []*rel.Column) bool {
+	var isNull func(e *rel.Expr) bool
+	isNull = func(e *rel.Expr) bool {
+		if e.Op == rel.InOp || e.Op == rel.Between {
+			return isNull(e.Args[0])
+		}
+		return slices.Contains(columns, e.Column) || strict[e.Op] && slices.ContainsFunc(e.Args, isNull)
+	}
+	return slices.ContainsFunc(conds, func(cond *rel.Expr) bool {
+		return isNull(cond) || cond.Op == rel.IsNotNull && isNull(cond.Args[0])
+	})
+}
+
+// isHarmless reports whether a condition only compares columns with constants
+// of their own kind. No row can make it fail, so it may be tried on more rows
+// than the query would have shown it.
+func isHarmless(cond *rel.Expr) bool {
+	switch cond.Op {
+	case rel.AndOp, rel.OrOp, rel.NotOp:
+		return rel.All(cond.Args, isHarmless)
+	case "=", "<>", "<", "<=", ">", ">=", rel.InOp, rel.Between, rel.IsNull, rel.IsNotNull, "~~":
+		c := cond.Args[0].Column
+		return c != nil && rel.All(cond.Args[1:], func(e *rel.Expr) bool {
+			return e.IsConstant() && (c.Type != "VARCHAR" || e.Op == rel.Literal && e.String()[0] == '\'')
+		})
+	}
+	return cond.Column != nil && cond.Column.Type == "BOOLEAN"
+}
+
+// carried restates conditions on a column for the columns among to that the
+// equalities make equal to it.
+func carried(conds, equalities []*rel.Expr, to []*rel.Column) (more []*rel.Expr) {
+	for _, cond := range rel.Keep(conds, isHarmless) {
+		from := rel.Uses(cond)
+		for _, equality := range equalities {
+			l, r, ok := equality.Sides(from, rel.Without(to, from))
+			if ok && len(from) == 1 && equality.Op == "=" && l.Column != nil && r.Column != nil &&
+				l.Column.Type == r.Column.Type && rel.IsPlain(l.Column.Type) {
+				more = append(more, cond.Rename(from, []*rel.Column{r.Column}))
+			}
+		}
+	}
+	return more
+}
+
+// implied gives what an OR over several tables demands of one of them, or nil.
+func implied(or *rel.Expr, n *rel.Node) *rel.Expr {
+	if or.Op != rel.OrOp || or.Within(n.Out) {
+		return nil
+	}
+	var branches []*rel.Expr
+	for _, branch := range or.Args {
+		own := rel.Keep(rel.Conjuncts(branch), func(cond *rel.Expr) bool { return cond.Within(n.Out) && isHarmless(cond) })
+		if len(own) == 0 {
+			return nil
+		}
+		branches = append(branches, rel.And(own...))
+	}
+	return rel.Or(branches...)
+}

@@ -1,0 +1,231 @@
+package split
+
+import (
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+	"braid/internal/plan/rel"
+)
+
+const (
+	// smallBytes cross a slow link in about the time of a stage's round trips,
+	// so it is better to send them to one reducer than to add a stage.
+	smallBytes = 512 << 10
+	// slack is how far a guess may be out before mapping again pays.
+	slack = 4
+	// manyKeys are enough to cut into even groups.
+	manyKeys = 1000
+)
+
+// A draft is a stage that can still take on more work. Its key may be
+// reordered or shortened until it is closed: rows that were together stay so.
+type draft struct {
+	sides   []side
+	key     []term // empty if there is one group
+	steps   []string
+	warning string
+}
+
+// A term is one column of a draft's key.
+type term struct {
+	equal                  []*rel.Column // the columns of the flow that hold its value
+	descending, nullsFirst bool
+}
+
+type side struct {
+	branch
+	columns []*rel.Column
+	combine string
+	key     []*rel.Column // one for each of the draft's terms
+	view    string        // stands for the side in SQL until its number is known
+	bytes   float64
+}
+
+// exchange begins a stage that brings rows with equal keys together. Combine,
+// if not empty, must already have been applied to the flow.
+func (s *splitter) exchange(f flow, step string, key []*rel.Column, combine string) flow {
+	f = s.stored(f)
+	d := &draft{steps: []string{step}}
+	for _, c := range key {
+		d.key = append(d.key, term{equal: []*rel.Column{c}})
+	}
+	var views []string
+	for _, b := range f.branches {
+		name := piece.Name(b.scan, b.from, b.rows, combine)
+		view := "side_" + hex.EncodeToString(name[:])
+		views = append(views, view)
+		d.add(side{b, f.columns, combine, key, view, f.bytes() / float64(len(f.branches))})
+	}
+	return flow{branches: []branch{{rows: unionOf(views)}}, draft: d, columns: f.columns, size: f.size}
+}
+
+func (d *draft) add(sides ...side) {
+	for _, s := range sides {
+		if !slices.ContainsFunc(d.sides, func(other side) bool { return other.view == s.view }) {
+			d.sides = append(d.sides, s)
+		}
+	}
+}
+
+// merge makes one stage of open flows whose keys match term by term. It
+// returns the SQL of each flow's rows; the new flow has none yet.
+func merge(flows ...flow) (merged flow, rows []string) {
+	merged.branches = []branch{{}}
+	for _, f := range flows {
+		rows = append(rows, f.branches[0].rows)
+		merged = merged.needing(f.branches[0].wholes)
+		if merged.draft == nil {
+			merged.draft = f.draft
+		} else if f.draft != nil {
+			merged = merged.edit(func(d *draft) {
+				d.add(f.draft.sides...)
+				d.steps, d.warning = rel.Merge(d.steps, f.draft.steps), cmp.Or(d.warning, f.draft.warning)
+			})
+		}
+	}
+	return merged, rows
+}
+
+// together brings all rows of the flows to one reducer.
+func (s *splitter) together(step string, flows ...flow) (merged flow, rows []string) {
+	merged, rows = merge(rel.Each(flows, func(f flow) flow {
+		if f, ok := s.regroup(s.settled(f), nil); ok {
+			return f
+		}
+		return s.exchange(f, step, nil, "")
+	})...)
+	return merged.doing(step), rows
+}
+
+// regroup makes rows with equal keys meet in the flow's own stage, if it can:
+// by shortening the stage's key, or by dropping it where the stage is small.
+func (s *splitter) regroup(f flow, keys []*rel.Column) (flow, bool) {
+	if f.isTogether() || f.draft == nil {
+		return f, f.isTogether()
+	}
+	var shared []*rel.Column
+	for _, t := range f.draft.key {
+		if among := rel.Among(t.equal, keys); len(among) > 0 {
+			shared = append(shared, among[0])
+		}
+	}
+	if rekeyed, ok := s.rekey(f, shared); ok {
+		return rekeyed, true
+	}
+	if s.fits(f) {
+		return f.edit(func(d *draft) { d.key = nil }), true
+	}
+	return f, false
+}
+
+// termOf finds the term whose value a column holds, or gives -1.
+func (f flow) termOf(c *rel.Column) int {
+	if f.draft == nil {
+		return -1
+	}
+	return slices.IndexFunc(f.draft.key, func(t term) bool { return slices.Contains(t.equal, c) })
+}
+
+// rekey makes the columns the key of the flow's stage, if they are of its key
+// and spread its rows about as well.
+func (s *splitter) rekey(f flow, columns []*rel.Column) (flow, bool) {
+	places := rel.Each(columns, f.termOf)
+	if len(places) == 0 || slices.Contains(places, -1) {
+		return f, false
+	}
+	rekeyed := f.edit(func(d *draft) {
+		d.key = rel.Each(places, func(i int) term { return f.draft.key[i] })
+		for j, old := range d.sides {
+			d.sides[j].key = rel.Each(places, func(i int) *rel.Column { return old.key[i] })
+		}
+	})
+	if len(rel.Merge(places)) == len(f.draft.key) ||
+		rel.Groups(rel.Exactly(rel.Unknown), columns).Rows >= manyKeys && !s.isSkewed(rekeyed) {
+		return rekeyed, true
+	}
+	return f, false
+}
+
+// fits reports whether a flow's stage is small enough for one reducer.
+func (s *splitter) fits(f flow) bool {
+	if f.draft == nil {
+		return f.isInline()
+	}
+	var guessed, seen float64
+	for _, side := range f.draft.sides {
+		guessed, seen = guessed+side.bytes, seen+float64(s.seen[side.view].Bytes)
+	}
+	return guessed <= smallBytes && seen <= slack*smallBytes
+}
+
+// isSkewed reports whether the flow's stage has been seen to have a hot key.
+func (s *splitter) isSkewed(f flow) bool { return len(s.hotKeys(f)) > 0 }
+
+// hotShare of a side's rows on one key is worth mapping again for.
+const hotShare = 0.05
+
+// hotKeys lists the keys that would send much of a side to one reducer.
+func (s *splitter) hotKeys(f flow) (keys []piece.Mark) {
+	for _, side := range f.draft.sides {
+		seen := s.seen[side.view]
+		for _, mark := range s.hot[piece.Name(f.draft.finish(side))] {
+			if share := float64(mark.Rows) / float64(max(1, seen.Rows)); share >= hotShare && share*float64(seen.Bytes) > slack*smallBytes {
+				keys = append(keys, mark)
+			}
+		}
+	}
+	return keys
+}
+
+func (d *draft) finish(s side) piece.Side {
+	done := piece.Side{Scan: s.scan, From: s.from, Map: s.sql(), Wholes: s.wholes, Combine: s.combine, Columns: declare(s.columns)}
+	for i, t := range d.key {
+		done.Key = append(done.Key, piece.KeyTerm{Expr: s.key[i].Name, Descending: t.descending, NullsFirst: t.nullsFirst})
+	}
+	return done
+}
+
+// close ends an open flow's stage, and gives the flow of its parts.
+func (s *splitter) close(f flow) flow {
+	if f.draft == nil {
+		return f
+	}
+	id := s.closeAs(f, declare(f.columns))
+	if seen := s.Observed[id]; seen.Reduced {
+		f.size = rel.Exactly(float64(seen.Rows))
+	}
+	f.draft, f.branches = nil, []branch{{from: id, rows: "input"}}
+	return f
+}
+
+// stored gives a flow that Map can read.
+func (s *splitter) stored(f flow) flow { return s.close(f.opened()) }
+
+// settled closes a flow if its stage has started just as it stands, since
+// giving it more work now would waste what it has done.
+func (s *splitter) settled(f flow) flow {
+	if done := s.close(f); f.draft != nil && len(s.Observed[done.branches[0].from].Sides) > 0 {
+		return done
+	}
+	return f
+}
+
+func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
+	d, b := f.draft, f.branches[0]
+	c := closed{warning: d.warning}
+	c.Stage = piece.Stage{Reduce: b.sql(), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0}
+	read := 1.0
+	for i, side := range d.sides {
+		c.Sides, c.views = append(c.Sides, d.finish(side)), append(c.views, side.view)
+		c.Reduce = strings.ReplaceAll(c.Reduce, side.view, fmt.Sprint("side", i))
+		read += side.bytes
+	}
+	c.ID = piece.Name(c.Stage) // before the guesses, which change while the stage does not
+	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(f.bytes()/read, 10)
+	s.closed = append(s.closed, c)
+	return c.ID
+}

@@ -1,0 +1,223 @@
+package split
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/plan/rel"
+)
+
+// fewGroups cannot be shared out well among the sites.
+const fewGroups = 64
+
+// A bundle is some of a Group's aggregates, and the rows that they need sent:
+// states if they have them, else their operands, each value once if they are
+// DISTINCT. Every bundle has a row for every key, and its own sides.
+type bundle struct {
+	aggregates []*rel.Aggregate
+	operands   []*rel.Column
+	distinct   bool
+	summed     bool // its rows are states
+
+	flow
+	combine string
+}
+
+func bundles(n *rel.Node) (all []bundle) {
+	for _, a := range n.Aggregates {
+		b := bundle{distinct: a.Distinct, summed: !a.Distinct && len(a.States) > 0}
+		operands := rel.Without(rel.Uses(a.Call()), n.Keys)
+		i := slices.IndexFunc(all, func(other bundle) bool {
+			return other.distinct == b.distinct && other.summed == b.summed && (!b.distinct || slices.Equal(other.operands, operands))
+		})
+		if i < 0 {
+			i, all = len(all), append(all, b)
+		}
+		all[i].aggregates, all[i].operands = append(all[i].aggregates, a), rel.Merge(all[i].operands, operands)
+	}
+	if len(all) == 0 {
+		return []bundle{{summed: true}}
+	}
+	return all
+}
+
+func (s *splitter) group(n *rel.Node, f flow) flow {
+	if len(n.Keys)+len(n.Aggregates) == 0 {
+		return inline(&rel.Node{})
+	}
+	if f, ok := s.regroup(f, n.CommonKeys()); ok {
+		return grouped(n, f, func(a *rel.Aggregate) *rel.Expr { return a.Call() })
+	}
+	all := bundles(n)
+	if len(all) > 1 {
+		f = s.close(f)
+	}
+	direct := s.finishGroup(n, rel.Each(all, func(b bundle) bundle { return s.fill(n, b, f) }))
+	if few := n.SizeFrom(f.size).Rows < fewGroups; len(n.Sets) > 0 || s.fits(direct) || !few && !s.isSkewed(direct) {
+		return direct
+	}
+	return s.finishGroup(n, rel.Each(all, func(b bundle) bundle { return s.spread(n, b, f) }))
+}
+
+func groupStep(keys []*rel.Column) string {
+	if len(keys) == 0 {
+		return "aggregate"
+	}
+	return "group by " + labels(keys)
+}
+
+// grouped runs a Group on rows that are together by its keys.
+func grouped(n *rel.Node, f flow, value func(*rel.Aggregate) *rel.Expr) flow {
+	defs := map[*rel.Column]*rel.Expr{}
+	for _, a := range n.Aggregates {
+		defs[a.Out] = value(a)
+	}
+	if len(n.Sets) > 0 {
+		defs[n.SetID] = n.SetID.Def
+	}
+	f = f.doing(groupStep(n.Keys)).edit(func(d *draft) {
+		for i, t := range d.key {
+			d.key[i].equal = rel.Among(t.equal, n.CommonKeys())
+		}
+	})
+	return f.query(n.Out, defining(n.Out, func(c *rel.Column) *rel.Expr { return defs[c] }), groupBy(n.Keys, n.Sets))
+}
+
+func groupBy(keys []*rel.Column, sets [][]*rel.Column) string {
+	switch {
+	case len(sets) > 0:
+		return " GROUP BY GROUPING SETS ((" + strings.Join(rel.Each(sets, rel.List), "), (") + "))"
+	case len(keys) > 0:
+		return " GROUP BY " + rel.List(keys)
+	}
+	return ""
+}
+
+// fill gives a bundle its rows.
+func (s *splitter) fill(n *rel.Node, b bundle, f flow) bundle {
+	switch columns := slices.Concat(n.Keys, b.operands); {
+	case b.summed:
+		b.flow, b.combine = s.condense(f, n.Keys, statesOf(b.aggregates))
+	case b.distinct && len(columns) > 0:
+		b.flow, b.combine = s.condense(f, columns, nil)
+	default:
+		b.flow = f.pick(columns)
+	}
+	return b
+}
+
+// spread fills a bundle without sending all the values of one key to one site.
+// Distinct values are first brought together by key and value, and so counted
+// in many groups.
+func (s *splitter) spread(n *rel.Node, b bundle, f flow) bundle {
+	if !b.spreads() {
+		return s.fill(n, b, f)
+	}
+	columns := slices.Concat(n.Keys, b.operands)
+	b.distinct, b.summed = false, true
+	return s.fill(n, b, s.distinct(f, columns))
+}
+
+func (b bundle) spreads() bool {
+	return b.distinct && len(b.operands) > 0 &&
+		rel.All(b.aggregates, func(a *rel.Aggregate) bool { return len(a.States) > 0 && len(a.Order) == 0 })
+}
+
+// distinct keeps one row for each value of the columns.
+func (s *splitter) distinct(f flow, columns []*rel.Column) flow {
+	n := &rel.Node{Op: rel.Group, Keys: columns, Out: columns}
+	size := n.SizeFrom(f.size)
+	f = s.group(n, f)
+	f.size = size
+	return f
+}
+
+func statesOf(aggregates []*rel.Aggregate) (states []rel.State) {
+	for _, a := range aggregates {
+		states = append(states, a.States...)
+	}
+	return states
+}
+
+func stateColumns(states []rel.State) []*rel.Column {
+	return rel.Each(states, func(s rel.State) *rel.Column { return s.Column })
+}
+
+// merging is the select list that merges states by keys.
+func merging(keys []*rel.Column, states []rel.State) string {
+	return defining(slices.Concat(keys, stateColumns(states)), func(c *rel.Column) *rel.Expr {
+		if i := slices.Index(stateColumns(states), c); i >= 0 {
+			return states[i].Merge
+		}
+		return nil
+	})
+}
+
+// condense sums up rows by keys as far as that can be done where they lie. It
+// gives a stored flow, and the SQL that combines its rows further.
+func (s *splitter) condense(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
+	columns := slices.Concat(keys, stateColumns(states))
+	f = f.query(columns, computing(columns, stateColumns(states)), groupBy(keys, nil))
+	return s.recondense(f, keys, states)
+}
+
+// recondense is condense for rows that hold states already.
+func (s *splitter) recondense(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
+	sites := float64(s.Sites)
+	f.size = rel.Groups(f.size.Times(rel.Exactly(1/sites)), keys).Times(rel.Exactly(sites))
+	if f.draft != nil {
+		size := f.size
+		f = s.close(f).query(f.columns, merging(keys, states), groupBy(keys, nil))
+		f.size = f.size.AtMost(size.Rows)
+	}
+	return f, "SELECT " + merging(keys, states) + " FROM input" + groupBy(keys, nil)
+}
+
+// finishGroup exchanges filled bundles, and computes the Group from them.
+func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
+	key := keyOrder(n.CommonKeys())
+	f, rows := merge(rel.Each(all, func(b bundle) flow { return s.exchange(b.flow, groupStep(n.Keys), key, b.combine) })...)
+	summed := rel.All(all, func(b bundle) bool { return b.summed })
+	if len(key) == 0 && len(n.Sets) > 0 && summed && !s.fits(f) {
+		return s.rollUp(n, all[0])
+	}
+	values := map[*rel.Aggregate]*rel.Expr{}
+	for i, b := range all {
+		own := rel.SQL(fmt.Sprint("bundle = ", i))
+		if len(all) > 1 {
+			rows[i] = fmt.Sprintf("(SELECT *, %d AS bundle FROM %s)", i, rows[i])
+		}
+		for _, a := range b.aggregates {
+			switch {
+			case b.summed:
+				values[a] = a.Merged()
+			case len(all) == 1:
+				values[a] = a.Call()
+			case a.Filter == nil:
+				values[a] = a.CallWhere(own)
+			default:
+				values[a] = a.CallWhere(rel.And(own, a.Filter))
+			}
+		}
+	}
+	if len(key) == 0 && !rel.All(all, func(b bundle) bool { return b.summed || b.spreads() && len(n.Sets) == 0 }) {
+		f = f.edit(func(d *draft) { d.warning = "an aggregate that needs all values, with no key to divide them by" })
+	}
+	return grouped(n, f.reading(nil, unionOf(rows)), func(a *rel.Aggregate) *rel.Expr { return values[a] })
+}
+
+// rollUp computes grouping sets that have no key in common. The finest groups
+// are exchanged first. Each reducer sums its own up into the coarser sets, and
+// a second stage, whose rows mostly lie right already, merges those.
+func (s *splitter) rollUp(n *rel.Node, b bundle) flow {
+	states, keys := statesOf(b.aggregates), append(keyOrder(slices.Clone(n.Keys)), n.SetID)
+	f := s.exchange(b.flow, groupStep(n.Keys), keys[:len(n.Keys)], b.combine)
+	selected := merging(n.Keys, states) + ", " + computing([]*rel.Column{n.SetID}, []*rel.Column{n.SetID})
+	f = f.query(slices.Concat(n.Keys, stateColumns(states), keys[len(n.Keys):]), selected, groupBy(n.Keys, n.Sets))
+	size := f.size
+	f = s.close(f).pick(slices.Concat(keys, stateColumns(states)))
+	f.size = size
+	f = s.exchange(f, "merge the grouping sets", keys, "SELECT "+merging(keys, states)+" FROM input"+groupBy(keys, nil))
+	return grouped(&rel.Node{Keys: keys, Aggregates: n.Aggregates, Out: n.Out}, f, (*rel.Aggregate).Merged)
+}

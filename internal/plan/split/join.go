@@ -1,0 +1,243 @@
+package split
+
+import (
+	"fmt"
+	"slices"
+
+	"braid/internal/piece"
+	"braid/internal/plan/rel"
+)
+
+const (
+	// maxWholeBytes bounds what every map task must hold in memory.
+	maxWholeBytes = 128 << 20
+	// copyPenalty weighs a copied byte against an exchanged one. A copy must reach
+	// the worst connected site too, and all else waits for it.
+	copyPenalty = 2
+)
+
+// A join is a Join node with the flows of its left and right input.
+type join struct {
+	*rel.Node
+	in [2]flow
+}
+
+// keys lists one input's columns of the pairs.
+func keys(pairs []rel.Pair, input int) []*rel.Column {
+	return rel.Each(pairs, func(p rel.Pair) *rel.Column { return [2]*rel.Column{p.Left, p.Right}[input] })
+}
+
+// canCopy reports whether an input may be copied to wherever the other lies,
+// which needs that none of its rows comes out without a partner.
+func (j join) canCopy(input int) bool { return j.Kind == rel.Inner || input == 1 && j.Kind != rel.Full }
+
+// dropsUnmatched reports whether an input's rows without a partner are of no use.
+func (j join) dropsUnmatched(input int) bool { return j.canCopy(input) || j.Kind.DropsLeft() }
+
+func (j join) step() string {
+	if len(j.Pairs) == 0 {
+		return "join"
+	}
+	return "join on " + labels(keys(j.Pairs, 0))
+}
+
+func (j join) sql(left, right string) string {
+	on := rel.And(j.Conds...)
+	switch j.Kind {
+	case rel.Scalar, rel.Mark:
+		return "SELECT " + defining(j.Out, func(c *rel.Column) *rel.Expr {
+			switch {
+			case c == j.Mark:
+				return rel.Form("", fmt.Sprintf("EXISTS (FROM %s WHERE %s)", right, on))
+			case slices.Contains(j.in[1].columns, c):
+				return rel.Form("", fmt.Sprintf("(SELECT %s FROM %s)", c, right))
+			}
+			return nil
+		}) + " FROM " + left
+	}
+	return fmt.Sprintf("SELECT %s FROM %s %s JOIN %s ON %s", list(j.Out), left, j.Kind, right, on)
+}
+
+func (s *splitter) join(n *rel.Node, left, right flow) flow {
+	if n.Kind.Tests() && len(right.columns) == 0 { // any one row answers an EXISTS
+		right = s.sort(&rel.Node{Limit: 1}, right)
+		right.size = rel.Exactly(1)
+	}
+	j := join{n, [2]flow{s.settled(left), s.settled(right)}}
+	f := s.chooseJoin(&j)
+	f.size = n.SizeFrom(j.in[0].size, j.in[1].size)
+	return f
+}
+
+// chooseJoin picks the way to join that sends the fewest bytes. It corrects
+// the inputs' sizes by what it finds out.
+func (s *splitter) chooseJoin(j *join) flow {
+	for _, small := range []int{1, 0} {
+		if j.in[small].isInline() && j.canCopy(small) {
+			return j.beside(small, j.in[small].branches[0])
+		}
+	}
+	atOnePlace, rows := s.together(j.step(), j.in[:]...)
+	atOnePlace = atOnePlace.reading(j.Out, "("+j.sql(rows[0], rows[1])+")")
+	if s.fits(atOnePlace) {
+		return atOnePlace
+	}
+	if small, whole, ok := s.chooseCopy(j); ok {
+		return j.beside(small, whole)
+	}
+	if len(j.Pairs) == 0 {
+		return atOnePlace.warn("a join without an equality, or of types that differ in kind")
+	}
+	return s.shuffle(*j)
+}
+
+// chooseCopy finds an input that is cheaper to copy to every site than the
+// join is to exchange. It takes an unknown size to be as small as is plausible:
+// gathering the input then shows its size before any of it is sent, and costs
+// only a map if that was too hopeful.
+func (s *splitter) chooseCopy(j *join) (small int, whole branch, ok bool) {
+	order := []int{1, 0}
+	if j.in[0].bytes() < j.in[1].bytes() {
+		order = []int{0, 1}
+	}
+	for _, small := range rel.Keep(order, j.canCopy) {
+		whole, bytes := s.gather(&j.in[small], keys(j.Pairs, small), j.Kind.Tests())
+		if j.Kind == rel.Scalar || bytes <= maxWholeBytes && s.copyCost(bytes) < s.shuffleCost(*j) {
+			return small, whole, true
+		}
+	}
+	return 0, branch{}, false
+}
+
+func (s *splitter) copyCost(bytes float64) float64 { return bytes * float64(s.Sites-1) * copyPenalty }
+
+func (s *splitter) moved(bytes float64) float64 { return bytes * float64(s.Sites-1) / float64(s.Sites) }
+
+func (s *splitter) shuffleCost(j join) (bytes float64) {
+	_, kept := s.align(j)
+	for i, f := range j.in {
+		if !kept[i] {
+			bytes += s.moved(f.bytes())
+		}
+	}
+	return bytes
+}
+
+// gather makes a flow the output of a stage, for SQL to read as a whole. It
+// gives the fewest bytes that the whole may have, and corrects the flow's size.
+func (s *splitter) gather(f *flow, key []*rel.Column, distinct bool) (whole branch, bytes float64) {
+	gathered, unreduced := *f, false
+	if b := f.branches[0]; f.draft == nil && (len(f.branches) > 1 || b.rows != "input") {
+		combine := ""
+		if unreduced = true; distinct && len(f.columns) > 0 {
+			gathered, combine = s.condense(gathered, f.columns, nil)
+		}
+		gathered = s.exchange(gathered, "gather "+source(*f), rel.Merge(key), combine)
+		if combine != "" {
+			gathered = gathered.query(f.columns, "DISTINCT "+list(f.columns), "")
+		}
+	}
+	id := s.close(gathered).branches[0].from
+	bytes = max(gathered.size.Low, gathered.size.Rows/100) * rel.Width(f.columns)
+	switch seen := s.Observed[id]; {
+	case unreduced && len(seen.Sides) > 0:
+		f.size, bytes = rel.Size{}, 0
+		for _, side := range seen.Sides {
+			f.size, bytes = f.size.Plus(rel.Exactly(float64(side.Rows))), bytes+float64(side.Bytes)
+		}
+	case seen.Reduced:
+		f.size, bytes = rel.Exactly(float64(seen.Rows)), float64(seen.Bytes)
+	}
+	return branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}, bytes
+}
+
+func source(f flow) string {
+	if scan := f.branches[0].scan; scan != nil {
+		return scan.Table
+	}
+	return "rows"
+}
+
+// beside joins one input's rows, where they lie, to all of the other.
+func (j join) beside(small int, whole branch) flow {
+	f := j.in[1-small].needing(whole.wholes).then(j.Out, func(rows string) string {
+		if small == 0 {
+			return j.sql(whole.rows, rows)
+		}
+		return j.sql(rows, whole.rows)
+	})
+	if j.Kind == rel.Scalar {
+		return f
+	}
+	return j.equating(f.doing(j.step()))
+}
+
+// equating records that an inner join makes the columns of each pair equal.
+func (j join) equating(f flow) flow {
+	return f.edit(func(d *draft) {
+		for i, t := range d.key {
+			for _, p := range j.Pairs {
+				if j.Kind == rel.Inner && (slices.Contains(t.equal, p.Left) || slices.Contains(t.equal, p.Right)) {
+					d.key[i].equal = rel.Merge(d.key[i].equal, []*rel.Column{p.Left, p.Right})
+				}
+			}
+		}
+	})
+}
+
+// align picks the pairs to exchange by, and says which inputs are together by
+// them already: both if possible, else the larger.
+func (s *splitter) align(j join) (pairs []rel.Pair, kept [2]bool) {
+	tries := [][2]bool{{true, true}, {true, false}, {false, true}}
+	if j.in[0].bytes() < j.in[1].bytes() {
+		slices.Reverse(tries[1:])
+	}
+	for _, kept := range tries {
+		pairs = rel.Keep(j.Pairs, func(p rel.Pair) bool {
+			return (!kept[0] || j.in[0].termOf(p.Left) >= 0) && (!kept[1] || j.in[1].termOf(p.Right) >= 0)
+		})
+		if rel.All([]int{0, 1}, func(i int) bool {
+			_, ok := s.rekey(j.in[i], keys(pairs, i))
+			return ok || !kept[i]
+		}) {
+			return pairs, kept
+		}
+	}
+	return j.Pairs, [2]bool{}
+}
+
+// shuffle exchanges both inputs by the join's key.
+func (s *splitter) shuffle(j join) flow {
+	pairs, kept := s.align(j)
+	var in [2]flow
+	for i := range in {
+		if kept[i] {
+			in[i], _ = s.rekey(j.in[i], keys(pairs, i))
+		} else {
+			in[i] = s.joinSide(j, i, pairs)
+		}
+	}
+	f, rows := merge(in[:]...)
+	f = f.doing(j.step()).reading(j.Out, "("+j.sql(rows[0], rows[1])+")").edit(func(d *draft) {
+		for i := range d.key {
+			switch j.Kind {
+			case rel.Inner:
+				d.key[i].equal = rel.Merge(d.key[i].equal, in[1].draft.key[i].equal)
+			case rel.Full: // either side's key may have turned NULL
+				d.key[i].equal = nil
+			}
+		}
+	})
+	return j.equating(f)
+}
+
+func (s *splitter) joinSide(j join, input int, pairs []rel.Pair) flow {
+	f, combine := s.stored(j.in[input]), ""
+	if strict := rel.Keep(j.Pairs, func(p rel.Pair) bool { return !p.Nulls }); j.dropsUnmatched(input) && len(strict) > 0 {
+		f = f.where(rel.And(rel.Each(keys(strict, input), func(c *rel.Column) *rel.Expr { return rel.Postfix(rel.Ref(c), rel.IsNotNull) })...))
+	}
+	if input == 1 && j.Kind.Tests() {
+		f, combine = s.condense(f, f.columns, nil)
+	}
+	return s.exchange(f, j.step(), keys(pairs, input), combine)
+}

@@ -1,0 +1,88 @@
+package split
+
+import (
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// Keep writes piece.Scan.Keep for a scan's filter.
+func Keep(scan *rel.Node) string {
+	if cond := mayHold(rel.And(scan.Conds...)); !cond.Equal(rel.True) {
+		return cond.String()
+	}
+	return ""
+}
+
+// Bound names a column's statistic in piece.Scan.Keep.
+func Bound(statistic, column string) string {
+	return syntax.Name(statistic + ":" + syntax.Fold(column))
+}
+
+func bound(statistic string, c *rel.Column) *rel.Expr { return rel.Form("", Bound(statistic, c.Label)) }
+
+// mayHold gives a condition on a split's statistics that is false only if no
+// row of the split passes cond.
+func mayHold(cond *rel.Expr) *rel.Expr {
+	if cond.Op == rel.AndOp || cond.Op == rel.OrOp {
+		parts := rel.Each(cond.Args, mayHold)
+		known := rel.Keep(parts, func(part *rel.Expr) bool { return !part.Equal(rel.True) })
+		if cond.Op == rel.AndOp {
+			return rel.And(known...)
+		}
+		if len(known) == len(parts) {
+			return rel.Or(known...)
+		}
+		return rel.True
+	}
+	used := rel.Uses(cond)
+	// Statistics do not show NaN, which DuckDB sorts above all numbers.
+	if len(used) == 0 || cond.Raises() || !rel.All(used, func(c *rel.Column) bool { return rel.IsPlain(c.Type) }) {
+		return rel.True
+	}
+	if within := overlaps(cond); within != nil {
+		return rel.SQL("(? AND try(?))", bound("some", used[0]), within)
+	}
+	// Any condition can be tried on columns that have one value, as a partition's do.
+	single := rel.Each(used, func(c *rel.Column) *rel.Expr { return bound("single", c) })
+	tried := cond.Replace(func(e *rel.Expr) *rel.Expr {
+		if e.Column != nil {
+			return bound("min", e.Column)
+		}
+		return nil
+	})
+	return rel.SQL("(NOT ? OR try(? IS TRUE))", rel.And(single...), tried)
+}
+
+// overlaps compares a column's range with the constants that cond compares the
+// column with. It gives nil if cond is anything else.
+func overlaps(cond *rel.Expr) *rel.Expr {
+	c, op, constant := cond.Comparison()
+	constants := []*rel.Expr{constant}
+	if cond.Op == rel.InOp || cond.Op == rel.Between {
+		c, op, constants = cond.Args[0].Column, cond.Op, cond.Args[1:]
+	}
+	if c == nil || !rel.All(constants, func(e *rel.Expr) bool { return keepsOrder(c, e) }) {
+		return nil
+	}
+	low, high := bound("min", c), bound("max", c)
+	switch op {
+	case "<", "<=":
+		return rel.Infix(op, low, constant)
+	case ">", ">=":
+		return rel.Infix(op, high, constant)
+	case rel.Between:
+		return rel.And(rel.Infix(">=", high, constants[0]), rel.Infix("<=", low, constants[1]))
+	case "=", rel.InOp:
+		return rel.Or(rel.Each(constants, func(e *rel.Expr) *rel.Expr { return rel.SQL("(? <= ? AND ? >= ?)", low, e, high, e) })...)
+	}
+	return nil
+}
+
+// keepsOrder reports whether comparing with a constant leaves the column's
+// values in their order. Text that is compared with a number is cast to one.
+func keepsOrder(c *rel.Column, constant *rel.Expr) bool {
+	if c.Type == "VARCHAR" {
+		return constant.Op == rel.Literal && constant.String()[0] == '\''
+	}
+	return constant.IsConstant()
+}

@@ -1,0 +1,85 @@
+package split
+
+import (
+	"fmt"
+
+	"braid/internal/plan/rel"
+)
+
+func (s *splitter) window(n *rel.Node, f flow) flow {
+	step := "compute windows by " + labels(n.Keys)
+	if len(n.Keys) == 0 {
+		step = "compute windows"
+	}
+	f, ok := s.regroup(f, n.Keys)
+	if !ok {
+		f = s.exchange(f, step, keyOrder(n.Keys), "")
+		if len(n.Keys) == 0 {
+			f = f.warn("a window without PARTITION BY")
+		}
+	}
+	return f.doing(step).query(n.Out, computing(n.Out, n.Computed()), "")
+}
+
+func (s *splitter) sort(n *rel.Node, f flow) flow {
+	order, columns := "", rel.Uses(rel.Terms(n.Order)...)
+	if len(n.Order) > 0 {
+		order = " ORDER BY " + rel.List(n.Order)
+	}
+	step, tail := "order by "+labels(columns), order
+	if n.Limit != rel.NoLimit {
+		step, tail = fmt.Sprintf("take the first %d", n.Limit), fmt.Sprintf("%s LIMIT %d", order, n.Limit)
+	}
+	if n.Offset > 0 {
+		tail += fmt.Sprint(" OFFSET ", n.Offset)
+	}
+	together, ok := s.regroup(f, nil)
+	switch {
+	case ok:
+		f = together
+	case n.Limit != rel.NoLimit:
+		f = s.top(f, step, order, n.Limit+n.Offset)
+	case n.Offset > 0:
+		f = s.exchange(f, step, nil, "").warn("an OFFSET without a LIMIT")
+	case n.Together:
+		f = s.exchange(f, step, nil, "").warn("a step that depends on a subquery's ORDER BY")
+	default:
+		f = s.ordered(f, step, n.Order)
+	}
+	return f.doing(step).query(n.Out, list(n.Out), tail)
+}
+
+// top sends to one reducer only the first rows of each site.
+func (s *splitter) top(f flow, step, order string, rows int64) flow {
+	tail := fmt.Sprintf("%s LIMIT %d", order, rows)
+	first := func(f flow) flow {
+		f.size = f.size.AtMost(float64(rows) * float64(s.Sites))
+		return f.query(f.columns, list(f.columns), tail)
+	}
+	if f.draft != nil {
+		f = s.close(first(f))
+	}
+	return s.exchange(first(f), step, nil, "SELECT * FROM input"+tail)
+}
+
+// ordered gives a stage whose groups follow the order. That is the open stage
+// if the order begins with its key.
+func (s *splitter) ordered(f flow, step string, order []rel.Order) flow {
+	columns := rel.Each(order, func(o rel.Order) *rel.Column { return o.Expr.Column })
+	shared := 0
+	for shared < len(columns) && f.termOf(columns[shared]) >= 0 {
+		shared++
+	}
+	f, ok := s.rekey(f, columns[:shared])
+	if !ok {
+		f = s.exchange(f, step, columns, "")
+	}
+	return f.edit(func(d *draft) {
+		for i := range d.key {
+			d.key[i].descending, d.key[i].nullsFirst = order[i].Descending, order[i].NullsFirst
+		}
+	})
+}
+
+// keyOrder orders the columns of a key whose order is free.
+func keyOrder(key []*rel.Column) []*rel.Column { return key }

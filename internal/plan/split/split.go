@@ -1,0 +1,213 @@
+// Package split cuts a query's tree into stages, choosing by the bytes that
+// would cross the links.
+//
+// It walks the tree from the leaves up. At each node it holds a flow: rows that
+// lie somewhere, with SQL still to be run on them. An operator that can work on
+// rows where they lie only adds to that SQL. One that needs equal keys together
+// begins a stage, or joins the stage that is still open if its key will do.
+//
+// Sizes steer every choice and never the answer. A stage's SQL depends only on
+// what is known before it starts, or on its own map, so planning again never
+// undoes an exchange that is under way.
+package split
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+	"braid/internal/plan/rel"
+	"braid/internal/plan/syntax"
+)
+
+// A Job is what stages are made from.
+type Job struct {
+	Query    *rel.Query
+	Columns  []piece.Column // the output's names and types
+	Sites    int            // that hold input
+	Observed map[piece.ID]piece.Observed
+	// KeySQL gives the SQL for a row's piece.Key.
+	KeySQL func(piece.Side) string
+}
+
+type splitter struct {
+	Job
+	// What the maps so far have shown. A side keeps its name from one plan to
+	// the next even where its stage does not.
+	seen map[string]piece.ObservedSide // by side.view
+	hot  map[piece.ID][]piece.Mark     // by the name of the whole piece.Side
+
+	closed []closed // all that this pass considered, used or not
+	shared map[*rel.Shared]flow
+}
+
+type closed struct {
+	piece.Stage
+	views   []string
+	warning string
+}
+
+// Stages plans a job. Each stage comes after those that it reads.
+func Stages(job Job) (stages []piece.Stage, warnings []string) {
+	s := &splitter{Job: job, seen: map[string]piece.ObservedSide{}, hot: map[piece.ID][]piece.Mark{}}
+	s.Sites = max(2, s.Sites)
+	for {
+		// Retrace the job's earlier plans, until one has nothing more to teach.
+		s.closed, s.shared = nil, map[*rel.Shared]flow{}
+		last := s.output(s.flow(job.Query.Root))
+		if !s.learn() {
+			return s.reachable(last)
+		}
+	}
+}
+
+func (s *splitter) learn() (news bool) {
+	for _, stage := range s.closed {
+		for i, side := range s.Observed[stage.ID].Sides {
+			name := piece.Name(stage.Sides[i])
+			if _, known := s.hot[name]; !known {
+				s.seen[stage.views[i]], s.hot[name], news = side, side.Hot, true
+			}
+		}
+	}
+	return news
+}
+
+func (s *splitter) reachable(last piece.ID) (stages []piece.Stage, warnings []string) {
+	var visit func(id piece.ID)
+	visit = func(id piece.ID) {
+		if id == (piece.ID{}) || slices.ContainsFunc(stages, func(stage piece.Stage) bool { return stage.ID == id }) {
+			return
+		}
+		stage := s.closed[slices.IndexFunc(s.closed, func(c closed) bool { return c.ID == id })]
+		for _, side := range stage.Sides {
+			for _, before := range append(slices.Clone(side.Wholes), side.From) {
+				visit(before)
+			}
+		}
+		for _, before := range stage.Wholes {
+			visit(before)
+		}
+		stages = append(stages, stage.Stage)
+		if stage.warning != "" {
+			warnings = append(warnings, fmt.Sprintf("stage %d sends its rows to one reducer, because of %s", len(stages), stage.warning))
+		}
+	}
+	visit(last)
+	return stages, warnings
+}
+
+// flow gives a node's rows, with exactly its Out for columns.
+func (s *splitter) flow(n *rel.Node) flow {
+	switch n.Op {
+	case rel.Scan:
+		return scan(n)
+	case rel.Inline:
+		return inline(n)
+	case rel.Reuse:
+		return s.reuse(n)
+	}
+	inputs := rel.Each(n.Inputs, s.flow)
+	size := n.SizeFrom(rel.Each(inputs, func(f flow) rel.Size { return f.size })...)
+	var f flow
+	switch n.Op {
+	case rel.Filter:
+		f = inputs[0].query(n.Out, list(n.Out), " WHERE "+rel.And(n.Conds...).String())
+	case rel.Project:
+		f = inputs[0].query(n.Out, computing(n.Out, n.Computed()), "")
+	case rel.Join:
+		return s.join(n, inputs[0], inputs[1])
+	case rel.Group:
+		f = s.group(n, inputs[0])
+	case rel.Window:
+		f = s.window(n, inputs[0])
+	case rel.Sort:
+		f = s.sort(n, inputs[0])
+	case rel.Union:
+		f = s.union(n, inputs)
+	case rel.Opaque:
+		f = s.opaque(n, inputs)
+	}
+	f.size = size
+	return f
+}
+
+func scan(n *rel.Node) flow {
+	source := &piece.Scan{Table: n.Table.Name, Keep: Keep(n)}
+	var renames []string
+	for _, c := range n.Out {
+		source.Columns = append(source.Columns, piece.Column{Name: c.Label, Type: c.Type})
+		renames = append(renames, syntax.Name(c.Label)+" AS "+c.Name)
+	}
+	if len(n.Out) == 0 {
+		source.Columns, renames = n.Table.Columns[:1], []string{list(nil)}
+	}
+	f := flow{branches: []branch{{scan: source, rows: "input"}}, size: n.Size}
+	return f.query(n.Out, strings.Join(renames, ", "), "")
+}
+
+func inline(n *rel.Node) flow {
+	rows := "(SELECT " + list(nil) + ")"
+	if n.SQL != "" {
+		rows = fmt.Sprintf("(SELECT %s FROM (%s) q(%s))", list(n.Out), n.SQL, rel.List(n.Columns))
+	}
+	return flow{branches: []branch{{rows: rows}}, columns: n.Out, size: n.Size}
+}
+
+func (s *splitter) reuse(n *rel.Node) flow {
+	f, known := s.shared[n.Shared]
+	if !known {
+		f = s.close(s.flow(n.Shared.Node))
+		s.shared[n.Shared] = f
+	}
+	return f.renamed(n.From[0], n.Out)
+}
+
+func (s *splitter) union(n *rel.Node, inputs []flow) flow {
+	for i, input := range inputs {
+		inputs[i] = input.renamed(n.From[i], n.Out)
+	}
+	if f, rows := s.together("put rows together", inputs...); s.fits(f) {
+		return f.reading(n.Out, unionOf(rows))
+	}
+	f := flow{columns: n.Out}
+	for _, input := range inputs {
+		f.branches = append(f.branches, s.stored(input).branches...)
+	}
+	return f
+}
+
+func (s *splitter) opaque(n *rel.Node, inputs []flow) flow {
+	f, rows := s.together("run SQL that cannot be split", inputs...)
+	var views []string
+	for i, view := range n.Views {
+		views = append(views, view.Over("FROM "+rows[i]))
+	}
+	with := ""
+	if len(views) > 0 {
+		with = "WITH " + strings.Join(views, ", ") + " "
+	}
+	f = f.reading(n.Out, fmt.Sprintf("(%sSELECT %s FROM (%s) q(%s))", with, list(n.Out), n.SQL, rel.List(n.Columns)))
+	return f.opened().warn(n.Reason) // a sample must be drawn only once
+}
+
+// output closes the last stage.
+func (s *splitter) output(f flow) piece.ID {
+	if f.draft == nil && !f.isInline() {
+		tagged := f.query(slices.Concat(f.columns, home), computing(slices.Concat(f.columns, home), home), "")
+		f = s.exchange(tagged, "keep rows where they lie", home, "")
+	}
+	columns := slices.Clone(s.Columns)
+	names := make([]string, len(columns))
+	for i, c := range s.Query.Columns {
+		names[i], columns[i].Loose = c.Name+" AS "+syntax.Name(columns[i].Name), c.Loose
+	}
+	return s.closeAs(f.opened().query(f.columns, strings.Join(names, ", "), ""), columns)
+}
+
+// home is a key that says where a row lies, so that it can stay there.
+var home = []*rel.Column{
+	{Name: "home_share", Type: "INTEGER", Def: rel.Call("braid_share")},
+	{Name: "home_batch", Type: "INTEGER", Def: rel.Call("braid_batch")},
+}

@@ -1,0 +1,86 @@
+-- Queries that the random generator does not write, over its tables. Each must equal plain DuckDB.
+-- One that ends in "-- ordered" must match row for row. Only one that ends in "-- whole" may warn.
+SELECT 1 AS a, 2 AS a, NULL, 'x', [], 1e3, x'ff';
+SELECT count(*) FROM t1;
+SELECT count(*), sum(k), max(s) FROM t1 WHERE id < 0;
+SELECT 1 FROM t1 HAVING true;
+SELECT true FROM t1, t2 WHERE t1.id < 3; -- whole
+FROM t1;
+FROM main.T1 AS x(a, b) WHERE a > 5 ORDER BY ALL; -- ordered
+SELECT * EXCLUDE (f, M) REPLACE (k + 1 AS k) FROM t1 ORDER BY k, id; -- ordered
+SELECT * FROM t1 JOIN t2 USING (id);
+SELECT k, t1.k, t2.* FROM t1 FULL JOIN t2 USING (k, j);
+SELECT * FROM t1 RIGHT JOIN t2 USING (id) LEFT JOIN t3 USING (id);
+SELECT * FROM (SELECT id, k FROM t1) NATURAL JOIN (SELECT id, s FROM t2);
+SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b ON a.k = b.k AND a.id >= b.id WHERE b.j > 0;
+SELECT a.id, b.id FROM t1 a ASOF LEFT JOIN t2 b USING (j, id);
+SELECT a.id, b.id FROM t1 a ASOF LEFT JOIN t2 b ON a.id < b.id; -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.id = b.s WHERE b.s IN ('9', '10'); -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.d = b.d::TIMESTAMP AND a.j = b.m;
+SELECT range, count(id) FROM range(6) LEFT JOIN t1 ON k = range GROUP BY ALL;
+SELECT k + 1 AS x, x * 2 AS y FROM t1 WHERE y > 4;
+SELECT -id AS id FROM t1 ORDER BY id; -- ordered
+SELECT -id AS id FROM t1 ORDER BY id + 0; -- ordered
+SELECT j, sum(k) AS k FROM t1 GROUP BY j HAVING k > 2 AND sum(k) > 3;
+SELECT j AS k, count(*) FROM t1 GROUP BY t1.k, j HAVING k > 0;
+SELECT k % 2 AS odd, 'all' AS label, 1 AS one, round(avg(m), 1) FROM t1 GROUP BY odd, 2, 3;
+SELECT k, j, grouping(k), grouping(j, k), count(*), count(DISTINCT s) FROM t1 GROUP BY GROUPING SETS ((k, j), (j));
+SELECT k, j, grouping(k, j), sum(m), avg(j) FROM t1 WHERE id < 0 GROUP BY ROLLUP (k, j);
+SELECT k, count(*) FROM t1 GROUP BY GROUPING SETS ((k), (k)); -- whole
+SELECT k, sum(count(*)) OVER (ORDER BY k) FROM t1 GROUP BY k; -- whole
+SELECT j, stddev(m), var_pop(k), sem(m), corr(m, id), covar_samp(m, id), skewness(id), kurtosis(id), kurtosis_pop(id) FROM t1 GROUP BY j;
+SELECT regr_slope(m, id), regr_intercept(m, id), regr_r2(m, id), regr_sxx(m, id), regr_syy(m, id), regr_sxy(m, id),
+  regr_avgx(m, id), regr_avgy(m, id), regr_count(m, id), approx_count_distinct(s), product(m), count_if(b) FROM t1;
+SELECT j, geomean(id + 1), wavg(m, id), avg(f), sum(f), avg(d), avg(to_days(k)), arg_min(s, id), max_by(m, id) FROM t1 GROUP BY j;
+SELECT id, first(s), any_value(k), last(m) FROM t1 GROUP BY id;
+SELECT j, list(id ORDER BY id DESC), max(id, 2), quantile_cont(m, [0.1, 0.9]), histogram(s), mad(id), entropy(s) FROM t1 GROUP BY j;
+SELECT j, percentile_cont(0.3) WITHIN GROUP (ORDER BY id DESC), list(DISTINCT k ORDER BY k), count(DISTINCT (k, s)) FROM t1 GROUP BY j;
+SELECT id, json_group_array(k) FROM t1 GROUP BY id; -- whole
+SELECT sum(id::HUGEINT * 9007199254740993), avg(id::HUGEINT * 9007199254740993), min(to_microseconds(-id)) FROM t1;
+SELECT count(*) FROM t1 GROUP BY CASE WHEN b THEN INTERVAL 1 DAY ELSE INTERVAL 24 HOUR END;
+SELECT count(*) FROM t1 GROUP BY {a: f}, [f];
+SELECT DISTINCT ON (k) k, id FROM t1 ORDER BY k, id DESC; -- ordered
+SELECT id FROM t1 QUALIFY row_number() OVER (PARTITION BY k ORDER BY id DESC) <= 2;
+SELECT id, lag(s, 1, '-') OVER w, first_value(m IGNORE NULLS) OVER w, sum(m) OVER (w ROWS 2 PRECEDING), ntile(2) OVER w
+  FROM t1 WINDOW w AS (PARTITION BY j ORDER BY id);
+SELECT id, row_number() OVER () FROM (FROM t1 ORDER BY id DESC); -- whole
+SELECT j, list(id) FROM (FROM t1 ORDER BY id DESC) GROUP BY j;
+SELECT s FROM (FROM t1 ORDER BY id DESC) WHERE k > 0 LIMIT 5; -- ordered
+SELECT s FROM (FROM t1 ORDER BY id DESC) WHERE k > 0; -- ordered
+SELECT count(*) FROM (FROM t1 LIMIT 5);
+SELECT id FROM t1 ORDER BY id LIMIT 0;
+SELECT id FROM t1 ORDER BY id LIMIT 10%; -- whole
+SELECT id, s FROM t1 UNION ALL BY NAME SELECT m, id FROM t2 ORDER BY id, s, m; -- ordered
+SELECT NULL AS a, '1' AS b FROM t1 UNION SELECT s, k FROM t2 UNION ALL SELECT 'z', 3;
+SELECT DISTINCT NULL AS nothing, k FROM t1 ORDER BY k; -- ordered
+SELECT k FROM t1 INTERSECT SELECT j FROM t2 INTERSECT SELECT id FROM t1 EXCEPT SELECT 1;
+SELECT id, (SELECT s FROM t2 WHERE t2.id = t1.id) FROM t1;
+SELECT id, (SELECT id FROM t2 WHERE t2.k = t1.k) FROM t1;
+SELECT (SELECT id FROM t2);
+SELECT (SELECT count(*) FROM t1), (SELECT max(s) FROM t2), EXISTS (FROM t3);
+SELECT k, (SELECT count(*) + 1 FROM t2 WHERE t2.k = t1.k) FROM t1 GROUP BY k HAVING count(*) > (SELECT min(j) FROM t3);
+SELECT id FROM t1 WHERE (k, j) IN (SELECT k, j FROM t2); -- whole
+SELECT id, n FROM t1, LATERAL (SELECT count(*) AS n FROM t2 WHERE t2.id < t1.id) WHERE k > 0; -- whole
+SELECT id, unnest([k, j]), unnest(range(j % 3)) FROM t1;
+SELECT part, count(*) FROM t1, unnest(string_split(s, '')) u(part) WHERE part <> 'a' GROUP BY part;
+SELECT unnest({a: id, b: s}) FROM t1; -- whole
+SELECT p.a, p.inner.b, struct_pack(id, x.s), [y + k FOR y IN [1, 2] IF y > j], list_reduce([k, j], lambda y, z: y + z)
+  FROM (SELECT *, {a: id, "inner": {b: s}} AS p FROM t1) x;
+SELECT s.upper(), s[2:], s LIKE 'a%', s SIMILAR TO 'a.', trim(s, 'a'), position('b' IN s), substring(s FROM 2), left(s, 1), nullif(k, 1),
+  if(b, 1, 2), CASE k WHEN 1 THEN 'x' END, try_cast(s AS INT), try(s::INT), extract(year FROM d), d + INTERVAL 1 MONTH, b IS TRUE,
+  [k]::BIGINT[1], {x: k}::STRUCT(x VARCHAR), MAP {'a': k}, to_json({a: k})->'a', ~k, k ** 2, d::TIMESTAMPTZ, s::BLOB FROM t1 WHERE s <> 'é';
+SELECT t1 FROM t1; -- whole
+SELECT min(COLUMNS('^[kj]$')) FROM t1 WHERE b; -- whole
+SELECT count(*) FROM t1 GROUP BY s COLLATE nocase; -- whole
+WITH c AS (SELECT s COLLATE nocase AS s FROM t1) SELECT count(DISTINCT s) FROM c; -- whole
+SELECT count(*) FROM (SELECT DISTINCT s::VARCHAR COLLATE nocase FROM t1); -- whole
+FROM (SELECT j, b, sum(m) AS m FROM t1 GROUP BY ALL) PIVOT (sum(m) FOR b IN (true, false)); -- whole
+FROM (SELECT id, k, j FROM t1) UNPIVOT (v FOR name IN (k, j)); -- whole
+WITH RECURSIVE up(n) AS (SELECT min(id) FROM t1 UNION SELECT id FROM t1 JOIN up ON id = n + 2) SELECT count(*) FROM up JOIN t2 ON n = id; -- whole
+WITH t1 AS (SELECT k + 1 AS k FROM t1), t2(a) AS (FROM t1) SELECT a, count(*) FROM t2 GROUP BY a;
+WITH sums AS (SELECT k, sum(m / 3) AS total FROM t1 GROUP BY k) SELECT count(*) > 0 FROM sums WHERE total = (SELECT max(total) FROM sums);
+WITH few AS (SELECT id FROM t1 LIMIT 5) SELECT count(*) FROM few a JOIN few b USING (id);
+SELECT count(*) FROM t1 USING SAMPLE 4 ROWS; -- whole
+SELECT count(*) FROM t1 POSITIONAL JOIN t2; -- whole
+SELECT id FROM t1 WHERE CASE WHEN id > 1000 THEN error('too large') ELSE b END;
+SELECT s::INT FROM t1;

@@ -1,0 +1,52 @@
+package plan_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+)
+
+var tpcScale = flag.Float64("tpc", 0, "run every TPC query at this scale factor with true sizes, and log its bytes")
+
+func TestTPCH(t *testing.T) {
+	testTPC(t, "CALL dbgen(sf = %g)", "FROM tpch_queries()", 1)
+}
+
+func TestTPCDS(t *testing.T) {
+	testTPC(t, "CALL dsdgen(sf = %g)", "FROM tpcds_queries()", 4)
+}
+
+// tied queries have an ORDER BY that leaves some rows' order open.
+var tied = []string{}
+
+// testTPC runs one query in every so many, unless -tpc is given.
+func testTPC(t *testing.T, generate, list string, every int) {
+	t.Parallel()
+	factor, scale, groups := 0.01, int64(300), 2
+	if *tpcScale > 0 {
+		factor, scale, groups, every = *tpcScale, 1, 12, 1
+	}
+	w := newWorld(t, 3, fmt.Sprintf(generate, factor))
+	names, err := w.rows("SELECT table_name FROM duckdb_tables() ORDER BY ALL")
+	check(t, err)
+	for _, name := range names {
+		w.spread(t, name[0], "[0, 0, 0, 0, 0, 0, 1, 1, 1, 2][1 + (hash(rowid, '"+name[0]+"') % 10)::INT]", 1)
+	}
+	queries, err := w.rows(list)
+	check(t, err)
+	for i, query := range queries {
+		if i%every != 0 {
+			continue
+		}
+		t.Run("q"+query[0], func(t *testing.T) {
+			t.Parallel()
+			r := w.newRun(t, uint64(i), scale)
+			r.groups = groups
+			r.verify(t, query[1], !slices.Contains(tied, t.Name()))
+			if r.plan != nil {
+				t.Logf("%s: %d stages, %d maps, %d undone, %d bytes %q", t.Name(), len(r.plan.Stages), len(r.mapped), r.undone, r.sent, r.plan.Warnings)
+			}
+		})
+	}
+}
