@@ -54,7 +54,7 @@ func TestExpiry(t *testing.T) {
 		age, replaced time.Duration
 		goes          bool
 	}{
-		{named, 29 * day, time.Minute, false}, {named, 31 * day, 0, true}, {named, time.Hour, time.Hour, true},
+		{named, 29 * day, time.Second, false}, {named, 31 * day, 0, true}, {named, time.Hour, time.Hour, true},
 		{unnamed, time.Hour, 0, false}, {unnamed, 2 * day, 0, true}, {unnamed, -time.Hour, 0, false},
 	} {
 		if reason := defaults.expiry(c.job, ended.Add(c.age), c.replaced); (reason != "") != c.goes {

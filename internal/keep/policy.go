@@ -29,7 +29,7 @@ const day = 24 * time.Hour
 // defaults leave alone a site that is dark for a minute, since copying its
 // outputs would take the links from that night's jobs.
 var defaults = Policy{
-	Outputs: 30 * day, Unnamed: day, Replaced: 5 * time.Minute, History: 30 * day,
+	Outputs: 30 * day, Unnamed: day, Replaced: time.Minute, History: 30 * day,
 	DarkSite: 90 * time.Second, IdleLoad: time.Minute,
 }
 

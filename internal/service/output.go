@@ -22,41 +22,19 @@ import (
 const (
 	cachedManifests = 16 // one for each download under way
 	// Sites that a manifest does not name hold a part only after a repair.
-	repairedDelay  = time.Second
-	quorumPatience = 3 * time.Second
+	repairedDelay = time.Second
 )
 
 // GetOutput lists the parts of a job's output, or of the output of a name.
 func (s *Service) GetOutput(ctx context.Context, req *api.JobRequest) (*api.Output, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	j, found := s.findFinished(ctx, req.Job)
-	if !found {
-		var err error
-		if j, err = s.findOutput(ctx, req.Job); err != nil {
-			return nil, err
-		}
+	j, err := s.findOutput(ctx, req.Job)
+	if err != nil {
+		return nil, err
 	}
 	manifest, err := s.Ledger.Manifest(ctx, j)
 	return &api.Output{Job: jobOf(j), Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf)}, err
-}
-
-// findFinished reads a finished job by its id, even without a quorum. Finished is
-// final, so all that the nearest voter can have missed is a drop.
-func (s *Service) findFinished(ctx context.Context, ref string) (ledger.Job, bool) {
-	if !isJobID(ref) {
-		return ledger.Job{}, false
-	}
-	j, err := s.Ledger.Local().Job(ctx, ledger.JobID(ref))
-	if err != nil || j.State != ledger.Finished {
-		return j, false
-	}
-	ctx, cancel := context.WithTimeout(ctx, quorumPatience)
-	defer cancel()
-	if fresh, err := s.Ledger.Job(ctx, j.ID); !errors.Is(err, ledger.ErrUnavailable) {
-		return fresh, err == nil
-	}
-	return j, true
 }
 
 // findOutput reads a finished job by its id, or the one whose output has a name.
