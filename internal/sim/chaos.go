@@ -1,0 +1,169 @@
+package sim
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+const (
+	// endWithin is far longer than any job that Chaos draws needs on healed links.
+	endWithin  = 4 * time.Minute
+	tidyWithin = 30 * time.Second
+)
+
+// Chaos draws a small cluster, a few jobs and a storm of faults from the seed,
+// and plays them out. It writes all that happens to trace, unless that is nil.
+func Chaos(seed uint64, trace io.Writer) Result {
+	w := newWorld(seed, trace)
+	return w.play(w.chaos)
+}
+
+func (w *world) chaos() {
+	w.drawCluster()
+	w.drawStorm()
+	for i := range 1 + w.rng.IntN(3) {
+		w.after(w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
+	}
+	calm := w.storm.until + longestFault + time.Second
+	w.runUntil(calm, func() bool { return false })
+	if !w.runUntil(calm+endWithin, func() bool { return w.stuck() == "" }) {
+		w.violate("jobs do not end: %s", w.stuck())
+	}
+	for _, s := range w.sites {
+		for _, n := range s.nodes {
+			n.scrub()
+		}
+	}
+	if !w.runUntil(w.now+tidyWithin, func() bool { return w.untidy() == "" }) {
+		w.violate("disks are not tidied: %s", w.untidy())
+	}
+}
+
+var tableNames = []string{"parcels", "scans"}
+
+func (w *world) drawCluster() {
+	w.costs = costs{tick: 200 * time.Millisecond, task: 30 * time.Millisecond, scan: 8e6, cut: 30e6, combine: 10e6, reduce: 10e6}
+	for _, name := range []string{"a", "b", "c", "d", "e"}[:pick(w, []int{1, 2, 3, 3, 3, 4, 4, 4, 5})] {
+		w.addSite(name, 1+w.rng.IntN(4), 1+w.rng.IntN(2))
+	}
+	for _, name := range tableNames {
+		w.tables[name] = &table{name: name, version: 1}
+		for _, s := range w.sites {
+			for range pick(w, []int{0, 1, 1, 2, 4}) {
+				w.drawSplit(w.tables[name], s)
+			}
+		}
+	}
+	w.start(func(a, b *site) (float64, time.Duration) {
+		return 250e3 * math.Pow(25, w.rng.Float64()), w.between(10*time.Millisecond, 300*time.Millisecond)
+	})
+}
+
+func (w *world) drawSplit(t *table, at *site) {
+	var rows []row
+	for range 1 + w.rng.IntN(10) {
+		rows = append(rows, row{key: w.rng.Uint32N(40), value: w.rng.Uint64()})
+	}
+	w.load(t, at, w.write(rows, 200e3, 0), pick(w, []int64{1e5, 5e5}))
+}
+
+func (w *world) drawStorm() {
+	s := &w.storm
+	*s = storm{w: w, until: w.between(2*time.Second, 25*time.Second), left: 1 + w.rng.IntN(14)}
+	s.reckless, s.laggy, s.crashy = w.chance(10), w.chance(25), w.chance(15)
+	for range 1 + w.rng.IntN(6) {
+		s.kinds = append(s.kinds, pick(w, faults))
+		s.aims = append(s.aims, pick(w, moments))
+	}
+	for range w.rng.IntN(8) {
+		w.after(w.between(0, s.until), func() { s.strike(pick(w, pick(w, w.sites).nodes)) })
+	}
+	if w.chance(30) {
+		w.after(w.between(0, s.until), w.scar)
+	}
+}
+
+// scar makes one fault that is never cured, and that no job may wait for.
+func (w *world) scar() {
+	s := pick(w, w.sites)
+	n := pick(w, s.nodes)
+	spare := !slices.ContainsFunc(n.disk.sorted(), func(f *stored) bool { return f.find(loads) >= 0 && s.keepers(loads, f.Hash) < 3 })
+	switch l := n.anyLink(); w.rng.IntN(4) {
+	case 0:
+		if l != nil && len(w.sites) > 2 {
+			w.say("SCAR the link from %s to %s is cut", l.from.name, l.to.name)
+			w.reach("for good: a cut link")
+			l.cut++
+		}
+	case 1:
+		if len(s.nodes) > 2 && spare {
+			w.say("SCAR %s is dead", n.name)
+			w.reach("for good: a dead node")
+			n.swapDisk(disk{}, true)
+		}
+	case 2:
+		if len(s.nodes) > 1 {
+			w.say("SCAR %s is full", n.name)
+			w.reach("for good: a full disk")
+			n.full++
+		}
+	case 3:
+		if len(w.sites) > 2 && !w.hasInput(s) {
+			w.say("SCAR %s is dark", s.name)
+			w.reach("for good: a dark site without input")
+			s.dark++
+		}
+	}
+	w.rewire()
+}
+
+func (w *world) hasInput(s *site) bool {
+	return slices.ContainsFunc(tableNames, func(name string) bool { return len(w.tables[name].pinned(math.MaxInt64, s)) > 0 })
+}
+
+func (w *world) drawJob(name string) {
+	q := &query{rethink: -1, scale: pick(w, []int64{1000, 50_000})}
+	shaky := w.chance(40)
+	for i := range pick(w, []int{1, 1, 2, 2, 3, 4}) {
+		q.steps = append(q.steps, w.drawStep(i, shaky))
+	}
+	if w.chance(25) {
+		q.rethink = w.rng.IntN(len(q.steps))
+	}
+	spec := ledger.Spec{Name: name, Priority: w.rng.IntN(2), Placement: pick(w, []string{"priced", "priced", "matching", "single", "hash"})}
+	if w.chance(15) {
+		spec.Deadline = epoch.Add(w.now + w.between(2*time.Second, 20*time.Second))
+	}
+	w.submit(q, spec, pick(w, w.sites))
+}
+
+// drawStep makes a step that reads the one before it, in one way or another.
+func (w *world) drawStep(i int, shaky bool) *step {
+	s := &step{
+		number: uint64(i), keys: pick(w, []uint64{3, 40, 40, 1000}), single: w.chance(15), rowBytes: pick(w, []float64{500, 30e3, 80e3}),
+		shakyMap: shaky && w.chance(60), shakyReduce: shaky && w.chance(60), loose: w.chance(30), poisoned: w.chance(1),
+	}
+	s.partBytes = s.rowBytes * pick(w, []float64{0.05, 1})
+	for range pick(w, []int{0, 1, 1, 1, 1, 1, 1, 2, 2, 2}) {
+		if i > 0 && w.chance(50) {
+			s.sides = append(s.sides, side{from: w.rng.IntN(i)})
+		} else {
+			s.sides = append(s.sides, side{table: pick(w, tableNames)})
+		}
+	}
+	switch way := w.rng.IntN(4); {
+	case i == 0:
+	case way == 0 || len(s.sides) == 0:
+		s.wholes = []int{i - 1}
+	case way == 1:
+		s.sides[0].wholes = []int{i - 1}
+	default:
+		s.sides[0] = side{from: i - 1}
+	}
+	return s
+}

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// The ledger is modelled as one log that never loses a write. A site that cannot
+// reach most voters can neither write to it nor learn from it.
+
+func (w *world) queryOf(attempt piece.Owner) *query {
+	id, _ := ledger.JobOf(attempt)
+	return w.audit.queries[id]
+}
+
+func (w *world) pins(j ledger.Job) (pins []ledger.Pin) {
+	for _, name := range j.Tables {
+		pins = append(pins, ledger.Pin{Table: name, Version: w.tables[name].version})
+	}
+	return pins
+}
+
+// submit writes a job with its input pinned, as a node's service does.
+func (w *world) submit(q *query, spec ledger.Spec, driver *site) {
+	for _, s := range q.steps {
+		s.query = q
+		for _, side := range s.sides {
+			if side.table != "" && !slices.Contains(spec.Tables, side.table) {
+				spec.Tables = append(spec.Tables, side.table)
+			}
+		}
+	}
+	spec.RequestID, spec.Now = spec.Name, epoch.Add(w.now)
+	j := ledger.NewJob(spec, driver.name, "sim")
+	j.Seq = int64(len(w.log) + 1)
+	j, _ = j.WithPin(j.Attempt, j.Epoch, w.pins(j))
+	q.submitted, q.coins = w.now, map[[3]uint64]int{}
+	w.queries, w.audit.queries[j.ID] = append(w.queries, q), q
+	w.record(q, j)
+}
+
+func (w *world) record(q *query, j ledger.Job) {
+	if reflect.DeepEqual(q.Job, j) {
+		return
+	}
+	w.checkRecord(q.Job, j)
+	w.say("ledger: %s is %s, as %s at %s in epoch %d %s", j.Name, j.State, j.Attempt, j.Driver, j.Epoch, j.Reason)
+	q.Job, q.ended, w.log = j, w.now, append(w.log, j)
+	for _, s := range w.sites {
+		w.after(w.ledgerDelay(s), func() { w.catchUp(s) })
+	}
+}
+
+// ledgerDelay is the way from a site to the ledger's leader, or back.
+func (w *world) ledgerDelay(s *site) time.Duration {
+	return w.delay(s, w.sites[0]) + w.delay(w.sites[0], w.sites[len(w.sites)/2]) + w.storm.lag()
+}
+
+func (w *world) catchUp(s *site) {
+	if s.quorate {
+		s.applied = len(w.log)
+	}
+	for _, n := range s.nodes {
+		if n.inTouch() && n.process.term != nil {
+			n.process.term.office.follow(false)
+		}
+	}
+}
+
+// change makes one compare-and-swap. It gives up after a while, and a write that
+// it has given up on, or whose writer has died, may still be made.
+func (t *term) change(q *query, write func(ledger.Job) (ledger.Job, error), then func(ledger.Job, error)) {
+	answered := false
+	answer := func(j ledger.Job, err error) {
+		if !answered {
+			answered = true
+			then(j, err)
+		}
+	}
+	t.after(publishWithin, func() { answer(ledger.Job{}, ledger.ErrUnavailable) })
+	var try func()
+	try = func() {
+		if answered {
+			return
+		}
+		if !t.site.quorate || t.isolated > 0 {
+			t.after(beat, try)
+			return
+		}
+		t.world.after(t.ledgerDelay(t.site), func() {
+			j, err := write(q.Job)
+			if err == nil {
+				t.record(q, j)
+			}
+			if t.site.quorate {
+				t.after(t.ledgerDelay(t.site), func() { answer(j, err) })
+			}
+		})
+	}
+	try()
+}
+
+// fate is what a voter with so much of the log says of an owner.
+func (w *world) fate(owner piece.Owner, applied int) (fate ledger.Fate) {
+	q := w.queryOf(owner)
+	if q == nil {
+		return ledger.Fate{Life: ledger.Alive}
+	}
+	for _, j := range slices.Backward(w.log[:applied]) {
+		if j.ID == q.ID {
+			fate.Life = j.Life(owner)
+			break
+		}
+	}
+	if fate.Life == ledger.Kept {
+		fate.Files = q.published()
+	}
+	return fate
+}
+
+func (q *query) published() map[piece.Hash]bool {
+	files := map[piece.Hash]bool{}
+	for _, p := range q.manifest.Parts {
+		files[p.Hash] = true
+	}
+	return files
+}

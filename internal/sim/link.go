@@ -1,0 +1,134 @@
+package sim
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A link carries one parcel at a time at its whole rate. A better rank overtakes
+// in mid-transfer, and a transfer that is offered again resumes.
+type link struct {
+	*world
+	from, to *site
+	rate     float64 // bytes a second
+	rtt      time.Duration
+	cut      int // faults
+
+	queue   []*run
+	sent    map[piece.Hash]float64 // of unfinished parcels
+	serving *run
+	since   time.Duration
+	pace    float64 // the rate at that time
+	turn    int     // cancels the timers of earlier turns
+	carried float64
+
+	wasOpen  bool
+	wasRate  float64
+	closedAt time.Duration
+}
+
+func newLink(w *world, from, to *site, rate float64, rtt time.Duration) *link {
+	return &link{world: w, from: from, to: to, rate: rate, rtt: rtt, sent: map[piece.Hash]float64{}}
+}
+
+// open needs both directions, since TCP does.
+func (l *link) open() bool {
+	return l.cut+l.to.links[l.from.number].cut+l.from.dark+l.to.dark == 0 && l.from.awake() && l.to.awake()
+}
+
+func (l *link) changed() {
+	l.serve()
+	if open := l.open(); open != l.wasOpen || l.rate != l.wasRate {
+		if l.wasOpen && !open {
+			l.closedAt = l.now
+			l.after(linkDownTime, l.remeasure)
+		}
+		l.wasOpen, l.wasRate = open, l.rate
+		l.remeasure()
+	}
+}
+
+// remeasure has the link's carrier learn its state, a little late and a little wrong.
+func (l *link) remeasure() {
+	l.after(l.between(beat, time.Second), func() {
+		seen := order.Link{Rate: int64(l.rate * (0.97 + 0.06*l.rng.Float64())), RTT: l.rtt}
+		seen.Down = !l.open() && l.now-l.closedAt >= linkDownTime
+		for _, n := range l.from.nodes {
+			if p := n.process; p != nil && p.shift != nil && p.shift.carries[l.to.name] {
+				p.after(0, func() { p.measured(l.to.name, seen) })
+			}
+		}
+	})
+}
+
+func (l *link) enqueue(r *run) {
+	if r.Again {
+		if to := l.receiver(); l.open() && to.verify(r.Product.File.Hash) {
+			l.deliver(r, to)
+			return
+		}
+	}
+	l.queue = append(l.queue, r)
+	l.serve()
+}
+
+// serve books what has been sent, and gives the link to the best parcel.
+func (l *link) serve() {
+	if r := l.serving; r != nil {
+		bytes := (l.now - l.since).Seconds() * l.pace
+		l.sent[r.Product.File.Hash] += bytes
+		l.carried += bytes
+	}
+	l.queue = slices.DeleteFunc(l.queue, func(r *run) bool { return r.over || r.dead })
+	l.serving, l.since, l.pace = nil, l.now, l.rate
+	l.turn++
+	for _, r := range l.queue {
+		if best := l.serving; r.inTouch() && (best == nil || cmp.Or(r.Rank.Compare(best.Rank), cmp.Compare(r.Seq, best.Seq)) < 0) {
+			l.serving = r
+		}
+	}
+	if l.serving == nil || !l.open() {
+		l.serving = nil
+		return
+	}
+	r, turn := l.serving, l.turn
+	l.after(seconds(max(0, float64(r.Product.File.Size)-l.sent[r.Product.File.Hash])/l.rate), func() {
+		if turn == l.turn {
+			l.queue = slices.DeleteFunc(l.queue, func(other *run) bool { return other == r })
+			l.serve()
+			delete(l.sent, r.Product.File.Hash)
+			l.deliver(r, l.receiver())
+		}
+	})
+}
+
+// receiver is the far gateway: the first with room, or else the last in touch.
+func (l *link) receiver() (to *node) {
+	for i := range l.to.nodes {
+		if n := l.to.nodes[(i+l.from.number)%len(l.to.nodes)]; n.inTouch() {
+			if to = n; n.full == 0 {
+				break
+			}
+		}
+	}
+	return to
+}
+
+func (l *link) deliver(r *run, to *node) {
+	l.after(l.rtt/2, func() {
+		fault := lead.Lost
+		if to.running() && to.full == 0 {
+			product := *r.Product
+			to.hold(r.Owner, l.files[product.File.Hash], r.Durable)
+			to.process.announce(product)
+			fault = lead.None
+			l.delivered(r, to)
+		}
+		r.process.after(l.rtt/2, func() { r.finish(fault) })
+	})
+}

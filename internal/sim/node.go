@@ -1,0 +1,273 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A node is a machine. Its process may die; its disk stays.
+type node struct {
+	*world
+	name    piece.Node
+	number  int
+	site    *site
+	slots   int
+	disk    disk
+	process *process // nil while it is down
+
+	// These count the faults that are on it.
+	killed, paused, isolated, slow, full int
+}
+
+type disk map[piece.Hash]*stored
+
+type stored struct {
+	*content
+	holds   []lead.Hold
+	corrupt bool
+}
+
+func (d disk) sorted() []*stored {
+	return slices.SortedFunc(maps.Values(d), func(a, b *stored) int { return slices.Compare(a.Hash[:], b.Hash[:]) })
+}
+
+func (s *stored) find(owner piece.Owner) int {
+	return slices.IndexFunc(s.holds, func(h lead.Hold) bool { return h.Owner == owner })
+}
+
+// synced is what a restart would find.
+func (d disk) synced() disk {
+	kept := disk{}
+	for hash, s := range d {
+		if holds := slices.DeleteFunc(slices.Clone(s.holds), func(h lead.Hold) bool { return !h.Durable }); len(holds) > 0 {
+			kept[hash] = &stored{s.content, holds, s.corrupt}
+		}
+	}
+	return kept
+}
+
+// keeps reports whether a good copy is synced for the owner.
+func (n *node) keeps(owner piece.Owner, hash piece.Hash) bool {
+	s := n.disk[hash]
+	return s != nil && !s.corrupt && s.find(owner) >= 0 && s.holds[s.find(owner)].Durable
+}
+
+func (s *site) keepers(owner piece.Owner, hash piece.Hash) (count int) {
+	for _, n := range s.nodes {
+		if n.keeps(owner, hash) {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *node) running() bool { return n.process != nil && n.paused == 0 }
+func (n *node) inTouch() bool { return n.running() && n.isolated == 0 }
+
+func (n *node) hold(owner piece.Owner, file *content, durable bool) {
+	if !n.verify(file.Hash) {
+		n.disk[file.Hash] = &stored{content: file}
+	}
+	s, hold := n.disk[file.Hash], lead.Hold{Owner: owner, File: file.File, Durable: durable}
+	switch i := s.find(owner); {
+	case i < 0:
+		s.holds = append(s.holds, hold)
+	case durable && !s.holds[i].Durable:
+		s.holds[i] = hold
+	default:
+		return
+	}
+	n.process.note(hold)
+}
+
+// verify reads a file, and drops it if it has gone bad.
+func (n *node) verify(hash piece.Hash) bool {
+	s := n.disk[hash]
+	if s != nil && s.corrupt {
+		n.reach("a corrupt file was found")
+		delete(n.disk, hash)
+		for _, h := range s.holds {
+			n.process.note(h)
+		}
+	}
+	return s != nil && !s.corrupt
+}
+
+// A process is one life of a node, and its worker.
+type process struct {
+	*node
+	dead   bool
+	parked []func() // what came due while it was paused
+
+	products []lead.Product
+	changed  []lead.Hold
+	news     lead.News
+	telling  bool
+
+	shift *shift
+	term  *term
+}
+
+// A shift is a worker's time on one stream to a lead.
+type shift struct {
+	*end
+	lead    *term
+	runs    map[uint64]*run
+	carries map[piece.Site]bool
+}
+
+func (n *node) start() { n.process = &process{node: n} }
+
+// stop kills the process. Only a kill that leaves the machine up closes streams.
+func (n *node) stop(closing bool) {
+	p := n.process
+	if p == nil {
+		return
+	}
+	for _, e := range n.ends {
+		if e.process == p && closing {
+			e.send(e.peer.close)
+		}
+	}
+	p.dead, n.process, n.disk = true, nil, n.disk.synced()
+}
+
+func (p *process) runs() bool { return !p.dead && p.paused == 0 }
+
+// after is a timer that dies with the process, and waits while it is paused.
+func (p *process) after(d time.Duration, do func()) {
+	p.world.after(d, func() {
+		if p.runs() {
+			do()
+		} else if !p.dead {
+			p.parked = append(p.parked, do)
+		}
+	})
+}
+
+func (p *process) wake() {
+	for _, do := range p.parked {
+		p.after(0, do)
+	}
+	p.parked = nil
+}
+
+// keepUp follows the election.
+func (p *process) keepUp() {
+	to := p.leadOf(p.site)
+	switch leads := to == p.node; {
+	case leads && p.term == nil:
+		p.term = newTerm(p)
+	case !leads && p.term != nil && p.chance(50): // it may be a while in noticing
+		p.term.finish()
+	}
+	if p.shift != nil && p.shift.lead.node != to {
+		p.shift.close()
+	}
+	if p.shift == nil && to.running() && to.process.term != nil && joined(p.node, to) {
+		p.serve(to.process.term)
+	}
+	if p.term != nil {
+		p.term.keepUp()
+	}
+}
+
+func (p *process) serve(t *term) {
+	near, far := p.dial(p, t.process)
+	s := &shift{end: near, lead: t, runs: map[uint64]*run{}, carries: map[piece.Site]bool{}}
+	near.broke = func() {
+		p.shift = nil
+		for _, id := range slices.Sorted(maps.Keys(s.runs)) {
+			s.runs[id].cancel()
+		}
+	}
+	t.acceptNode(far, s)
+	p.shift, p.changed, p.news = s, nil, lead.News{Slots: p.slots, Products: slices.Clone(p.products)}
+	for _, file := range p.disk.sorted() {
+		p.changed = append(p.changed, file.holds...)
+	}
+	p.tell()
+}
+
+// note records that a hold came or went.
+func (p *process) note(h lead.Hold) {
+	if p != nil && p.shift != nil {
+		p.changed = append(p.changed, h)
+		p.tell()
+	}
+}
+
+func (p *process) announce(product lead.Product) {
+	p.products, p.news.Products = append(p.products, product), append(p.news.Products, product)
+	p.tell()
+}
+
+// tell sends the lead all news, a moment from now.
+func (p *process) tell() {
+	if p.telling {
+		return
+	}
+	p.telling = true
+	p.after(0, func() {
+		news, s := p.news, p.shift
+		for _, h := range p.changed {
+			if file := p.disk[h.File.Hash]; file != nil && file.find(h.Owner) >= 0 {
+				news.Gained = append(news.Gained, file.holds[file.find(h.Owner)])
+			} else {
+				news.Dropped = append(news.Dropped, h)
+			}
+		}
+		p.telling, p.news, p.changed = false, lead.News{}, nil
+		if s != nil {
+			s.send(func() { s.lead.hear(s, news) })
+		}
+	})
+}
+
+func (s *shift) obey(d lead.Directive) {
+	for _, to := range slices.Sorted(maps.Keys(d.Carry)) {
+		s.carries[to] = true
+		s.site.links[s.byName[to].number].remeasure()
+	}
+	for _, task := range d.Start {
+		s.begin(task)
+	}
+	for _, id := range d.Cancel {
+		if r := s.runs[id]; r != nil {
+			r.cancel()
+		}
+	}
+	for _, r := range d.Release {
+		s.release(r)
+	}
+}
+
+func (p *process) release(r lead.Release) {
+	p.products = slices.DeleteFunc(p.products, func(q lead.Product) bool { return q.Label.Attempt == r.Owner })
+	for _, h := range r.Holds {
+		if file := p.disk[h.File.Hash]; file != nil && slices.Contains(file.holds, h) {
+			p.checkRelease(p.node, h)
+			if file.holds = slices.DeleteFunc(file.holds, func(other lead.Hold) bool { return other == h }); len(file.holds) == 0 {
+				delete(p.disk, h.File.Hash)
+			}
+			p.note(h)
+		}
+	}
+}
+
+// measured tells the lead of a link that this node carries.
+func (p *process) measured(to piece.Site, link order.Link) {
+	if p.shift == nil || !p.shift.carries[to] {
+		return
+	}
+	if p.news.Links == nil {
+		p.news.Links = map[piece.Site]order.Link{}
+	}
+	p.news.Links[to] = link
+	p.tell()
+}

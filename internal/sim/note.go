@@ -1,0 +1,158 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/job"
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// This file watches what passes, to write the trace, to count the rare things
+// that a run reached, and to let faults strike at telling moments.
+
+func (w *world) noteOrders(a *attempt, o job.Orders) {
+	for _, feed := range o.Feeds {
+		w.audit.feeds[feed.ID] = feed
+	}
+	for _, layout := range o.Layouts {
+		if w.audit.layouts[layout.ID] != nil {
+			continue
+		}
+		for _, other := range w.audit.layouts {
+			if other.Feed == layout.Feed && !slices.Equal(other.Runs, layout.Runs) {
+				w.reach("a rerun differed, and its stage was laid out again")
+				break
+			}
+		}
+		w.audit.layouts[layout.ID] = layout
+	}
+	if w.trace != nil {
+		w.say("%s orders %s for %s:%s", a.name, o.To, a.record.Name, describeOrders(o.Orders))
+	}
+}
+
+func (w *world) noteReport(a *attempt, from piece.Site, r *order.Report) {
+	if r.Recalled != nil && len(r.Recalled.Layouts) > 0 {
+		w.reach("a new driver recalled a layout")
+	}
+	if r.Confirmed != nil && !r.Confirmed.All {
+		w.reach("a site could not confirm its parts")
+	}
+	if w.trace != nil {
+		w.say("%s hears %s on %s:%s", a.name, from, a.record.Name, describeReport(r))
+	}
+}
+
+func (w *world) delivered(r *run, to *node) {
+	label := r.Product.Label
+	feed := w.audit.feeds[w.audit.layouts[label.Of].Feed]
+	if own := slices.Index(feed.Sites, r.site.name); label.Kind == lead.Piece && (own < 0 || label.Cover != piece.Share(own)) {
+		w.reach("a piece was relayed")
+		w.storm.moment(r.node, "relay")
+	}
+	w.storm.moment(to, "arrival")
+}
+
+func (w *world) notePublished(a *attempt, was ledger.Job) {
+	w.reach("a job finished")
+	if was.Try() > 1 {
+		w.reach("a retried job finished")
+	}
+	if slices.ContainsFunc(w.sites, func(s *site) bool { return s.island != a.site.island }) {
+		w.reach("a job finished while a site was dark")
+	}
+	if a.driver == nil {
+		return
+	}
+	for _, stage := range a.driver.Status(true).Stages {
+		for _, group := range stage.Groups {
+			for _, move := range group.Moves {
+				w.reach("a committed group moved")
+				if w.byName[move.From].island != a.site.island {
+					w.reach("a group moved from a site that stayed dark")
+				}
+			}
+		}
+	}
+}
+
+func describeTask(t lead.Task) string {
+	label := lead.Label{}
+	switch {
+	case t.Product != nil:
+		label = t.Product.Label
+	case len(t.Outputs) > 0:
+		label = t.Outputs[0]
+	default:
+		return fmt.Sprintf("%v of %d files for %s", t.Op, len(t.Inputs), t.Owner)
+	}
+	text := fmt.Sprintf("%v %v batch %d group %d%v for %s", t.Op, label.Of, label.Batch, label.Group, label.Cover, t.Owner)
+	if t.To != "" {
+		text += " to " + string(t.To)
+	}
+	return text
+}
+
+func describeOrders(o order.Orders) string {
+	var b strings.Builder
+	fmt.Fprintf(&b, " epoch=%d fresh=%t recall=%t rest=%v", o.Epoch, o.Fresh, o.Recall, o.Rest)
+	for _, f := range o.Feeds {
+		fmt.Fprintf(&b, " | feed %v of %v (%s) at %v", f.ID, f.Stage.ID, f.Stage.Title, f.Sites)
+	}
+	for _, l := range o.Layouts {
+		fmt.Fprintf(&b, " | layout %v of feed %v, %d groups", l.ID, l.Feed, l.Groups())
+	}
+	for _, s := range o.Steps {
+		fmt.Fprintf(&b, " | %v/%d send=%v reduce=%t part=%v", s.Stage, s.Group, s.Sends, s.Reduce, s.PartTo)
+	}
+	if o.Confirm != nil {
+		fmt.Fprintf(&b, " | confirm round %d", o.Confirm.Round)
+	}
+	return b.String()
+}
+
+func describeReport(r *order.Report) string {
+	var b strings.Builder
+	fmt.Fprintf(&b, " epoch=%d fresh=%t %s", r.Epoch, r.Fresh, r.Failure)
+	for _, p := range r.Progress {
+		fmt.Fprintf(&b, " | feed %v mapped %d/%d run=%.4x sample=%t missing=%v", p.Feed, p.Mapped, p.Batches, uint16(p.Run), p.Sample != nil, p.Missing)
+	}
+	for _, h := range r.Holdings {
+		fmt.Fprintf(&b, " | %v/%d", h.Layout, h.Group)
+		for _, p := range h.Pieces {
+			fmt.Fprintf(&b, " %v", p.Cover)
+		}
+		for _, p := range h.Parts {
+			fmt.Fprintf(&b, " part(%.4v sum=%.4x kept=%t)", p.File.Hash, uint16(p.Sum), p.Kept)
+		}
+	}
+	if r.Confirmed != nil {
+		fmt.Fprintf(&b, " | confirmed %+v", *r.Confirmed)
+	}
+	return b.String()
+}
+
+// stuck describes the jobs that have not ended.
+func (w *world) stuck() string {
+	var b strings.Builder
+	for _, q := range w.queries {
+		if q.State.Ended() {
+			continue
+		}
+		fmt.Fprintf(&b, "%s is %s at %s in epoch %d", q.Name, q.State, q.Driver, q.Epoch)
+		if p := w.byName[q.Driver].lead.process; p != nil && p.term != nil {
+			for _, e := range p.term.office.cases {
+				if a := e.attempt; a != nil && a.query == q && a.driver != nil {
+					fmt.Fprintf(&b, " (%s)", a.driver.Waiting())
+				}
+			}
+		}
+		b.WriteString("; ")
+	}
+	return b.String()
+}

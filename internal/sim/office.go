@@ -1,0 +1,311 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"braid/internal/job"
+	"braid/internal/ledger"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// These are package driver's times.
+const (
+	claimAfter    = 4 * time.Second
+	heirGap       = 3 * time.Second
+	publishWithin = 5 * time.Second
+	planTime      = 10 * time.Millisecond
+)
+
+// An office drives a site's jobs. It stands for driver.Office.
+type office struct {
+	*term
+	atlas       *job.Atlas
+	lines       []*line // by site number
+	cases       []*entry
+	followed    int // of the ledger's log
+	loads       []order.Load
+	outnumbered time.Duration
+	stirred     bool
+}
+
+// An entry is a job that has not ended.
+type entry struct {
+	record    ledger.Job
+	inherited bool  // another lead of this site may have driven it
+	claimed   int64 // the epoch that this office took it at
+	claiming  bool
+	attempt   *attempt
+}
+
+// A line is the office's stream to one site's lead.
+type line struct {
+	*end
+	office    *office
+	lead      *term
+	connected bool
+}
+
+func newOffice(t *term) *office {
+	o := &office{term: t, atlas: job.NewAtlas(), lines: make([]*line, len(t.sites))}
+	for _, s := range t.sites {
+		o.atlas.Add(s.name, 0)
+	}
+	o.follow(true)
+	t.every(2*t.costs.tick, func() { o.decide(true) })
+	return o
+}
+
+func (o *office) connect() {
+	for i, s := range o.sites {
+		to := o.leadOf(s)
+		if l := o.lines[i]; l != nil && l.lead.node != to {
+			l.close()
+		}
+		if o.lines[i] != nil || !to.running() || !joined(o.node, to) || to.process.term == nil || !to.process.term.settled {
+			continue
+		}
+		near, far := o.dial(o.process, to.process)
+		o.lines[i] = &line{end: near, office: o, lead: to.process.term}
+		near.broke = func() {
+			o.lines[i] = nil
+			o.atlas.Disconnected(s.name, o.clock())
+		}
+		to.process.term.acceptDriver(far, o.lines[i])
+	}
+}
+
+func (l *line) hear(u order.Update) {
+	o, from := l.office, l.lead.site.name
+	if !l.connected {
+		l.connected = true
+		o.atlas.Connected(from)
+	}
+	if u.Bulletin != nil {
+		o.atlas.Heard(from, *u.Bulletin)
+		return
+	}
+	for _, e := range o.cases {
+		if a := e.attempt; a != nil && a.record.Attempt == u.Report.Attempt {
+			o.noteReport(a, from, u.Report)
+			a.tell(func(d *job.Driver) { d.Reported(from, *u.Report) })
+		}
+	}
+}
+
+// follow takes what the site's voter has learned. A new office gets only each
+// job's latest record.
+func (o *office) follow(before bool) {
+	fresh := o.log[o.followed:o.site.applied]
+	o.followed = o.site.applied
+	for i, j := range fresh {
+		if !before || !slices.ContainsFunc(fresh[i+1:], func(later ledger.Job) bool { return later.ID == j.ID }) {
+			o.recorded(j, before)
+		}
+	}
+	if len(fresh) > 0 {
+		o.stir()
+	}
+}
+
+func (o *office) recorded(j ledger.Job, before bool) {
+	at := slices.IndexFunc(o.cases, func(e *entry) bool { return e.record.ID == j.ID })
+	if at < 0 {
+		at, o.cases = len(o.cases), append(o.cases, &entry{record: j, inherited: before})
+	}
+	e := o.cases[at]
+	if j.Epoch < e.record.Epoch {
+		return
+	}
+	if j.Attempt != e.record.Attempt || j.State.Ended() {
+		o.judge(e.record.Attempt)
+	}
+	if j.Epoch != e.record.Epoch || j.State.Ended() {
+		e.attempt, e.inherited = nil, j.Attempt == e.record.Attempt && j.Epoch != e.claimed
+	}
+	if e.record = j; j.State.Ended() {
+		o.cases = slices.Delete(o.cases, at, at+1)
+	}
+}
+
+func (o *office) stir() {
+	if !o.stirred {
+		o.stirred = true
+		o.after(time.Millisecond, func() {
+			o.stirred = false
+			o.decide(false)
+		})
+	}
+}
+
+func (o *office) decide(ticked bool) {
+	heard := slices.DeleteFunc(slices.Clone(o.sites), func(s *site) bool { return o.atlas.Silent(s.name, o.clock()) > 0 })
+	if 2*len(heard) < len(o.sites) {
+		o.outnumbered = o.clock()
+	}
+	var loads []order.Load
+	for _, e := range o.cases {
+		switch a, mine := e.attempt, e.record.Driver == o.site.name; {
+		case a != nil && a.driver != nil && (ticked || a.stirred):
+			a.decide()
+		case a != nil, e.claiming:
+		case mine && !e.inherited:
+			o.begin(e)
+		case mine, ticked && o.isHeir(e.record, heard):
+			o.claim(e)
+		}
+		if a := e.attempt; ticked && a != nil && a.driver != nil {
+			if load, large := a.driver.Load(); large {
+				loads = append(loads, load)
+			}
+		}
+	}
+	if ticked {
+		o.loads = loads
+	}
+}
+
+func (o *office) isHeir(j ledger.Job, heard []*site) bool {
+	silent := min(o.atlas.Silent(j.Driver, o.clock()), o.clock()-o.outnumbered)
+	me := slices.Index(heard, o.site)
+	return me >= 0 && silent >= claimAfter+time.Duration((me+int(j.Seq))%len(heard))*heirGap
+}
+
+func (o *office) claim(e *entry) {
+	from := e.record
+	e.claiming = true
+	o.change(o.queryOf(from.Attempt), func(j ledger.Job) (ledger.Job, error) { return j.Claim(from.Epoch, o.site.name) }, func(j ledger.Job, err error) {
+		if err != nil {
+			o.after(time.Second, func() { e.claiming = false })
+			return
+		}
+		o.reach("a job was taken over")
+		if e.claiming, e.claimed = false, j.Epoch; j.Epoch >= e.record.Epoch {
+			e.record, e.inherited = j, false
+		}
+		o.stir()
+	})
+}
+
+// An attempt is a job that an office drives.
+type attempt struct {
+	*office
+	entry   *entry
+	query   *query
+	record  ledger.Job // as it was when this driver began
+	driver  *job.Driver
+	stirred bool
+}
+
+func (o *office) begin(e *entry) {
+	a := &attempt{office: o, entry: e, query: o.queryOf(e.record.Attempt), record: e.record}
+	e.attempt = a
+	recall := e.claimed == e.record.Epoch
+	if a.record.State == ledger.Running {
+		a.start(a.record.Pin, recall)
+		return
+	}
+	pin := func(j ledger.Job) (ledger.Job, error) { return j.WithPin(a.record.Attempt, a.record.Epoch, o.pins(j)) }
+	a.persist(pin, func(j ledger.Job) { a.start(j.Pin, recall) })
+}
+
+// persist repeats a write until it is made or fenced.
+func (a *attempt) persist(write func(ledger.Job) (ledger.Job, error), then func(ledger.Job)) {
+	a.change(a.query, write, func(j ledger.Job, err error) {
+		if err == nil {
+			then(j)
+		} else if a.entry.attempt == a && !errors.Is(err, ledger.ErrFenced) {
+			a.persist(write, then)
+		}
+	})
+}
+
+func (a *attempt) start(pins []ledger.Pin, recall bool) {
+	j := a.record
+	c := job.Config{
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall,
+		Holders: map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq},
+	}
+	if !j.Deadline.IsZero() {
+		c.Rank.Deadline, c.Deadline = j.Deadline.Unix(), max(1, j.Deadline.Sub(epoch)-a.began)
+	}
+	for _, pin := range pins {
+		c.Versions[pin.Table] = pin.Version
+		for _, s := range a.tables[pin.Table].pinned(pin.Version, nil) {
+			if !slices.Contains(c.Holders[pin.Table], s.site.name) {
+				c.Holders[pin.Table] = append(c.Holders[pin.Table], s.site.name)
+			}
+		}
+	}
+	if err := c.Place(j.Placement); err != nil {
+		a.violate("%v", err)
+	}
+	a.say("%s drives %s in epoch %d", a.name, j.Name, j.Epoch)
+	a.driver, a.stirred = job.New(c, a.clock()), true
+	a.stir()
+}
+
+func (a *attempt) tell(what func(*job.Driver)) {
+	if a.driver != nil {
+		what(a.driver)
+		a.stirred = true
+		a.stir()
+	}
+}
+
+func (a *attempt) decide() {
+	a.stirred = false
+	decisions := a.driver.Decide(a.clock())
+	a.tamper(&decisions)
+	for _, orders := range decisions.Orders {
+		l := a.lines[a.byName[orders.To].number]
+		a.noteOrders(a, orders)
+		l.send(func() {
+			l.lead.decider.Ordered(a.site.name, orders.Orders)
+			l.lead.kick()
+		})
+	}
+	if decisions.Plan != nil {
+		a.after(planTime, func() { a.tell(func(d *job.Driver) { d.Planned(a.plan(a.query, decisions.Plan)) }) })
+	}
+	if decisions.Publish != nil {
+		a.publish(*decisions.Publish)
+	}
+	if reason := decisions.Fail; reason != "" {
+		a.checkFailure(a, reason)
+		a.driver = nil
+		a.persist(func(j ledger.Job) (ledger.Job, error) {
+			return j.Fail(a.record.Attempt, a.record.Epoch, reason, epoch.Add(a.now))
+		}, func(ledger.Job) {})
+	}
+}
+
+// A publication is the write that finishes a job.
+type publication struct {
+	attempt piece.Owner
+	epoch   int64
+	record  ledger.Job // that it meets
+}
+
+func (a *attempt) publish(m piece.Manifest) {
+	a.checkManifest(a, m)
+	a.change(a.query, func(j ledger.Job) (ledger.Job, error) {
+		p := publication{a.record.Attempt, a.record.Epoch, j}
+		a.tamper(&p)
+		after, err := j.Publish(p.attempt, p.epoch, ledger.Output{}, epoch.Add(a.now))
+		if errors.Is(err, ledger.ErrFenced) {
+			a.reach("a stale driver was refused")
+		} else if err == nil && j.State != ledger.Finished {
+			a.checkPublished(a, j, m)
+			a.query.manifest = &m
+		}
+		return after, err
+	}, func(_ ledger.Job, err error) {
+		if err != nil && !errors.Is(err, ledger.ErrFenced) {
+			a.tell((*job.Driver).Unpublished)
+		}
+	})
+	a.storm.moment(a.node, "publish")
+}

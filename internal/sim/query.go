@@ -1,0 +1,187 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// A query is a job as its user sees it, with a toy plan in place of SQL.
+type query struct {
+	ledger.Job // the latest record
+	steps      []*step
+	// Once the step numbered rethink has been observed, a new plan names it and
+	// all later steps anew. It is -1 if the plan never changes.
+	rethink int
+	// scale is the real rows that a toy row stands for.
+	scale int64
+	coins map[[3]uint64]int
+
+	submitted, ended time.Duration
+	manifest         *piece.Manifest
+}
+
+// A step is a stage's meaning. It reads tables, and earlier steps by number.
+type step struct {
+	*query
+	number uint64
+	sides  []side
+	wholes []int
+	// keys is how many keys its map spreads rows over; 0 keeps them as they are.
+	keys   uint64
+	single bool
+	// rowBytes and partBytes are a toy row's size in a piece and in a part.
+	rowBytes, partBytes float64
+
+	shakyMap, shakyReduce bool // a rerun may give other rows
+	loose                 bool // a rerun may give other bytes for the same rows
+	poisoned              bool // its reduce is the user's error
+}
+
+type side struct {
+	table  string // or else
+	from   int
+	wholes []int
+}
+
+// epoch is time 0 of every run.
+var epoch = time.Unix(1e9, 0)
+
+// plan stands for plan.Make.
+func (w *world) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
+	stages := w.stages(q, len(q.steps))
+	if q.rethink >= 0 {
+		if _, seen := observed[stages[q.rethink].ID]; seen {
+			w.reach("a plan changed under way")
+			return w.stages(q, q.rethink)
+		}
+	}
+	return stages
+}
+
+func (w *world) stages(q *query, renamedFrom int) (stages []piece.Stage) {
+	ids := func(numbers []int) (ids []piece.ID) {
+		for _, n := range numbers {
+			ids = append(ids, stages[n].ID)
+		}
+		return ids
+	}
+	for i, s := range q.steps {
+		stage := piece.Stage{
+			ID: piece.Name(q.ID, i, i >= renamedFrom), Title: fmt.Sprintf("%s step %d", q.Name, i),
+			Wholes: ids(s.wholes), Single: s.single, Yield: s.partBytes / s.rowBytes,
+		}
+		for _, from := range s.sides {
+			side := piece.Side{Wholes: ids(from.wholes), Combine: "sum"}
+			if from.table != "" {
+				side.Scan = &piece.Scan{Table: from.table}
+			} else {
+				side.From = stages[from.from].ID
+			}
+			stage.Sides = append(stage.Sides, side)
+		}
+		w.audit.steps[stage.ID] = s
+		stages = append(stages, stage)
+	}
+	return stages
+}
+
+// A toss says how the coin with a bit falls.
+type toss func(bit uint64) (heads bool)
+
+// flip tosses the coin for one unit of work. A query has 64 coins, and the units
+// that come too late for one never differ.
+func (s *step) flip(role, unit uint64, t toss) coins {
+	name := [3]uint64{s.number, role, unit}
+	i, known := s.coins[name]
+	if !known && len(s.coins) == 64 {
+		return coins{}
+	} else if !known {
+		i = len(s.coins)
+		s.coins[name] = i
+	}
+	if t(1 << i) {
+		return coins{heads: 1 << i}
+	}
+	return coins{tails: 1 << i}
+}
+
+// digest sums up all rows of the stages that are read whole.
+func digest(rows []row) (d row) {
+	for _, r := range rows {
+		d.coins = d.coins.and(r.coins)
+	}
+	d.value = uint64(fingerprint(rows))
+	return d
+}
+
+// mapRows maps one split or part. A coin moves rows to other keys, so mixing two
+// runs loses some rows and doubles others.
+func (s *step) mapRows(sideNumber int, input []row, whole row, t toss) (out []row) {
+	var coin coins
+	for i, r := range input {
+		switch scan := s.sides[sideNumber].table != ""; {
+		case !s.shakyMap:
+		case scan && i == 0:
+			coin = s.flip(uint64(sideNumber), r.value, t)
+		case !scan:
+			coin = s.flip(uint64(sideNumber), uint64(r.key), t)
+		}
+		if s.keys > 0 {
+			r.key = uint32(mix(s.number, uint64(r.key), coin.heads) % s.keys)
+		}
+		value := mix(s.number, uint64(sideNumber), r.value, whole.value, coin.heads)
+		out = append(out, row{r.key, sideNumber, value, r.coins.and(coin).and(whole.coins)})
+	}
+	return out
+}
+
+// reduceRows makes one row of each key's combined rows.
+func (s *step) reduceRows(combined []row, whole row, t toss) (out []row) {
+	const role = 99
+	if len(s.sides) == 0 {
+		return []row{{value: mix(s.number, whole.value), coins: whole.coins}}
+	}
+	for _, r := range combined {
+		if len(out) == 0 || out[len(out)-1].key != r.key {
+			var coin coins
+			if s.shakyReduce {
+				coin = s.flip(role, uint64(r.key), t)
+			}
+			out = append(out, row{key: r.key, value: mix(uint64(r.key), whole.value, coin.heads), coins: whole.coins.and(coin)})
+		}
+		last := &out[len(out)-1]
+		last.value, last.coins = mix(last.value, uint64(r.side), r.value), last.coins.and(r.coins)
+	}
+	return out
+}
+
+// answer is the single-site run over the pinned input, with coins falling as given.
+func (w *world) answer(q *query, pins []ledger.Pin, t toss) []row {
+	outputs := make([][]row, len(q.steps))
+	whole := func(numbers []int) row {
+		var rows []row
+		for _, n := range numbers {
+			rows = append(rows, outputs[n]...)
+		}
+		return digest(rows)
+	}
+	for i, s := range q.steps {
+		var mapped []row
+		for n, side := range s.sides {
+			at := slices.IndexFunc(pins, func(p ledger.Pin) bool { return p.Table == side.table })
+			if at < 0 {
+				mapped = append(mapped, s.mapRows(n, outputs[side.from], whole(side.wholes), t)...)
+				continue
+			}
+			for _, split := range w.tables[side.table].pinned(pins[at].Version, nil) {
+				mapped = append(mapped, s.mapRows(n, split.content.rows, whole(side.wholes), t)...)
+			}
+		}
+		outputs[i] = s.reduceRows(combine(mapped), whole(s.wholes), t)
+	}
+	return outputs[len(outputs)-1]
+}

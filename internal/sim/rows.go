@@ -1,0 +1,122 @@
+package sim
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// A row is a toy. Its value is a hash of all that went into it, or a sum of such
+// hashes, so any row lost, doubled or taken from another run shows in the answer.
+type row struct {
+	key   uint32
+	side  int
+	value uint64
+	coins coins
+}
+
+// Coins are the tosses that a row descends from. A stage whose reruns differ
+// tosses a coin for each unit of its input.
+type coins struct{ heads, tails uint64 }
+
+func (c coins) and(d coins) coins { return coins{c.heads | d.heads, c.tails | d.tails} }
+
+func (r row) Key() piece.Key { return binary.BigEndian.AppendUint32(nil, r.key) }
+
+func mix(values ...uint64) (h uint64) {
+	for _, v := range values {
+		h = (h ^ v + 0x9e3779b97f4a7c15) * 0xbf58476d1ce4e5b9
+		h = (h ^ h>>29) * 0x94d049bb133111eb
+		h ^= h >> 32
+	}
+	return h
+}
+
+func fingerprint(rows []row) (sum piece.Fingerprint) {
+	for _, r := range rows {
+		sum += piece.Fingerprint(mix(uint64(r.key), uint64(r.side), r.value))
+	}
+	return sum
+}
+
+func compareRows(a, b row) int {
+	return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.side, b.side), cmp.Compare(a.value, b.value))
+}
+
+// combine sorts rows in place, and adds up those of one key and side.
+func combine(rows []row) []row {
+	slices.SortFunc(rows, compareRows)
+	sums := rows[:0]
+	for _, r := range rows {
+		if last := len(sums) - 1; last >= 0 && sums[last].key == r.key && sums[last].side == r.side {
+			sums[last].value, sums[last].coins = sums[last].value+r.value, sums[last].coins.and(r.coins)
+		} else {
+			sums = append(sums, r)
+		}
+	}
+	return sums
+}
+
+// within returns the sorted rows that lie in a range.
+func within(rows []row, keys piece.Range) []row {
+	find := func(key piece.Key, open int) int {
+		if len(key) == 0 {
+			return open
+		}
+		i, _ := slices.BinarySearchFunc(rows, binary.BigEndian.Uint32(key), func(r row, k uint32) int { return cmp.Compare(r.key, k) })
+		return i
+	}
+	return rows[find(keys.From, 0):find(keys.Before, len(rows))]
+}
+
+// A content is what the world knows to be in a file.
+type content struct {
+	piece.File
+	rows []row
+}
+
+// write makes a file. As with real ones, equal rows give equal hashes, so all
+// empty files are one; but the same rows with another salt are another file.
+func (w *world) write(rows []row, rowBytes float64, salt uint64) *content {
+	const header = 300
+	file := piece.File{Size: header + int64(float64(len(rows))*rowBytes)}
+	binary.BigEndian.PutUint64(file.Hash[:], mix(uint64(fingerprint(rows)), salt, uint64(file.Size)))
+	if w.files[file.Hash] == nil {
+		w.files[file.Hash] = &content{file, rows}
+	}
+	return w.files[file.Hash]
+}
+
+// A table grows by loads. A pin names a version of it.
+type table struct {
+	name    string
+	version int64
+	splits  []*split
+}
+
+type split struct {
+	*content
+	site  *site
+	since int64 // the version that added it
+	rows  int64 // that it stands for
+}
+
+// pinned lists a version's splits at one site, or at all if that is nil.
+func (t *table) pinned(version int64, at *site) []*split {
+	return slices.DeleteFunc(slices.Clone(t.splits), func(s *split) bool { return s.since > version || at != nil && s.site != at })
+}
+
+// loads is the owner of every split.
+const loads = piece.Owner("load")
+
+// load adds a split, on three nodes if the site has so many. Those that are
+// down find it on their disks.
+func (w *world) load(t *table, at *site, file *content, rows int64) {
+	t.splits = append(t.splits, &split{file, at, t.version, rows})
+	first := w.rng.IntN(len(at.nodes))
+	for i := range min(3, len(at.nodes)) {
+		at.nodes[(first+i)%len(at.nodes)].hold(loads, file, true)
+	}
+}

@@ -1,0 +1,269 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// A storm is a run's faults. Each run has its own few kinds, since a kind that is
+// always there hides the bugs that need its absence.
+type storm struct {
+	w     *world
+	kinds []fault
+	// aims are the moments at which a fault may strike the node concerned.
+	aims  []string
+	left  int // faults
+	until time.Duration
+	// reckless lets a fault destroy the last copy of a split.
+	reckless, laggy, crashy bool
+}
+
+// A fault strikes a node, or something of that node's, and returns its cure.
+type fault struct {
+	name   string
+	strike func(n *node) (cure func())
+}
+
+var faults = []fault{
+	{"kill a node", (*node).kill},
+	{"kill a lead", func(n *node) func() { return n.site.lead.kill() }},
+	{"kill a site", wholeSite((*node).kill)},
+	{"pause a node", (*node).pause},
+	{"pause a lead", func(n *node) func() { return n.site.lead.pause() }},
+	{"pause a site", wholeSite((*node).pause)},
+	{"cut a node off", func(n *node) func() { return raise(&n.isolated) }},
+	{"slow a node", func(n *node) func() { return raise(&n.slow) }},
+	{"fill a disk", func(n *node) func() { return raise(&n.full) }},
+	{"wipe a disk", func(n *node) func() { return n.swapDisk(disk{}, true) }},
+	{"rewind a disk", (*node).rewind},
+	{"corrupt a disk", (*node).corrupt},
+	{"double a lead", (*node).usurp},
+	{"break a stream", (*node).hangUp},
+	{"darken a site", func(n *node) func() { return raise(&n.site.dark) }},
+	{"cut a link", (*node).cutLink},
+	{"change a link's rate", (*node).swingLink},
+	{"cancel a job", (*node).cancelJob},
+	{"retry a job", (*node).retryJob},
+	{"load late", (*node).loadLate},
+}
+
+var moments = []string{"map", "cut", "combine", "reduce", "send", "relay", "arrival", "copy", "confirm", "publish"}
+
+func (s *storm) raging() bool { return s.w != nil && s.w.now < s.until }
+
+// lag is a message's extra delay.
+func (s *storm) lag() time.Duration {
+	if s.raging() && s.laggy && s.w.chance(3) {
+		return s.w.between(0, 3*time.Second)
+	}
+	return 0
+}
+
+// crashes says whether the kernel dies. It does too seldom to fail a job.
+func (s *storm) crashes() bool {
+	if !s.raging() || !s.crashy || s.w.Reached["fault: crash a kernel"] >= 5 || !s.w.chance(5) {
+		return false
+	}
+	s.w.reach("fault: crash a kernel")
+	return true
+}
+
+func (s *storm) moment(n *node, name string) {
+	if !s.raging() || !slices.Contains(s.aims, name) {
+		return
+	}
+	if rare := name == "confirm" || name == "publish"; s.w.chance(4) || rare && s.w.chance(40) {
+		s.w.reach("aimed at: " + name)
+		s.w.after(s.w.between(0, pick(s.w, []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond})), func() { s.strike(n) })
+	}
+}
+
+func (s *storm) strike(n *node) {
+	if !s.raging() || s.left == 0 || len(s.kinds) == 0 {
+		return
+	}
+	w, kind := s.w, pick(s.w, s.kinds)
+	s.left--
+	w.say("FAULT %s: %s", kind.name, n.name)
+	cure := kind.strike(n)
+	if cure == nil {
+		return
+	}
+	w.reach("fault: " + kind.name)
+	w.rewire()
+	w.after(w.between(0, pick(w, []time.Duration{time.Second, 8 * time.Second, longestFault})), func() {
+		w.say("CURED %s: %s", kind.name, n.name)
+		cure()
+		w.rewire()
+	})
+}
+
+const longestFault = 25 * time.Second
+
+func raise(count *int) (cure func()) {
+	*count++
+	return func() { *count-- }
+}
+
+func nothing() {}
+
+func wholeSite(strike func(*node) func()) func(*node) func() {
+	return func(n *node) func() {
+		var cures []func()
+		for _, each := range n.site.nodes {
+			cures = append(cures, strike(each))
+		}
+		return func() {
+			for _, cure := range cures {
+				cure()
+			}
+		}
+	}
+}
+
+func (n *node) kill() (cure func()) {
+	n.killed++
+	n.stop(n.chance(70))
+	return func() {
+		if n.killed--; n.killed == 0 {
+			n.start()
+		}
+	}
+}
+
+func (n *node) pause() (cure func()) {
+	n.paused++
+	return func() {
+		if n.paused--; n.paused == 0 && n.process != nil {
+			n.process.wake()
+		}
+	}
+}
+
+// swapDisk gives the node another disk, and records which files the site has
+// lost by it. It does nothing if that would lose a split, unless it may.
+func (n *node) swapDisk(other disk, restart bool) (cure func()) {
+	was := n.disk
+	n.disk = other
+	var lost []copyAt
+	for _, file := range was.synced().sorted() {
+		for _, h := range file.holds {
+			if !file.corrupt && n.site.keepers(h.Owner, file.Hash) == 0 {
+				lost = append(lost, copyAt{n.site.name, h.Owner, file.Hash})
+			}
+		}
+	}
+	if !n.storm.reckless && slices.ContainsFunc(lost, func(c copyAt) bool { return c.owner == loads }) {
+		n.disk = was
+		return nil
+	}
+	for _, c := range lost {
+		n.audit.lost[c] = n.now
+	}
+	if restart {
+		return n.kill()
+	}
+	return nothing
+}
+
+// rewind takes a picture of the disk now, and goes back to it later.
+func (n *node) rewind() (cure func()) {
+	old := n.disk.synced()
+	return func() {
+		if restart := n.swapDisk(old, true); restart != nil {
+			restart()
+		}
+	}
+}
+
+// corrupt spoils some files. The scrub finds those that nobody reads.
+func (n *node) corrupt() (cure func()) {
+	spoiled, percent := disk{}, pick(n.world, []int{20, 100})
+	for _, file := range n.disk.sorted() {
+		spoiled[file.Hash] = &stored{file.content, file.holds, file.corrupt || n.chance(percent)}
+	}
+	return n.swapDisk(spoiled, false)
+}
+
+func (n *node) scrub() {
+	for _, file := range n.disk.sorted() {
+		n.verify(file.Hash)
+	}
+}
+
+func (n *node) usurp() (cure func()) {
+	if n == n.site.lead || n.site.rival != nil {
+		return nil
+	}
+	n.site.rival = n
+	return func() { n.site.rival = nil }
+}
+
+func (n *node) hangUp() (cure func()) {
+	mine := slices.DeleteFunc(slices.Clone(n.ends), func(e *end) bool { return e.node != n || !e.runs() })
+	if len(mine) == 0 {
+		return nil
+	}
+	pick(n.world, mine).close()
+	return nothing
+}
+
+func (n *node) anyLink() *link { return pick(n.world, n.site.links) }
+
+func (n *node) cutLink() (cure func()) {
+	if l := n.anyLink(); l != nil {
+		return raise(&l.cut)
+	}
+	return nil
+}
+
+func (n *node) swingLink() (cure func()) {
+	l, factor := n.anyLink(), pick(n.world, []float64{1.0 / 32, 0.25, 4})
+	if l == nil {
+		return nil
+	}
+	l.rate *= factor
+	return func() { l.rate /= factor }
+}
+
+// cancelJob is often followed by a retry.
+func (n *node) cancelJob() (cure func()) {
+	if len(n.queries) == 0 {
+		return nil
+	}
+	q := pick(n.world, n.queries)
+	if j, err := q.Job.Cancel("by its user", epoch.Add(n.now)); err == nil {
+		n.record(q, j)
+	}
+	return func() {
+		if n.chance(70) {
+			n.retry(q)
+		}
+	}
+}
+
+func (n *node) retryJob() (cure func()) {
+	if len(n.queries) == 0 {
+		return nil
+	}
+	n.retry(pick(n.world, n.queries))
+	return nothing
+}
+
+func (n *node) retry(q *query) {
+	j, err := q.Retry(n.site.name, "sim", epoch.Add(n.now))
+	if err == nil {
+		n.record(q, j)
+	}
+}
+
+// loadLate adds a split that pinned jobs must not see.
+func (n *node) loadLate() (cure func()) {
+	if n.site.dark > 0 || slices.ContainsFunc(n.site.nodes, func(m *node) bool { return !m.inTouch() }) {
+		return nil
+	}
+	t := n.tables[pick(n.world, tableNames)]
+	t.version++
+	n.drawSplit(t, n.site)
+	return nothing
+}

@@ -1,0 +1,219 @@
+package sim
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/piece"
+)
+
+// fetchPatience is what a holder that does not answer costs a fetch.
+const fetchPatience = time.Second
+
+// A run is a task on a node.
+type run struct {
+	*shift
+	lead.Task
+	over bool
+}
+
+func (s *shift) begin(task lead.Task) {
+	r := &run{shift: s, Task: task}
+	s.runs[task.ID] = r
+	if s.trace != nil {
+		s.say("%s starts task %d: %s", s.name, task.ID, describeTask(task))
+	}
+	if task.Op == lead.Confirm {
+		r.then(time.Millisecond, r.confirm)
+	} else if wait, fault := r.gather(); fault != lead.None {
+		r.then(wait, func() { r.finish(fault) })
+	} else {
+		r.then(wait+r.duration(), r.work)
+	}
+	s.storm.moment(s.node, task.Op.String())
+}
+
+func (r *run) then(d time.Duration, do func()) {
+	if r.slow > 0 {
+		d = 40*d + time.Second
+	}
+	r.process.after(d, func() {
+		if !r.over {
+			do()
+		}
+	})
+}
+
+// cancel may come too late, as it does when a task is already storing its files.
+func (r *run) cancel() {
+	if r.Op == lead.Send || r.chance(80) {
+		r.finish(lead.Lost)
+	}
+}
+
+func (r *run) finish(fault lead.Fault) {
+	if r.over {
+		return
+	}
+	r.over = true
+	delete(r.shift.runs, r.ID)
+	if r.Op == lead.Send {
+		r.site.links[r.byName[r.To].number].serve()
+	}
+	if r.process.shift == r.shift {
+		outcome := lead.Outcome{Task: r.ID, Fault: fault}
+		if fault == lead.Refused {
+			outcome.Error = badRow
+		}
+		r.news.Outcomes = append(r.news.Outcomes, outcome)
+		r.tell()
+	}
+	if r.trace != nil {
+		r.say("%s ends task %d: %s", r.name, r.ID, [...]string{"done", "lost", "full", "crashed", "refused"}[fault])
+	}
+}
+
+const badRow = "a row is at fault"
+
+func (r *run) allInputs() []lead.Input {
+	inputs := slices.Clip(r.Inputs)
+	for _, whole := range r.Wholes {
+		inputs = append(inputs, whole.Parts...)
+	}
+	return inputs
+}
+
+// gather fetches the inputs that the node lacks.
+func (r *run) gather() (wait time.Duration, fault lead.Fault) {
+	wait = nearDelay
+	for _, in := range r.allInputs() {
+		if r.disk[in.File.Hash] != nil && (r.Op != lead.Copy || r.verify(in.File.Hash)) {
+			continue
+		}
+		found := slices.ContainsFunc(in.From, func(name piece.Node) bool {
+			holder := r.nodes[name]
+			if holder.process != nil && (!holder.running() || !joined(holder, r.node)) {
+				wait = fetchPatience
+			}
+			return holder.running() && joined(holder, r.node) && holder.verify(in.File.Hash)
+		})
+		if !found {
+			return wait, lead.Lost
+		} else if r.full > 0 {
+			return wait, lead.Full
+		}
+		r.hold(r.Owner, r.files[in.File.Hash], r.Op == lead.Copy)
+	}
+	return wait, lead.None
+}
+
+func (r *run) duration() time.Duration {
+	if !r.Op.Computes() {
+		return time.Millisecond
+	}
+	var size float64
+	for _, in := range r.allInputs() {
+		size += float64(in.File.Size)
+	}
+	c := r.costs
+	rate := [...]float64{lead.Map: c.scan, lead.Cut: c.cut, lead.Combine: c.combine, lead.Reduce: c.reduce}[r.Op]
+	return c.task + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
+}
+
+func (r *run) work() {
+	good := true
+	for _, in := range r.allInputs() {
+		good = r.verify(in.File.Hash) && good
+	}
+	switch {
+	case !good:
+		r.finish(lead.Lost)
+	case r.Op == lead.Send:
+		r.site.links[r.byName[r.To].number].enqueue(r)
+	case r.Op == lead.Copy:
+		r.reach("a file was copied inside a site")
+		r.hold(r.Owner, r.files[r.Inputs[0].File.Hash], true)
+		r.finish(lead.None)
+	case r.full > 0:
+		r.finish(lead.Full)
+	case r.storm.crashes():
+		r.finish(lead.Crashed)
+	case r.Op == lead.Reduce && r.audit.steps[r.Stage.ID].poisoned:
+		r.finish(lead.Refused)
+	default:
+		r.compute(r.audit.steps[r.Stage.ID])
+		r.finish(lead.None)
+	}
+}
+
+func (r *run) confirm() {
+	fault := lead.None
+	for _, in := range r.Inputs {
+		if r.verify(in.File.Hash) {
+			r.hold(r.Owner, r.files[in.File.Hash], true)
+		} else {
+			fault = lead.Lost
+		}
+	}
+	r.finish(fault)
+}
+
+// compute stands for the kernel. It sees files and bounds, and no labels.
+func (r *run) compute(s *step) {
+	var wholes, rows []row
+	for _, whole := range r.Wholes {
+		for _, part := range whole.Parts {
+			wholes = append(wholes, r.files[part.File.Hash].rows...)
+		}
+	}
+	heads := r.chance(50)
+	toss := func(uint64) bool { return heads }
+	for _, in := range r.Inputs {
+		if input := r.files[in.File.Hash].rows; r.Op == lead.Map {
+			rows = append(rows, s.mapRows(r.Side, input, digest(wholes), toss)...)
+		} else {
+			rows = append(rows, input...)
+		}
+	}
+	rows = combine(rows)
+	switch r.Op {
+	case lead.Map:
+		r.checkMapped(r, rows)
+		r.keep(s, r.Outputs[0], rows, s.rowBytes)
+	case lead.Reduce:
+		r.checkReduce(r, rows)
+		r.keep(s, r.Outputs[0], s.reduceRows(rows, digest(wholes), toss), s.partBytes)
+	default:
+		if len(r.Outputs) != len(r.Bounds)+1 {
+			r.violate("%s has %d labels for %d files", describeTask(r.Task), len(r.Outputs), len(r.Bounds)+1)
+			return
+		}
+		for i, label := range r.Outputs {
+			r.checkPiece(r, label, within(rows, r.Bounds.Range(i)))
+			r.keep(s, label, within(rows, r.Bounds.Range(i)), s.rowBytes)
+		}
+	}
+}
+
+func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
+	var salt uint64
+	if s.loose && len(rows) > 0 {
+		salt = r.rng.Uint64N(3)
+	}
+	file := r.write(rows, rowBytes, salt)
+	product := lead.Product{Label: label, File: file.File, Rows: int64(len(rows)) * s.scale}
+	if r.Op == lead.Map || r.Op == lead.Reduce {
+		product.Sum = fingerprint(rows)
+	}
+	if r.Op == lead.Map {
+		// Each toy row is the one with the lowest lot among the real rows it stands for.
+		product.Tight = file.Size
+		for _, row := range rows {
+			product.Sample = append(product.Sample, piece.Mark{Key: row.Key(), Side: row.side, Lot: uint32(mix(uint64(row.key)) % (math.MaxUint32 / uint64(s.scale))), Rows: 1})
+		}
+	}
+	r.hold(r.Owner, file, r.Durable)
+	r.announce(product)
+}

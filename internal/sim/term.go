@@ -1,0 +1,205 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// These are package site's times.
+const (
+	settleFor  = 1500 * time.Millisecond
+	sweepEvery = 2 * time.Second
+	postEvery  = 400 * time.Millisecond
+)
+
+// A term is one spell as a site's lead. It stands for site.Head.
+type term struct {
+	*process
+	began   time.Duration
+	over    bool
+	settled bool
+	kicked  bool
+	decider *lead.Lead
+	office  *office
+
+	workers  map[piece.Node]*shift
+	drivers  []*line // by site number
+	posted   order.Bulletin
+	postedAt time.Duration
+}
+
+func newTerm(p *process) *term {
+	copies := func(owner piece.Owner) int {
+		if owner == loads {
+			return 3
+		}
+		return 2
+	}
+	t := &term{
+		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies}),
+		workers: map[piece.Node]*shift{}, drivers: make([]*line, len(p.sites)),
+	}
+	p.say("%s leads", p.name)
+	if slices.ContainsFunc(p.site.nodes, func(n *node) bool { return n.process != nil && n.process.term != nil }) {
+		p.reach("a site had two leads")
+	}
+	t.office = newOffice(t)
+	t.every(p.costs.tick, t.decide)
+	t.every(sweepEvery, t.sweep)
+	return t
+}
+
+func (t *term) clock() time.Duration { return t.now - t.began }
+
+// after is a timer that ends with the term.
+func (t *term) after(d time.Duration, do func()) {
+	t.process.after(d, func() {
+		if !t.over {
+			do()
+		}
+	})
+}
+
+func (t *term) every(d time.Duration, do func()) {
+	t.after(d, func() {
+		do()
+		t.every(d, do)
+	})
+}
+
+func (t *term) finish() {
+	t.say("%s steps down", t.name)
+	for _, e := range t.ends {
+		if e.process == t.process && (t.shift == nil || e != t.shift.end) {
+			e.close()
+		}
+	}
+	t.over, t.process.term = true, nil
+}
+
+func (t *term) keepUp() {
+	var roster, gateways []piece.Node
+	var sites []piece.Site
+	for _, n := range t.site.nodes {
+		if roster = append(roster, n.name); len(gateways) < 3 && t.workers[n.name] != nil {
+			gateways = append(gateways, n.name)
+		}
+	}
+	for _, s := range t.sites {
+		sites = append(sites, s.name)
+	}
+	t.decider.Members(roster, gateways, sites)
+	t.settled = t.settled || t.clock() > settleFor || len(t.decider.Nodes()) == len(roster)
+	t.office.connect()
+}
+
+// kick has the decider look at what it has just been told.
+func (t *term) kick() {
+	if !t.kicked {
+		t.kicked = true
+		t.after(time.Millisecond, func() {
+			t.kicked = false
+			t.decide()
+		})
+	}
+}
+
+func (t *term) decide() {
+	if !t.settled {
+		return
+	}
+	decisions := t.decider.Decide(t.clock())
+	t.tamper(&decisions)
+	for _, d := range decisions.Directives {
+		s := t.workers[d.Node]
+		s.peer.send(func() { s.obey(d) })
+	}
+	for _, r := range decisions.Reports {
+		if l := t.drivers[t.byName[r.To].number]; l != nil {
+			l.peer.send(func() { l.hear(order.Update{Report: &r.Report}) })
+		}
+	}
+	for _, r := range decisions.Resolve {
+		t.after(t.between(0, 20*time.Millisecond), func() { t.resolve(r) })
+	}
+	t.post()
+}
+
+func (t *term) post() {
+	if t.now-t.postedAt < postEvery {
+		return
+	}
+	now, was := t.decider.Bulletin(), t.posted
+	now.Loads = t.office.loads
+	if now.Slots == was.Slots && maps.Equal(now.Links, was.Links) && (len(now.Loads)+len(was.Loads) == 0 || t.now-t.postedAt < time.Second) {
+		return
+	}
+	t.posted, t.postedAt = now, t.now
+	for _, l := range t.drivers {
+		if l != nil {
+			l.peer.send(func() { l.hear(order.Update{Bulletin: &now}) })
+		}
+	}
+}
+
+func (t *term) resolve(r lead.Resolve) {
+	splits := make([][]piece.Split, len(r.Feed.Stage.Sides))
+	for i, side := range r.Feed.Stage.Sides {
+		if side.Scan != nil {
+			for _, s := range t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site) {
+				splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows})
+			}
+		}
+	}
+	t.decider.Resolved(r, splits, nil)
+	t.kick()
+}
+
+func (t *term) acceptNode(e *end, s *shift) {
+	if old := t.workers[s.name]; old != nil {
+		old.peer.close()
+	}
+	t.workers[s.name] = s
+	e.broke = func() {
+		if t.workers[s.name] == s {
+			delete(t.workers, s.name)
+			t.decider.Left(s.name)
+			t.kick()
+		}
+	}
+}
+
+func (t *term) hear(s *shift, news lead.News) {
+	t.decider.Heard(s.name, news)
+	t.kick()
+}
+
+func (t *term) acceptDriver(e *end, l *line) {
+	from := l.site.number
+	if old := t.drivers[from]; old != nil {
+		old.peer.close()
+	}
+	t.drivers[from] = l
+	e.broke = func() { t.drivers[from] = nil }
+	bulletin := t.decider.Bulletin()
+	e.send(func() { l.hear(order.Update{Bulletin: &bulletin}) })
+}
+
+func (t *term) sweep() {
+	for _, owner := range t.decider.Owners() {
+		t.judge(owner)
+	}
+}
+
+func (t *term) judge(owner piece.Owner) {
+	if fate := t.fate(owner, t.site.applied); fate.Life > ledger.Alive {
+		t.decider.Release(owner, fate.Keeps)
+		t.kick()
+	}
+}
