@@ -84,6 +84,9 @@ func (l *line) hear(u order.Update) {
 		o.atlas.Connected(from)
 	}
 	if u.Bulletin != nil {
+		if o.trace != nil {
+			o.say("%s hears %s's links: %v", o.name, from, u.Bulletin.Links)
+		}
 		o.atlas.Heard(from, *u.Bulletin)
 		return
 	}
@@ -120,6 +123,7 @@ func (o *office) recorded(j ledger.Job, before bool) {
 		return
 	}
 	if j.Attempt != e.record.Attempt || j.State.Ended() {
+		o.decider.Ended(e.record.Attempt)
 		o.judge(e.record.Attempt)
 	}
 	if j.Epoch != e.record.Epoch || j.State.Ended() {

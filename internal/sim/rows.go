@@ -82,7 +82,7 @@ type content struct {
 func (w *world) write(rows []row, rowBytes float64, salt uint64) *content {
 	const header = 300
 	file := piece.File{Size: header + int64(float64(len(rows))*rowBytes)}
-	binary.BigEndian.PutUint64(file.Hash[:], mix(uint64(fingerprint(rows)), salt, uint64(file.Size)))
+	binary.BigEndian.PutUint64(file.Hash[:], mix(uint64(fingerprint(rows)), salt, uint64(file.Size), digest(rows).coins.tails))
 	if w.files[file.Hash] == nil {
 		w.files[file.Hash] = &content{file, rows}
 	}
