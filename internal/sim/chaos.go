@@ -12,7 +12,8 @@ import (
 
 const (
 	// endWithin is far longer than any job that Chaos draws needs on healed links.
-	endWithin  = 4 * time.Minute
+	// It allows for the five minutes that a job waits for a dead node's splits.
+	endWithin  = 7 * time.Minute
 	tidyWithin = 30 * time.Second
 )
 
