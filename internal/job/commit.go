@@ -153,7 +153,7 @@ func (d *Driver) uncommit(st *stage, g *group, why string) {
 func (d *Driver) review(st *stage, view func() *network) {
 	var moving []*group
 	for _, g := range st.groups {
-		if g.route != nil || len(g.owes) > 0 || g.holders != 0 && !g.done {
+		if g.route != nil || len(g.owes) > 0 || g.holders != 0 && (!g.done || d.wanted(st, g)&^g.holders != 0) {
 			st.touch(g) // a link may have been cut, or healed
 			moving = append(moving, g)
 		}
