@@ -54,7 +54,7 @@ func (l *Lead) repair() {
 	most := staying(l.nodes)
 	for key, at := range r.due {
 		keepers := l.catalog.keepers(key)
-		if n := staying(keepers); len(keepers) == 0 || n >= l.Copies(key.owner) {
+		if n := staying(keepers); len(l.sources(key)) == 0 || n >= l.Copies(key.owner) {
 			delete(r.due, key)
 		} else if !r.running[key] && (l.now >= at || l.byOwner[key.owner] != nil) && n < most {
 			due = append(due, key)
@@ -69,6 +69,15 @@ func (l *Lead) repair() {
 			}
 		}
 	}
+}
+
+// sources lists the nodes that a file can be copied from. A running job's part
+// may be left only as scratch, at a node that fetched it to send it on.
+func (l *Lead) sources(key holdKey) []*node {
+	if keepers := l.catalog.keepers(key); len(keepers) > 0 || l.byOwner[key.owner] == nil {
+		return keepers
+	}
+	return l.catalog.holders(key.hash)
 }
 
 // copy gives the file to the node with the best lot for it, which spreads copies
@@ -91,7 +100,7 @@ func (l *Lead) copy(key holdKey, urgent bool) {
 	if best == nil {
 		return
 	}
-	input := Input{File: piece.File{Hash: key.hash, Size: l.catalog.files[key.hash].size}, From: names(keepers)}
+	input := Input{File: piece.File{Hash: key.hash, Size: l.catalog.files[key.hash].size}, From: names(l.sources(key))}
 	l.repairs.running[key] = true
 	best.copying++
 	l.start(best, Task{Op: Copy, Owner: key.owner, Inputs: []Input{input}, Durable: true}, nil, func(_ *run, o Outcome) {

@@ -108,7 +108,12 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 			h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})
 		}
 		for _, q := range l.catalog.held(p.label(Part, g)) {
-			h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: l.kept(holdKey{a.owner, q.File.Hash})})
+			key := holdKey{a.owner, q.File.Hash}
+			kept := l.kept(key)
+			if st.feed.Publish && !kept {
+				l.suspect(key)
+			}
+			h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: kept})
 		}
 		if was := st.reported[g]; !slices.Equal(was.Pieces, h.Pieces) || !slices.Equal(was.Parts, h.Parts) {
 			st.reported[g] = h
