@@ -30,9 +30,8 @@ func (w *world) chaos() {
 	for i := range 1 + w.rng.IntN(3) {
 		w.after(w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
 	}
-	calm := w.storm.until + longestFault + time.Second
-	w.runUntil(calm, func() bool { return false })
-	if !w.runUntil(calm+endWithin, func() bool { return w.stuck() == "" }) {
+	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
+	if !w.runUntil(w.now+endWithin, func() bool { return w.stuck() == "" }) {
 		w.violate("jobs do not end: %s", w.stuck())
 	}
 	for _, s := range w.sites {
@@ -146,7 +145,7 @@ func (w *world) drawJob(name string) {
 // drawStep makes a step that reads the one before it, in one way or another.
 func (w *world) drawStep(i int, shaky bool) *step {
 	s := &step{
-		number: uint64(i), keys: pick(w, []uint64{3, 40, 40, 1000}), single: w.chance(15), rowBytes: pick(w, []float64{500, 30e3, 80e3}),
+		number: uint64(i), keys: pick(w, []uint64{3, 40, 40, 1000}), single: w.chance(15), rowBytes: pick(w, []float64{500, 500, 30e3, 30e3, 80e3, 300e3}),
 		shakyMap: shaky && w.chance(60), shakyReduce: shaky && w.chance(60), loose: w.chance(30), poisoned: w.chance(1),
 	}
 	s.partBytes = s.rowBytes * pick(w, []float64{0.05, 1})

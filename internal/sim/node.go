@@ -21,7 +21,7 @@ type node struct {
 	process *process // nil while it is down
 
 	// These count the faults that are on it.
-	killed, paused, isolated, slow, full int
+	killed, paused, isolated, slow, full, draining int
 }
 
 type disk map[piece.Hash]*stored

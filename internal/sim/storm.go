@@ -11,9 +11,10 @@ type storm struct {
 	w     *world
 	kinds []fault
 	// aims are the moments at which a fault may strike the node concerned.
-	aims  []string
-	left  int // faults
-	until time.Duration
+	aims    []string
+	left    int // faults
+	uncured int
+	until   time.Duration
 	// reckless lets a fault destroy the last copy of a split.
 	reckless, laggy, crashy bool
 }
@@ -38,6 +39,7 @@ var faults = []fault{
 	{"rewind a disk", (*node).rewind},
 	{"corrupt a disk", (*node).corrupt},
 	{"double a lead", (*node).usurp},
+	{"drain a node", func(n *node) func() { return raise(&n.draining) }},
 	{"break a stream", (*node).hangUp},
 	{"darken a site", func(n *node) func() { return raise(&n.site.dark) }},
 	{"cut a link", (*node).cutLink},
@@ -72,7 +74,7 @@ func (s *storm) moment(n *node, name string) {
 	if !s.raging() || !slices.Contains(s.aims, name) {
 		return
 	}
-	if rare := name == "confirm" || name == "publish"; s.w.chance(4) || rare && s.w.chance(40) {
+	if rare := name == "confirm" || name == "publish" || name == "relay"; s.w.chance(4) || rare && s.w.chance(30) {
 		s.w.reach("aimed at: " + name)
 		s.w.after(s.w.between(0, pick(s.w, []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond})), func() { s.strike(n) })
 	}
@@ -91,7 +93,9 @@ func (s *storm) strike(n *node) {
 	}
 	w.reach("fault: " + kind.name)
 	w.rewire()
+	s.uncured++
 	w.after(w.between(0, pick(w, []time.Duration{time.Second, 8 * time.Second, longestFault})), func() {
+		s.uncured--
 		w.say("CURED %s: %s", kind.name, n.name)
 		cure()
 		w.rewire()

@@ -84,17 +84,21 @@ func (t *term) finish() {
 }
 
 func (t *term) keepUp() {
-	var roster, gateways []piece.Node
+	var roster, gateways, draining []piece.Node
 	var sites []piece.Site
 	for _, n := range t.site.nodes {
 		if roster = append(roster, n.name); len(gateways) < 3 && t.workers[n.name] != nil {
 			gateways = append(gateways, n.name)
+		}
+		if n.draining > 0 {
+			draining = append(draining, n.name)
 		}
 	}
 	for _, s := range t.sites {
 		sites = append(sites, s.name)
 	}
 	t.decider.Members(roster, gateways, sites)
+	t.decider.Drain(draining)
 	t.settled = t.settled || t.clock() > settleFor || len(t.decider.Nodes()) == len(roster)
 	t.office.connect()
 }
