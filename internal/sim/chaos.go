@@ -5,6 +5,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/internal/ledger"
@@ -80,6 +81,12 @@ func (w *world) drawStorm() {
 		s.kinds = append(s.kinds, pick(w, faults))
 		s.aims = append(s.aims, pick(w, moments))
 	}
+	if s.fickle = w.chance(25); s.fickle {
+		hiding := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
+			return !strings.HasSuffix(f.name, "a site") && !strings.HasSuffix(f.name, "a lead") && f.name != "kill a node"
+		})
+		s.kinds, s.aims, s.until = []fault{pick(w, hiding), pick(w, hiding), s.kinds[0]}, []string{"reread", s.aims[0]}, s.until+30*time.Second
+	}
 	for range w.rng.IntN(8) {
 		w.after(w.between(0, s.until), func() { s.strike(pick(w, pick(w, w.sites).nodes)) })
 	}
@@ -128,8 +135,11 @@ func (w *world) hasInput(s *site) bool {
 
 func (w *world) drawJob(name string) {
 	q := &query{rethink: -1, scale: pick(w, []int64{1000, 50_000})}
-	shaky := w.chance(40)
-	for i := range pick(w, []int{1, 1, 2, 2, 3, 4}) {
+	shaky, steps := w.chance(30), pick(w, []int{1, 1, 2, 2, 3, 4})
+	if w.storm.fickle {
+		shaky, steps = true, 3+w.rng.IntN(2)
+	}
+	for i := range steps {
 		q.steps = append(q.steps, w.drawStep(i, shaky))
 	}
 	if w.chance(25) {
@@ -164,6 +174,9 @@ func (w *world) drawStep(i int, shaky bool) *step {
 		s.sides[0].wholes = []int{i - 1}
 	default:
 		s.sides[0] = side{from: i - 1}
+	}
+	if i > 1 && shaky && w.chance(60) { // a second reader, which must see the same run as the first
+		s.sides = append(s.sides, side{from: w.rng.IntN(i - 1)})
 	}
 	return s
 }

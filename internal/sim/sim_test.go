@@ -51,4 +51,35 @@ func TestChaos(t *testing.T) {
 		fmt.Fprintf(&counts, "\n| %s | %d |", what, reached[what])
 	}
 	t.Log(counts.String())
+	for _, what := range mustReach() {
+		if reached[what] == 0 && *seeds >= 1000 {
+			t.Errorf("no seed reached %q, so that was not tested", what)
+		}
+	}
+}
+
+func mustReach() []string {
+	all := []string{
+		"a batch was mapped again", "a committed group moved", "a corrupt file was found",
+		"a file was copied inside a site", "a job failed for a bad row", "a job failed for its deadline",
+		"a job finished while a site was dark", "a job was taken over", "a new driver recalled a layout",
+		"a plan changed under way", "a rerun differed, and its stage was laid out again", "a retried job finished",
+		"a site had two leads", "a stale driver was refused", "pieces were merged on the way", "a piece was relayed",
+		"aimed at: relay", "aimed at: confirm", "aimed at: publish", "fault: crash a kernel",
+		"for good: a cut link", "for good: a dead node", "for good: a full disk",
+	}
+	for _, f := range faults {
+		all = append(all, "fault: "+f.name)
+	}
+	return all
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	for seed := range uint64(20) {
+		var once, again strings.Builder
+		Chaos(seed, &once)
+		if Chaos(seed, &again); once.String() != again.String() {
+			t.Errorf("seed %d gave two stories: a decider depends on map order, the clock or chance", seed)
+		}
+	}
 }

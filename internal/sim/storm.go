@@ -17,6 +17,9 @@ type storm struct {
 	until   time.Duration
 	// reckless lets a fault destroy the last copy of a split.
 	reckless, laggy, crashy bool
+	// fickle aims at rule 4: long plans whose reruns differ, and faults that hide
+	// or lose a stage's output while later stages read it.
+	fickle bool
 }
 
 // A fault strikes a node, or something of that node's, and returns its cure.
@@ -49,7 +52,7 @@ var faults = []fault{
 	{"load late", (*node).loadLate},
 }
 
-var moments = []string{"map", "cut", "combine", "reduce", "send", "relay", "arrival", "copy", "confirm", "publish"}
+var moments = []string{"map", "cut", "combine", "reduce", "send", "relay", "arrival", "copy", "confirm", "publish", "reread"}
 
 func (s *storm) raging() bool { return s.w != nil && s.w.now < s.until }
 
@@ -74,7 +77,7 @@ func (s *storm) moment(n *node, name string) {
 	if !s.raging() || !slices.Contains(s.aims, name) {
 		return
 	}
-	if rare := name == "confirm" || name == "publish" || name == "relay"; s.w.chance(4) || rare && s.w.chance(30) {
+	if rare := name == "confirm" || name == "publish" || name == "relay" || name == "reread"; s.w.chance(4) || rare && s.w.chance(30) {
 		s.w.reach("aimed at: " + name)
 		s.w.after(s.w.between(0, pick(s.w, []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond})), func() { s.strike(n) })
 	}

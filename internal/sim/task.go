@@ -33,6 +33,9 @@ func (s *shift) begin(task lead.Task) {
 		r.then(wait+r.duration(), r.work)
 	}
 	s.storm.moment(s.node, task.Op.String())
+	if len(task.Wholes) > 0 || task.Op == lead.Map && task.Stage.Sides[task.Side].Scan == nil {
+		s.storm.moment(s.node, "reread")
+	}
 }
 
 func (r *run) then(d time.Duration, do func()) {
@@ -214,6 +217,7 @@ func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
 			product.Sample = append(product.Sample, piece.Mark{Key: row.Key(), Side: row.side, Lot: uint32(mix(uint64(row.key)) % (math.MaxUint32 / uint64(s.scale))), Rows: 1})
 		}
 	}
+	r.tamper(&product)
 	r.hold(r.Owner, file, r.Durable)
 	r.announce(product)
 }
