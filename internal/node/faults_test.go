@@ -1,0 +1,201 @@
+package node_test
+
+import (
+	"crypto/rand"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"braid/api"
+	"braid/internal/lab/labtest"
+	"braid/internal/piece"
+)
+
+// These are stories of one fault each, on real processes. Faults at random
+// moments are for the simulator and for `braid lab chaos`.
+
+const rollup = "SELECT k, count(*) AS n, sum(v) AS total, max(note) AS note FROM t GROUP BY k"
+
+// loadRows gives each site rows enough for several groups, with keys in common.
+func loadRows(c *labtest.Cluster, table string, sites ...piece.Site) {
+	for i, site := range sites {
+		c.Load(site, table, fmt.Sprintf("SELECT range + %d AS k, range * 7 AS v, md5(range || '%s') AS note FROM range(40000)", i*10_000, site))
+	}
+}
+
+func awaitHoldUp(t *testing.T, c *labtest.Cluster, at piece.Site, job *api.Job, words ...string) {
+	t.Helper()
+	client := c.At(at)
+	labtest.Eventually(t, func() error {
+		status, err := client.Status(c.Context(), job.Id)
+		if err == nil && slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(status.Waiting, w) }) {
+			err = fmt.Errorf("the job is %s and waiting for %q, want %q", status.Job.State.Word(), status.Waiting, words)
+		}
+		return err
+	})
+}
+
+func wantFailure(t *testing.T, job *api.Job, words ...string) {
+	t.Helper()
+	if job.State.Word() != "failed" || slices.ContainsFunc(words, func(w string) bool { return !strings.Contains(job.Reason, w) }) {
+		t.Fatalf("the job is %s because %q, want it failed with %q", job.State.Word(), job.Reason, words)
+	}
+}
+
+// stored counts, for each file, the nodes of a site that keep it.
+func stored(c *labtest.Cluster, site piece.Site) map[string]int {
+	copies := map[string]int{}
+	for _, n := range c.Nodes(string(site)) {
+		paths, err := n.Stored()
+		c.Must(err)
+		for _, path := range paths {
+			copies[filepath.Base(path)]++
+		}
+	}
+	return copies
+}
+
+func TestADarkSiteHoldsUpOnlyTheJobsThatNeedIt(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	loadRows(c, "t", "a", "b", "c")
+	loadRows(c, "near", "a", "b")
+	back := c.Fault("kill: c")
+
+	patient := c.Submit("a", rollup)
+	hurried, err := c.At("b").Submit(c.Context(), &api.SubmitRequest{RequestId: rand.Text(), Sql: rollup, Deadline: durationpb.New(time.Second)})
+	c.Must(err)
+	c.Check(c.Submit("b", "SELECT k % 100 AS bucket, sum(v) AS total FROM near GROUP BY 1"))
+	awaitHoldUp(t, c, "b", patient, "site c has been dark for")
+	wantFailure(t, c.Wait(hurried), "deadline", "site c")
+
+	back()
+	c.Check(patient)
+}
+
+func TestAnotherSiteTakesOverFromADriverThatIsLostForGood(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(5, 1))
+	loadRows(c, "t", "b", "c", "d")
+	back := c.Fault("pause: d")
+	job := c.Submit("a", rollup)
+	awaitHoldUp(t, c, "b", job, "site d")
+	c.Fault("kill: a")
+	back()
+	c.Check(job)
+	if driver := c.Wait(job).Driver; driver == "a" {
+		t.Errorf("the job was finished by the dead site")
+	}
+}
+
+func TestOutputOutlivesEachSiteInTurn(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	loadRows(c, "t", "a", "b", "c")
+	for _, lost := range []string{"a", "b", "c"} {
+		job := c.Submit("a", rollup)
+		c.Wait(job)
+		back := c.Fault("kill: " + lost)
+		c.Check(job)
+		back()
+	}
+}
+
+func TestAJobGoesRoundACutLink(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartShaped(t, labtest.Sites(3, 1), 200, 20)
+	loadRows(c, "t", "a", "b", "c")
+	for _, cut := range []string{"link: [a, b], mbps: 0", "link: [c, a], mbps: 0, one_way: true"} {
+		c.Fault(cut)
+		c.Check(c.Submit("a", rollup))
+		c.Fault(strings.Replace(cut, "mbps: 0", "mbps: 200", 1))
+	}
+}
+
+func TestLostAndCorruptCopiesAreRestored(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 3))
+	loadRows(c, "t", "a", "b")
+	splits := stored(c, "a")
+	restored := func() error {
+		now := stored(c, "a")
+		for split := range splits {
+			if now[split] < 3 {
+				return fmt.Errorf("split %s has %d copies", split, now[split])
+			}
+		}
+		return nil
+	}
+	c.Fault("corrupt: a/1")
+	c.Fault("corrupt: a/2")
+	c.Check(c.Submit("b", rollup))
+	c.Fault("wipe: a/2")()
+	labtest.Eventually(t, restored)
+	c.Check(c.Submit("a", rollup))
+}
+
+func TestAJobFailsAndNamesASplitWhoseEveryCopyIsGone(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	loadRows(c, "t", "a", "c")
+	var split string
+	for split = range stored(c, "c") {
+	}
+	c.Fault("corrupt: c/0")
+	wantFailure(t, c.Wait(c.Submit("a", rollup)), split, "table t at c")
+}
+
+func TestAJobWaitsForLateLogs(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	const day = "day=2027-01-04"
+	c.Do("a", "declare", "t", "--sites", "a,b,c", "--seal-by", "day")
+	loadRows(c, "t/"+day, "a")
+	c.Do("a", "seal", "t", day)
+	c.Do("c", "seal", "t", day)
+	job := c.Submit("a", "SELECT count(*) AS n, sum(v) AS total FROM t WHERE day = DATE '2027-01-04'")
+	awaitHoldUp(t, c, "c", job, "site b has not sealed "+day)
+
+	loadRows(c, "t/"+day, "b")
+	loadRows(c, "t/day=2027-01-05", "b") // begun and never sealed, but the filter excludes it
+	c.Do("b", "seal", "t", day)
+	c.Check(job)
+}
+
+func TestDisksReturnToInputAndKeptOutputs(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	loadRows(c, "t", "a", "b", "c")
+	count := func() int { return len(stored(c, "a")) + len(stored(c, "b")) + len(stored(c, "c")) }
+	awaitFiles := func(want int) {
+		t.Helper()
+		labtest.Eventually(t, func() error {
+			if got := count(); got != want {
+				return fmt.Errorf("the sites keep %d files, want %d", got, want)
+			}
+			return nil
+		})
+	}
+	input := count()
+
+	back := c.Fault("pause: c")
+	cancelled := c.Submit("a", rollup)
+	awaitHoldUp(t, c, "a", cancelled, "site c")
+	c.Do("b", "cancel", cancelled.Id)
+	back()
+	awaitFiles(input)
+
+	// Twins have the same bytes, so dropping one must spare the other's files.
+	const sql = "SELECT k % 3 AS k, sum(v) AS total FROM t GROUP BY 1 ORDER BY 1"
+	kept, dropped := c.Submit("a", sql), c.Submit("a", sql)
+	c.Check(dropped)
+	c.Do("c", "drop", dropped.Id)
+	c.Wait(kept)
+	awaitFiles(input + 2)
+	c.Check(kept)
+}
