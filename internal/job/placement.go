@@ -14,7 +14,7 @@ func (c *Config) Place(text string) error {
 	words := strings.Split(text, ",")
 	switch c.Rule = place.Rule(words[0]); c.Rule {
 	case "":
-		c.Rule = place.Matching
+		c.Rule = place.Priced
 	case place.Priced, place.Matching, place.Single, place.Hash:
 	default:
 		return fmt.Errorf("there is no placement %q; use priced, matching, single or hash", words[0])
