@@ -133,13 +133,19 @@ type route struct {
 func (p *proxy) newRoute(to Member, listener net.Listener, founding bool) route {
 	r := route{urgent: &dialer{mesh: p.mesh, to: to}, bulk: &dialer{mesh: p.mesh, to: to}}
 	urgent, bulk := forward(to.Seat, r.urgent.transport()), forward(to.Seat, r.bulk.transport())
+	// A new member asks every other in turn for its version. Connect to all at once.
+	go func() {
+		if resp, err := (&http.Client{Transport: urgent.Transport, Timeout: dialTimeout}).Head("http://" + to.Seat.socket()); err == nil {
+			_ = resp.Body.Close()
+		}
+	}()
 	r.server = serve(listener, nil, func(w http.ResponseWriter, req *http.Request) {
 		switch path := req.URL.Path; {
 		case path == rafthttp.ProbingPrefix: // only for etcd's metrics, and not worth a link's bytes
 			_ = json.NewEncoder(w).Encode(map[string]any{"OK": true, "Now": time.Now()})
-		case path == "/members" && founding:
-			// A founder would ask each other in turn whether it has run before.
-			// The marks have told that already.
+		case path == "/members" && founding, !strings.HasPrefix(path, rafthttp.RaftPrefix) && !p.mesh.Reachable(to.Node.Site()):
+			// Before it starts, etcd asks each member in turn, and waits for each. The
+			// marks have told a founder all that it would learn, and a dark site tells nothing.
 			panic(http.ErrAbortHandler)
 		case path == rafthttp.RaftSnapshotPrefix, strings.HasPrefix(path, rafthttp.RaftStreamPrefix+"/msgapp"):
 			bulk.ServeHTTP(w, req)

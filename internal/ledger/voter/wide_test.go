@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -72,18 +73,24 @@ func startWide(b *testing.B) wide {
 	return w
 }
 
+// someSQL has the words of a real query, in an order of its own.
+func someSQL() string {
+	words := strings.Fields("SELECT origin, destination, date_trunc('day', shipped) AS day, count(*) AS parcels, sum(weight_kg) AS weight, " +
+		"avg(price) FILTER (WHERE status <> 'lost') AS price FROM shipments WHERE shipped >= DATE '2027-01-01' GROUP BY ALL")
+	rand.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
+	return strings.Join(words, " ")
+}
+
 // job submits and publishes, and returns how long each took.
 func (w wide) job(v *Voter) (submit, publish time.Duration) {
 	ctx, request := w.b.Context(), fmt.Sprint(rand.Int64())
 	spec := ledger.Spec{RequestID: request, User: "ada", Name: request, Now: time.Now(), Tables: []string{"shipments"},
-		SQL: "SELECT origin, destination, date_trunc('day', shipped) AS day, count(*) AS parcels, sum(weight_kg) AS weight, " +
-			"avg(price) FILTER (WHERE status <> 'lost') AS price FROM shipments WHERE shipped >= DATE '2027-01-01' GROUP BY ALL"}
+		SQL: someSQL()}
 	began := time.Now()
 	j := must(v.Ledger().Submit(ctx, spec, v.mesh.Self().Site(), nil, true))
 	submit = time.Since(began)
 	part := piece.Part{Cover: piece.Whole(7), Sites: []piece.Site{"a", "b"}}
-	id := piece.Name(request)
-	copy(part.Hash[:], strings.Repeat(string(id[:]), 3))
+	part.Hash = sha256.Sum256([]byte(request))
 	must(v.Ledger().Publish(ctx, j.Attempt, j.Epoch, piece.Manifest{Shares: 7, Parts: []piece.Part{part}}, nil))
 	return submit, time.Since(began) - submit
 }
