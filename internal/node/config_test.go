@@ -79,3 +79,16 @@ func TestADataFolderServesOneNodeInOneFormat(t *testing.T) {
 	}
 	refused(c, "is in format 2")
 }
+
+func FuzzConfig(f *testing.F) {
+	f.Add("name: a/0\naddress: h:1\ndata: d\nmemory: 8GiB\npeers: [{name: b/0, address: h:2, private: true}]\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		path := filepath.Join(t.TempDir(), "node.yaml")
+		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if c, err := ReadConfig(path); err == nil && c.Check() == nil && (c.Slots < 1 || c.Memory < 0 || strings.Contains(string(c.Name), "..")) {
+			t.Fatalf("accepted %+v", c)
+		}
+	})
+}
