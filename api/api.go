@@ -8,6 +8,8 @@ package api
 import (
 	"strings"
 	"time"
+
+	"braid/internal/piece"
 )
 
 //go:generate go run github.com/bufbuild/buf/cmd/buf@v1.76.0 generate
@@ -25,3 +27,11 @@ func (s State) Ended() bool {
 
 // RenewEvery is how often a loader calls RenewLoad.
 const RenewEvery = 5 * time.Second
+
+// Columns gives columns as the kernel takes them.
+func Columns(given []*Column) (columns []piece.Column) {
+	for _, c := range given {
+		columns = append(columns, piece.Column{Name: c.Name, Type: c.Type})
+	}
+	return columns
+}

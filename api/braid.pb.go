@@ -300,7 +300,11 @@ type SubmitRequest struct {
 	// How long after its submission the job fails, if it has not finished.
 	Deadline *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// priced, matching, single or hash. Empty is the cluster's default.
-	Placement     string `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
+	Placement string `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
+	// Ids of jobs whose outputs the SQL reads, by the table names that it uses. A
+	// name that is neither here nor a table's means the newest job of that name.
+	// The job waits for those jobs, and fails if one of them does.
+	Inputs        map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -375,6 +379,13 @@ func (x *SubmitRequest) GetPlacement() string {
 		return x.Placement
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetInputs() map[string]string {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
 }
 
 type JobRequest struct {
@@ -3840,7 +3851,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bdeadline\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x120\n" +
 	"\x05ended\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x12\x12\n" +
 	"\x04rows\x18\x0f \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\"\xc5\x01\n" +
+	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\"\xbd\x02\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -3848,7 +3859,11 @@ const file_braid_proto_rawDesc = "" +
 	"\x03sql\x18\x03 \x01(\tR\x03sql\x12\x1a\n" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x125\n" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1c\n" +
-	"\tplacement\x18\x06 \x01(\tR\tplacement\"\x1e\n" +
+	"\tplacement\x18\x06 \x01(\tR\tplacement\x12;\n" +
+	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x1a9\n" +
+	"\vInputsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\"L\n" +
@@ -4132,7 +4147,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -4194,123 +4209,125 @@ var file_braid_proto_goTypes = []any{
 	(*RemoveRequest)(nil),         // 57: braid.v1.RemoveRequest
 	(*Policy)(nil),                // 58: braid.v1.Policy
 	(*BackupRequest)(nil),         // 59: braid.v1.BackupRequest
-	(*timestamppb.Timestamp)(nil), // 60: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 61: google.protobuf.Duration
+	nil,                           // 60: braid.v1.SubmitRequest.InputsEntry
+	(*timestamppb.Timestamp)(nil), // 61: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 62: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	60, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	60, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	60, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	61, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	2,  // 5: braid.v1.Change.job:type_name -> braid.v1.Job
-	2,  // 6: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	61, // 7: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	10, // 8: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	15, // 9: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	16, // 10: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	11, // 11: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	12, // 12: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	13, // 13: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	14, // 14: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	17, // 15: braid.v1.Group.moves:type_name -> braid.v1.Move
-	61, // 16: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	20, // 17: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	22, // 18: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	9,  // 19: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	21, // 20: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,  // 21: braid.v1.Output.job:type_name -> braid.v1.Job
-	22, // 22: braid.v1.Output.columns:type_name -> braid.v1.Column
-	25, // 23: braid.v1.Output.parts:type_name -> braid.v1.Part
-	24, // 24: braid.v1.Part.file:type_name -> braid.v1.File
-	30, // 25: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	22, // 26: braid.v1.Table.columns:type_name -> braid.v1.Column
-	31, // 27: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	35, // 28: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	38, // 29: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	35, // 30: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	22, // 31: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	38, // 32: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	24, // 33: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	38, // 34: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	35, // 35: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	22, // 36: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	43, // 37: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	38, // 38: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	24, // 39: braid.v1.Split.file:type_name -> braid.v1.File
-	44, // 40: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	45, // 41: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	45, // 42: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	50, // 43: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	61, // 44: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	60, // 45: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	61, // 46: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	61, // 47: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	61, // 48: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	61, // 49: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	61, // 50: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	61, // 51: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	3,  // 52: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	5,  // 53: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	4,  // 54: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	4,  // 55: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	6,  // 56: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18, // 57: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	7,  // 58: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	7,  // 59: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	4,  // 60: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	26, // 61: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	28, // 62: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	32, // 63: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	33, // 64: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	34, // 65: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	36, // 66: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	39, // 67: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	41, // 68: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	38, // 69: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	42, // 70: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	58, // 71: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	59, // 72: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	46, // 73: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	48, // 74: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	49, // 75: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	51, // 76: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	53, // 77: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	55, // 78: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	57, // 79: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 80: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 81: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 82: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	9,  // 83: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	9,  // 84: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	19, // 85: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	8,  // 86: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	8,  // 87: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	23, // 88: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	27, // 89: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	29, // 90: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 91: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 92: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 93: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	37, // 94: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	40, // 95: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 96: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 97: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,  // 98: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	58, // 99: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	27, // 100: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	47, // 101: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 102: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 103: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	52, // 104: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	54, // 105: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	56, // 106: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 107: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	80, // [80:108] is the sub-list for method output_type
-	52, // [52:80] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	61, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	61, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	61, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	62, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	60, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	2,  // 6: braid.v1.Change.job:type_name -> braid.v1.Job
+	2,  // 7: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	62, // 8: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	10, // 9: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	15, // 10: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	16, // 11: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	11, // 12: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	12, // 13: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	13, // 14: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	14, // 15: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	17, // 16: braid.v1.Group.moves:type_name -> braid.v1.Move
+	62, // 17: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	20, // 18: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	22, // 19: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	9,  // 20: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	21, // 21: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,  // 22: braid.v1.Output.job:type_name -> braid.v1.Job
+	22, // 23: braid.v1.Output.columns:type_name -> braid.v1.Column
+	25, // 24: braid.v1.Output.parts:type_name -> braid.v1.Part
+	24, // 25: braid.v1.Part.file:type_name -> braid.v1.File
+	30, // 26: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	22, // 27: braid.v1.Table.columns:type_name -> braid.v1.Column
+	31, // 28: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	35, // 29: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	38, // 30: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	35, // 31: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	22, // 32: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	38, // 33: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	24, // 34: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	38, // 35: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	35, // 36: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	22, // 37: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	43, // 38: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	38, // 39: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	24, // 40: braid.v1.Split.file:type_name -> braid.v1.File
+	44, // 41: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	45, // 42: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	45, // 43: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	50, // 44: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	62, // 45: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	61, // 46: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	62, // 47: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	62, // 48: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	62, // 49: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	62, // 50: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	62, // 51: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	62, // 52: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	3,  // 53: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	5,  // 54: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	4,  // 55: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	4,  // 56: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	6,  // 57: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	18, // 58: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	7,  // 59: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	7,  // 60: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	4,  // 61: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	26, // 62: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	28, // 63: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	32, // 64: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	33, // 65: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	34, // 66: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	36, // 67: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	39, // 68: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	41, // 69: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	38, // 70: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	42, // 71: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	58, // 72: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	59, // 73: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	46, // 74: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	48, // 75: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	49, // 76: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	51, // 77: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	53, // 78: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	55, // 79: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	57, // 80: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 81: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 82: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 83: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	9,  // 84: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	9,  // 85: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	19, // 86: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	8,  // 87: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	8,  // 88: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	23, // 89: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	27, // 90: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	29, // 91: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 92: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 93: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 94: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	37, // 95: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	40, // 96: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 97: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 98: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,  // 99: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	58, // 100: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	27, // 101: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	47, // 102: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 103: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 104: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	52, // 105: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	54, // 106: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	56, // 107: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 108: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	81, // [81:109] is the sub-list for method output_type
+	53, // [53:81] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -4336,7 +4353,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   59,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,7 +3,9 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	"io"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/proto"
@@ -74,6 +76,36 @@ func (c *Client) Wait(ctx context.Context, job string, progress func(*api.JobSta
 		err = c.try(ctx, 0, watch)
 	}
 	return last, err
+}
+
+// tidyLimit bounds what is done for a caller who no longer waits.
+const tidyLimit = 10 * time.Second
+
+// Run submits a job and waits for it. Unlike Submit's, this job does not outlive
+// the context: it is cancelled, if any node can be reached.
+func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(*api.JobStatus)) (*api.Job, error) {
+	// The submission is given a little longer, or there would be no id to cancel.
+	graceful, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(tidyLimit, cancel) })()
+	job, err := c.Submit(graceful, req)
+	if err != nil {
+		return nil, err
+	}
+	ended, err := c.Wait(ctx, job.Id, progress)
+	if err != nil && ctx.Err() != nil {
+		if _, err := c.Cancel(graceful, job.Id); err != nil {
+			return nil, fmt.Errorf("job %s could not be cancelled, and may still run: %v", job.Id, err)
+		}
+	}
+	return ended, err
+}
+
+// Discard drops a finished job's output if it can. If not, the output expires in time.
+func (c *Client) Discard(job *api.Job) {
+	ctx, cancel := context.WithTimeout(context.Background(), tidyLimit)
+	defer cancel()
+	_ = c.Drop(ctx, &api.DropRequest{Subject: &api.DropRequest_Output{Output: job.Id}})
 }
 
 // Explain gives the stages of a query or a job, and where a job's groups went.

@@ -24,8 +24,13 @@ which groups of keys were reduced at which site, and why.`,
 		Args: cobra.ExactArgs(1),
 	}
 	every := cmd.Flags().Bool("groups", false, fmt.Sprintf("list every group, not only the first %d of a stage", groupsShown))
+	var values params
+	values.addFlag(cmd)
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		sql, name, err := readQuery(args[0])
+		if err == nil {
+			sql, err = values.bind(sql)
+		}
 		if err != nil {
 			return err
 		}

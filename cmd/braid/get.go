@@ -89,9 +89,7 @@ func (s *session) download(ctx context.Context, job, near string) (*download, er
 		return nil, err
 	}
 	d := &download{Output: out, pool: kernel.NewPool(kernel.Config{})}
-	for _, c := range out.Columns {
-		d.columns = append(d.columns, piece.Column{Name: c.Name, Type: c.Type})
-	}
+	d.columns = api.Columns(out.Columns)
 	if d.dir, err = os.MkdirTemp(near, ".braid-get-"); err == nil {
 		d.parts, err = s.SaveParts(ctx, out, d.dir)
 	}

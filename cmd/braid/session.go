@@ -20,20 +20,19 @@ import (
 type session struct {
 	*client.Client
 	profile client.Profile
+	profilePath string
 	json    bool
 }
 
 // withSession gives a verb the client's flags, and runs it with a session.
 func withSession(cmd *cobra.Command, run func(context.Context, *session, []string) error) *cobra.Command {
 	var s session
-	path := cmd.Flags().String("profile", "", "the cluster's addresses and your token (default $BRAID_PROFILE, or ~/.config/braid/profile.yaml)")
+	cmd.Flags().StringVar(&s.profilePath, "profile", "", "the cluster's addresses and your token (default $BRAID_PROFILE, or ~/.config/braid/profile.yaml)")
 	patience := cmd.Flags().Duration("patience", time.Minute, "how long to go on trying while no node can answer; 0 is for ever")
 	cmd.Flags().BoolVar(&s.json, "json", false, "print JSON, one object a line")
 	cmd.RunE = func(cmd *cobra.Command, args []string) (err error) {
-		if *path == "" {
-			*path = client.DefaultProfilePath()
-		}
-		if s.profile, err = client.ReadProfile(*path); err != nil {
+		s.profilePath = cmp.Or(s.profilePath, client.DefaultProfilePath())
+		if s.profile, err = client.ReadProfile(s.profilePath); err != nil {
 			return err
 		}
 		if s.Client, err = client.New(s.profile, client.Options{Patience: *patience}); err != nil {

@@ -2,33 +2,29 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
-	"fmt"
 	"os"
 	"slices"
-	"time"
+	"sync"
 
 	"github.com/spf13/cobra"
 
-	"braid/api"
 	"braid/internal/kernel"
 )
 
 func init() { verbs = append(verbs, sqlVerb) }
 
-// tidyLimit bounds the cancel or drop after a query.
-const tidyLimit = 10 * time.Second
-
 func sqlVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "sql QUERY | FILE.sql | -",
-		Short: "Run a query and print its rows",
+		Use:   "sql [QUERY | FILE.sql | -]",
+		Short: "Run a query and print its rows, or open a prompt",
 		Long: `Run one SELECT in DuckDB's dialect over all sites, and print its rows: a table on
 a terminal, CSV in a pipe. Ctrl-C cancels the job. Its output is dropped once it
-has been printed, unless --name is given.`,
+has been printed, unless --name is given.
+
+With no query it opens a prompt, or in a pipe reads the query from standard input.`,
 		Example: `  braid sql 'SELECT route, sum(kg) FROM shipments GROUP BY route ORDER BY 2 DESC LIMIT 5'
   braid sql rollup.sql > rollup.csv`,
-		Args: cobra.ExactArgs(1),
+		Args: cobra.MaximumNArgs(1),
 	}
 	q := querier{jobFlags: addJobFlags(cmd)}
 	cmd.Flags().StringVar((*string)(&q.format), "format", "", "table, csv, jsonl or parquet")
@@ -38,7 +34,10 @@ has been printed, unless --name is given.`,
 		if err := q.chooseFormat(); err != nil {
 			return err
 		}
-		sql, _, err := readQuery(args[0])
+		if len(args) == 0 && isTerminal(os.Stdin) {
+			return q.shell(context.WithoutCancel(ctx)) // an interrupt ends only a query
+		}
+		sql, _, err := readQuery(append(args, "-")[0])
 		if err != nil {
 			return err
 		}
@@ -72,60 +71,30 @@ func (q *querier) chooseFormat() error {
 }
 
 func (q *querier) query(ctx context.Context, sql string) error {
-	req := q.request(sql, "")
-	// Without a name or a request id, nobody can ask for the output again.
-	fleeting := req.Name == "" && req.RequestId == ""
-	if req.RequestId == "" {
-		req.RequestId = rand.Text()
-	}
-	// An interrupt waits a little for the submission, or there is no id to cancel.
-	graceful, stop := afterGrace(ctx)
-	defer stop()
-	job, err := q.Submit(graceful, req)
+	sql, err := q.bind(sql)
 	if err != nil {
 		return err
 	}
-	ended, err := q.follow(ctx, job.Id)
-	if ctx.Err() != nil {
-		if _, err := q.Cancel(graceful, job.Id); err != nil {
-			fmt.Fprintf(os.Stderr, "braid: %s may still run; see `braid cancel %s`\n", label(job), job.Id)
-		}
-		return ctx.Err()
-	}
-	if err == nil {
-		err = outcome(ended)
+	show, clear := liveProgress()
+	job, err := q.Run(ctx, q.request(sql, ""), show)
+	if clear(); err == nil {
+		err = outcome(job)
 	}
 	if err != nil {
 		return err
 	}
-	return q.print(ctx, job.Id, fleeting)
-}
-
-func (q *querier) print(ctx context.Context, job string, drop bool) error {
-	d, err := q.download(ctx, job, "")
+	d, err := q.download(ctx, job.Id, "")
+	if q.name == "" && q.requestID == "" { // nobody can ask for it again
+		var dropping sync.WaitGroup
+		dropping.Go(func() { q.Discard(job) })
+		defer dropping.Wait()
+	}
 	if err != nil {
 		return err
 	}
 	defer d.close()
-	if drop {
-		limited, cancel := context.WithTimeout(ctx, tidyLimit)
-		defer cancel()
-		dropped := make(chan error)
-		go func() { dropped <- q.Drop(limited, &api.DropRequest{Subject: &api.DropRequest_Output{Output: job}}) }()
-		defer func() { <-dropped }() // if that failed, the output expires in time
-	}
 	if q.format != tableFormat {
 		return d.export(ctx, q.format, "-")
 	}
 	return printTable(ctx, d, q.maxRows)
-}
-
-// afterGrace gives a context that ends a little after its parent.
-func afterGrace(ctx context.Context) (context.Context, context.CancelFunc) {
-	graceful, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	stop := context.AfterFunc(ctx, func() { time.AfterFunc(tidyLimit, cancel) })
-	return graceful, func() {
-		stop()
-		cancel()
-	}
 }

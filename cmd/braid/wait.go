@@ -38,7 +38,9 @@ and 5 if --timeout came first.`,
 
 // waitFor follows a job, and reports its end.
 func (s *session) waitFor(ctx context.Context, ref string) error {
-	job, err := s.follow(ctx, ref)
+	show, clear := liveProgress()
+	job, err := s.Wait(ctx, ref, show)
+	clear()
 	if err != nil {
 		return err
 	}
@@ -48,14 +50,13 @@ func (s *session) waitFor(ctx context.Context, ref string) error {
 	return errors.Join(err, outcome(job))
 }
 
-// follow waits for a job's end, with live progress on a terminal.
-func (s *session) follow(ctx context.Context, ref string) (*api.Job, error) {
-	if !isTerminal(os.Stderr) {
-		return s.Wait(ctx, ref, nil)
+// liveProgress gives what shows a job's progress, or nil if there is no terminal.
+func liveProgress() (show func(*api.JobStatus), clear func()) {
+	live := new(display)
+	if isTerminal(os.Stderr) {
+		show = func(status *api.JobStatus) { live.show(progress(status)) }
 	}
-	var live display
-	defer live.show("")
-	return s.Wait(ctx, ref, func(status *api.JobStatus) { live.show(progress(status)) })
+	return show, func() { live.show("") }
 }
 
 // outcome is nil for a job that has finished, and otherwise says how it ended.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -20,11 +21,10 @@ const sealsEvery = 500 * time.Millisecond
 func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
 	j, book := a.record, a.term.Ledger
 	for from := book.Local(); j.State == ledger.Waiting; {
-		tables, err := readTables(ctx, from, j.Tables)
-		if err != nil {
-			return nil, err
+		tables, missing, err := a.readInput(ctx, from)
+		if err == nil && missing == "" {
+			missing, err = unsealed(ctx, a.term.Pool, j.Spec, tables)
 		}
-		missing, err := unsealed(ctx, a.term.Pool, j.Spec, tables)
 		if err != nil {
 			return nil, err
 		}
@@ -49,17 +49,41 @@ func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
 	return book.Pinned(ctx, j.Pin...)
 }
 
-func readTables(ctx context.Context, from *ledger.Ledger, names []string) (tables []ledger.Table, err error) {
-	for _, name := range names {
-		table, err := from.Table(ctx, name)
-		if errors.Is(err, ledger.ErrNotFound) {
-			return nil, refusal{fmt.Errorf("table %s has been dropped; load it again, then retry the job", name)}
-		} else if err != nil {
-			return nil, err
+// readInput reads the job's tables, or says which other job it must wait for.
+func (a *attempt) readInput(ctx context.Context, from *ledger.Ledger) (tables []ledger.Table, missing string, err error) {
+	for _, name := range a.record.Tables {
+		var table ledger.Table
+		if id, isOutput := a.record.Inputs[name]; isOutput {
+			table, missing, err = a.readOutput(ctx, from, name, id)
+		} else if table, err = from.Table(ctx, name); errors.Is(err, ledger.ErrNotFound) {
+			err = refusal{fmt.Errorf("table %s has been dropped; load it again, then retry the job", name)}
+		}
+		if err != nil || missing != "" {
+			return nil, missing, err
 		}
 		tables = append(tables, table)
 	}
-	return tables, nil
+	return tables, "", nil
+}
+
+func (a *attempt) readOutput(ctx context.Context, from *ledger.Ledger, name string, id ledger.JobID) (table ledger.Table, missing string, err error) {
+	j, err := from.Job(ctx, id)
+	if err == nil && j.State.Ended() && j.State != ledger.Finished {
+		j, err = a.term.Ledger.Job(ctx, id) // the nearest voter may not have heard of a retry
+	}
+	switch {
+	case err != nil:
+	case !j.State.Ended():
+		return table, fmt.Sprintf("job %s (%s), whose output it reads, has not finished", id, name), nil
+	case j.State != ledger.Finished:
+		return table, "", refusal{fmt.Errorf("it reads the output of job %s (%s), which is %s; retry that job, then this one", id, name, j.State)}
+	default:
+		table, err = from.OutputTable(ctx, name, j, slices.DeleteFunc(slices.Clone(j.Output.Sites), a.term.Mesh.Reachable))
+	}
+	if errors.Is(err, ledger.ErrNotFound) {
+		err = refusal{fmt.Errorf("the output of job %s (%s), which it reads, has been dropped; submit both again", id, name)}
+	}
+	return table, "", err
 }
 
 // unsealed says which seals a job must wait for, or is empty if it need not wait.

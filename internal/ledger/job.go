@@ -44,6 +44,8 @@ type Spec struct {
 	Deadline  time.Time `cbor:"7,keyasint,omitzero"`
 	Now       time.Time `cbor:"8,keyasint"` // when it was submitted, and the value of now()
 	Placement string    `cbor:"9,keyasint,omitempty"`
+	// Inputs says which of the Tables are other jobs' outputs.
+	Inputs map[string]JobID `cbor:"30,keyasint,omitempty"`
 }
 
 // A Pin fixes one table's input.
@@ -51,6 +53,7 @@ type Pin struct {
 	_       struct{} `cbor:",toarray"`
 	Table   string
 	Version int64
+	Reading *Reading // if the table is a job's output
 }
 
 // A Job is a job's record. Its methods are pure: each returns the record after

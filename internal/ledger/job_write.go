@@ -30,7 +30,7 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 		return Job{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
 	}
 	job := NewJob(spec, driver, nonce())
-	if ready {
+	if ready && len(spec.Inputs) == 0 {
 		job.State, job.Pin = Running, pinsOf(tables)
 	}
 	for {
@@ -119,6 +119,12 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 			return pinned, err
 		}
 		for _, table := range tables {
+			if table.reading != nil {
+				if err := t.beginReading(table.reading); err != nil {
+					return j, err
+				}
+				continue
+			}
 			var now head
 			if _, err := t.get(tablePrefix+tableID(table.Name), &now); err != nil {
 				return j, err
@@ -207,7 +213,7 @@ func (l *Ledger) changeOnce(ctx context.Context, id JobID, step func(Job) (Job, 
 }
 
 // DropOutput removes a finished job's output, and frees its name. The job stays
-// in the history, with the reason.
+// in the history, with the reason. It is refused while a running job reads it.
 func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, error) {
 	return l.change(ctx, id, func(t *txn, j Job) (Job, error) {
 		if j.State != Finished {
@@ -215,6 +221,9 @@ func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, 
 		}
 		if j.Output.Dropped != "" {
 			return j, nil
+		}
+		if err := t.refuseIfRead(j); err != nil {
+			return j, err
 		}
 		key := namePrefix + j.Name
 		mine := clientv3.Compare(clientv3.Value(key), "=", j.nameValue())

@@ -15,6 +15,7 @@ import (
 //	job/open/<job>                 a job that is waiting or running
 //	job/over/<job>                 a job that has ended
 //	name/<name>                    the newest job that published under a name
+//	read/<job>                     written by each pin of a job's output
 //	table/<table>                  a table's head; every change to the table writes it
 //	load/<table>/<load>            a load
 //	seal/<table>/<site>/<part>     a seal
@@ -26,6 +27,7 @@ const (
 	openPrefix  = "job/open/"
 	overPrefix  = "job/over/"
 	namePrefix  = "name/"
+	readPrefix  = "read/"
 	tablePrefix = "table/"
 	loadPrefix  = "load/"
 	sealPrefix  = "seal/"

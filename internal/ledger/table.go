@@ -22,7 +22,8 @@ type Table struct {
 	Loading []Load
 	Seals   []Seal
 
-	revision int64 // of the head
+	revision int64    // of the head
+	reading  *Reading // if it is a job's output
 }
 
 // A Declaration makes jobs wait for late input.
@@ -51,6 +52,8 @@ type Load struct {
 	Stats      []piece.Stats
 	Splits     Blob
 	Sources    Blob
+
+	parts []piece.Split // if it stands for a site's share of a job's output
 }
 
 // A Partition sums up the splits of one partition. A table without partitions
@@ -227,7 +230,7 @@ func (l Load) in(versions ...int64) Load {
 
 func pinsOf(tables []Table) (pins []Pin) {
 	for _, t := range tables {
-		pins = append(pins, Pin{Table: t.Name, Version: t.Version})
+		pins = append(pins, Pin{Table: t.Name, Version: t.Version, Reading: t.reading})
 	}
 	return pins
 }

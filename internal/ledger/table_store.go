@@ -117,6 +117,13 @@ func (l *Ledger) Pinned(ctx context.Context, pins ...Pin) ([]Table, error) {
 	return view(ctx, l.Local(), func(t *txn) ([]Table, error) {
 		tables := make([]Table, len(pins))
 		for i, pin := range pins {
+			if pin.Reading != nil {
+				var err error
+				if tables[i], err = l.readingTable(ctx, pin); err != nil {
+					return nil, err
+				}
+				continue
+			}
 			h, err := t.history(tableID(pin.Table))
 			if err != nil {
 				return nil, err
@@ -132,6 +139,9 @@ func (l *Ledger) Pinned(ctx context.Context, pins ...Pin) ([]Table, error) {
 
 // Splits lists the splits of a load's partitions, always in the same order.
 func (l *Ledger) Splits(ctx context.Context, load Load) (splits []piece.Split, err error) {
+	if load.parts != nil {
+		return slices.Clone(load.parts), nil
+	}
 	if err := l.readBlob(ctx, load.ID, load.Splits, &splits); err != nil {
 		return nil, fmt.Errorf("read the splits of %s: %w", load.ID, err)
 	}

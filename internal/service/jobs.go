@@ -19,6 +19,10 @@ var isJobID = regexp.MustCompile(fmt.Sprintf("^[0-9a-f]{%d}$", len(ledger.IDOf("
 
 // find reads a job by its id, or the newest of a name.
 func (s *Service) find(ctx context.Context, ref string) (ledger.Job, error) {
+	return s.findWhere(ctx, ref, func(name string) bool { return name == ref })
+}
+
+func (s *Service) findWhere(ctx context.Context, ref string, matches func(name string) bool) (ledger.Job, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	if isJobID(ref) {
@@ -29,7 +33,7 @@ func (s *Service) find(ctx context.Context, ref string) (ledger.Job, error) {
 		return ledger.Job{}, err
 	}
 	for _, j := range slices.Backward(jobs) {
-		if j.Name == ref && ref != "" {
+		if j.Name != "" && matches(j.Name) {
 			return j, nil
 		}
 	}

@@ -55,11 +55,6 @@ func (s *Service) findOutput(ctx context.Context, ref string) (ledger.Job, error
 	return j, err
 }
 
-// ReadPart sends the bytes of one part.
-func (s *Service) ReadPart(ctx context.Context, req *api.ReadPartRequest, stream *connect.ServerStream[api.Chunk]) error {
-	return s.CopyPart(ctx, req, chunker{stream})
-}
-
 type chunker struct {
 	stream *connect.ServerStream[api.Chunk]
 }
@@ -69,8 +64,8 @@ func (c chunker) Write(p []byte) (int, error) {
 	return len(p), c.stream.Send(&api.Chunk{Data: p})
 }
 
-// CopyPart writes a part from whichever holders answer. The reader checks its hash.
-func (s *Service) CopyPart(ctx context.Context, req *api.ReadPartRequest, to io.Writer) error {
+// ReadPart sends a part from whichever holders answer. The client checks its hash.
+func (s *Service) ReadPart(ctx context.Context, req *api.ReadPartRequest, stream *connect.ServerStream[api.Chunk]) error {
 	id := ledger.JobID(req.Job)
 	manifest, ok := s.manifests.Get(id)
 	if !ok {
@@ -87,7 +82,7 @@ func (s *Service) CopyPart(ctx context.Context, req *api.ReadPartRequest, to io.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	for node := range s.holders(ctx, part) {
-		n, err := s.copyFrom(ctx, node, part.File, offset, to)
+		n, err := s.copyFrom(ctx, node, part.File, offset, chunker{stream})
 		if offset += n; offset == part.Size || ctx.Err() != nil {
 			return err
 		}

@@ -59,7 +59,7 @@ type Config struct {
 	Ask func(context.Context, *mesh.Mesh, piece.Site, ledger.JobID, bool) (job.Status, error)
 }
 
-// A Service is the API's handlers. They take their user from the context.
+// A Service is the API's handlers. The gate has put their user in the context.
 type Service struct {
 	Config
 	site      piece.Site
@@ -69,7 +69,7 @@ type Service struct {
 }
 
 // Register serves the API on the node's port.
-func Register(config Config) *Service {
+func Register(config Config) {
 	s := &Service{
 		Config:   config,
 		site:     config.Mesh.Self().Site(),
@@ -86,7 +86,6 @@ func Register(config Config) *Service {
 			connect.WithCompression("gzip", nil, nil)) // parts are compressed already
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))
 	}
-	return s
 }
 
 // roles says who may call what. A procedure that is not here is not served.
@@ -155,22 +154,22 @@ type coder struct{}
 func (coder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
 		res, err := next(ctx, req)
-		return res, Coded(err)
+		return res, coded(err)
 	}
 }
 
 func (coder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return Coded(next(ctx, conn)) }
+	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return coded(next(ctx, conn)) }
 }
 
 func (coder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
 	return next
 }
 
-// Coded says whose fault a handler's error is. What is not known to be the
+// coded says whose fault a handler's error is. What is not known to be the
 // request's is this node's or a passing one, so another try may do better.
-func Coded(err error) error {
-	if _, coded := err.(*connect.Error); coded || err == nil {
+func coded(err error) error {
+	if _, has := err.(*connect.Error); has || err == nil {
 		return err
 	}
 	code := connect.CodeUnavailable

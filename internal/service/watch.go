@@ -22,14 +22,14 @@ const (
 
 // Status gives a job and its progress.
 func (s *Service) Status(ctx context.Context, req *api.JobRequest) (*api.JobStatus, error) {
-	return s.status(ctx, req.Job, false)
-}
-
-func (s *Service) status(ctx context.Context, ref string, withGroups bool) (*api.JobStatus, error) {
-	j, err := s.find(ctx, ref)
+	j, err := s.find(ctx, req.Job)
 	if err != nil {
 		return nil, err
 	}
+	return s.status(ctx, j, false)
+}
+
+func (s *Service) status(ctx context.Context, j ledger.Job, withGroups bool) (_ *api.JobStatus, err error) {
 	var status job.Status
 	if j.State == ledger.Finished {
 		status, err = s.story(ctx, j)

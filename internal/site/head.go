@@ -245,7 +245,7 @@ func (t *term) hearDriver(stream *mesh.Stream[order.Update, order.Orders]) {
 func (t *term) resolve(r lead.Resolve) {
 	for t.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(t.ctx, 10*time.Second)
-		splits, err := t.splits(ctx, r.Feed)
+		splits, err := t.splits(ctx, r.Attempt, r.Feed)
 		if err == nil || errors.As(err, new(*plan.Refusal)) {
 			cancel()
 			t.with(func(l *lead.Lead) { l.Resolved(r, splits, err) })
@@ -261,17 +261,17 @@ func (t *term) resolve(r lead.Resolve) {
 	}
 }
 
-func (t *term) splits(ctx context.Context, feed *order.Feed) ([][]piece.Split, error) {
+func (t *term) splits(ctx context.Context, attempt piece.Owner, feed *order.Feed) ([][]piece.Split, error) {
 	bySide := make([][]piece.Split, len(feed.Stage.Sides))
 	for s, side := range feed.Stage.Sides {
 		if side.Scan == nil {
 			continue
 		}
-		tables, err := t.ledger.Pinned(ctx, ledger.Pin{Table: side.Scan.Table, Version: feed.Versions[side.Scan.Table]})
+		table, err := t.ledger.PinnedBy(ctx, attempt, ledger.Pin{Table: side.Scan.Table, Version: feed.Versions[side.Scan.Table]})
 		if err != nil {
 			return nil, err
 		}
-		for _, load := range tables[0].Loads {
+		for _, load := range table.Loads {
 			if load.Site != t.mesh.Self().Site() {
 				continue
 			}

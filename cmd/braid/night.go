@@ -1,0 +1,218 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"braid/api"
+	"braid/internal/kernel"
+	"braid/internal/plan"
+	"braid/internal/plan/syntax"
+)
+
+// jobsShown is how many jobs of a night show their progress at once.
+const jobsShown = 10
+
+// A night is a folder of jobs that are submitted together.
+type night struct {
+	*session
+	retry   bool
+	entries []*entry // by name
+	live    display
+	shown   chan struct{}
+
+	mu    sync.Mutex
+	ended int
+	bad   int
+	lines map[*entry]string
+}
+
+// An entry is one file of a night.
+type entry struct {
+	req   *api.SubmitRequest
+	reads []*entry
+	// submitted is closed once id is set, or never will be.
+	submitted chan struct{}
+	id        string
+	err       error
+}
+
+// submitNight submits each job as soon as those that it reads have ids. The
+// cluster does the waiting, so the night goes on if this command stops. One bad
+// job holds up only those that read it.
+func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, wait bool) (err error) {
+	n := &night{session: s, retry: flags.retry, shown: make(chan struct{}, jobsShown), lines: map[*entry]string{}}
+	if n.entries, err = readNight(dir, flags); err != nil {
+		return err
+	}
+	if err := n.link(ctx); err != nil {
+		return err
+	}
+	var all sync.WaitGroup
+	for _, e := range n.entries {
+		all.Go(func() { n.run(ctx, e, wait) })
+	}
+	all.Wait()
+	n.live.show("")
+	if i := slices.IndexFunc(n.entries, func(e *entry) bool { return e.err != nil }); i >= 0 {
+		bad := exitError{exitCode(n.entries[i].err), fmt.Errorf("%d of %s did not finish", n.bad, count(len(n.entries), "job"))}
+		return cmp.Or(ctx.Err(), error(bad))
+	}
+	return nil
+}
+
+func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
+	if flags.name != "" {
+		return nil, usageError("--name cannot be used with a folder, whose jobs take their files' names")
+	}
+	files, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		if filepath.Ext(file.Name()) != ".sql" || strings.HasPrefix(file.Name(), ".") {
+			continue
+		}
+		req, err := flags.read(filepath.Join(dir, file.Name()))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", file.Name(), err)
+		}
+		if req.RequestId != "" {
+			req.RequestId += "/" + req.Name
+		}
+		entries = append(entries, &entry{req: req, submitted: make(chan struct{})})
+	}
+	if len(entries) == 0 {
+		return nil, usageError("there are no .sql files in %s", dir)
+	}
+	return entries, nil
+}
+
+// link finds which jobs read which, so that each reads this night's run of the
+// other and not whichever is newest.
+func (n *night) link(ctx context.Context) error {
+	byName := map[string]*entry{}
+	for _, e := range n.entries {
+		byName[syntax.Fold(e.req.Name)] = e
+	}
+	tables, err := n.Tables(ctx)
+	if err != nil {
+		return err
+	}
+	for _, table := range tables {
+		delete(byName, syntax.Fold(table.Name))
+	}
+	pool := kernel.NewPool(kernel.Config{})
+	defer pool.Close()
+	for _, e := range n.entries {
+		names, err := plan.Tables(ctx, pool, e.req.Sql)
+		if err != nil && !errors.As(err, new(*plan.Refusal)) { // the cluster will say that
+			return err
+		}
+		for _, name := range names {
+			if other := byName[name]; other != nil && other != e { // its own name means its last run
+				e.reads = append(e.reads, other)
+			}
+		}
+	}
+	return refuseCircles(n.entries, nil, map[*entry]bool{})
+}
+
+func refuseCircles(entries []*entry, path []string, clear map[*entry]bool) error {
+	for _, e := range entries {
+		if i := slices.Index(path, e.req.Name); i >= 0 {
+			return usageError("these jobs wait for each other: %s reads %s", strings.Join(path[i:], " reads "), e.req.Name)
+		}
+		if !clear[e] {
+			if err := refuseCircles(e.reads, append(path, e.req.Name), clear); err != nil {
+				return err
+			}
+			clear[e] = true
+		}
+	}
+	return nil
+}
+
+func (n *night) run(ctx context.Context, e *entry, wait bool) {
+	job, err := n.start(ctx, e)
+	if err == nil && wait {
+		if job, err = n.follow(ctx, e); err == nil {
+			e.err = outcome(job)
+		}
+	}
+	if err != nil {
+		job, e.err = &api.Job{Id: e.id, Name: e.req.Name, State: api.State_FAILED, Reason: message(err)}, err
+	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.ended++; e.err != nil {
+		n.bad++
+	}
+	delete(n.lines, e)
+	n.live.show("")
+	switch {
+	case ctx.Err() != nil:
+	case err != nil:
+		e.err = errors.Join(e.err, n.say(job, "%s: %s", job.Name, job.Reason))
+	default:
+		e.err = errors.Join(e.err, n.say(job, "%s", headline(&api.JobStatus{Job: job})))
+	}
+	n.draw()
+}
+
+func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
+	defer close(e.submitted)
+	e.req.Inputs = map[string]string{}
+	for _, other := range e.reads {
+		if <-other.submitted; other.id == "" {
+			return nil, exitError{exitRefused, fmt.Errorf("it reads %s, which was not submitted", other.req.Name)}
+		}
+		e.req.Inputs[other.req.Name] = other.id
+	}
+	job, err := n.submit(ctx, e.req, n.retry)
+	e.id = job.GetId()
+	return job, err
+}
+
+// follow waits for a job, and shows its progress whenever the display has room.
+func (n *night) follow(ctx context.Context, e *entry) (*api.Job, error) {
+	var showing sync.WaitGroup
+	defer showing.Wait()
+	open, stop := context.WithCancel(ctx)
+	defer stop()
+	if isTerminal(os.Stderr) {
+		showing.Go(func() { n.watch(open, e) })
+	}
+	return n.Wait(ctx, e.id, nil)
+}
+
+func (n *night) watch(ctx context.Context, e *entry) {
+	select {
+	case <-ctx.Done():
+		return
+	case n.shown <- struct{}{}:
+		defer func() { <-n.shown }()
+	}
+	_, _ = n.Wait(ctx, e.id, func(status *api.JobStatus) { // follow reports any error
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.lines[e] = "  " + headline(status) + "\n"
+		n.draw()
+	})
+}
+
+func (n *night) draw() {
+	text := fmt.Sprintf("%s %d of %s ended, %d badly\n", bar(n.ended, len(n.entries)), n.ended, count(len(n.entries), "job"), n.bad)
+	for _, e := range slices.SortedFunc(maps.Keys(n.lines), func(a, b *entry) int { return cmp.Compare(a.req.Name, b.req.Name) }) {
+		text += n.lines[e]
+	}
+	n.live.show(text)
+}

@@ -1,0 +1,126 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// This file lets a job read another's output as a table. The parts are that
+// table's splits, and each is read at one of the sites that hold it.
+
+// A Reading fixes which output a job reads, and where it reads each part.
+type Reading struct {
+	_        struct{} `cbor:",toarray"`
+	Attempt  piece.Owner
+	Manifest Blob
+	// Avoid lists the sites that were dark. A part is read at its first other site.
+	Avoid []piece.Site
+}
+
+// OutputTable gives a finished job's output as a table of the given name, to be
+// pinned like any other. Its version is negative, and so is no table's.
+func (l *Ledger) OutputTable(ctx context.Context, name string, j Job, avoid []piece.Site) (Table, error) {
+	if j.Life(j.Attempt) != Kept {
+		return Table{}, fmt.Errorf("output of job %s: %w", j.ID, ErrNotFound)
+	}
+	return l.readingTable(ctx, Pin{Table: name, Version: -j.Seq, Reading: &Reading{Attempt: j.Attempt, Manifest: j.Output.Manifest, Avoid: avoid}})
+}
+
+func (l *Ledger) readingTable(ctx context.Context, pin Pin) (Table, error) {
+	var m piece.Manifest
+	r := pin.Reading
+	if err := l.readBlob(ctx, r.Attempt, r.Manifest, &m); err != nil {
+		return Table{}, fmt.Errorf("read the manifest of %s: %w", r.Attempt, err)
+	}
+	table := Table{Name: pin.Table, Version: pin.Version, Columns: AsStored(m.Columns), reading: r}
+	for _, part := range m.Parts {
+		if part.Rows == 0 {
+			continue
+		}
+		site := part.Sites[max(0, slices.IndexFunc(part.Sites, func(s piece.Site) bool { return !slices.Contains(r.Avoid, s) }))]
+		i := slices.IndexFunc(table.Loads, func(l Load) bool { return l.Site == site })
+		if i < 0 {
+			i, table.Loads = len(table.Loads), append(table.Loads, Load{ID: r.Attempt, Site: site})
+		}
+		load := &table.Loads[i]
+		load.parts = append(load.parts, piece.Split{File: part.File, Rows: part.Rows})
+		load.Partitions = addPartition(load.Partitions, Partition{Rows: part.Rows, Bytes: part.Size, Splits: 1})
+	}
+	return table, nil
+}
+
+// AsStored gives an output's columns as its readers see them. Parquet keeps no
+// collation, and a float that has been published can no longer differ.
+func AsStored(columns []piece.Column) (stored []piece.Column) {
+	for _, c := range columns {
+		if strings.HasPrefix(c.Type, "VARCHAR COLLATE ") {
+			c.Type = "VARCHAR"
+		}
+		stored = append(stored, piece.Column{Name: c.Name, Type: c.Type})
+	}
+	return stored
+}
+
+// PinnedBy reads one version of a table that an attempt has pinned. It gives
+// ErrFenced if that is an output, and the attempt is over.
+func (l *Ledger) PinnedBy(ctx context.Context, attempt piece.Owner, pin Pin) (Table, error) {
+	if pin.Version >= 0 {
+		tables, err := l.Pinned(ctx, pin)
+		if err != nil {
+			return Table{}, err
+		}
+		return tables[0], nil
+	}
+	id, _ := JobOf(attempt)
+	for _, from := range []*Ledger{l.Local(), l} {
+		j, err := from.Job(ctx, id)
+		if err != nil {
+			return Table{}, err
+		}
+		if i := slices.IndexFunc(j.Pin, func(p Pin) bool { return p.Table == pin.Table }); i >= 0 && j.Attempt == attempt {
+			return l.readingTable(ctx, j.Pin[i])
+		}
+	}
+	return Table{}, fmt.Errorf("%s is %w", attempt, ErrFenced)
+}
+
+// beginReading makes a pin fail if the output is dropped first, and a drop fail
+// if the pin comes first.
+func (t *txn) beginReading(r *Reading) error {
+	id, _ := JobOf(r.Attempt)
+	j, _, _, err := t.findJob(id)
+	if err == nil && j.Life(r.Attempt) != Kept {
+		return fmt.Errorf("pin the output of job %s: %w", id, ErrChanged)
+	}
+	// One job may read an output under two names, and etcd refuses a key twice.
+	if key := readPrefix + string(id); !slices.ContainsFunc(t.writes, func(op clientv3.Op) bool { return string(op.KeyBytes()) == key }) {
+		t.put(key, true)
+	}
+	return err
+}
+
+// refuseIfRead says which running job still needs an output.
+func (t *txn) refuseIfRead(output Job) error {
+	key := readPrefix + string(output.ID)
+	kvs, err := t.peek(key)
+	if err != nil {
+		return err
+	}
+	if t.guard(key, kvs[0].GetModRevision()); kvs[0] == nil {
+		return nil
+	}
+	t.delete(key)
+	open, err := t.jobs(openPrefix)
+	for _, j := range open {
+		if slices.ContainsFunc(j.Pin, func(p Pin) bool { return p.Reading != nil && p.Reading.Attempt == output.Attempt }) {
+			return fmt.Errorf("%w: job %s is reading the output of job %s; drop it once that has ended", ErrInvalid, j.ID, output.ID)
+		}
+	}
+	return err
+}

@@ -1,0 +1,57 @@
+package service
+
+import (
+	"context"
+	"time"
+
+	"braid/api"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// Explain gives the plan of a query or of a job that has not begun, and
+// otherwise the job's run.
+func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Explanation, error) {
+	explanation, spec := new(api.Explanation), ledger.Spec{SQL: req.GetSql(), Now: time.Now().UTC()}
+	if req.GetJob() != "" {
+		j, err := s.find(ctx, req.GetJob())
+		if err != nil {
+			return nil, err
+		}
+		if explanation.Run, err = s.status(ctx, j, true); err != nil || len(explanation.Run.Stages) > 0 {
+			return explanation, err
+		}
+		spec = j.Spec
+	}
+	query, err := s.prepare(ctx, spec)
+	switch {
+	case isRefusal(err) && explanation.Run != nil:
+		explanation.Warnings = []string{"its SQL would now be refused: " + err.Error()}
+	case err != nil:
+		return nil, err
+	case query.plan == nil:
+		explanation.Warnings = []string{"there is no plan until the columns of all its tables are known"}
+	default:
+		explanation.Stages = each(query.plan.Stages, stageOf)
+		explanation.Columns, explanation.Warnings = each(query.plan.Columns, columnOf), query.plan.Warnings
+	}
+	return explanation, nil
+}
+
+func stageOf(stage piece.Stage) *api.Stage {
+	return &api.Stage{Id: stage.ID.String(), Title: stage.Title, Reduce: stage.Reduce, Single: stage.Single, Sides: each(stage.Sides, sideOf)}
+}
+
+func sideOf(side piece.Side) *api.Side {
+	out := &api.Side{Map: side.Map, Combine: side.Combine, Input: &api.Side_Stage{Stage: side.From.String()}}
+	if side.Scan != nil {
+		out.Input = &api.Side_Table{Table: side.Scan.Table}
+	}
+	for _, term := range side.Key {
+		if term.Descending {
+			term.Expr += " DESC"
+		}
+		out.Key = append(out.Key, term.Expr)
+	}
+	return out
+}

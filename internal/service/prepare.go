@@ -1,0 +1,144 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/driver"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/plan"
+	"braid/internal/plan/syntax"
+)
+
+const (
+	// The rest of a burst queues before its time limit begins.
+	plansAtOnce = 3
+	// Planning takes milliseconds, unless constants are made to be costly.
+	planLimit = time.Minute
+	// The columns of an unfinished job come from planning it, and so the jobs that
+	// it reads. Beyond this many, a query is checked only when it starts.
+	maxForesight = 16
+)
+
+// A prepared query has been checked against its tables.
+type prepared struct {
+	names  []string
+	tables []ledger.Table
+	inputs map[string]ledger.JobID // the names that are jobs
+	// plan is nil if the columns of some table are not known yet.
+	plan *plan.Plan
+}
+
+// A preparer checks one query. Each job that it plans ahead uses up foresight.
+type preparer struct {
+	*Service
+	from      *ledger.Ledger
+	foresight int
+}
+
+func (s *Service) prepare(ctx context.Context, spec ledger.Spec) (prepared, error) {
+	if len(spec.SQL) > maxSQL {
+		return prepared{}, invalid("the SQL has %d bytes, and the limit is %d; load long lists as a table", len(spec.SQL), maxSQL)
+	}
+	query, err := (&preparer{s, s.Ledger.Local(), maxForesight}).prepare(ctx, spec)
+	if isRefusal(err) && len(query.tables) > 0 { // a column may be newer than the nearest voter
+		return (&preparer{s, s.Ledger, maxForesight}).prepare(ctx, spec)
+	}
+	return query, err
+}
+
+func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepared, err error) {
+	err = p.inTurn(ctx, func(ctx context.Context) (err error) {
+		query.names, err = plan.Tables(ctx, p.Pool, spec.SQL)
+		return err
+	})
+	if err != nil {
+		return query, err
+	}
+	query.inputs = map[string]ledger.JobID{}
+	for _, name := range query.names {
+		table, j, err := p.resolve(ctx, name, spec.Inputs[name])
+		if err == nil && j.ID != "" {
+			query.inputs[name] = j.ID
+			table, err = p.foresee(ctx, name, j)
+		}
+		if err != nil {
+			return query, err
+		}
+		query.tables = append(query.tables, table)
+	}
+	if slices.ContainsFunc(query.tables, func(t ledger.Table) bool { return len(t.Columns) == 0 }) {
+		return query, nil
+	}
+	return query, p.inTurn(ctx, func(ctx context.Context) (err error) {
+		query.plan, err = plan.Make(ctx, p.Pool, driver.Query(spec, query.tables))
+		return err
+	})
+}
+
+// resolve finds what a name in a query means: the job that was given for it, or
+// else a table, or else the newest job of that name.
+func (p *preparer) resolve(ctx context.Context, name string, given ledger.JobID) (table ledger.Table, j ledger.Job, err error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if given == "" {
+		table, err = p.from.Table(ctx, name)
+		if err == nil && len(table.Columns) == 0 && !needsSeals(table) {
+			err = &plan.Refusal{Reason: fmt.Sprintf("table %s is declared, but no site has loaded it", name)}
+		}
+		if !errors.Is(err, ledger.ErrNotFound) {
+			return table, j, err
+		}
+	}
+	j, err = p.findWhere(ctx, cmp.Or(string(given), name), func(other string) bool { return syntax.Fold(other) == name })
+	if errors.Is(err, ledger.ErrNotFound) {
+		err = &plan.Refusal{Reason: fmt.Sprintf("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", name)}
+	}
+	return table, j, err
+}
+
+// foresee gives a job's output as a table: as it is, or with the columns that it will have.
+func (p *preparer) foresee(ctx context.Context, name string, j ledger.Job) (ledger.Table, error) {
+	table := ledger.Table{Name: name}
+	switch j.Life(j.Attempt) {
+	case ledger.Kept:
+		ctx, cancel := patiently(ctx)
+		defer cancel()
+		return p.from.OutputTable(ctx, name, j, nil)
+	case ledger.Dead:
+		return table, &plan.Refusal{Reason: fmt.Sprintf("%s is job %s, which has no output (%s); run it again first", name, j.ID, cmp.Or(j.Output.Dropped, string(j.State)))}
+	}
+	if p.foresight--; p.foresight < 0 {
+		return table, nil
+	}
+	earlier, err := p.prepare(ctx, j.Spec)
+	if isRefusal(err) {
+		return table, nil // its own driver will judge it
+	} else if earlier.plan != nil {
+		table.Columns = ledger.AsStored(earlier.plan.Columns)
+	}
+	return table, err
+}
+
+// inTurn runs one step of planning. A query that exhausts the planner is
+// refused, or its client would go on to exhaust every node's.
+func (s *Service) inTurn(ctx context.Context, step func(context.Context) error) error {
+	select {
+	case s.planning <- struct{}{}:
+		defer func() { <-s.planning }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	limited, cancel := context.WithTimeout(ctx, planLimit)
+	defer cancel()
+	err := step(limited)
+	if err != nil && ctx.Err() == nil && (limited.Err() != nil || kernel.ClassOf(err) == kernel.Memory) {
+		return &plan.Refusal{Reason: fmt.Sprintf("the query is too costly to plan (%v); simplify it", err)}
+	}
+	return err
+}

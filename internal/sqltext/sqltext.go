@@ -1,0 +1,149 @@
+// Package sqltext finds statements and parameters in SQL without parsing it.
+//
+// It knows only where strings, quoted names and comments begin and end. Nothing
+// rests on it for safety: whatever it makes is then parsed and checked as a job.
+package sqltext
+
+import (
+	"iter"
+	"regexp"
+	"strings"
+)
+
+type kind int
+
+const (
+	other kind = iota
+	blank      // space or a comment
+	semicolon
+	parameter
+	unclosed // a string, name or comment that runs to the end
+)
+
+var (
+	space     = regexp.MustCompile(`^(\s+|--[^\n\r]*)`)
+	quoted    = regexp.MustCompile(`^(?s:[eE]'(''|\\.|[^'\\])*'|'[^']*'|"[^"]*")`) // a doubled quote reads as two strings
+	opening   = regexp.MustCompile(`^([eE]?'|")`)
+	dollarTag = regexp.MustCompile(`^\$([\pL_][\pL\pN_]*)?\$`)
+	named     = regexp.MustCompile(`^\$[\pL\pN_]+`)
+	word      = regexp.MustCompile(`^[\pL_][\pL\pN_$]*`)
+	comments  = regexp.MustCompile(`/\*|\*/`)
+)
+
+// first gives the kind and the length of the text's first token.
+func first(text string) (kind, int) {
+	length := func(r *regexp.Regexp) int { return len(r.FindString(text)) }
+	switch {
+	case text[0] == ';':
+		return semicolon, 1
+	case strings.HasPrefix(text, "/*"):
+		return blockComment(text)
+	case length(space) > 0:
+		return blank, length(space)
+	case length(quoted) > 0:
+		return other, length(quoted)
+	case length(opening) > 0:
+		return unclosed, len(text)
+	case length(dollarTag) > 0:
+		tag := dollarTag.FindString(text)
+		if body, _, closed := strings.Cut(text[len(tag):], tag); closed {
+			return other, len(body) + 2*len(tag)
+		}
+		return unclosed, len(text)
+	case length(named) > 0:
+		return parameter, length(named)
+	}
+	return other, max(1, length(word))
+}
+
+func blockComment(text string) (kind, int) {
+	for depth, end := 0, 0; ; {
+		mark := comments.FindStringIndex(text[end:])
+		if mark == nil {
+			return unclosed, len(text)
+		}
+		if end += mark[1]; text[end-1] == '*' {
+			depth++
+		} else if depth--; depth == 0 {
+			return blank, end
+		}
+	}
+}
+
+func tokens(sql string) iter.Seq2[kind, string] {
+	return func(yield func(kind, string) bool) {
+		for rest := sql; rest != ""; {
+			k, n := first(rest)
+			if !yield(k, rest[:n]) {
+				return
+			}
+			rest = rest[n:]
+		}
+	}
+}
+
+// Split cuts SQL at its semicolons. Rest is what follows the last one. No
+// statement is blank, and neither is rest unless it is empty.
+func Split(sql string) (statements []string, rest string) {
+	start, end, filled := 0, 0, false
+	for k, token := range tokens(sql) {
+		if k == semicolon {
+			if filled {
+				statements = append(statements, strings.TrimSpace(sql[start:end]))
+			}
+			start, filled = end+1, false
+		} else if k != blank {
+			filled = true
+		}
+		end += len(token)
+	}
+	if filled {
+		rest = sql[start:]
+	}
+	return statements, rest
+}
+
+// OneLine is the same SQL without comments, and with single spaces between its tokens.
+func OneLine(sql string) string {
+	var line strings.Builder
+	gap := ""
+	for k, token := range tokens(sql) {
+		if k != blank {
+			line.WriteString(gap + token)
+			gap = ""
+		} else if line.Len() > 0 {
+			gap = " "
+		}
+	}
+	return line.String()
+}
+
+// Bind replaces each $name or $1 with the SQL that literal gives for "name" or "1".
+func Bind(sql string, literal func(name string) (string, error)) (string, error) {
+	var bound strings.Builder
+	for k, token := range tokens(sql) {
+		if k == parameter {
+			value, err := literal(token[1:])
+			if err != nil {
+				return "", err
+			}
+			token = "(" + value + ")" // so that it joins no neighbour, as -1 would after a minus
+		}
+		bound.WriteString(token)
+	}
+	return bound.String(), nil
+}
+
+// Quote is a string literal.
+func Quote(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
+
+var number = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
+
+// Guess is the literal for a value of no stated type: a number if it is written
+// as one, and otherwise text, which DuckDB takes for a date where one is needed.
+func Guess(value string) string {
+	if number.MatchString(value) {
+		return value
+	}
+	return Quote(value)
+}
