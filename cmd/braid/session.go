@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -19,9 +20,9 @@ import (
 // A session is what every verb that talks to a cluster has.
 type session struct {
 	*client.Client
-	profile client.Profile
+	profile     client.Profile
 	profilePath string
-	json    bool
+	json        bool
 }
 
 // withSession gives a verb the client's flags, and runs it with a session.

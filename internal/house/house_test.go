@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"mesh", "client"},
 	{"order", "place", "sample"},
 	{"pki", "api"},
-	{"piece", "crash"},
+	{"piece", "crash", "sqltext"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

@@ -73,6 +73,9 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 			writing.Go(func() error {
 				slog.Info("dropping an output", "job", j.ID, "why", reason)
 				_, err := t.Ledger.DropOutput(ctx, j.ID, reason)
+				if errors.Is(err, ledger.ErrInvalid) {
+					return nil // a job still reads it
+				}
 				return err
 			})
 		} else if policy.forgets(j, now) {

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -105,21 +106,22 @@ func (t *txn) beginReading(r *Reading) error {
 	return err
 }
 
-// refuseIfRead says which running job still needs an output.
+// refuseIfRead says which job still needs an output. One that has not pinned it
+// yet may be missed, and then fails with the reason.
 func (t *txn) refuseIfRead(output Job) error {
 	key := readPrefix + string(output.ID)
 	kvs, err := t.peek(key)
 	if err != nil {
 		return err
 	}
-	if t.guard(key, kvs[0].GetModRevision()); kvs[0] == nil {
-		return nil
+	if t.guard(key, kvs[0].GetModRevision()); kvs[0] == nil && output.Name == "" {
+		return nil // as after every interactive query
 	}
 	t.delete(key)
 	open, err := t.jobs(openPrefix)
 	for _, j := range open {
-		if slices.ContainsFunc(j.Pin, func(p Pin) bool { return p.Reading != nil && p.Reading.Attempt == output.Attempt }) {
-			return fmt.Errorf("%w: job %s is reading the output of job %s; drop it once that has ended", ErrInvalid, j.ID, output.ID)
+		if slices.Contains(slices.Collect(maps.Values(j.Inputs)), output.ID) {
+			return fmt.Errorf("%w: job %s reads the output of job %s; drop it once that has ended", ErrInvalid, j.ID, output.ID)
 		}
 	}
 	return err

@@ -27,6 +27,7 @@ type callerKey struct{}
 
 func (m *Mesh) startHTTP() {
 	m.nodeRoutes, m.publicRoutes, m.users = http.NewServeMux(), http.NewServeMux(), m.newListener()
+	m.postgres = m.newListener()
 	m.publicRoutes.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	m.serveHTTP(m.Listen(httpService), m.nodeRoutes)
 	m.serveHTTP(m.users, m.publicRoutes)

@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"net"
 	"strings"
 	"time"
@@ -68,7 +70,16 @@ func (m *Mesh) acceptAll() {
 func (m *Mesh) admit(s *socket) {
 	ctx, cancel := context.WithTimeout(m.ctx, handshakeLimit)
 	defer cancel()
-	secure := tls.Server(s, &tls.Config{
+	peeked, first, err := peek(s)
+	if err != nil {
+		s.Close()
+		return
+	}
+	if first == 0 { // Postgres begins with a small length, and TLS never with a zero
+		m.postgres.offer(peeked)
+		return
+	}
+	secure := tls.Server(peeked, &tls.Config{
 		GetConfigForClient:     func(hello *tls.ClientHelloInfo) (*tls.Config, error) { return m.answerHello(s, hello), nil },
 		SessionTicketsDisabled: true,
 	})
@@ -91,6 +102,26 @@ func (m *Mesh) admit(s *socket) {
 	} else {
 		c.Close()
 	}
+}
+
+// Postgres gives the connections that begin as a Postgres client's do. They have
+// no TLS yet, and the caller must check their credentials.
+func (m *Mesh) Postgres() net.Listener { return m.postgres }
+
+// A peekedSocket gives again the byte that was read from it.
+type peekedSocket struct {
+	*socket
+	all io.Reader
+}
+
+func (p peekedSocket) Read(b []byte) (int, error) { return p.all.Read(b) }
+
+func peek(s *socket) (_ net.Conn, first byte, err error) {
+	silent := time.AfterFunc(handshakeLimit, func() { s.Close() })
+	defer silent.Stop()
+	head := make([]byte, 1)
+	_, err = io.ReadFull(s, head)
+	return peekedSocket{s, io.MultiReader(bytes.NewReader(head), s)}, head[0], err
 }
 
 // A listener is one service's share of the port.

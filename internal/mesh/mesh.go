@@ -72,7 +72,7 @@ type Mesh struct {
 
 	nodeRoutes, publicRoutes *http.ServeMux
 	client                   *http.Client
-	users                    *listener
+	users, postgres          *listener
 
 	mu       sync.Mutex
 	services map[string]*listener

@@ -21,6 +21,7 @@ import (
 	"braid/internal/ledger/voter"
 	"braid/internal/membership"
 	"braid/internal/mesh"
+	"braid/internal/pgwire"
 	"braid/internal/service"
 	"braid/internal/site"
 	"braid/internal/store"
@@ -73,11 +74,12 @@ func Run(ctx context.Context, c Config) error {
 	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
 	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
 	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, BackUp: seat.Backup, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
+	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}
 
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return desk.Run(ctx) })
-	together(ctx, files.Scrub, worker.Run, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run, keeper.Run, desk.Lead) })
+	together(ctx, files.Scrub, worker.Run, postgres.Serve, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run, keeper.Run, desk.Lead) })
 	return running.Wait()
 }
 
