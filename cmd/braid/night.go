@@ -144,7 +144,7 @@ func refuseCircles(entries []*entry, path []string, clear map[*entry]bool) error
 func (n *night) run(ctx context.Context, e *entry, wait bool) {
 	job, err := n.start(ctx, e)
 	if err == nil && wait {
-		if job, err = n.follow(ctx, e); err == nil {
+		if job, err = n.await(ctx, e); err == nil {
 			e.err = outcome(job)
 		}
 	}
@@ -182,8 +182,8 @@ func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
 	return job, err
 }
 
-// follow waits for a job, and shows its progress whenever the display has room.
-func (n *night) follow(ctx context.Context, e *entry) (*api.Job, error) {
+// await waits for a job, and shows its progress whenever the display has room.
+func (n *night) await(ctx context.Context, e *entry) (*api.Job, error) {
 	var showing sync.WaitGroup
 	defer showing.Wait()
 	open, stop := context.WithCancel(ctx)
@@ -201,7 +201,7 @@ func (n *night) watch(ctx context.Context, e *entry) {
 	case n.shown <- struct{}{}:
 		defer func() { <-n.shown }()
 	}
-	_, _ = n.Wait(ctx, e.id, func(status *api.JobStatus) { // follow reports any error
+	_, _ = n.Wait(ctx, e.id, func(status *api.JobStatus) { // await reports any error
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		n.lines[e] = "  " + headline(status) + "\n"

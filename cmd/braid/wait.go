@@ -38,9 +38,7 @@ and 5 if --timeout came first.`,
 
 // waitFor follows a job, and reports its end.
 func (s *session) waitFor(ctx context.Context, ref string) error {
-	show, clear := liveProgress()
-	job, err := s.Wait(ctx, ref, show)
-	clear()
+	job, err := s.follow(ctx, ref)
 	if err != nil {
 		return err
 	}
@@ -48,6 +46,13 @@ func (s *session) waitFor(ctx context.Context, ref string) error {
 		err = s.say(job, "%s\nnext: `braid get %s`", headline(&api.JobStatus{Job: job}), job.Id)
 	}
 	return errors.Join(err, outcome(job))
+}
+
+// follow waits for a job's end, with live progress on a terminal.
+func (s *session) follow(ctx context.Context, ref string) (*api.Job, error) {
+	show, clear := liveProgress()
+	defer clear()
+	return s.Wait(ctx, ref, show)
 }
 
 // liveProgress gives what shows a job's progress, or nil if there is no terminal.

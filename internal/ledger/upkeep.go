@@ -13,6 +13,7 @@ import (
 
 // AddCopies records that sites hold parts of a finished job's output, synced. A
 // manifest only ever gains holders, so a reader with an older one is not misled.
+// The older one stays, since a job that reads the output may have pinned it.
 func (l *Ledger) AddCopies(ctx context.Context, id JobID, copies map[piece.Hash][]piece.Site) error {
 	for amended := false; !amended; {
 		read, err := l.Job(ctx, id)
