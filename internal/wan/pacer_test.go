@@ -67,7 +67,7 @@ func (m *model) step(s *modelSender) {
 	s.backlog = min(s.backlog+s.offers*modelStep.Seconds(), s.offers)
 	for {
 		weight := s.batchWeight()
-		resting := s.backlog < float64(weight) && !s.probing(m.now)
+		resting := s.backlog < float64(weight) && !s.wantsFiller(m.now)
 		if s.path.setResting(m.now, resting); resting || s.wait(m.now) > 0 {
 			return
 		}
@@ -124,7 +124,7 @@ func TestAProbeMeasuresAnIdleLinkAndStops(t *testing.T) {
 	eachModel(t, 5, func(t *testing.T, m *model, rtt time.Duration) {
 		s := m.senders[0]
 		s.offers = 0
-		for _, factor := range []float64{1, 0.25, 4} {
+		for _, factor := range []float64{1, 1, 0.25, 4} {
 			m.rate *= factor
 			before := s.arrived
 			s.probe(m.now)

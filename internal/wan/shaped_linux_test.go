@@ -221,16 +221,22 @@ func BenchmarkLinkDrift(b *testing.B) {
 	})
 }
 
-// BenchmarkLinkProbe measures a link that nothing has used. Cost is in seconds of its rate.
+// BenchmarkLinkProbe measures a new link, again twice, at a quarter of its rate,
+// and restored. Cost is in seconds of its rate.
 func BenchmarkLinkProbe(b *testing.B) {
 	eachShape(b, shapes, func(b *bench) {
 		b.trace()
-		b.a.Probe("b")
-		b.ReportMetric(b.until(func(s LinkStats) bool { return s.Rate > 0 }), "probe-s")
-		time.Sleep(2 * time.Second)
-		stats := b.a.Stats()["b"]
-		b.ReportMetric(100*stats.Rate/b.mbps/bytesPerMbit, "estimate%")
-		b.ReportMetric(float64(stats.Delivered)/b.mbps/bytesPerMbit, "cost-s")
+		for i, factor := range []float64{1, 1, 1, 0.25, 1} {
+			rate, before := b.mbps*factor*bytesPerMbit, b.a.Stats()["b"]
+			must(b, b.net.SetRate(network.Link{From: "a", To: "b"}, b.mbps*factor))
+			b.a.Probe("b")
+			took := b.until(func(s LinkStats) bool { return s.Rate > 0 && s.Age < time.Second })
+			time.Sleep(4 * time.Second)
+			after := b.a.Stats()["b"]
+			b.ReportMetric(took, fmt.Sprint(i, "-s"))
+			b.ReportMetric(100*after.Rate/rate, fmt.Sprint(i, "-estimate%"))
+			b.ReportMetric(float64(after.Delivered-before.Delivered)/rate, fmt.Sprint(i, "-cost"))
+		}
 	})
 }
 
