@@ -66,6 +66,11 @@ token bucket passes a short burst at infinite speed; not built. At `1e0c8bc`:
 | estimate, % of the wire rate | 101 | 95 | 98 | 102 | 96 | 96 | 102 |
 | cost, in seconds of the link | 0.6 | 1.3 | 0.7 | 0.3 | 1.1 | 2.5 | 0.6 |
 
+Probing a known link again costs 0.1 to 0.4 s of it. I had guessed a whole second, and built a cheaper way: one short train at 1.8
+times the old rate (the commit "Try probing a known link with one short train"). It saved up to two thirds on some links and nothing on
+others, and on unchanged links its estimates ran from 74 to 102%, against 92 to 106%. Placement would act on such errors, so it was
+taken out. Idle links are instead probed less often the faster they are: every 5 to 20 s.
+
 ## Limits
 
 - The trip is over twice idle where the round trip is short and the link slow (4 Mbps at 30 ms), since two packets each way

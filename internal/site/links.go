@@ -10,11 +10,14 @@ import (
 	"braid/internal/wan"
 )
 
-const (
-	measureEvery = 250 * time.Millisecond
-	// staleAfter is the age at which a link's rate is worth a probe.
-	staleAfter = 6 * time.Second
-)
+const measureEvery = 250 * time.Millisecond
+
+// staleAfter is the age at which a link's rate is worth a probe. One costs about
+// a third of a second of the link, and a fast link that is idle had room already,
+// so fast links wait longer.
+func staleAfter(rate float64) time.Duration {
+	return 5*time.Second + time.Duration(min(15, rate/200_000)*float64(time.Second))
+}
 
 // links are those that the lead has given this node to carry.
 type links struct {
@@ -41,7 +44,7 @@ func (k *links) obey(d lead.Directive) {
 	}
 	stats := k.carrier.Stats()
 	for to := range k.told {
-		if s := stats[to]; s.Rate == 0 || s.Age > staleAfter {
+		if s := stats[to]; s.Rate == 0 || s.Age > staleAfter(s.Rate) {
 			k.carrier.Probe(to)
 		}
 	}

@@ -171,7 +171,7 @@ func (l *link) step() time.Duration {
 // pump sends what the pacer allows. A ping goes just ahead of a batch where it
 // can, so that it meets the queue at its shortest.
 func (l *link) pump(now stamp) time.Duration {
-	for !l.queue.empty() || l.pacer.wantsFiller(now) {
+	for !l.queue.empty() || l.pacer.probing(now) {
 		tick, weight := l.pacer.tick(), l.pacer.batchWeight()
 		l.pacer.path.setResting(now, false)
 		wait := l.pacer.wait(now)
@@ -187,7 +187,7 @@ func (l *link) pump(now stamp) time.Duration {
 		}
 		l.ping(now, tick)
 		b := l.queue.next(now, weight)
-		if l.pacer.wantsFiller(now) && l.queue.empty() {
+		if l.pacer.probing(now) && l.queue.empty() {
 			b.Filler = max(0, weight-b.weight())
 		}
 		l.session.send(lane, b, now)

@@ -53,7 +53,6 @@ type pacer struct {
 
 	probeWanted bool
 	probeFrom   stamp
-	train       time.Duration
 
 	credit   float64 // bytes that may go now
 	creditAt stamp
@@ -76,23 +75,11 @@ func (p *pacer) seed(now stamp, rate float64, age time.Duration) {
 	}
 }
 
-// probe asks for filler until the rate is measured. A known rate has most likely
-// not risen, and then one short train at nearly twice that rate makes the queue.
 func (p *pacer) probe(now stamp) {
-	if p.probing(now) {
-		return
+	if !p.probing(now) {
+		p.probeWanted, p.probeFrom = true, now
+		p.dryFor = max(p.dryFor, 2*p.lag())
 	}
-	p.probeWanted, p.probeFrom, p.train = true, now, 0
-	if p.known {
-		p.train, p.dryFor = p.sampleLength()+p.tick()*3/4, 4*p.lag()
-		p.pace = p.rate * p.gain(now)
-	}
-}
-
-// wantsFiller pauses after a train, until its result must be in.
-func (p *pacer) wantsFiller(now stamp) bool {
-	since := now - p.probeFrom
-	return p.probing(now) && (p.train == 0 || since < p.train || since > 2*p.train+p.lag())
 }
 
 // probing gives up when even the fastest link would have been filled.
@@ -105,7 +92,7 @@ func (p *pacer) hear(now stamp, r report) {
 	if !p.path.hear(now, r) {
 		return
 	}
-	s, ok := p.path.sample(p.sampleLength())
+	s, ok := p.path.sample(max(p.roundTrip()/3, p.tick()*3/2, 3*p.target()))
 	if !ok {
 		return
 	}
@@ -204,8 +191,6 @@ func (p *pacer) tick() time.Duration {
 	}
 	return min(tick, 150*time.Millisecond)
 }
-
-func (p *pacer) sampleLength() time.Duration { return max(p.roundTrip()/3, p.tick()*3/2, 3*p.target()) }
 
 // echoTime is the round trip without this link's own queue, but with that of the way back.
 func (p *pacer) echoTime() time.Duration { return max(p.roundTrip(), p.path.lastTrip-p.path.queue) }

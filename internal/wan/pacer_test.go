@@ -67,7 +67,7 @@ func (m *model) step(s *modelSender) {
 	s.backlog = min(s.backlog+s.offers*modelStep.Seconds(), s.offers)
 	for {
 		weight := s.batchWeight()
-		resting := s.backlog < float64(weight) && !s.wantsFiller(m.now)
+		resting := s.backlog < float64(weight) && !s.probing(m.now)
 		if s.path.setResting(m.now, resting); resting || s.wait(m.now) > 0 {
 			return
 		}
