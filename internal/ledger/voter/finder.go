@@ -82,7 +82,17 @@ func (f *finder) run() {
 
 func good(a answer) bool { return a.Phase == Serving && a.Led }
 
-// look asks as few nodes as it can, and stays with its choice among equals.
+// using is the member that the node has chosen, if any. Asking makes it choose one.
+func (f *finder) using() piece.Node {
+	f.start.Do(func() { f.spawn(f.run) })
+	f.choice.Lock()
+	defer f.choice.Unlock()
+	return f.node
+}
+
+// look asks as few nodes as it can, and stays with its choice among equals. Only
+// the lead searches other sites, and the rest try what it has found: else each
+// election would have every node shake hands with every site.
 func (f *finder) look() piece.Node {
 	roll, _ := f.known()
 	var circles [4][]piece.Node // the nearest first
@@ -90,8 +100,13 @@ func (f *finder) look() piece.Node {
 		i := 2*rank(n.Site() == f.mesh.Self().Site()) + rank(n == f.node)
 		circles[i] = append(circles[i], n)
 	}
+	lead, _ := f.mesh.Lead(f.mesh.Self().Site())
+	if lead != f.mesh.Self() {
+		circles[3] = nil
+	}
 	var fallback piece.Node
-	for i, nodes := range circles {
+	for i := range circles {
+		nodes := circles[i]
 		timeout := greetTimeout
 		if i < 2 {
 			timeout = homeTimeout
@@ -102,6 +117,9 @@ func (f *finder) look() piece.Node {
 		time.AfterFunc(timeout, cancel)
 		if now, _ := f.known(); now.edition() > roll.edition() {
 			return f.look()
+		}
+		if found := answers[lead].Uses; found != "" && lead != f.mesh.Self() {
+			circles[3] = []piece.Node{found}
 		}
 		for _, node := range nodes {
 			if good(answers[node]) {

@@ -160,6 +160,8 @@ type answer struct {
 	Led   bool   `cbor:",omitempty"` // it has had a leader lately
 	Mark  uint64 `cbor:",omitempty"` // the highest that it has heard from the caller
 	Roll  *Roll  `cbor:",omitempty"` // if newer than the caller's
+	// Uses is the member that a lead has chosen, for the nodes of its site.
+	Uses piece.Node `cbor:",omitempty"`
 }
 
 // phaseOf is the phase of a seat, by the answer of its node.
@@ -184,6 +186,9 @@ func (v *Voter) answer(ctx context.Context, g *greeting) (*answer, error) {
 	}
 	if roll.edition() > g.Edition {
 		a.Roll = &roll
+	}
+	if lead, _ := v.mesh.Lead(g.from.Site()); lead == v.mesh.Self() {
+		a.Uses = v.finder.using()
 	}
 	return &a, nil
 }
