@@ -73,9 +73,10 @@ func StartShaped(t testing.TB, sites []scenario.Site, mbps, rttMs float64) *Clus
 // StartWith fills in the program and the logs, and starts the cluster.
 func StartWith(t testing.TB, config cluster.Config) *Cluster {
 	t.Helper()
-	config.Program, config.Logs, config.Env = Program(t), t.ArtifactDir(), slices.Concat(Env, config.Env)
 	c := &Cluster{t: t}
-	var err error
+	logs, err := os.MkdirTemp(t.ArtifactDir(), "logs-")
+	c.Must(err)
+	config.Program, config.Logs, config.Env = Program(t), logs, slices.Concat(Env, config.Env)
 	c.Cluster, err = cluster.Start(t.Context(), config)
 	if errors.Is(err, network.ErrNotPermitted) {
 		t.Skip(err)
