@@ -68,7 +68,7 @@ func decode(data []byte, rows int, coding Coding, wanted []bool, b *Block) error
 		wanted = append(wanted[:len(wanted):len(wanted)], make([]bool, lanes-len(wanted))...)
 	}
 	if coding == Tight {
-		readTight(c, b, wanted)
+		readTight(c, b)
 	} else {
 		readQuick(c, b, wanted)
 	}

@@ -1,31 +1,69 @@
 package lane
 
 import (
+	"slices"
 	"sync"
-
-	"github.com/klauspost/compress/zstd"
 )
 
-var (
-	squeezer = sync.OnceValue(func() *zstd.Encoder {
-		e, _ := zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithEncoderCRC(false), zstd.WithLowerEncoderMem(true),
-			zstd.WithWindowSize(1<<20), zstd.WithAllLitEntropyCompression(true))
-		return e // it fails only on a bad option
-	})
-	expander = sync.OnceValue(func() *zstd.Decoder {
-		d, _ := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxBytes))
-		return d
-	})
-)
+// Tight coding turns every lane into series of integers: floats as decimals,
+// strings as places in a list or as the digits of a pattern. Each series is
+// guessed from the rows and series before it, and what is left over is entropy
+// coded. Every choice is made by trying it on a sample of the block.
 
-func appendTight(out []byte, b *Block) []byte {
-	return squeezer().EncodeAll(appendQuick(nil, b), out)
+// A tight is the state of coding or decoding one block.
+type tight struct {
+	entropyCoder
+	out     []byte
+	in      *cursor
+	numbers []uint64
 }
 
-func readTight(c *cursor, b *Block, wanted []bool) {
-	var err error
-	if c.rest, err = expander().DecodeAll(c.rest, nil); err != nil {
-		c.fail()
+var tights = sync.Pool{New: func() any { return new(tight) }}
+
+// room lends a buffer until the next call.
+func (t *tight) room(n int) []uint64 {
+	t.numbers = slices.Grow(t.numbers[:0], n)
+	return t.numbers[:n]
+}
+
+func (t *tight) release() {
+	t.out, t.in = nil, nil
+	tights.Put(t)
+}
+
+func appendTight(out []byte, b *Block) []byte {
+	t := tights.Get().(*tight)
+	defer t.release()
+	t.out = out
+	m := t.alone(b.Rows)
+	for i := range b.Lanes {
+		switch l := &b.Lanes[i]; l.Kind {
+		case Bytes:
+			m.putStrings(l)
+		case Float:
+			m.putFloats(l.Ints)
+		default:
+			m.putInts(l.Ints)
+		}
 	}
-	readQuick(c, b, wanted)
+	return t.out
+}
+
+func readTight(c *cursor, b *Block) {
+	t := tights.Get().(*tight)
+	defer t.release()
+	t.in = c
+	m := t.alone(b.Rows)
+	for i := 0; i < len(b.Lanes) && !c.bad; i++ {
+		switch l := &b.Lanes[i]; l.Kind {
+		case Bytes:
+			m.getStrings(l)
+		case Float:
+			l.Ints = m.getFloats()
+		case Flag:
+			l.Ints = m.getInts()
+		default:
+			l.Ints = m.getAll()
+		}
+	}
 }
