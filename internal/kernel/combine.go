@@ -38,11 +38,11 @@ func (e *engine) combineSide(side *piece.Side, blocks []lane.Extent, out *pieceW
 		rows = "(" + shaped(side.Columns, side.Combine) + ")"
 	}
 	out.pending = withoutKeys(k.block)
-	err = s.stream(fmt.Sprintf("SELECT *, %s FROM %s ORDER BY %d", k.key, rows, len(k.types)), k.types, k.block, func() error {
-		defer k.block.Reset()
-		return out.add(k.block)
-	})
-	if err != nil {
+	sorted := &sorter{rows: k.block, path: out.files[0].Path + ".runs"}
+	if err := s.stream(fmt.Sprintf("SELECT *, %s FROM %s", k.key, rows), k.types, k.block, sorted.spillIfFull); err != nil {
+		return err
+	}
+	if err := sorted.finish(out.add); err != nil {
 		return err
 	}
 	return out.flush()

@@ -1,7 +1,6 @@
 package kernel
 
 import (
-	"encoding/binary"
 	"math/bits"
 
 	"braid/internal/kernel/lane"
@@ -48,23 +47,13 @@ type finder struct {
 func newFinder(bounds piece.Bounds) *finder {
 	f := &finder{bounds: bounds, dealt: make([][]int32, len(bounds)+1)}
 	for _, bound := range bounds {
-		f.prefixes = append(f.prefixes, prefix(bound))
+		f.prefixes = append(f.prefixes, lane.Prefix(bound))
 	}
 	return f
 }
 
-// prefix is a key's first eight bytes, as a number in the same order.
-func prefix(key []byte) uint64 {
-	if len(key) >= 8 {
-		return binary.BigEndian.Uint64(key)
-	}
-	var padded [8]byte
-	copy(padded[:], key)
-	return binary.BigEndian.Uint64(padded[:])
-}
-
 func (f *finder) group(key []byte) int {
-	p, lo := prefix(key), 0
+	p, lo := lane.Prefix(key), 0
 	for n := len(f.prefixes); n > 0; n /= 2 { // without branches, which would be mispredicted
 		_, below := bits.Sub64(f.prefixes[lo+n/2], p, 0)
 		lo += (n - n/2) & -int(below)

@@ -1,0 +1,169 @@
+package lane
+
+import (
+	"encoding/binary"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// maxTieLanes bounds the lanes that part rows of one key. Each saves less than the last.
+	maxTieLanes = 3
+	radixBits   = 11
+	// fewRows are sorted by insertion.
+	fewRows = 32
+)
+
+// An item is a row, and eight bytes of what it is sorted by.
+type item struct {
+	word uint64
+	row  int32
+}
+
+// A Sorter orders rows. It keeps its buffers for the next block.
+type Sorter struct {
+	items, spare []item
+	order        []int32
+	keys         *Lane
+	ties         []*Lane
+}
+
+// Sort lists the block's rows in the order of their keys, which are its last
+// lane. Rows of one key are ordered by some other lanes, which makes them
+// cheaper to code. The list is good until the next call.
+func (s *Sorter) Sort(b *Block) []int32 {
+	s.items, s.spare = slices.Grow(s.items[:0], b.Rows)[:b.Rows], slices.Grow(s.spare[:0], b.Rows)[:b.Rows]
+	for i := range s.items {
+		s.items[i].row = int32(i)
+	}
+	s.keys, s.ties = &b.Lanes[len(b.Lanes)-1], s.ties[:0]
+	for i := range b.Lanes[:len(b.Lanes)-1] {
+		if l := &b.Lanes[i]; len(l.Ints)+len(l.Ends) > 0 {
+			s.ties = append(s.ties, l)
+		}
+	}
+	s.byKey(s.items, 0)
+	s.order = s.order[:0]
+	for _, it := range s.items {
+		s.order = append(s.order, it.row)
+	}
+	return s.order
+}
+
+// Prefix is a string's first eight bytes, as a number in the same order.
+func Prefix(s []byte) uint64 {
+	if len(s) >= 8 {
+		return binary.BigEndian.Uint64(s)
+	}
+	var word uint64
+	for i, b := range s {
+		word |= uint64(b) << (56 - 8*i)
+	}
+	return word
+}
+
+// byKey sorts rows whose keys agree before the offset. No key is the start of
+// another, so the zeros after a key's end decide nothing.
+func (s *Sorter) byKey(items []item, offset int) {
+	for ; len(items) > 1; offset += 8 {
+		var longest int
+		var differing uint64
+		for i := range items {
+			key := s.keys.At(int(items[i].row))
+			items[i].word, longest = Prefix(key[min(offset, len(key)):]), max(longest, len(key))
+			differing |= items[i].word ^ items[0].word
+		}
+		more := longest > offset+8
+		if differing == 0 && more {
+			continue
+		}
+		s.byWord(items)
+		eachRun(items, func(run []item) {
+			if more {
+				s.byKey(run, offset+8)
+			} else {
+				s.byTies(run, s.ties, maxTieLanes)
+			}
+		})
+		return
+	}
+}
+
+func (s *Sorter) byTies(items []item, lanes []*Lane, most int) {
+	for ; len(lanes) > 0 && most > 0; lanes = lanes[1:] {
+		l, differing := lanes[0], uint64(0)
+		for i := range items {
+			if row := int(items[i].row); l.Kind == Bytes {
+				items[i].word = Prefix(l.At(row))
+			} else {
+				items[i].word = uint64(l.Ints[row]) + topBit
+			}
+			differing |= items[i].word ^ items[0].word
+		}
+		if differing != 0 {
+			s.byWord(items)
+			eachRun(items, func(run []item) { s.byTies(run, lanes[1:], most-1) })
+			return
+		}
+	}
+}
+
+// eachRun calls each for the runs of two or more equal words.
+func eachRun(items []item, each func([]item)) {
+	for lo, hi := 0, 1; lo < len(items); lo, hi = hi, hi+1 {
+		for hi < len(items) && items[hi].word == items[lo].word {
+			hi++
+		}
+		if hi-lo > 1 {
+			each(items[lo:hi])
+		}
+	}
+}
+
+// byWord is a stable radix sort, from the highest bit that differs.
+func (s *Sorter) byWord(items []item) {
+	if len(items) <= fewRows {
+		insertionSort(items)
+		return
+	}
+	lo, hi := items[0].word, items[0].word
+	for _, it := range items {
+		lo, hi = min(lo, it.word), max(hi, it.word)
+	}
+	if lo == hi {
+		return
+	}
+	shift := max(bits.Len64(hi-lo)-min(radixBits, bits.Len(uint(len(items)))), 0)
+	var room [1 << radixBits]int32
+	next := room[:(hi-lo)>>shift+1]
+	for _, it := range items {
+		next[(it.word-lo)>>shift]++
+	}
+	start := int32(0)
+	for i, count := range next {
+		next[i], start = start, start+count
+	}
+	for _, it := range items {
+		bucket := &next[(it.word-lo)>>shift]
+		s.spare[*bucket] = it
+		*bucket++
+	}
+	copy(items, s.spare)
+	start = 0
+	for _, end := range next {
+		if end-start > 1 && shift > 0 {
+			s.byWord(items[start:end])
+		}
+		start = end
+	}
+}
+
+func insertionSort(items []item) {
+	for i := 1; i < len(items); i++ {
+		it, j := items[i], i
+		for ; j > 0 && items[j-1].word > it.word; j-- {
+			items[j] = items[j-1]
+		}
+		items[j] = it
+	}
+}
