@@ -58,23 +58,20 @@ func (s shape) stage(r *rig, splits, rows int) (stage *piece.Stage, inputs []str
 	return stage, inputs
 }
 
-// A bench runs tasks in its own process, where a profile can see them.
-type bench struct {
-	*rig
-	worker *worker
+func newBench(t testing.TB) *rig {
+	r := newRig(t, Config{})
+	check(t, r.db.Exec(draws))
+	return r
 }
 
-func newBench(b *testing.B) bench {
-	r := newRig(b, Config{})
-	check(b, r.db.Exec(draws))
-	return bench{r, &worker{dir: r.folder(), memory: defaultSlotMemory}}
-}
-
-func (n bench) run(task Task) Result {
-	var rep reply
-	task.Dir = n.folder()
-	check(n, n.worker.handle(request{Task: &task}, &rep))
-	return rep.Result
+// childTime is the CPU time, in milliseconds, of the rig's one child.
+func (r *rig) childTime() (total float64) {
+	for _, c := range r.pool.idle {
+		for _, thread := range matches(fmt.Sprintf("/proc/%d/task/*/schedstat", c.cmd.Process.Pid)) {
+			total += float64(number(strings.Fields(string(r.read(thread)))[0])) / 1e6
+		}
+	}
+	return total
 }
 
 func totals(results ...Result) (rows, size float64) {
@@ -87,17 +84,19 @@ func totals(results ...Result) (rows, size float64) {
 	return rows, size
 }
 
-func (n bench) step(b *testing.B, name string, tasks ...Task) (results []Result) {
+func (r *rig) step(b *testing.B, name string, tasks ...Task) (results []Result) {
 	run := func() {
 		results = nil
 		for _, task := range tasks {
-			results = append(results, n.run(task))
+			results = append(results, r.run(task))
 		}
 	}
 	b.Run(name, func(b *testing.B) {
+		before := r.childTime()
 		for b.Loop() {
 			run()
 		}
+		b.ReportMetric((r.childTime()-before)/float64(b.N), "cpu-ms/op")
 		rows, size := totals(results...)
 		b.ReportMetric(rows, "rows")
 		b.ReportMetric(size/rows, "B/row")
@@ -112,35 +111,35 @@ func (n bench) step(b *testing.B, name string, tasks ...Task) (results []Result)
 func BenchmarkSteps(b *testing.B) {
 	for _, s := range shapes {
 		b.Run(s.name, func(b *testing.B) {
-			n := newBench(b)
-			stage, splits := s.stage(n.rig, 4, 500000)
+			r := newBench(b)
+			stage, splits := s.stage(r, 4, 500000)
 			var maps, cuts, combines, reduces []Task
 			for _, split := range splits {
 				maps = append(maps, Task{Op: Map, Stage: stage, Inputs: []string{split}})
 			}
-			mapped := n.step(b, "map", maps...)
+			mapped := r.step(b, "map", maps...)
 			bounds := boundsOf(mapped[0].Sample, len(mapped[0].Sample)/8+1)
 			for _, path := range paths(mapped...) {
 				cuts = append(cuts, Task{Op: Cut, Stage: stage, Inputs: []string{path}, Bounds: bounds})
 			}
-			dealt := n.step(b, "cut", cuts...)
+			dealt := r.step(b, "cut", cuts...)
 			for g := range len(bounds) + 1 {
 				combines = append(combines, Task{Op: Combine, Stage: stage})
 				for _, result := range dealt {
 					combines[g].Inputs = append(combines[g].Inputs, result.Outputs[g].Path)
 				}
 			}
-			for _, path := range paths(n.step(b, "combine", combines...)...) {
+			for _, path := range paths(r.step(b, "combine", combines...)...) {
 				reduces = append(reduces, Task{Op: Reduce, Stage: stage, Inputs: []string{path}, Publish: true})
 			}
-			n.step(b, "reduce", reduces...)
+			r.step(b, "reduce", reduces...)
 		})
 	}
 }
 
 // BenchmarkSmallTasks shows the fixed cost of each step, with its trip to a child.
 func BenchmarkSmallTasks(b *testing.B) {
-	r := newBench(b).rig
+	r := newBench(b)
 	stage, inputs := shapes[0].stage(r, 1, 100)
 	for op, name := range []string{"map", "cut", "combine", "reduce"} {
 		task := Task{Op: Op(op + 1), Stage: stage, Inputs: inputs, Publish: true}
