@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -51,6 +52,10 @@ func RunChildIfAsked() {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0)
 	memory, _ := strconv.ParseInt(limit, 10, 64)
 	w := &worker{dir: dir, memory: memory, replies: gob.NewEncoder(inherit(4))}
+	// Untouched, this takes no memory. It makes Go keep a task's pages for the
+	// next, where faulting them in again took a quarter of the time.
+	ballast := make([]byte, min(memory/16, 48<<20))
+	defer runtime.KeepAlive(ballast)
 	requests := make(chan request)
 	go w.listen(gob.NewDecoder(inherit(3)), requests)
 	for req := range requests {

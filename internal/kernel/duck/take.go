@@ -36,13 +36,7 @@ func (t *Type) take(handle c.Vector, s span, outer []int64, lanes []lane.Lane) {
 		blank(low, nulls)
 		blank(high, nulls)
 	case text:
-		strings := v.strings(s.from + s.n)[s.from:]
-		for i := range strings {
-			if nulls == nil || nulls[i] == 0 {
-				lanes[1].Data = append(lanes[1].Data, strings[i].bytes()...)
-			}
-			lanes[1].End()
-		}
+		takeStrings(v.strings(s.from + s.n)[s.from:], nulls, &lanes[1])
 	case record:
 		lanes = lanes[1:]
 		for i, child := range t.children {
@@ -52,6 +46,30 @@ func (t *Type) take(handle c.Vector, s span, outer []int64, lanes []lane.Lane) {
 	case list, array:
 		t.takeLists(v, s, nulls, &lanes[1])
 	}
+}
+
+func takeStrings(strings []stringT, nulls []int64, l *lane.Lane) {
+	l.Reserve(len(strings), 0)
+	at, ends := uint32(len(l.Data)), l.Ends[len(l.Ends):len(l.Ends)+len(strings)]
+	end := at
+	for i := range strings {
+		if nulls == nil || nulls[i] == 0 {
+			end += strings[i].length
+		}
+		ends[i] = end
+	}
+	l.Reserve(0, int(end-at)+maxInlined)
+	data := l.Data[:cap(l.Data)]
+	for i, end := range ends {
+		if end-at <= maxInlined {
+			body := strings[i].body // all of it, as that needs no call
+			*(*[maxInlined]byte)(data[at:]) = body
+		} else {
+			copy(data[at:], strings[i].bytes())
+		}
+		at = end
+	}
+	l.Ends, l.Data = l.Ends[:len(l.Ends)+len(strings)], data[:end]
 }
 
 // takeNulls returns the flags that it appended, or nil if none is set.

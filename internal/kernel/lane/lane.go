@@ -55,8 +55,19 @@ func (l *Lane) End() { l.Ends = append(l.Ends, uint32(len(l.Data))) }
 
 // Extend appends n integers for the caller to set, and returns them.
 func (l *Lane) Extend(n int) []int64 {
-	l.Ints = slices.Grow(l.Ints, n)[:len(l.Ints)+n]
+	l.Ints = grow(l.Ints, n)[:len(l.Ints)+n]
 	return l.Ints[len(l.Ints)-n:]
+}
+
+// Reserve makes room for more strings, of so many bytes in all.
+func (l *Lane) Reserve(strings, size int) { l.Ends, l.Data = grow(l.Ends, strings), grow(l.Data, size) }
+
+// grow doubles. Append's quarters would copy a large lane five times over.
+func grow[T any](s []T, n int) []T {
+	if n <= cap(s)-len(s) {
+		return s
+	}
+	return slices.Grow(s[:len(s):len(s)], max(n, len(s))+1)
 }
 
 // Pad appends zeros until the lane has n integers.
@@ -114,6 +125,7 @@ func (b *Block) Append(src *Block, lo, hi int) {
 		to, from := &b.Lanes[i], &src.Lanes[i]
 		switch {
 		case to.Kind == Bytes:
+			to.Reserve(hi-lo, int(from.Start(hi)-from.Start(lo)))
 			shift := uint32(len(to.Data)) - from.Start(lo)
 			to.Data = append(to.Data, from.Data[from.Start(lo):from.Start(hi)]...)
 			for _, end := range from.Ends[lo:hi] {
@@ -121,7 +133,7 @@ func (b *Block) Append(src *Block, lo, hi int) {
 			}
 		case len(from.Ints) > 0:
 			to.Pad(b.Rows)
-			to.Ints = append(to.Ints, from.Ints[lo:hi]...)
+			copy(to.Extend(hi-lo), from.Ints[lo:hi])
 		case len(to.Ints) > 0:
 			to.Pad(b.Rows + hi - lo)
 		}
@@ -135,9 +147,7 @@ func (b *Block) Gather(src *Block, rows []int32) {
 		to, from := &b.Lanes[i], &src.Lanes[i]
 		switch {
 		case to.Kind == Bytes:
-			for _, row := range rows {
-				to.Add(from.At(int(row)))
-			}
+			to.gather(from, rows)
 		case len(from.Ints) > 0:
 			to.Pad(b.Rows)
 			ints := to.Extend(len(rows))
@@ -149,4 +159,39 @@ func (b *Block) Gather(src *Block, rows []int32) {
 		}
 	}
 	b.Rows += len(rows)
+}
+
+// gather finds all the strings before it copies any, so that the cache misses
+// of each pass overlap.
+func (l *Lane) gather(from *Lane, rows []int32) {
+	var starts [256]uint32
+	for some := range slices.Chunk(rows, len(starts)) {
+		l.Reserve(len(some), 0)
+		at, ends := uint32(len(l.Data)), l.Ends[len(l.Ends):len(l.Ends)+len(some)]
+		end := at
+		for i, row := range some {
+			starts[i] = from.Start(int(row))
+			end += from.Ends[row] - starts[i]
+			ends[i] = end
+		}
+		l.Reserve(0, int(end-at)+shortString)
+		to, source := l.Data[:cap(l.Data)], from.Data[:cap(from.Data)]
+		for i, end := range ends {
+			move(to[at:], source[starts[i]:], int(end-at))
+			at = end
+		}
+		l.Ends, l.Data = l.Ends[:len(l.Ends)+len(some)], to[:end]
+	}
+}
+
+const shortString = 16
+
+// move copies n bytes, and may spoil some after them, to spare short strings a call.
+func move(to, from []byte, n int) {
+	if n <= shortString && len(from) >= shortString && len(to) >= shortString {
+		word := [shortString]byte(from)
+		*(*[shortString]byte)(to) = word
+	} else {
+		copy(to, from[:n])
+	}
 }

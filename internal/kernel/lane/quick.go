@@ -8,7 +8,8 @@ import (
 
 // appendQuick codes a block at about the speed of copying it.
 func appendQuick(out []byte, b *Block) []byte {
-	var lengths []int64
+	lengths := make([]int64, 0, b.Rows)
+	out = slices.Grow(out, b.Size())
 	for i := range b.Lanes {
 		l := &b.Lanes[i]
 		if l.Kind == Bytes {
@@ -95,14 +96,17 @@ func readQuick(c *cursor, b *Block, wanted []bool) {
 
 func unpackQuickInts(ints []int64, raw []byte, lo int64, width int) {
 	mask := uint64(1)<<(8*width) - 1
-	for i := range ints {
+	whole := 0
+	if width > 0 && len(raw) >= 8 {
+		whole = (len(raw)-8)/width + 1
+	}
+	for i := range ints[:whole] {
+		ints[i] = lo + int64(binary.LittleEndian.Uint64(raw[i*width:])&mask)
+	}
+	for i := whole; i < len(ints); i++ {
 		var word uint64
-		if rest := raw[i*width:]; len(rest) >= 8 {
-			word = binary.LittleEndian.Uint64(rest)
-		} else {
-			for j, b := range rest {
-				word |= uint64(b) << (8 * j)
-			}
+		for j, b := range raw[i*width:] {
+			word |= uint64(b) << (8 * j)
 		}
 		ints[i] = lo + int64(word&mask)
 	}
