@@ -132,8 +132,23 @@ func BenchmarkSteps(b *testing.B) {
 			for _, path := range paths(r.step(b, "combine", combines...)...) {
 				reduces = append(reduces, Task{Op: Reduce, Stage: stage, Inputs: []string{path}, Publish: true})
 			}
-			r.step(b, "reduce", reduces...)
+			r.stepPacks(b, stage, bounds, paths(r.step(b, "reduce", reduces...)...), paths(mapped...))
 		})
+	}
+}
+
+// stepPacks packs the parts alone, and against the pieces of a site with half of the input.
+func (r *rig) stepPacks(b *testing.B, stage *piece.Stage, bounds piece.Bounds, parts, mapped []string) {
+	pieces := paths(r.run(Task{Op: Combine, Stage: stage, Inputs: mapped[:len(mapped)/2], Bounds: bounds}))
+	for n, name := range []string{"alone", "against"} {
+		var packs, unpacks []Task
+		for g, part := range parts {
+			packs = append(packs, Task{Op: Pack, Stage: stage, Inputs: []string{part, pieces[g]}[:n+1]})
+		}
+		for g, packed := range paths(r.step(b, "pack_"+name, packs...)...) {
+			unpacks = append(unpacks, Task{Op: Unpack, Stage: stage, Inputs: []string{packed, pieces[g]}[:n+1]})
+		}
+		r.step(b, "unpack_"+name, unpacks...)
 	}
 }
 

@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"fmt"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,23 +44,38 @@ func exactly(columns []piece.Column, write func(stored []piece.Column) error) er
 	return err
 }
 
-// publish turns a file of rows into a part for users.
-func (e *engine) publish(rows string, columns []piece.Column, to string) error {
-	file, err := lane.Open(rows)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(rows)
-	types, err := typesOf(e.db, columns)
-	if err != nil {
-		return err
-	}
+// publish writes a part for users. Its bytes depend on the rows alone.
+func (e *engine) publish(rows *duck.Source, columns []piece.Column, to string) error {
 	return exactly(columns, func(stored []piece.Column) error {
 		cell := e.cell()
-		err := e.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", named(stored, duck.Scan(0)), duck.Quote(cell), partOptions), newSource(types, file.Blocks))
+		err := e.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", named(stored, duck.Scan(0)), duck.Quote(cell), partOptions), evenly(rows))
 		if err != nil {
 			return err
 		}
 		return linkOrCopy(cell, to)
 	})
+}
+
+// evenly gives the rows in full chunks, however they were stored, because
+// DuckDB ends a row group where a chunk ends.
+func evenly(rows *duck.Source) *duck.Source {
+	return &duck.Source{Types: rows.Types, Rows: rows.Rows, Open: func([]bool) func() (*lane.Block, error) {
+		next, chunk, from, row := rows.Open(nil), lane.NewBlock(duck.Kinds(rows.Types...)), new(lane.Block), 0
+		return func() (_ *lane.Block, err error) {
+			for chunk.Reset(); from != nil && chunk.Rows < duck.ChunkRows; {
+				if n := min(from.Rows-row, duck.ChunkRows-chunk.Rows); n > 0 {
+					chunk.Append(from, row, row+n)
+					row += n
+				} else if from, err = next(); err != nil {
+					return nil, err
+				} else {
+					row = 0
+				}
+			}
+			if chunk.Rows == 0 {
+				return nil, nil
+			}
+			return chunk, nil
+		}
+	}}
 }

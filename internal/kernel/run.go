@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -66,8 +67,12 @@ func (e *engine) run(t *Task) (Result, error) {
 		return e.combine(t)
 	case t.Op == Reduce:
 		return e.reduce(t)
+	case t.Op == Pack && len(t.Inputs) > 0:
+		return e.pack(t)
+	case t.Op == Unpack && len(t.Inputs) > 0:
+		return e.unpack(t)
 	}
-	return Result{}, errorf(Query, "a task has no stage, or an unknown op (%d) or side (%d)", t.Op, t.Side)
+	return Result{}, errorf(Query, "a task of op %d lacks its stage, its side (%d) or its input", t.Op, t.Side)
 }
 
 // explain drops DuckDB's quotation of SQL that the user never wrote, and tells
@@ -85,6 +90,8 @@ func (e *engine) explain(err error) error {
 }
 
 func (t *Task) output(i int) string { return filepath.Join(t.Dir, fmt.Sprint(i, ".rows")) }
+
+func (t *Task) part() string { return filepath.Join(t.Dir, "part.parquet") }
 
 func isFull(b *lane.Block) bool { return b.Rows >= blockRows || b.Size() >= blockBytes }
 
@@ -223,10 +230,18 @@ func (e *engine) reduce(t *Task) (Result, error) {
 	}
 	out := Output{file.Path, file.Rows, piece.Fingerprint(sum)}
 	if err == nil && t.Publish {
-		out.Path = filepath.Join(t.Dir, "part.parquet")
-		err = e.publish(file.Path, columns, out.Path)
+		out.Path, err = t.part(), e.publishFile(file.Path, types, t)
 	}
 	return Result{Outputs: []Output{out}}, err
+}
+
+func (e *engine) publishFile(path string, types []*duck.Type, t *Task) error {
+	defer os.Remove(path)
+	file, err := lane.Open(path)
+	if err != nil {
+		return err
+	}
+	return e.publish(newSource(types, file.Blocks), t.Stage.Columns, t.part())
 }
 
 func (e *engine) reduceScope(t *Task) (*scope, error) {

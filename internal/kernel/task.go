@@ -2,7 +2,7 @@ package kernel
 
 import "braid/internal/piece"
 
-// An Op is one of the four things that a node does to rows.
+// An Op is one of the things that a node does to rows.
 type Op int
 
 const (
@@ -16,6 +16,13 @@ const (
 	Combine
 	// Reduce gathers pieces of one group and writes its part.
 	Reduce
+	// Pack makes a published part, Inputs[0], small for a link. Inputs[1], if
+	// given, is a piece of the part's group that the receiver holds too: keys and
+	// values that are in it cost almost nothing.
+	Pack
+	// Unpack rebuilds the part from what Pack wrote and the same piece. Check its
+	// hash: another build of DuckDB may write other bytes.
+	Unpack
 )
 
 // A Task is one Op over local files. It reads nothing else.

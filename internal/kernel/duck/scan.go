@@ -21,8 +21,8 @@ import (
 	"braid/internal/kernel/lane"
 )
 
-// chunkRows is the most rows that DuckDB takes at once.
-const chunkRows = 2048
+// ChunkRows is the most rows that DuckDB takes at once.
+const ChunkRows = 2048
 
 // A Source is rows for SQL to read, in columns named c0, c1, ...
 type Source struct {
@@ -135,7 +135,7 @@ func (p *pass) fill(chunk c.DataChunk) (err error) {
 		c.DataChunkSetSize(chunk, 0)
 		return nil
 	}
-	n := min(chunkRows, p.block.Rows-p.row)
+	n := min(ChunkRows, p.block.Rows-p.row)
 	for i, column := range p.columns {
 		vector := c.DataChunkGetVector(chunk, c.IdxT(i))
 		if err := p.source.Types[column].fill(vector, p.row, n, p.block.Lanes[p.first[column]:]); err != nil {

@@ -1,0 +1,49 @@
+package kernel
+
+import (
+	"bytes"
+	"testing"
+
+	"braid/internal/piece"
+)
+
+// repack packs and unpacks a part, and gives the packed size.
+func (r *rig) repack(stage *piece.Stage, part string, against ...string) int {
+	r.Helper()
+	packed := paths(r.run(Task{Op: Pack, Stage: stage, Inputs: append([]string{part}, against...)}))
+	rebuilt := paths(r.run(Task{Op: Unpack, Stage: stage, Inputs: append(packed, against...)}))
+	if !bytes.Equal(r.read(rebuilt[0]), r.read(part)) {
+		r.Fatalf("%s: the rebuilt part has other bytes", stage.Sides[0].Map)
+	}
+	return len(r.read(packed[0]))
+}
+
+func TestPackedPartIsSmallerAndComesBackTheSame(t *testing.T) {
+	for _, s := range shapes[:3] {
+		r := newBench(t)
+		stage, splits := s.stage(r, 2, 90000)
+		stage.Reduce += " HAVING hash(k) % 9 > 0 ORDER BY " + s.key
+		var pieces []string
+		for _, split := range splits {
+			mapped := r.run(Task{Op: Map, Stage: stage, Inputs: []string{split}})
+			pieces = append(pieces, paths(r.run(Task{Op: Combine, Stage: stage, Inputs: paths(mapped)}))...)
+		}
+		part := paths(r.run(Task{Op: Reduce, Stage: stage, Inputs: pieces, Publish: true}))[0]
+		plain, alone, against := len(r.read(part)), r.repack(stage, part), r.repack(stage, part, pieces[0])
+		if alone >= plain || 10*against >= 8*alone {
+			t.Errorf("%s: %d bytes as Parquet, %d packed, %d packed against half of it", s.name, plain, alone, against)
+		}
+	}
+}
+
+func TestEveryTypeCanBePacked(t *testing.T) {
+	r := newRig(t, Config{})
+	for _, rows := range []string{"true", "false"} {
+		stage := r.literal("SELECT range * 3 + row_number() OVER () AS k, t.* EXCLUDE (empty_struct) FROM test_all_types() t, range(50) WHERE "+rows, piece.KeyTerm{Expr: "k"})
+		whole := paths(r.run(Task{Op: Combine, Stage: stage, Inputs: paths(r.run(Task{Op: Map, Stage: stage}))}))
+		empty := paths(r.run(Task{Op: Combine, Stage: stage}))
+		part := paths(r.run(Task{Op: Reduce, Stage: stage, Inputs: whole, Publish: true}))[0]
+		r.repack(stage, part, whole...)
+		equal(t, r.repack(stage, part, empty...), r.repack(stage, part))
+	}
+}
