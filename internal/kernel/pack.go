@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,8 +15,11 @@ import (
 // maxBaseBytes bounds how much of a piece is held in memory to pack against.
 const maxBaseBytes = 48 << 20
 
-// A packLabel says how a packed part relates to a side of a piece. One that
-// does not is a plain file of rows, without a label.
+// reduced stands for what the stage's Reduce makes of the pieces, in place of a side.
+const reduced = -1
+
+// A packLabel says how a packed part relates to its base, which is one side of
+// some pieces. One without a base is a plain file of rows, and has no label.
 type packLabel struct {
 	Side  int
 	Pairs []int
@@ -37,20 +41,23 @@ func (e *engine) pack(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	block, widths := lane.NewBlock(duck.Kinds(types...)), widthsOf(types)
-	var file *lane.Writer
+	query, block, widths := readParts(part, t.Stage.Columns), lane.NewBlock(duck.Kinds(types...)), widthsOf(types)
 	var diff *lane.Diff
-	var rows int64
-	err = (&scope{engine: e}).fill(readParts(part, t.Stage.Columns), types, block, func() (err error) {
-		defer block.Reset()
-		if rows += int64(block.Rows); file == nil {
-			var label []byte
-			if diff, label, err = e.bestDiff(t, block.Columns(widths)); err != nil {
-				return err
-			}
-			file = lane.NewWriter(t.output(0), label)
+	var label []byte
+	if len(t.Inputs) > 1 {
+		if err := e.db.Stream(fmt.Sprint(query, " LIMIT ", trialRows), nil, types, block, func() error { return nil }); err != nil {
+			return Result{}, err
 		}
-		if diff == nil {
+		if diff, label, err = e.bestDiff(t, block.Columns(widths)); err != nil {
+			return Result{}, err
+		}
+		block.Reset()
+	}
+	file := lane.NewWriter(t.output(0), label)
+	out := Output{Path: file.Path}
+	err = (&scope{engine: e}).fill(query, types, block, func() error {
+		defer block.Reset()
+		if out.Rows += int64(block.Rows); diff == nil {
 			return file.Write(0, block, lane.Tight)
 		}
 		return writePatch(file, diff.Split(block, widths))
@@ -58,7 +65,7 @@ func (e *engine) pack(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	return Result{Outputs: []Output{{Path: file.Path, Rows: rows}}}, file.Close()
+	return Result{Outputs: []Output{out}}, file.Close()
 }
 
 func writePatch(file *lane.Writer, patch lane.Patch) error {
@@ -70,20 +77,33 @@ func writePatch(file *lane.Writer, patch lane.Patch) error {
 	return nil
 }
 
-// bestDiff picks the side of the piece that has the most in common with the rows, if any has.
+// bestDiff picks the base that has the most in common with the rows, if any has.
 func (e *engine) bestDiff(t *Task, rows lane.Table) (best *lane.Diff, label []byte, err error) {
-	if len(t.Inputs) < 2 || rows[0].Rows == 0 {
+	if rows[0].Rows == 0 {
 		return nil, nil, nil
 	}
-	worth := 1.0 // less would not pay for saying which rows match
-	for i, side := range t.Stage.Sides {
-		base, err := e.readBase(t, i)
+	worth := 0.1 // less would not pay for saying which rows match
+	try := func(side int, keys []int) error {
+		base, err := e.readBase(t, side)
 		if err != nil {
+			return err
+		}
+		if d := lane.NewDiff(rows, base, keys); d.Worth > worth {
+			best, worth = d, d.Worth
+			label, _ = json.Marshal(packLabel{side, d.Pairs}) // numbers cannot fail
+		}
+		return nil
+	}
+	for i, side := range t.Stage.Sides {
+		if err := try(i, keyColumns(side)); err != nil {
 			return nil, nil, err
 		}
-		if d := lane.NewDiff(rows, base, keyColumns(side)); d.Worth > worth {
-			best, worth = d, d.Worth
-			label, _ = json.Marshal(packLabel{i, d.Pairs}) // numbers cannot fail
+	}
+	// Reducing costs time at both ends. It pays where it merges several pieces, or
+	// gives columns that no side has, such as a mean. SQL may fail on too few rows.
+	if best != nil && len(t.Stage.Wholes) == 0 && (len(t.Inputs) > 2 || best.Unpaired > worth/2) {
+		if err := try(reduced, best.Keys); err != nil && classify(err).Class != Query {
+			return nil, nil, err
 		}
 	}
 	return best, label, nil
@@ -99,24 +119,32 @@ func keyColumns(side piece.Side) (columns []int) {
 	return columns
 }
 
+var errEnough = errors.New("the base is large enough")
+
 func (e *engine) readBase(t *Task, side int) (lane.Table, error) {
-	types, err := typesOf(e.db, t.Stage.Sides[side].Columns)
+	pieces := *t
+	pieces.Inputs = t.Inputs[1:]
+	s, err := e.sidesScope(&pieces)
 	if err != nil {
 		return nil, err
 	}
-	files, err := openAll(t.Inputs[1:])
+	columns, query := t.Stage.Columns, t.Stage.Reduce
+	if side != reduced {
+		columns, query = t.Stage.Sides[side].Columns, fmt.Sprint("FROM side", side)
+	}
+	types, err := typesOf(e.db, columns)
 	if err != nil {
 		return nil, err
 	}
-	base, next := lane.NewBlock(duck.Kinds(types...)), newSource(types, blocksOf(files, side)).Open(nil)
-	for base.Size() < maxBaseBytes {
-		b, err := next()
-		if err != nil {
-			return nil, err
-		} else if b == nil {
-			break
+	base := lane.NewBlock(duck.Kinds(types...))
+	err = s.stream(shaped(columns, query), types, base, func() error {
+		if base.Size() >= maxBaseBytes {
+			return errEnough
 		}
-		base.Append(b, 0, b.Rows)
+		return nil
+	})
+	if err != nil && !errors.Is(err, errEnough) {
+		return nil, err
 	}
 	return base.Columns(widthsOf(types)), nil
 }
@@ -133,7 +161,7 @@ func (e *engine) unpack(t *Task) (Result, error) {
 	source := newSource(types, blocksOf(files, 0))
 	if len(files[0].Label) > 0 {
 		var label packLabel
-		if json.Unmarshal(files[0].Label, &label) != nil || label.Side < 0 || label.Side >= len(t.Stage.Sides) || len(label.Pairs) != len(types) {
+		if json.Unmarshal(files[0].Label, &label) != nil || label.Side < reduced || label.Side >= len(t.Stage.Sides) || len(label.Pairs) != len(types) {
 			return Result{}, errorf(Input, "unpack %s: it is not a packed part of this stage", t.Inputs[0])
 		}
 		base, err := e.readBase(t, label.Side)

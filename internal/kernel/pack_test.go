@@ -36,6 +36,19 @@ func TestPackedPartIsSmallerAndComesBackTheSame(t *testing.T) {
 	}
 }
 
+func TestPackingAgainstAllPiecesLeavesLittle(t *testing.T) {
+	r := newBench(t)
+	stage, splits := shapes[0].stage(r, 2, 20000)
+	stage.Reduce = "SELECT k, sum(g) / 7 AS mean FROM side0 GROUP BY k ORDER BY k"
+	stage.Columns = []piece.Column{{Name: "k", Type: "BIGINT"}, {Name: "mean", Type: "DOUBLE"}}
+	pieces := paths(r.run(Task{Op: Map, Stage: stage, Inputs: splits[:1]}), r.run(Task{Op: Map, Stage: stage, Inputs: splits[1:]}))
+	part := paths(r.run(Task{Op: Reduce, Stage: stage, Inputs: pieces, Publish: true}))[0]
+	alone, half, all := r.repack(stage, part), r.repack(stage, part, pieces[0]), r.repack(stage, part, pieces...)
+	if 10*half > 6*alone || 100*all > alone {
+		t.Errorf("%d bytes alone, %d against half of the pieces, %d against all", alone, half, all)
+	}
+}
+
 func TestEveryTypeCanBePacked(t *testing.T) {
 	r := newRig(t, Config{})
 	for _, rows := range []string{"true", "false"} {

@@ -204,7 +204,10 @@ func closeAll(files []*lane.Writer) (result Result, err error) {
 }
 
 func (e *engine) reduce(t *Task) (Result, error) {
-	s, err := e.reduceScope(t)
+	s, err := e.sidesScope(t)
+	if err == nil {
+		err = s.defineWholes(t.Stage.Wholes, t.Wholes)
+	}
 	if err != nil {
 		return Result{}, err
 	}
@@ -244,7 +247,7 @@ func (e *engine) publishFile(path string, types []*duck.Type, t *Task) error {
 	return e.publish(newSource(types, file.Blocks), t.Stage.Columns, t.part())
 }
 
-func (e *engine) reduceScope(t *Task) (*scope, error) {
+func (e *engine) sidesScope(t *Task) (*scope, error) {
 	files, err := openAll(t.Inputs)
 	if err != nil {
 		return nil, err
@@ -255,5 +258,5 @@ func (e *engine) reduceScope(t *Task) (*scope, error) {
 			return nil, err
 		}
 	}
-	return s, s.defineWholes(t.Stage.Wholes, t.Wholes)
+	return s, nil
 }

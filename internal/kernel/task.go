@@ -16,11 +16,11 @@ const (
 	Combine
 	// Reduce gathers pieces of one group and writes its part.
 	Reduce
-	// Pack makes a published part, Inputs[0], small for a link. Inputs[1], if
-	// given, is a piece of the part's group that the receiver holds too: keys and
-	// values that are in it cost almost nothing.
+	// Pack makes a published part, Inputs[0], small for a link. Inputs[1:] are
+	// pieces of the part's group that the receiver holds too: keys and values
+	// that are in them cost almost nothing.
 	Pack
-	// Unpack rebuilds the part from what Pack wrote and the same piece. Check its
+	// Unpack rebuilds the part from what Pack wrote and the same pieces. Check its
 	// hash: another build of DuckDB may write other bytes.
 	Unpack
 )

@@ -53,10 +53,12 @@ type Diff struct {
 	Base Table
 	// Pairs gives, for each column of the rows, a column of the base, or -1.
 	Pairs []int
-	// Worth is about how many bytes of memory a row has in common with the base.
-	Worth float64
+	// Keys are the columns of the rows by which they are matched.
+	Keys []int
+	// Worth is about how many bytes a row saves, and Unpaired how many it takes in
+	// columns without a pair.
+	Worth, Unpaired float64
 
-	keys  []int // columns of the rows
 	index map[uint64]int32
 }
 
@@ -66,11 +68,11 @@ func NewDiff(rows, base Table, baseKeys []int) *Diff {
 	hashes := make([]uint64, base[0].Rows)
 	for _, key := range baseKeys {
 		if column := likest(rows, base[key]); column >= 0 {
-			base[key].stirInto(hashes, uint64(len(d.keys))<<32)
-			d.keys = append(d.keys, column)
+			base[key].stirInto(hashes, uint64(len(d.Keys))<<32)
+			d.Keys = append(d.Keys, column)
 		}
 	}
-	if d.keys == nil {
+	if d.Keys == nil {
 		return d
 	}
 	d.index = make(map[uint64]int32, len(hashes))
@@ -109,7 +111,7 @@ func likest(rows Table, target *Block) (best int) {
 // match gives each row's base row, or -1. A collision of hashes costs only bytes.
 func (d *Diff) match(rows Table) []int32 {
 	hashes, matches := make([]uint64, rows[0].Rows), make([]int32, rows[0].Rows)
-	for i, column := range d.keys {
+	for i, column := range d.Keys {
 		rows[column].stirInto(hashes, uint64(i)<<32)
 	}
 	for row, hash := range hashes {
@@ -138,7 +140,10 @@ func (d *Diff) pair(values *Block, column int, matches []int32) {
 			best, d.Pairs[column] = share, i
 		}
 	}
-	d.Worth += best * float64(values.Size()) / float64(values.Rows)
+	size := float64(len(appendTight(nil, values))) / float64(values.Rows)
+	if d.Worth += best * size; d.Pairs[column] < 0 {
+		d.Unpaired += size
+	}
 }
 
 // A Patch is what Split makes of a block: these, and then for each column the
