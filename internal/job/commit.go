@@ -82,6 +82,9 @@ func (d *Driver) place(st *stage, net *network) {
 			continue
 		}
 		want := place.Group{Held: make([]int64, len(d.sites)), Out: st.sizes.part(g), Was: g.reducer}
+		if problem.Copy && !d.Unpacked && want.Out > packAbove {
+			want.Out, problem.Rebate = st.sizes.packed.of(want.Out), st.rebate()
+		}
 		if g.offer != nil && g.reducer < 0 {
 			want.Was = g.offer.Reducer
 		}
@@ -118,7 +121,9 @@ func (d *Driver) bind(st *stage, g *group, net *network) bool {
 	hops := o.hops(st, g, net)
 	var copying []hop
 	for _, to := range o.Copy {
-		copying = append(copying, hop{from: o.Reducer, to: to, size: st.sizes.part(g), rate: net.links[o.Reducer][to].Rate})
+		h := hop{from: o.Reducer, to: to, size: st.sizes.part(g), rate: net.links[o.Reducer][to].Rate, bases: st.basesOf(hops, to, o.Reducer)}
+		h.packed = d.packs(st, net, h)
+		copying = append(copying, st.weigh(g, h))
 	}
 	all := slices.Concat(hops, copying)
 	if !d.sites[o.Reducer].live || slices.ContainsFunc(all, func(h hop) bool { return h.rate == 0 }) {

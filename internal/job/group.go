@@ -59,6 +59,9 @@ func (st *stage) touchAll() {
 }
 
 func (st *stage) hold(g *group, site int, h order.Holding) {
+	if len(g.spread) == 1 && g.spread[0].from == site && h.Packed > 0 && g.held[site].Packed == 0 {
+		st.sizes.packed.add(h.Packed, st.unknown(g, g.spread[0].bases))
+	}
 	g.held[site] = h
 	st.touch(g)
 	for _, p := range h.Pieces {
@@ -199,6 +202,9 @@ func (d *Driver) order(st *stage, g *group) {
 			s.Sends = append(s.Sends, order.Send{Cover: h.cover, To: to})
 			continue
 		}
+		if h.packed {
+			s.Pack, s.Bases, steps[h.to].Unpack = true, h.bases, true
+		}
 		switch mine, parts := g.copyAt(h.from, st.last), len(g.held[h.from].Parts); {
 		case parts == 0, parts == 1 && mine != nil:
 			s.PartTo = append(s.PartTo, to)
@@ -221,6 +227,7 @@ func (d *Driver) order(st *stage, g *group) {
 }
 
 func sameSteps(a, b order.Steps) bool {
-	return a.Reduce == b.Reduce && slices.Equal(a.Sends, b.Sends) && slices.Equal(a.PartTo, b.PartTo) &&
+	return a.Reduce == b.Reduce && a.Pack == b.Pack && a.Unpack == b.Unpack && slices.Equal(a.Bases, b.Bases) &&
+		slices.Equal(a.Sends, b.Sends) && slices.Equal(a.PartTo, b.PartTo) &&
 		(a.Part == b.Part || a.Part != nil && b.Part != nil && *a.Part == *b.Part)
 }

@@ -42,6 +42,8 @@ type Config struct {
 	Without  place.Parts
 	// Frozen keeps each stage's first placement, to measure what rematching is worth.
 	Frozen bool
+	// Unpacked sends second copies as they are, likewise.
+	Unpacked bool
 	// Recall says that another driver may have begun this attempt.
 	Recall bool
 }

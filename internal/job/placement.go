@@ -19,10 +19,13 @@ func (c *Config) Place(text string) error {
 	default:
 		return fmt.Errorf("there is no placement %q; use priced, matching, single or hash", words[0])
 	}
-	switches := map[string]*bool{"no-prices": &c.Without.Prices, "no-relays": &c.Without.Relays, "no-merging": &c.Without.Merging, "no-rematching": &c.Frozen}
+	switches := map[string]*bool{
+		"no-prices": &c.Without.Prices, "no-relays": &c.Without.Relays, "no-merging": &c.Without.Merging, "no-rematching": &c.Frozen,
+		"no-packing": &c.Unpacked,
+	}
 	for _, word := range words[1:] {
 		if switches[word] == nil {
-			return fmt.Errorf("a placement has no switch %q; use no-prices, no-relays, no-merging or no-rematching", word)
+			return fmt.Errorf("a placement has no switch %q; use no-prices, no-relays, no-merging, no-rematching or no-packing", word)
 		}
 		*switches[word] = true
 	}

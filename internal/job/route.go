@@ -14,6 +14,9 @@ type hop struct {
 	cover    piece.Cover
 	size     int64
 	rate     float64 // of the link when the hop was chosen
+	// packed says that the part goes packed, against the pieces that the receiver sent.
+	packed bool
+	bases  []piece.Cover
 }
 
 // A route brings a group's pieces to its reducer. A hop comes after those that
@@ -89,7 +92,7 @@ func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
 				continue
 			}
 			for _, t := range gather(from) {
-				hops = append(hops, hop{from, site, t.cover, t.size, net.links[from][site].Rate})
+				hops = append(hops, hop{from: from, to: site, cover: t.cover, size: t.size, rate: net.links[from][site].Rate})
 				carried = append(carried, t)
 			}
 		}
@@ -182,8 +185,7 @@ func (d *Driver) spread(st *stage, g *group, view func() *network) (hops []hop) 
 	net, size := view(), st.sizes.part(g)
 	for _, h := range g.spread {
 		if !enough() && reached.has(h.from) && !reached.has(h.to) && net.links[h.from][h.to].Rate > 0 {
-			h.size = size
-			hops, reached = append(hops, h), reached|1<<h.to
+			hops, reached = append(hops, st.weigh(g, h)), reached|1<<h.to
 		}
 	}
 	// The tree grows by whichever site the part can reach soonest.
@@ -204,7 +206,8 @@ func (d *Driver) spread(st *stage, g *group, view func() *network) (hops []hop) 
 		if best.from < 0 {
 			break
 		}
-		hops, reached, arrival[best.to] = append(hops, best), reached|1<<best.to, soonest
+		best.packed = d.packs(st, net, best)
+		hops, reached, arrival[best.to] = append(hops, st.weigh(g, best)), reached|1<<best.to, soonest
 	}
 	if st.last {
 		return hops

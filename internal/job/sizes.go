@@ -15,6 +15,7 @@ type sizes struct {
 	shrinks  map[piece.Cover]float64
 	pieces   ratio // real bytes to the sample's
 	parts    ratio // a part's bytes to its merged pieces'
+	packed   ratio // a packed part's bytes to those that its bases do not explain
 }
 
 // A ratio starts as a guess, which a little evidence outweighs.
@@ -29,7 +30,7 @@ func (r *ratio) add(over, under int64) {
 func (r ratio) of(n int64) int64 { return max(1, int64(float64(n)*r.over/r.under)) }
 
 func newSizes(layout *order.Layout, yield float64) sizes {
-	s := sizes{overlaps: layout.Overlaps, shrinks: map[piece.Cover]float64{}, pieces: guessed(1), parts: guessed(yield)}
+	s := sizes{overlaps: layout.Overlaps, shrinks: map[piece.Cover]float64{}, pieces: guessed(1), parts: guessed(yield), packed: guessed(0.8)}
 	for _, o := range s.overlaps {
 		s.total += o.Bytes * int64(o.Cover.Len())
 	}

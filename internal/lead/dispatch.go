@@ -228,6 +228,8 @@ func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
 	case o.Fault == None:
 		took := &w.stage.took[r.op]
 		*took = append((*took)[max(0, len(*took)-14):], l.now-r.started)
+	case (r.op == Pack || r.op == Unpack) && o.Fault >= Crashed:
+		w.stage.goPlain(w.key.index)
 	case o.Fault == Refused:
 		r.attempt.report.Failure = o.Error
 	case o.Fault == Crashed:

@@ -38,7 +38,8 @@ type stage struct {
 	// step needs them, so that a lost node costs only what is still wanted.
 	made    []bool
 	resting bool
-	took    [Reduce + 1][]time.Duration // by finished tasks, the latest few
+	plain   map[int]bool                // groups whose part could not be packed or unpacked
+	took    [Unpack + 1][]time.Duration // by finished tasks, the latest few
 
 	progress      progress
 	unreported    map[int]bool // groups whose holdings may have changed
@@ -160,6 +161,7 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 func (st *stage) lay(layout *order.Layout) {
 	st.layout, st.resting = layout, false
 	st.reported, st.unreported, st.unreportedAll = map[int]order.Holding{}, map[int]bool{}, true
+	st.plain = map[int]bool{}
 	clear(st.steps)
 	if st.share >= 0 {
 		st.made = make([]bool, len(layout.Bands[st.share])+1)
@@ -181,7 +183,7 @@ func (l *Lead) touch(label Label) {
 		return
 	}
 	a.dirty = true
-	if label.Kind == Piece || label.Kind == Part {
+	if label.Kind >= Piece {
 		for _, st := range a.stages {
 			if st.layout != nil && st.layout.ID == label.Of {
 				st.unreported[label.Group] = true

@@ -103,7 +103,7 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 	}
 	p := planner{&l.catalog, a, st}
 	for _, g := range slices.Sorted(maps.Keys(st.unreported)) {
-		h := order.Holding{Layout: st.layout.ID, Group: g}
+		h := order.Holding{Layout: st.layout.ID, Group: g, Plain: st.plain[g]}
 		for _, q := range l.catalog.held(p.label(Piece, g)) {
 			h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})
 		}
@@ -115,7 +115,10 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 			}
 			h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: kept})
 		}
-		if was := st.reported[g]; !slices.Equal(was.Pieces, h.Pieces) || !slices.Equal(was.Parts, h.Parts) {
+		if packed := first(l.catalog.held(p.label(Packed, g))); packed != nil {
+			h.Packed = packed.File.Size
+		}
+		if was := st.reported[g]; was.Packed != h.Packed || was.Plain != h.Plain || !slices.Equal(was.Pieces, h.Pieces) || !slices.Equal(was.Parts, h.Parts) {
 			st.reported[g] = h
 			a.report.Holdings = append(a.report.Holdings, h)
 		}

@@ -95,9 +95,10 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 		}
 	}
 	if at := slices.IndexFunc(parts, func(q *Product) bool { return steps.Part == nil || q.File.Hash == *steps.Part }); at >= 0 {
-		for _, to := range steps.PartTo {
-			p.planSend(parts[at], to, steps.Seq)
-		}
+		p.planDelivery(steps, parts[at], pieces)
+	}
+	if steps.Unpack {
+		p.planUnpack(steps.Group, parts)
 	}
 	return lacksOwn
 }

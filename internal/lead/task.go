@@ -13,6 +13,7 @@ const (
 	Slice                  // those of them in one band
 	Piece
 	Part
+	Packed // a part on its way to its second site
 )
 
 // A Label says what a file contains. It never says who made it.
@@ -23,7 +24,7 @@ type Label struct {
 	Of      piece.ID          // the feed for Mapped, otherwise the layout
 	Batch   int               // Mapped, Slice
 	Run     piece.Fingerprint // Slice: of the file that it was cut from
-	Group   int               // Piece, Part; for a Slice, its band
+	Group   int               // Piece, Part, Packed; for a Slice, its band
 	Cover   piece.Cover       // Piece
 }
 
@@ -36,6 +37,8 @@ type Product struct {
 	// Tight and Sample describe a Mapped file as the kernel does.
 	Tight  int64        `cbor:",omitempty"`
 	Sample []piece.Mark `cbor:",omitempty"`
+	// Recipe, for a Packed file, is the part that it gives and then the pieces that this takes.
+	Recipe []piece.File `cbor:",omitempty"`
 }
 
 // A Hold is one node's copy of a file, for one owner.
@@ -45,7 +48,7 @@ type Hold struct {
 	Durable bool
 }
 
-// An Op is a sort of task. The first four take a slot.
+// An Op is a sort of task. Those up to Unpack take a slot.
 type Op uint8
 
 const (
@@ -53,17 +56,19 @@ const (
 	Cut                   // a batch's rows into bands
 	Combine               // a band into pieces, or pieces into one
 	Reduce                // pieces into a part
+	Pack                  // a part, against pieces that its second site has
+	Unpack                // it there
 	Send                  // one file over a link
 	Copy                  // one file onto this node, synced
 	Confirm               // that files are on this node, synced
 )
 
 func (op Op) String() string {
-	return [...]string{"idle", "map", "cut", "combine", "reduce", "send", "copy", "confirm"}[op]
+	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm"}[op]
 }
 
 // Computes reports whether the task runs in the kernel.
-func (op Op) Computes() bool { return op <= Reduce }
+func (op Op) Computes() bool { return op <= Unpack }
 
 // A Task is one thing for one node to do. The node fetches the inputs that it
 // lacks, announces what it makes, and then says how the task ended.
@@ -82,7 +87,8 @@ type Task struct {
 	Bounds  piece.Bounds `cbor:",omitempty"`
 	Outputs []Label      `cbor:",omitempty"` // one for each file that the kernel writes
 
-	// Product is what a Send carries; its receiver announces it.
+	// Product is what a Send carries, for its receiver to announce; or what a Pack
+	// or an Unpack reads.
 	Product *Product   `cbor:",omitempty"`
 	To      piece.Site `cbor:",omitempty"`
 	Rank    piece.Rank

@@ -113,10 +113,15 @@ type Steps struct {
 	// says which.
 	PartTo []piece.Site
 	Part   *piece.Hash
+	// Pack asks for the part to be sent packed, leaving out what the pieces with
+	// these covers have told the receiver. There, Unpack asks for the part again.
+	Pack   bool
+	Bases  []piece.Cover
+	Unpack bool
 }
 
 // Idle reports whether the steps ask for nothing.
-func (s Steps) Idle() bool { return len(s.Sends) == 0 && !s.Reduce && len(s.PartTo) == 0 }
+func (s Steps) Idle() bool { return len(s.Sends) == 0 && !s.Reduce && len(s.PartTo) == 0 && !s.Unpack }
 
 // A Send asks for one piece to go over one link. The site merges it from
 // smaller ones if it must.

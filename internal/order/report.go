@@ -47,6 +47,10 @@ type Holding struct {
 	Group  int
 	Pieces []HeldPiece
 	Parts  []HeldPart
+	// Packed is the size of a packed part that it holds, or 0.
+	Packed int64
+	// Plain says that packing or unpacking failed, so the part must go as it is.
+	Plain bool
 }
 
 // A HeldPiece needs no hash: any two with one cover are as good as each other.

@@ -36,6 +36,9 @@ type Problem struct {
 	Overlap []Presence
 	// Copy says that each part must also reach a second site.
 	Copy bool
+	// Rebate is how much of a copy need not be sent to a site whose pieces went
+	// straight into the reduce, in proportion to their share of all that was held.
+	Rebate float64
 	// Home is the driver's site. It breaks ties for a lone group, because news
 	// from anywhere else takes a link's Delay to arrive.
 	Home int

@@ -126,14 +126,31 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 	}
 	take(net.compute(w.root), d.held[w.root]+streams[w.root].received)
 	if w.copy >= 0 {
-		take(net.link(w.root, w.copy), d.out)
-		take(net.out(w.root), d.out)
-		streams[w.copy].received += d.out
+		size := net.copySize(d, w.tree, w.copy)
+		take(net.link(w.root, w.copy), size)
+		take(net.out(w.root), size)
+		streams[w.copy].received += size
 	}
 	for s := range streams {
 		take(net.in(s), streams[s].received)
 	}
 	return list
+}
+
+// copySize is what the second copy costs, to a site that may know some of it.
+func (net *network) copySize(d *demand, t *tree, to int) float64 {
+	if net.Rebate == 0 || t.next[to] != t.root {
+		return d.out
+	}
+	var known float64
+	for _, s := range t.order {
+		for at := s; at != t.root; at = t.next[at] {
+			if at == to {
+				known += d.share(s)
+			}
+		}
+	}
+	return d.out * (1 - net.Rebate*known)
 }
 
 func add(load []float64, uses []use, times float64) {

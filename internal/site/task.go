@@ -22,7 +22,10 @@ import (
 // fetches bounds one task's transfers inside the site. Most files are small.
 const fetches = 8
 
-var kernelOps = map[lead.Op]kernel.Op{lead.Map: kernel.Map, lead.Cut: kernel.Cut, lead.Combine: kernel.Combine, lead.Reduce: kernel.Reduce}
+var kernelOps = map[lead.Op]kernel.Op{
+	lead.Map: kernel.Map, lead.Cut: kernel.Cut, lead.Combine: kernel.Combine, lead.Reduce: kernel.Reduce,
+	lead.Pack: kernel.Pack, lead.Unpack: kernel.Unpack,
+}
 
 func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	began := time.Now()
@@ -48,14 +51,17 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	return lead.Outcome{Task: t.ID, Fault: faultOf(err), Error: err.Error()}
 }
 
-// errThere marks a fault of another site's, which says nothing of this node.
-var errThere = errors.New("send")
+var (
+	// errThere marks a fault of another site's, which says nothing of this node.
+	errThere  = errors.New("send")
+	errUnlike = errors.New("the unpacked part is not the one that was packed")
+)
 
 func faultOf(err error) lead.Fault {
 	switch class := kernel.ClassOf(err); {
 	case errors.Is(err, errThere):
 		return lead.Lost
-	case class == kernel.Query:
+	case class == kernel.Query, errors.Is(err, errUnlike):
 		return lead.Refused
 	case class == kernel.Disk, errors.Is(err, store.ErrFull):
 		return lead.Full
@@ -137,6 +143,17 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 		}
 		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Tight: result.Tight, Sample: result.Sample}
 	}
+	switch p := &products[0]; t.Op {
+	case lead.Pack:
+		p.Rows, p.Sum = t.Product.Rows, t.Product.Sum
+		for _, in := range t.Inputs {
+			p.Recipe = append(p.Recipe, in.File)
+		}
+	case lead.Unpack:
+		if p.Rows, p.Sum = t.Product.Rows, t.Product.Sum; p.File != t.Product.Recipe[0] {
+			return errUnlike // a second copy counts only if its hash is the first's
+		}
+	}
 	w.announce(products...)
 	return nil
 }
@@ -149,7 +166,7 @@ func (w *Worker) send(ctx context.Context, t lead.Task) error {
 	var err error
 	if t.Product != nil { // a copy of a published part has no label
 		// The parcel names its owner and its file already.
-		product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum}
+		product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum, Recipe: t.Product.Recipe}
 		product.Label.Attempt = ""
 		parcel.Label, err = cbor.Marshal(product)
 	}

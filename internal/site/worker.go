@@ -216,6 +216,9 @@ func (w *Worker) arrived(p wan.Parcel) {
 		slog.Warn("read a parcel's label", "file", p.Hash, "err", err)
 		return
 	}
+	if product.Label.Kind == lead.Packed && len(product.Recipe) == 0 {
+		return
+	}
 	product.File, product.Label.Attempt = p.File, p.Owner
 	w.announce(product)
 }
