@@ -9,7 +9,7 @@ import (
 const (
 	// packAbove is the least part for which two more tasks are quicker than the
 	// bytes that they save.
-	packAbove = 128 << 10
+	packAbove = 48 << 10
 	// packRate is the link speed, for each task slot at its ends, above which
 	// processors are scarcer than the link.
 	packRate = 4 << 20

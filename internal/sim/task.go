@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 	"time"
@@ -121,7 +122,7 @@ func (r *run) duration() time.Duration {
 		size += float64(in.File.Size)
 	}
 	c := r.costs
-	rate := [...]float64{lead.Map: c.scan, lead.Cut: c.cut, lead.Combine: c.combine, lead.Reduce: c.reduce}[r.Op]
+	rate := [...]float64{lead.Map: c.scan, lead.Cut: c.cut, lead.Combine: c.combine, lead.Reduce: c.reduce, lead.Pack: c.reduce, lead.Unpack: c.reduce}[r.Op]
 	return c.task + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
 }
 
@@ -145,6 +146,8 @@ func (r *run) work() {
 		r.finish(lead.Crashed)
 	case r.Op == lead.Reduce && r.audit.steps[r.Stage.ID].poisoned:
 		r.finish(lead.Refused)
+	case r.Op == lead.Pack, r.Op == lead.Unpack:
+		r.finish(r.repack())
 	default:
 		r.compute(r.audit.steps[r.Stage.ID])
 		r.finish(lead.None)
@@ -161,6 +164,29 @@ func (r *run) confirm() {
 		}
 	}
 	r.finish(fault)
+}
+
+// repack stands for the kernel's Pack and Unpack, and now and then gives up.
+func (r *run) repack() lead.Fault {
+	if r.chance(2) {
+		r.reach("a part could not go packed")
+		return lead.Refused
+	}
+	product := lead.Product{Label: r.Outputs[0], Rows: r.Product.Rows, Sum: r.Product.Sum}
+	var file *content
+	if r.Op == lead.Unpack {
+		file = r.files[r.Product.Recipe[0].Hash]
+	} else {
+		for _, in := range r.Inputs {
+			product.Recipe = append(product.Recipe, in.File)
+		}
+		part := r.files[r.Inputs[0].File.Hash]
+		file = r.write(part.rows, 0.6*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
+	}
+	product.File = file.File
+	r.hold(r.Owner, file, r.Durable)
+	r.announce(product)
+	return lead.None
 }
 
 // compute stands for the kernel. It sees files and bounds, and no labels.
