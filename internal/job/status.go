@@ -1,6 +1,7 @@
 package job
 
 import (
+	"math"
 	"time"
 
 	"braid/internal/piece"
@@ -69,6 +70,13 @@ type Market struct {
 
 func newMarket(p place.Placement) *Market {
 	m := &Market{Market: *p.Market}
+	// A market rides in the write that publishes. Dropping low bits keeps claims in
+	// their order, so it stays stable, and makes it a third of the size.
+	for _, bid := range m.Bids {
+		for i, claim := range bid.Claims {
+			bid.Claims[i] = math.Float64frombits(math.Float64bits(claim) &^ (1<<40 - 1))
+		}
+	}
 	for _, r := range p.Routes {
 		m.Reducers = append(m.Reducers, r.Reducer)
 	}

@@ -48,6 +48,7 @@ func TestFigures(t *testing.T) {
 	for _, without := range []Parts{{Prices: true}, {Relays: true}, {Merging: true}} {
 		row(fmt.Sprintf("without %+v", without), 700, by(Priced, without))
 	}
+	row("with a rebate", 700, func(p Problem) float64 { p.Rebate = 0.9; return Solve(p).Time.Seconds() })
 	for _, groups := range []int{7, 21, 70, 210} {
 		row(fmt.Sprint(groups, " groups"), groups, by(Priced, Parts{}))
 	}

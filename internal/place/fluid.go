@@ -92,6 +92,12 @@ func (m *model) quote(o *option) (cost float64) {
 	return cost
 }
 
+// A lead is a way that may be worth offering.
+type lead struct {
+	way
+	cost float64
+}
+
 // explore drops a kind's idle options, and offers it new ones that are cheaper
 // than one in use.
 func (m *model) explore(k *kind, paths []*tree, round int) {
@@ -102,10 +108,6 @@ func (m *model) explore(k *kind, paths []*tree, round int) {
 		}
 	}
 	k.options = slices.DeleteFunc(k.options, func(o *option) bool { return o.count == 0 && m.quote(o) > 1.1*dearest })
-	type lead struct {
-		way
-		cost float64
-	}
 	leads := make([]lead, 0, 64)
 	for root := range k.choices.all() {
 		w := m.finish(m.posted, &k.demand, paths[root], true)
@@ -119,10 +121,32 @@ func (m *model) explore(k *kind, paths []*tree, round int) {
 			if m.cost(m.posted, &k.demand, plain) < min(l.cost, dearest) {
 				m.offer(k, plain)
 			}
-			l.tree = m.regraft(m.posted, &k.demand, l.tree)
+			l.tree = m.regraft(m.posted, &k.demand, l.tree, -1)
 			l.cost = m.cost(m.posted, &k.demand, l.way)
 		}
 		if l.cost < dearest {
+			m.offer(k, l.way)
+		}
+	}
+	if m.Rebate > 0 && k.out > 0 && !m.Without.Relays {
+		m.exploreFunnels(k, paths, dearest)
+	}
+}
+
+// exploreFunnels offers the few ways that look best once the rebate is counted.
+func (m *model) exploreFunnels(k *kind, paths []*tree, dearest float64) {
+	var leads []lead
+	for root := range k.choices.all() {
+		for site := range (m.live[root] & k.choices).all() {
+			if m.live[site].has(root) && k.held[root] > 0 {
+				w := m.funnel(root, paths[site])
+				leads = append(leads, lead{w, m.cost(m.posted, &k.demand, w)})
+			}
+		}
+	}
+	slices.SortStableFunc(leads, func(a, b lead) int { return cmp.Compare(a.cost, b.cost) })
+	for _, l := range leads[:min(len(leads), 3)] {
+		if l.tree = m.regraft(m.posted, &k.demand, l.tree, l.copy); m.cost(m.posted, &k.demand, l.way) < dearest {
 			m.offer(k, l.way)
 		}
 	}

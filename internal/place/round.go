@@ -76,7 +76,7 @@ func (m *model) cheapest(k *kind, d *demand, now way, sites siteSet) way {
 		}
 	}
 	afresh := func(t *tree) {
-		w := m.finish(lump, d, m.regraft(lump, d, t), true)
+		w := m.finish(lump, d, m.regraft(lump, d, t, -1), true)
 		try(w, m.cost(lump, d, w))
 	}
 	for _, o := range k.options {

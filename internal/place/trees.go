@@ -52,17 +52,21 @@ func (m *model) finish(t tariff, d *demand, along *tree, merges bool) way {
 
 // regraft improves a tree by hanging one branch at a time where it is cheapest.
 // With merging this is a Steiner problem, so the result is good, not the best.
-func (m *model) regraft(t tariff, d *demand, start *tree) *tree {
+// A funnel, if it is not -1, is a child of the root that is to take the copy.
+func (m *model) regraft(t tariff, d *demand, start *tree, funnel int) *tree {
 	if m.Without.Relays {
 		return start
 	}
 	var room [64]int
-	g := graft{model: m, tariff: t, demand: d, root: start.root, next: append(room[:0], start.next...)}
+	g := graft{model: m, tariff: t, demand: d, root: start.root, next: append(room[:0], start.next...), funnel: funnel}
+	if funnel >= 0 {
+		g.refund = m.carry(t, g.root, funnel, m.Rebate*d.out) / max(d.size, 1)
+	}
 	g.bundleUp()
 	for range 3 {
 		moved := false
 		for _, s := range start.order {
-			if m.bundles[s].all.bytes > 0 && g.move(s) {
+			if s != funnel && m.bundles[s].all.bytes > 0 && g.move(s) {
 				moved = true
 			}
 		}
@@ -73,6 +77,14 @@ func (m *model) regraft(t tariff, d *demand, start *tree) *tree {
 	return m.intern(g.root, g.next)
 }
 
+// funnel gathers the other sites' pieces at one site, which sends them to the
+// root as one and takes the copy. It then knows most of the part already.
+func (m *model) funnel(root int, toward *tree) way {
+	next := slices.Clone(toward.next)
+	next[root], next[toward.root] = -1, root
+	return way{tree: m.intern(root, next), merges: m.keys != nil, copy: toward.root}
+}
+
 // A graft is a tree that is being changed. The model's bundles hold what
 // passes through each of its sites.
 type graft struct {
@@ -81,6 +93,8 @@ type graft struct {
 	demand *demand
 	root   int
 	next   []int
+	funnel int
+	refund float64 // off the copy, for each byte held that passes the funnel
 }
 
 func (g *graft) bundleUp() {
@@ -151,6 +165,9 @@ func (o *onward) from(site int) float64 {
 		if after < with.all.bytes {
 			cost += o.tariff(o.compute(site), o.branch.all.bytes)
 		}
+	}
+	if site == o.funnel {
+		cost -= o.refund * o.branch.all.bytes
 	}
 	o.known |= only(site)
 	o.cost[site] = cost

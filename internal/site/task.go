@@ -180,14 +180,17 @@ func (w *Worker) send(ctx context.Context, t lead.Task) error {
 }
 
 // confirm reads every file, so that one bad copy does not hide another.
-func (w *Worker) confirm(t lead.Task) (err error) {
+func (w *Worker) confirm(t lead.Task) error {
+	var all errgroup.Group
+	all.SetLimit(32) // syncs that wait together share the disk's flushes
 	for _, in := range t.Inputs {
-		found, failed := w.store.Link(store.Hold{Owner: t.Owner, File: in.File, Durable: true})
-		if !found {
-			err = errors.Join(fmt.Errorf("confirm %v: %w", in.File.Hash, store.ErrMissing), failed)
-		} else if failed != nil {
-			err = failed
-		}
+		all.Go(func() error {
+			found, err := w.store.Link(store.Hold{Owner: t.Owner, File: in.File, Durable: true})
+			if !found {
+				return errors.Join(fmt.Errorf("confirm %v: %w", in.File.Hash, store.ErrMissing), err)
+			}
+			return err
+		})
 	}
-	return err
+	return all.Wait()
 }
