@@ -3553,7 +3553,9 @@ type DrainRequest struct {
 	// A site, or site/node.
 	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Put it back in service instead.
-	Undo          bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	Undo bool `protobuf:"varint,2,opt,name=undo,proto3" json:"undo,omitempty"`
+	// The site to which a draining site's input moves. Without one it stays.
+	Heir          string `protobuf:"bytes,3,opt,name=heir,proto3" json:"heir,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3600,6 +3602,13 @@ func (x *DrainRequest) GetUndo() bool {
 		return x.Undo
 	}
 	return false
+}
+
+func (x *DrainRequest) GetHeir() string {
+	if x != nil {
+		return x.Heir
+	}
+	return ""
 }
 
 type DrainResponse struct {
@@ -4077,10 +4086,11 @@ const file_braid_proto_rawDesc = "" +
 	"Invitation\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x124\n" +
-	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"6\n" +
+	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"J\n" +
 	"\fDrainRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04undo\x18\x02 \x01(\bR\x04undo\"-\n" +
+	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x12\n" +
+	"\x04heir\x18\x03 \x01(\tR\x04heir\"-\n" +
 	"\rDrainResponse\x12\x1c\n" +
 	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +

@@ -20,9 +20,10 @@ func (c *Client) Invite(ctx context.Context, site string, valid time.Duration) (
 }
 
 // Drain starts to move everything off a node or a site, and returns what still
-// stands in the way of removing it. Call it again until that is nothing.
-func (c *Client) Drain(ctx context.Context, name string) (obstacles []string, err error) {
-	res, err := ask(ctx, c, api.BraidClient.Drain, &api.DrainRequest{Name: name})
+// stands in the way of removing it. Call it again until that is nothing. A
+// site's input moves only once it has been given an heir.
+func (c *Client) Drain(ctx context.Context, name, heir string) (obstacles []string, err error) {
+	res, err := ask(ctx, c, api.BraidClient.Drain, &api.DrainRequest{Name: name, Heir: heir})
 	return res.GetObstacles(), err
 }
 

@@ -87,9 +87,9 @@ func New(config Config) *Keeper {
 	return k
 }
 
-// Renew tells this site's lead that a load is still wanted.
-func Renew(ctx context.Context, m *mesh.Mesh, load piece.Owner) error {
-	_, err := ask[piece.Owner, struct{}](ctx, m, m.Self().Site(), renewMethod, load)
+// Renew tells the lead of a load's site that it is still wanted.
+func Renew(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner) error {
+	_, err := ask[piece.Owner, struct{}](ctx, m, site, renewMethod, load)
 	return err
 }
 

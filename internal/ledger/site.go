@@ -2,18 +2,99 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/piece"
 )
 
+// BeginMove opens an empty load at the heir's site, for which another site's
+// splits can be held. End it with CommitMove or AbandonLoad.
+func (l *Ledger) BeginMove(ctx context.Context, table string, heir piece.Node) (piece.Owner, error) {
+	load := Load{ID: loadID(tableID(table)), Site: heir.Site(), Loader: heir, Began: time.Now().UTC()}
+	return load.ID, l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if _, found := h.load(load.ID); err != nil || found {
+			return err
+		}
+		if err := t.refuseGone(load.ID); err != nil {
+			return err
+		}
+		t.put(loadKey(tableID(table), load.ID), load)
+		t.advance(h.head)
+		return nil
+	})
+}
+
+// CommitMove gives a load's rows to the one that BeginMove opened, in one write,
+// so every version of the table has each row once. The old load's splits must be
+// safely held for the new. Partitions that were dropped meanwhile stay dropped.
+func (l *Ledger) CommitMove(ctx context.Context, from Load, to piece.Owner) error {
+	var splits []piece.Split
+	var sources []Source
+	var last [2]clientv3.Op
+	err := l.readBlob(ctx, from.ID, from.Splits, &splits)
+	if err == nil {
+		err = l.readBlob(ctx, from.ID, from.Sources, &sources)
+	}
+	if err == nil {
+		from.Splits, last[0], err = l.stage(ctx, to, splits)
+	}
+	if err == nil {
+		from.Sources, last[1], err = l.stage(ctx, to, sources)
+	}
+	if err != nil {
+		return fmt.Errorf("copy the lists of %s: %w", from.ID, err)
+	}
+	return l.update(ctx, func(t *txn) error {
+		err := t.commitMove(from, to)
+		if len(t.writes) > 0 {
+			t.writes = append(t.writes, last[:]...)
+		}
+		return err
+	})
+}
+
+func (t *txn) commitMove(from Load, to piece.Owner) error {
+	table, _ := parseLoad(from.ID)
+	h, err := t.history(table)
+	open, found := h.load(to)
+	if err != nil || open.Since != 0 {
+		return err
+	}
+	old, _ := h.load(from.ID)
+	moved := old.in(h.Version)
+	if !found || len(moved.Partitions) == 0 {
+		return fmt.Errorf("the move of %s is %w: it was given up, or the rows are gone", from.ID, ErrFenced)
+	}
+	t.dropLoad(h, old)
+	moved.ID, moved.Site, moved.Since, moved.Splits, moved.Sources = to, open.Site, h.Version+1, from.Splits, from.Sources
+	t.put(loadKey(table, to), moved)
+	t.advance(h.head)
+	return nil
+}
+
+// dropLoad takes what is left of a load out of the table's next version.
+func (t *txn) dropLoad(h history, load Load) {
+	load.Partitions = slices.Clone(load.Partitions)
+	for i, p := range load.Partitions {
+		if p.Until == 0 {
+			load.Partitions[i].Until = h.Version + 1
+		}
+	}
+	t.put(loadKey(tableID(h.Name), load.ID), load)
+}
+
 // ForgetSite drops the rows that a site holds of every table, and stops any
 // table from waiting for its seals. Jobs that have pinned the rows still need them.
 func (l *Ledger) ForgetSite(ctx context.Context, site piece.Site) error {
-	tables, err := l.Tables(ctx)
-	for i := 0; err == nil && i < len(tables); i++ {
+	all, err := view(ctx, l, (*txn).histories)
+	for i := 0; err == nil && i < len(all); i++ {
 		err = l.update(ctx, func(t *txn) error {
-			h, err := t.history(tableID(tables[i].Name))
+			h, err := t.history(tableID(all[i].Name))
 			if err == nil {
 				t.forgetSite(h, site)
 			}
@@ -25,19 +106,12 @@ func (l *Ledger) ForgetSite(ctx context.Context, site piece.Site) error {
 
 func (t *txn) forgetSite(h history, site piece.Site) {
 	for _, load := range h.loads {
-		current := func(p Partition) bool { return p.Until == 0 }
 		switch {
 		case load.Site != site:
 		case load.Since == 0:
 			t.bury(h, load.ID)
-		case slices.ContainsFunc(load.Partitions, current):
-			load.Partitions = slices.Clone(load.Partitions)
-			for i, p := range load.Partitions {
-				if current(p) {
-					load.Partitions[i].Until = h.Version + 1
-				}
-			}
-			t.put(loadKey(tableID(h.Name), load.ID), load)
+		case len(load.in(h.Version).Partitions) > 0:
+			t.dropLoad(h, load)
 		}
 	}
 	if len(t.writes) == 0 && !slices.Contains(h.Sites, site) {

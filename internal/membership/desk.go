@@ -28,7 +28,6 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/pki"
-	"braid/internal/site"
 )
 
 const (
@@ -48,8 +47,8 @@ type Config struct {
 	AdminTokenHash string
 	// Seats lists the ledger's members.
 	Seats func(context.Context) []voter.Standing
-	// Overview asks a site's lead about its nodes.
-	Overview func(context.Context, *mesh.Mesh, piece.Site) (site.View, error)
+	// Ship sends a file from this site to another, and returns once it is synced there.
+	Ship func(context.Context, piece.Owner, piece.File, piece.Site) error
 }
 
 // A Desk is one node's part in membership. It is safe for concurrent use.
@@ -107,9 +106,12 @@ func (d *Desk) Run(ctx context.Context) error {
 	}
 }
 
-// Lead gives the mesh the ledger's decrees, in case a desk died between the two.
-// A site's lead runs it.
+// Lead is the desk's duties at a site's lead. It gives the mesh the ledger's
+// decrees, in case a desk died between the two, and hands over a draining site's input.
 func (d *Desk) Lead(ctx context.Context) {
+	var moving sync.WaitGroup
+	defer moving.Wait()
+	moving.Go(func() { d.handOver(ctx) })
 	d.decrees.Follow(ctx, func(all map[string]decree) {
 		for _, one := range all {
 			d.Mesh.Enact(one.Decree)

@@ -28,23 +28,38 @@ type decree struct {
 	mesh.Decree
 	// LastJob is the Seq of the last job submitted before a site began to drain.
 	LastJob int64
+	// Heir is the site that takes a draining site's input, if any may.
+	Heir piece.Site
 }
 
-// Drain starts to move everything off a node or a site. It returns what still
-// stands in the way of removing it, so call it again until that is nothing.
-func (d *Desk) Drain(ctx context.Context, name Name) (obstacles []string, err error) {
-	switch d.Mesh.Standing(piece.Node(name)) {
-	case mesh.Removed:
+// Drain starts to move everything off a node or a site. A site's input moves
+// only if it is given an heir. Drain returns what still stands in the way of
+// removal, so call it again until that is nothing.
+func (d *Desk) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles []string, err error) {
+	if d.Mesh.Standing(piece.Node(name)) == mesh.Removed {
 		return nil, nil
-	case mesh.Serving:
+	}
+	last, err := d.decrees.Get(ctx, string(name))
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return nil, err
+	}
+	if last.Standing != mesh.Draining || heir != "" && heir != last.Heir {
+		if heir != "" && (!name.isSite() || !slices.Contains(d.otherSites(name.site()), heir)) {
+			return nil, refuse("only a site can have an heir, which must be one of %v", d.otherSites(name.site()))
+		}
 		if err := d.checkDrain(ctx, name); err != nil {
 			return nil, err
 		}
-		if err := d.decree(ctx, name, mesh.Draining); err != nil {
+		if err := d.decree(ctx, name, mesh.Draining, heir); err != nil {
 			return nil, err
 		}
 	}
 	return d.obstacles(ctx, name)
+}
+
+// otherSites lists the sites in service, but for one.
+func (d *Desk) otherSites(but piece.Site) []piece.Site {
+	return slices.DeleteFunc(d.Mesh.Sites(), func(s piece.Site) bool { return s == but || d.Mesh.SiteStanding(s) != mesh.Serving })
 }
 
 // Undrain puts a draining node or site back in service.
@@ -52,7 +67,7 @@ func (d *Desk) Undrain(ctx context.Context, name Name) error {
 	if _, err := d.decrees.Get(ctx, string(name)); errors.Is(err, ledger.ErrNotFound) {
 		return refuse("%s has not been drained", name)
 	}
-	return d.decree(ctx, name, mesh.Serving)
+	return d.decree(ctx, name, mesh.Serving, "")
 }
 
 // Remove locks a drained node or site out for good. With force it need not
@@ -81,7 +96,7 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 			return err
 		}
 	}
-	return d.decree(ctx, name, mesh.Removed)
+	return d.decree(ctx, name, mesh.Removed, "")
 }
 
 // checkDrain refuses a name that is unknown, or the last of its kind.
@@ -91,7 +106,7 @@ func (d *Desk) checkDrain(ctx context.Context, name Name) error {
 		return refuse("there is no site %s; the sites are %v", name.site(), sites)
 	}
 	if name.isSite() {
-		if !slices.ContainsFunc(sites, func(s piece.Site) bool { return s != name.site() && d.Mesh.SiteStanding(s) == mesh.Serving }) {
+		if len(d.otherSites(name.site())) == 0 {
 			return refuse("%s is the last site in service", name)
 		}
 		return nil
@@ -134,8 +149,8 @@ func (d *Desk) checkForce(ctx context.Context, name Name) error {
 }
 
 // decree records a standing, and then spreads it.
-func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing) error {
-	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}}
+func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site) error {
+	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Heir: heir}
 	if name.isSite() && standing == mesh.Draining {
 		jobs, err := d.Ledger.Jobs(ctx)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/pki"
+	"braid/internal/site"
 )
 
 // notes gathers sentences for an operator.
@@ -37,12 +38,24 @@ func (d *Desk) obstacles(ctx context.Context, name Name) ([]string, error) {
 	if !name.isSite() {
 		return append(found, d.nodeObstacles(ctx, piece.Node(name))...), nil
 	}
-	tables, err := d.tableObstacles(ctx, name.site())
+	drained, err := d.decrees.Get(ctx, string(name))
 	if err != nil {
 		return nil, err
 	}
-	jobs, err := d.jobObstacles(ctx, name.site())
-	return slices.Concat(found, tables, jobs), err
+	tables, err := d.Ledger.Tables(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if names := tablesAt(name.site(), tables); drained.Heir == "" {
+		found.addIf(len(names) > 0, "it holds rows of %v: drop them, or let them leave the site with `braid drain %s --to SITE`", names, name)
+	} else {
+		found.addIf(len(names) > 0, "rows of %v are still to be moved to %s", names, drained.Heir)
+	}
+	found.addIf(slices.ContainsFunc(tables, func(t ledger.Table) bool {
+		return slices.ContainsFunc(t.Loading, func(l ledger.Load) bool { return l.Site == name.site() })
+	}), "a load there has not ended")
+	jobs, err := d.jobObstacles(ctx, name.site(), drained.LastJob)
+	return append(found, jobs...), err
 }
 
 func (d *Desk) nodeObstacles(ctx context.Context, node piece.Node) (found notes) {
@@ -51,7 +64,7 @@ func (d *Desk) nodeObstacles(ctx context.Context, node piece.Node) (found notes)
 	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	view, err := d.Overview(ctx, d.Mesh, node.Site())
+	view, err := site.Overview(ctx, d.Mesh, node.Site())
 	if err != nil {
 		return notes{fmt.Sprint("its site's lead did not answer: ", err)}
 	}
@@ -71,34 +84,29 @@ func (d *Desk) nodeObstacles(ctx context.Context, node piece.Node) (found notes)
 	return found
 }
 
-func (d *Desk) tableObstacles(ctx context.Context, site piece.Site) (found notes, err error) {
-	tables, err := d.Ledger.Tables(ctx)
+func tablesAt(at piece.Site, tables []ledger.Table) (names []string) {
 	for _, t := range tables {
-		found.addIf(slices.ContainsFunc(t.Loads, func(l ledger.Load) bool { return l.Site == site }),
-			"table %s has rows there, and input never leaves its site: drop them, or give them up with --force", t.Name)
+		if slices.ContainsFunc(t.Loads, func(l ledger.Load) bool { return l.Site == at }) {
+			names = append(names, t.Name)
+		}
 	}
-	return found, err
+	return names
 }
 
-func (d *Desk) jobObstacles(ctx context.Context, site piece.Site) (found notes, err error) {
-	drained, err := d.decrees.Get(ctx, string(site))
-	if err != nil {
-		return nil, err
-	}
+func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (found notes, err error) {
 	jobs, err := d.Ledger.Jobs(ctx)
 	if err != nil {
 		return nil, err
 	}
 	var running, short int
 	for _, j := range jobs {
-		if !j.State.Ended() && (j.Seq <= drained.LastJob || j.Driver == site) {
-			running++
-		} else if j.State == ledger.Finished && j.Output.Dropped == "" && slices.Contains(j.Output.Sites, site) {
-			manifest, err := d.Ledger.Manifest(ctx, j)
-			if err != nil {
-				return nil, err
+		if !j.State.Ended() {
+			pinned, err := d.Ledger.Pinned(ctx, j.Pin...)
+			if err != nil || j.Seq <= lastJob || j.Driver == at || len(tablesAt(at, pinned)) > 0 {
+				running++
 			}
-			if d.dependsOn(manifest, site) {
+		} else if j.Life(j.Attempt) == ledger.Kept && slices.Contains(j.Output.Sites, at) {
+			if manifest, err := d.Ledger.Manifest(ctx, j); err != nil || d.dependsOn(manifest, at) {
 				short++
 			}
 		}
@@ -109,7 +117,7 @@ func (d *Desk) jobObstacles(ctx context.Context, site piece.Site) (found notes, 
 }
 
 // dependsOn reports whether any part at the site lacks its copies at sites that stay.
-func (d *Desk) dependsOn(manifest piece.Manifest, site piece.Site) bool {
+func (d *Desk) dependsOn(manifest piece.Manifest, at piece.Site) bool {
 	serving := func(sites []piece.Site) (n int) {
 		for _, s := range sites {
 			if d.Mesh.SiteStanding(s) == mesh.Serving {
@@ -119,5 +127,5 @@ func (d *Desk) dependsOn(manifest piece.Manifest, site piece.Site) bool {
 		return n
 	}
 	need := min(2, serving(d.Mesh.Sites()))
-	return slices.ContainsFunc(manifest.Parts, func(p piece.Part) bool { return slices.Contains(p.Sites, site) && serving(p.Sites) < need })
+	return slices.ContainsFunc(manifest.Parts, func(p piece.Part) bool { return slices.Contains(p.Sites, at) && serving(p.Sites) < need })
 }

@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"net"
@@ -165,4 +166,18 @@ func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 		protocol = noService
 	}
 	return m.nodeTLS(s, "", protocol)
+}
+
+// noteRefusal logs the failures to reach a peer that only an operator can cure.
+func (m *Mesh) noteRefusal(peer piece.Node, err error) {
+	var alert *net.OpError
+	switch {
+	case errors.As(err, &alert) && alert.Op == "remote error":
+		m.complaints.Do(func() {
+			m.log.Error("a peer refuses this node's certificate: the node has been removed, the certificate has expired, or a clock is wrong by days",
+				"peer", peer, "err", err)
+		})
+	case errors.Is(err, ErrVersion), errors.As(err, new(x509.UnknownAuthorityError)), errors.As(err, new(x509.CertificateInvalidError)):
+		m.complaints.Do(func() { m.log.Error("cannot work with a peer", "peer", peer, "err", err) })
+	}
 }

@@ -166,6 +166,7 @@ func (m *Mesh) ask(ctx context.Context, node piece.Node) claim {
 	own := m.claim()
 	answer, err := Call[claim, claim](ctx, m, node, whoMethod, &own)
 	if err != nil || answer.From != node {
+		m.noteRefusal(node, err)
 		return claim{}
 	}
 	return *answer

@@ -45,6 +45,7 @@ func (g *gossip) run(ctx context.Context) {
 	for {
 		heard, err := g.stream.Recv()
 		if err != nil {
+			g.mesh.noteRefusal(g.stream.Peer(), err)
 			return
 		}
 		g.absorb(heard)
@@ -123,7 +124,7 @@ func (m *Mesh) follow(lead piece.Node) {
 	if s, err := OpenStream[news, news](ctx, m, lead, followService); err == nil {
 		s.Send(news{Members: []Member{m.config.Self}})
 		(&gossip{mesh: m, stream: s, following: true}).run(m.ctx)
-		m.log.Debug("lost the lead", "lead", lead, "error", context.Cause(s.ended))
+		m.log.Debug("lost the lead", "lead", lead, "err", context.Cause(s.ended))
 	}
 	sleep(m.ctx, askAgain-time.Since(began)) // a lead that turns this node away must not make it spin
 }

@@ -116,7 +116,8 @@ func (w *linkWatch) probe() {
 	go func() {
 		ctx, cancel := context.WithTimeout(w.ctx, probeLimit)
 		defer cancel()
-		c, _ := w.mesh.connect(ctx, p, linkService)
+		c, err := w.mesh.connect(ctx, p, linkService)
+		w.mesh.noteRefusal(p.target(), err)
 		select {
 		case w.probes <- c:
 		case <-w.ctx.Done():

@@ -62,7 +62,7 @@ func (m *Mesh) acceptAll() {
 		if errors.Is(err, net.ErrClosed) || !sleep(m.ctx, 100*time.Millisecond) {
 			return
 		}
-		m.log.Warn("cannot accept a connection", "error", err)
+		m.log.Warn("cannot accept a connection", "err", err)
 	}
 }
 
@@ -84,7 +84,7 @@ func (m *Mesh) admit(s *socket) {
 		SessionTicketsDisabled: true,
 	})
 	if err := secure.HandshakeContext(ctx); err != nil {
-		m.log.Debug("handshake failed", "from", s.RemoteAddr(), "error", err)
+		m.log.Debug("handshake failed", "from", s.RemoteAddr(), "err", err)
 		s.Close()
 		return
 	}
@@ -95,7 +95,7 @@ func (m *Mesh) admit(s *socket) {
 	}
 	c := &conn{Conn: secure, socket: s, peer: pki.NodeOf(state.PeerCertificates[0])}
 	if state.NegotiatedProtocol == noVersion {
-		m.log.Warn("refused a node", "peer", c.peer, "error", ErrVersion)
+		m.noteRefusal(c.peer, ErrVersion)
 	}
 	if l := m.service(strings.TrimPrefix(state.NegotiatedProtocol, thisVersion)); l != nil {
 		l.offer(c)

@@ -24,6 +24,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -73,6 +75,7 @@ type Mesh struct {
 	nodeRoutes, publicRoutes *http.ServeMux
 	client                   *http.Client
 	users, postgres          *listener
+	complaints               rate.Sometimes
 
 	mu       sync.Mutex
 	services map[string]*listener
@@ -93,11 +96,12 @@ func Start(config Config) (*Mesh, error) {
 		config.DialTCP = dialTCP
 	}
 	m := &Mesh{
-		config:   config,
-		log:      config.Log,
-		services: map[string]*listener{},
-		routed:   map[*conn]*routedConn{},
-		refusals: map[piece.Node]refusal{},
+		config:     config,
+		log:        config.Log,
+		complaints: rate.Sometimes{Interval: time.Minute},
+		services:   map[string]*listener{},
+		routed:     map[*conn]*routedConn{},
+		refusals:   map[piece.Node]refusal{},
 	}
 	saved := m.recallPeers()
 	m.view = newView(config.Self, saved.Peers, config.Peers)

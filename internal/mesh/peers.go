@@ -37,7 +37,7 @@ func (m *Mesh) recallPeers() savedPeers {
 		err = json.Unmarshal(text, &saved)
 	}
 	if err != nil || saved.Format != peersFormat {
-		m.log.Warn("ignoring the remembered peers", "file", m.config.PeersFile, "format", saved.Format, "error", err)
+		m.log.Warn("ignoring the remembered peers", "file", m.config.PeersFile, "format", saved.Format, "err", err)
 		return savedPeers{}
 	}
 	return saved
@@ -51,7 +51,7 @@ func (m *Mesh) rememberPeers() {
 	save := func() {
 		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.Decrees()})); !bytes.Equal(text, last) {
 			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
-				m.log.Warn("cannot remember the peers", "error", err)
+				m.log.Warn("cannot remember the peers", "err", err)
 			}
 			last = text
 		}

@@ -130,7 +130,7 @@ func (r *reign) attach(member Member, s *Stream[news, news]) {
 func (r *reign) detach(s *Stream[news, news]) {
 	r.edit(func(v *view) {
 		if r.attached[s.Peer()] == s {
-			r.mesh.log.Info("lost a node", "peer", s.Peer(), "error", context.Cause(s.ended))
+			r.mesh.log.Info("lost a node", "peer", s.Peer(), "err", context.Cause(s.ended))
 			delete(r.attached, s.Peer())
 			v.markDead(s.Peer())
 		}

@@ -4,8 +4,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"braid/internal/mesh"
@@ -122,4 +124,29 @@ func TestADrainingNodeGivesUpItsOffices(t *testing.T) {
 	})
 	c.Mesh("b/0").Enact(mesh.Decree{Name: string(lead), Standing: mesh.Serving, Count: 2})
 	meshtest.Eventually(t, "it is a gateway again", func() bool { return slices.Contains(c.Mesh("b/0").Gateways("a"), lead) })
+}
+
+// A logLines is a log that a test can wait on.
+type logLines chan string
+
+func (l logLines) Write(line []byte) (int, error) {
+	select {
+	case l <- string(line):
+	default:
+	}
+	return len(line), nil
+}
+
+func TestANodeRemovedWhileItWasDownIsToldWhyItIsAlone(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, "a/0", "a/1")
+	c.Restart("a/0").Enact(mesh.Decree{Name: "a/1", Standing: mesh.Removed})
+	lines := make(logLines, 1)
+	c.Restart("a/1", func(config *mesh.Config) {
+		config.Log = slog.New(slog.NewTextHandler(lines, &slog.HandlerOptions{Level: slog.LevelError}))
+	})
+	meshtest.Eventually(t, "it complains", func() bool { return len(lines) > 0 })
+	if line := <-lines; !strings.Contains(line, "has been removed") {
+		t.Fatalf("it says %s", line)
+	}
 }

@@ -66,7 +66,7 @@ func Run(ctx context.Context, c Config) error {
 	head := site.NewHead(m, book, pool)
 	office := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: head.Ended, Post: head.Post})
 	desk, err := membership.Open(membership.Config{
-		Mesh: m, Ledger: book, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Overview: site.Overview,
+		Mesh: m, Ledger: book, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: head.Ship,
 	})
 	if err != nil {
 		return err

@@ -55,9 +55,9 @@ func (s *Service) Drain(ctx context.Context, req *api.DrainRequest) (*api.DrainR
 		return &api.DrainResponse{}, err
 	}
 	first := s.Mesh.Standing(piece.Node(req.Name)) == mesh.Serving
-	obstacles, err := s.Desk.Drain(ctx, membership.Name(req.Name))
-	if first {
-		auth.Audit(ctx, "drain", err, "name", req.Name)
+	obstacles, err := s.Desk.Drain(ctx, membership.Name(req.Name), piece.Site(req.Heir))
+	if first || req.Heir != "" {
+		auth.Audit(ctx, "drain", err, "name", req.Name, "heir", req.Heir)
 	}
 	return &api.DrainResponse{Obstacles: obstacles}, err
 }

@@ -52,5 +52,5 @@ func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, erro
 	if err := s.checkSite(req.Site); err != nil {
 		return nil, err
 	}
-	return new(api.Done), keep.Renew(ctx, s.Mesh, piece.Owner(req.Id))
+	return new(api.Done), keep.Renew(ctx, s.Mesh, s.site, piece.Owner(req.Id))
 }

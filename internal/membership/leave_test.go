@@ -1,0 +1,114 @@
+package membership_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"braid/api"
+	"braid/internal/lab/labtest"
+	"braid/internal/piece"
+)
+
+const (
+	rows   = "SELECT range % 100 AS k, range AS v FROM range(5000)"
+	rollup = "SELECT k, count(*) AS n, sum(v) AS s FROM t GROUP BY k"
+)
+
+// copies counts the nodes that keep each synced file of the owners whose ids start so.
+func copies(c *labtest.Cluster, target, owner string, but piece.Node) map[string]int {
+	counts := map[string]int{}
+	for _, node := range c.Nodes(target) {
+		files, _ := filepath.Glob(filepath.Join(node.Data, "store", "kept", owner+"*", "*"))
+		for _, file := range files {
+			if node.Name != but {
+				counts[filepath.Base(file)]++
+			}
+		}
+	}
+	return counts
+}
+
+// whileJobsRun runs a command, and checks the jobs that were submitted during it.
+func whileJobsRun(c *labtest.Cluster, site piece.Site, args ...string) {
+	ended := make(chan error, 1)
+	go func() {
+		_, err := c.Braid(c.Context(), site, args...)
+		ended <- err
+	}()
+	var jobs []*api.Job
+	for len(ended) == 0 && len(jobs) < 20 {
+		jobs = append(jobs, c.Wait(c.Submit(site, rollup)))
+	}
+	c.Must(<-ended)
+	for _, job := range jobs {
+		c.Check(job)
+	}
+}
+
+func TestDrainingALeadLosesNoCopyAndNoJob(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(1, 4))
+	c.MayCrash = true // a removed node stops
+	for i := range 4 {
+		c.Load("a", "t", fmt.Sprint(rows, " WHERE range % 4 = ", i))
+	}
+	listed, err := c.At("a").Nodes(c.Context())
+	c.Must(err)
+	lead := listed.Nodes[slices.IndexFunc(listed.Nodes, func(n *api.Node) bool { return slices.Contains(n.Duties, "lead") })].Name
+	if lead == "a/0" {
+		lead = "a/1" // a/0 is the only signer
+	}
+	whileJobsRun(c, "a", "drain", lead)
+	splits := copies(c, "a", "load-", piece.Node(lead))
+	for file, count := range splits {
+		if count < 3 || len(splits) != 4 {
+			t.Errorf("without %s there are %d splits, and %.8s has %d copies", lead, len(splits), file, count)
+		}
+	}
+	c.Do("a", "remove", lead)
+	c.Check(c.Submit("a", rollup))
+}
+
+func TestASiteHandsOverItsRowsAndOutputs(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.MayCrash = true
+	c.Load("c", "t", rows)
+	before := c.Submit("c", rollup)
+	c.Check(before)
+
+	obstacles, err := c.At("a").Drain(c.Context(), "c", "")
+	if !strings.Contains(fmt.Sprint(obstacles), "it holds rows of [t]") {
+		t.Fatalf("without an heir: got %q, %v", obstacles, err)
+	}
+	if err := c.At("a").Remove(c.Context(), "c", false); err == nil {
+		t.Fatal("it was removed with its rows")
+	}
+	whileJobsRun(c, "a", "drain", "c", "--to", "b")
+	c.Do("a", "remove", "c")
+	c.Fault("kill: c")
+	for _, site := range []string{"a", "b"} {
+		if len(copies(c, site, before.Attempt, "")) == 0 {
+			t.Errorf("%s has no copy of the output", site)
+		}
+	}
+	c.Check(before)
+	c.Check(c.Submit("a", rollup))
+}
+
+func TestASiteThatIsLostForGoodCanBeGivenUp(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("a", "t", rows)
+	c.Load("c", "t", rows)
+	c.Fault("kill: c")
+	if err := c.At("a").Remove(c.Context(), "b", true); err == nil || !strings.Contains(err.Error(), "the ledger would be left with") {
+		t.Fatalf("removing one of the last two voters: got %v", err)
+	}
+	c.Do("a", "remove", "c", "--force")
+	c.Data = c.Data[:1]
+	c.Check(c.Submit("a", rollup))
+}
