@@ -32,7 +32,7 @@ func (w *world) chaos() {
 		w.after(w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
 	}
 	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
-	if !w.runUntil(w.now+endWithin, func() bool { return w.stuck() == "" }) {
+	if !w.runUntil(w.now+endWithin, w.allEnded) {
 		w.violate("jobs do not end: %s", w.stuck())
 	}
 	for _, s := range w.sites {
@@ -111,7 +111,7 @@ func (w *world) scar() {
 		if len(s.nodes) > 2 && spare {
 			w.say("SCAR %s is dead", n.name)
 			w.reach("for good: a dead node")
-			n.swapDisk(disk{}, true)
+			n.wipe()
 		}
 	case 2:
 		if len(s.nodes) > 1 {

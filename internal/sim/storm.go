@@ -38,7 +38,7 @@ var faults = []fault{
 	{"cut a node off", func(n *node) func() { return raise(&n.isolated) }},
 	{"slow a node", func(n *node) func() { return raise(&n.slow) }},
 	{"fill a disk", func(n *node) func() { return raise(&n.full) }},
-	{"wipe a disk", func(n *node) func() { return n.swapDisk(disk{}, true) }},
+	{"wipe a disk", (*node).wipe},
 	{"rewind a disk", (*node).rewind},
 	{"corrupt a disk", (*node).corrupt},
 	{"double a lead", (*node).usurp},
@@ -173,6 +173,8 @@ func (n *node) swapDisk(other disk, restart bool) (cure func()) {
 	return nothing
 }
 
+func (n *node) wipe() (cure func()) { return n.swapDisk(disk{}, true) }
+
 // rewind takes a picture of the disk now, and goes back to it later.
 func (n *node) rewind() (cure func()) {
 	old := n.disk.synced()
@@ -239,13 +241,17 @@ func (n *node) cancelJob() (cure func()) {
 		return nil
 	}
 	q := pick(n.world, n.queries)
-	if j, err := q.Job.Cancel("by its user", epoch.Add(n.now)); err == nil {
-		n.record(q, j)
-	}
+	n.cancel(q)
 	return func() {
 		if n.chance(70) {
 			n.retry(q)
 		}
+	}
+}
+
+func (w *world) cancel(q *query) {
+	if j, err := q.Cancel("by its user", epoch.Add(w.now)); err == nil {
+		w.record(q, j)
 	}
 }
 

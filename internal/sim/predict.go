@@ -1,0 +1,148 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"braid/internal/lab/scenario"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// A Size describes a job well enough to model it as one stage.
+type Size struct {
+	Rows map[piece.Site]int64 `json:"rows"` // that each site scans
+	Held map[piece.Site]int64 `json:"held"` // the bytes of each site's pieces
+	Out  int64                `json:"out"`
+}
+
+// A Prediction is a night as the model played it.
+type Prediction struct {
+	Makespan time.Duration
+	Waits    map[string]time.Duration // by job
+	WANBytes int64
+}
+
+// measured are the costs that journal/simulator.md derives from real runs.
+var measured = costs{tick: 50 * time.Millisecond, task: 30 * time.Millisecond, scan: 10e6, cut: 33e6, combine: 8e6, reduce: 22e6}
+
+const (
+	// goodput is the share of a link's rate that is left for files.
+	goodput   = 0.94
+	splitRows = 500_000
+	// longestNight ends a prediction in which some job never does.
+	longestNight = 48 * time.Hour
+)
+
+// Predict plays a scenario's night with jobs of the given sizes, and without data.
+func Predict(s *scenario.Scenario, sizes map[string]Size, placement string, trace io.Writer) (Prediction, error) {
+	for _, j := range s.Jobs {
+		if _, known := sizes[j.Name]; !known {
+			return Prediction{}, fmt.Errorf("job %s has no size; write the sizes with bench/sizes.py", j.Name)
+		}
+	}
+	if slices.ContainsFunc(s.Sites, func(site scenario.Site) bool { return site.UplinkMbps > 0 }) {
+		return Prediction{}, errors.New("the simulator does not model shared uplinks; use lab run")
+	}
+	w := newWorld(1, trace)
+	const warmUp = 3 * time.Second // for leads to settle, before time 0
+	result := w.play(func() {
+		w.build(s, sizes, placement, warmUp)
+		if !w.runUntil(longestNight, func() bool { return len(w.queries) == len(s.Jobs) && w.allEnded() }) {
+			w.violate("jobs do not end: %s", w.stuck())
+		}
+	})
+	if result.Violation != "" {
+		return Prediction{}, errors.New("simulate the night: " + result.Violation)
+	}
+	p := Prediction{Waits: map[string]time.Duration{}}
+	for _, q := range w.queries {
+		p.Makespan, p.Waits[q.Name] = max(p.Makespan, q.ended-warmUp), q.ended-q.submitted
+	}
+	w.eachLink(func(l *link) { p.WANBytes += int64(l.carried / goodput) })
+	return p, nil
+}
+
+func (w *world) allEnded() bool {
+	return !slices.ContainsFunc(w.queries, func(q *query) bool { return !q.State.Ended() })
+}
+
+func (w *world) build(s *scenario.Scenario, sizes map[string]Size, placement string, zero time.Duration) {
+	w.costs = measured
+	for _, site := range s.Sites {
+		w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1))
+	}
+	for i, j := range s.Jobs {
+		q := w.model(j.Name, sizes[j.Name])
+		w.after(zero+j.At, func() {
+			spec := ledger.Spec{Name: j.Name, Priority: j.Priority, Placement: placement}
+			if j.Deadline > 0 {
+				spec.Deadline = epoch.Add(w.now + j.Deadline)
+			}
+			w.submit(q, spec, w.sites[i%len(w.sites)])
+		})
+	}
+	w.start(func(a, b *site) (float64, time.Duration) {
+		l := s.Links[slices.IndexFunc(s.Links, func(l scenario.Link) bool {
+			return l.Between == [2]piece.Site{a.name, b.name} || l.Between == [2]piece.Site{b.name, a.name}
+		})]
+		return l.Mbps * 1e6 / 8 * goodput, seconds(l.RTTms / 1000)
+	})
+	for _, e := range s.Events {
+		w.after(zero+e.At, func() { w.happen(s, e) })
+	}
+}
+
+func (w *world) happen(s *scenario.Scenario, e scenario.Event) {
+	kind, target := e.What()
+	var cures []func()
+	switch named := slices.IndexFunc(w.queries, func(q *query) bool { return q.Name == target }); {
+	case kind == scenario.Reshape:
+		w.reshape(e)
+	case kind == scenario.Cut:
+		cures = append(cures, raise(&w.byName[piece.Site(target)].dark))
+	case kind == scenario.Cancel && named >= 0:
+		w.cancel(w.queries[named])
+	case kind == scenario.Retry && named >= 0:
+		w.sites[0].lead.retry(w.queries[named])
+	}
+	// A disk as it was at time 0 has only splits, so a rewind costs what a kill does.
+	strikes := map[scenario.Kind]func(*node) func(){
+		scenario.Kill: (*node).kill, scenario.Rewind: (*node).kill, scenario.Pause: (*node).pause,
+		scenario.Wipe: (*node).wipe, scenario.Corrupt: (*node).corrupt,
+	}
+	if strike := strikes[kind]; strike != nil {
+		for _, name := range s.Nodes(target) {
+			if cure := strike(w.nodes[name]); cure != nil {
+				cures = append(cures, cure)
+			}
+		}
+	}
+	w.rewire()
+	if e.For != nil {
+		w.after(*e.For, func() {
+			for _, cure := range cures {
+				cure()
+			}
+			w.rewire()
+		})
+	}
+}
+
+func (w *world) reshape(e scenario.Event) {
+	a, b := w.byName[e.Link[0]], w.byName[e.Link[1]]
+	links := []*link{a.links[b.number], b.links[a.number]}
+	if e.OneWay {
+		links = links[:1]
+	}
+	for _, l := range links {
+		if l.cut = 0; *e.Mbps == 0 {
+			l.cut = 1
+		} else {
+			l.rate = *e.Mbps * 1e6 / 8 * goodput
+		}
+	}
+}
