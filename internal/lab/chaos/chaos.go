@@ -113,6 +113,10 @@ func (r *run) load(ctx context.Context) (err error) {
 	if err := r.cluster.Load(ctx, r.data); err != nil {
 		return err
 	}
+	// Replaced outputs are then deleted among the faults, and not a minute after them.
+	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--replaced", "2s"); err != nil {
+		return err
+	}
 	r.input = map[piece.Site][]string{}
 	for hash, nodes := range r.soundCopies() {
 		r.input[nodes[0].Site()] = append(r.input[nodes[0].Site()], hash)
