@@ -253,8 +253,8 @@ func (d *Driver) lay(st *stage) {
 	}
 	if _, seen := d.observed[st.spec.ID]; !seen {
 		sides := sample.Observe(len(st.spec.Sides), samples)
-		// A lone rollup leaves the planner no choice to think over.
-		if len(d.stages) > 1 || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
+		// A lone rollup leaves the planner no choice to think over, unless it took it for small.
+		if len(d.stages) > 1 || st.spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
 			d.observe(st, piece.Observed{Sides: sides})
 		}
 	}

@@ -47,6 +47,7 @@ type located struct {
 type mapped struct {
 	files [][]string // by site
 	keys  []piece.Key
+	bytes int64
 }
 
 // A failure carries a task's error out of a run.
@@ -174,6 +175,7 @@ func (r *run) mapStage(stage *piece.Stage) {
 				result := r.do(kernel.Task{Op: kernel.Map, Stage: stage, Side: i, Share: site, Batch: batch, Inputs: inputs[:n]})
 				m.files[site], inputs = append(m.files[site], result.Outputs[0].Path), inputs[n:]
 				sum.Rows, sum.Bytes = sum.Rows+result.Outputs[0].Rows*r.scale, sum.Bytes+result.Tight*r.scale
+				m.bytes += result.Tight
 				for _, mark := range result.Sample {
 					weights[string(mark.Key)] += mark.Rows * r.scale
 				}
@@ -207,7 +209,7 @@ func (r *run) copyWholes(wholes []piece.ID, site int) {
 func (r *run) reduceStage(stage *piece.Stage, last bool) {
 	m, seen := r.mapped[stage.ID], r.query.Observed[stage.ID]
 	var bounds piece.Bounds
-	for i := 1; i < r.groups && !stage.Single && len(m.keys) > 0; i++ {
+	for i := 1; i < r.groups && !stage.Single && len(m.keys) > 0 && (i < 3 || int64(i)<<15 < m.bytes); i++ {
 		bounds = append(bounds, m.keys[r.random.IntN(len(m.keys))])
 	}
 	slices.SortFunc(bounds, func(a, b piece.Key) int { return bytes.Compare(a, b) })

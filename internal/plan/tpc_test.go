@@ -44,9 +44,7 @@ func testTPC(t *testing.T, generate, list string, every int) {
 			r := w.newRun(t, uint64(i), scale)
 			r.groups = groups
 			r.verify(t, query[1], !slices.Contains(tied, t.Name()))
-			if r.plan != nil {
-				t.Logf("%s: %d stages, %d maps, %d undone, %d bytes %q", t.Name(), len(r.plan.Stages), len(r.mapped), r.undone, r.sent, r.plan.Warnings)
-			}
+			r.report(t)
 		})
 	}
 }

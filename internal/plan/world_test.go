@@ -64,8 +64,7 @@ func check(t testing.TB, err error) {
 	}
 }
 
-// spread loads a table as so many splits a site. Where is SQL for a row's site.
-func (w *world) spread(t testing.TB, name, where string, splits int) {
+func (w *world) describe(t testing.TB, name string) plan.Table {
 	t.Helper()
 	described, err := w.rows("SELECT column_name, column_type FROM (DESCRIBE " + name + ")")
 	check(t, err)
@@ -73,6 +72,13 @@ func (w *world) spread(t testing.TB, name, where string, splits int) {
 	for _, row := range described {
 		table.Columns = append(table.Columns, piece.Column{Name: row[0], Type: row[1]})
 	}
+	return table
+}
+
+// spread loads a table as so many splits a site. Where is SQL for a row's site.
+func (w *world) spread(t testing.TB, name, where string, splits int) {
+	t.Helper()
+	table := w.describe(t, name)
 	w.splits[name] = make([][]piece.Split, w.sites)
 	for site := range w.sites {
 		for i := range splits {
