@@ -21,6 +21,9 @@ const (
 
 var errCorrupt = errors.New("a ledger record is corrupt")
 
+// Smaller values shrink more in the links' compression, which has seen their like.
+const compressFrom = 8 << 10
+
 // maxDecoded is some ten times the manifest of a job with 100,000 groups.
 const maxDecoded = 256 << 20
 
@@ -51,11 +54,10 @@ func must[T any](v T, err error) T {
 
 func encode(v any) []byte {
 	plain := must(codec().encode.Marshal(v))
-	value := codec().compress.EncodeAll(plain, []byte{formatZstd})
-	if len(value) > len(plain) {
-		value = append([]byte{formatCBOR}, plain...)
+	if len(plain) < compressFrom {
+		return summed(append([]byte{formatCBOR}, plain...))
 	}
-	return summed(value)
+	return summed(codec().compress.EncodeAll(plain, []byte{formatZstd}))
 }
 
 func summed(content []byte) []byte {

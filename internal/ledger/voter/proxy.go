@@ -56,7 +56,7 @@ func startProxy(m *mesh.Mesh, self Seat, dir string) (*proxy, error) {
 		DisableKeepAlives: true, // etcd closes idle connections without warning
 		DialContext:       func(context.Context, string, string) (net.Conn, error) { return net.Dial("unix", p.path(peerSocket)) },
 	})
-	p.inbound = serve(m.Listen(peerService), onlyHTTP2(), func(w http.ResponseWriter, r *http.Request) {
+	p.inbound = serve(squeezedListener{m.Listen(peerService)}, onlyHTTP2(), func(w http.ResponseWriter, r *http.Request) {
 		// Etcd would tell the sender of a message for an earlier seat on this
 		// node that the sender itself had been removed, and it would stop.
 		if r.Host != self.socket() {
@@ -193,10 +193,12 @@ func (d *dialer) dial(ctx context.Context, _, _ string) (net.Conn, error) {
 	defer d.mu.Unlock()
 	if d.last = conn; err != nil {
 		d.failed = time.Now()
-	} else if d.closed {
+		return nil, err
+	}
+	if d.closed {
 		return nil, errors.Join(net.ErrClosed, conn.Close())
 	}
-	return conn, err
+	return squeeze(conn), nil
 }
 
 func (d *dialer) Close() error {
