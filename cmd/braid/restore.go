@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"io"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -13,7 +14,7 @@ func init() { verbs = append(verbs, restoreVerb) }
 
 func restoreVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FILE --config NODE.yaml",
+		Use:   "restore FILE|--own-copy --config NODE.yaml",
 		Short: "Replace the ledger with a backup",
 		Long: `Replace the ledger with a backup. This is the last resort, for when most voters
 have lost their disks: a cluster replaces fewer than that by itself.
@@ -21,22 +22,33 @@ have lost their disks: a cluster replaces fewer than that by itself.
 Stop every node, run this on one of them, start that one, then start the rest.
 The node becomes the only voter, and the other sites get new ones. Tables and
 outputs that the backup names can be read again, wherever their files survive.
-What was loaded, published or revoked after the backup is forgotten.`,
+What was loaded, published or revoked after the backup is forgotten.
+
+With --own-copy, the ledger goes on from the copy that this node kept as a member.
+That is usually newer than any backup, but may lack the last writes.`,
 		Example: "  braid restore ledger-2027-01-04.backup --config /etc/braid/node.yaml",
-		Args:    cobra.ExactArgs(1),
+		Args:    cobra.MaximumNArgs(1),
 	}
 	path := cmd.Flags().String("config", "", "the configuration of the stopped node")
+	own := cmd.Flags().Bool("own-copy", false, "restore from this node's copy of the ledger, not from a file")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
+		if *own == (len(args) == 1) {
+			return usageError("name either a backup's file, or --own-copy")
+		}
 		config, err := node.ReadConfig(*path)
 		if err != nil {
 			return err
 		}
-		backup, err := os.Open(args[0])
-		if err != nil {
-			return err
+		var backup io.Reader
+		if !*own {
+			file, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			backup = file
 		}
-		defer backup.Close()
 		if err := node.Restore(config, backup); err != nil {
 			return err
 		}

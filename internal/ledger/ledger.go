@@ -43,6 +43,7 @@ const (
 	firstPatience = 2500 * time.Millisecond
 	lastPatience  = 20 * time.Second
 	retryPause    = 100 * time.Millisecond
+	urgeEvery     = 2 * time.Second
 	rewatchPause  = 300 * time.Millisecond
 	// So many submissions are under a second of the slowest link. The rest of a
 	// burst waits here, where it delays no publishing write.
@@ -55,8 +56,9 @@ const (
 type Voters interface {
 	// Pick returns a client of the best voter that is known.
 	Pick(ctx context.Context) (*clientv3.Client, error)
-	// Doubt reports that the client failed to answer.
-	Doubt(*clientv3.Client)
+	// Urge says that someone is waiting on the ledger just now, so that a voter
+	// at another site is better than none.
+	Urge()
 }
 
 // A Ledger is one node's handle on the ledger. Its reads see every write that
@@ -65,6 +67,7 @@ type Ledger struct {
 	voters  Voters
 	sites   func() int
 	local   bool
+	idle    bool // nobody waits for its reads
 	submits chan struct{}
 	blobs   *lru.Cache[piece.Hash, []byte]
 	tables  *lru.Cache[string, history]
@@ -85,13 +88,20 @@ func (l *Ledger) Local() *Ledger {
 	return &local
 }
 
+func (l *Ledger) pick(ctx context.Context) (*clientv3.Client, error) {
+	if !l.idle {
+		l.voters.Urge()
+	}
+	return l.voters.Pick(ctx)
+}
+
 // unanswered marks a failure to get an answer from etcd, which is worth another try.
 type unanswered struct{ error }
 
 // try runs op until a voter answers it.
 func (l *Ledger) try(ctx context.Context, op func(context.Context, *clientv3.Client) error) error {
 	for patience := firstPatience; ; {
-		client, err := l.voters.Pick(ctx)
+		client, err := l.pick(ctx)
 		if err == nil {
 			once, cancel := context.WithTimeout(ctx, patience)
 			err = op(once, client)
@@ -101,9 +111,6 @@ func (l *Ledger) try(ctx context.Context, op func(context.Context, *clientv3.Cli
 			cancel()
 			if !errors.As(err, new(unanswered)) {
 				return err
-			}
-			if ctx.Err() == nil {
-				l.voters.Doubt(client)
 			}
 		}
 		slog.Debug("ledger: no answer", "err", err)

@@ -83,11 +83,14 @@ func (s Shelf[T]) Delete(ctx context.Context, key string) error {
 }
 
 // Follow calls back with all records, at once and after each change, until the
-// context ends.
+// context ends. Every node may follow a shelf, so that alone does not hurry one
+// to another site: while its own site's voter is down, it may lag by a minute.
 func (s Shelf[T]) Follow(ctx context.Context, each func(map[string]T)) {
+	l := s.ledger.Local()
+	l.idle = true
 	for ctx.Err() == nil {
 		var seen int64
-		all, err := view(ctx, s.ledger.Local(), func(t *txn) (map[string]T, error) {
+		all, err := view(ctx, l, func(t *txn) (map[string]T, error) {
 			all, err := s.all(t)
 			seen = t.revision
 			return all, err
@@ -97,6 +100,6 @@ func (s Shelf[T]) Follow(ctx context.Context, each func(map[string]T)) {
 			continue
 		}
 		each(all)
-		s.ledger.watch(ctx, s.prefix, seen, func(*clientv3.Event) bool { return true })
+		l.watch(ctx, s.prefix, seen, func(*clientv3.Event) bool { return true })
 	}
 }

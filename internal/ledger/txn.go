@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -167,22 +169,27 @@ func (l *Ledger) update(ctx context.Context, change func(*txn) error) error {
 // watch calls back for each change under a prefix after a revision. It returns
 // when the callback says that it is done, or when the watch breaks.
 func (l *Ledger) watch(ctx context.Context, prefix string, after int64, each func(*clientv3.Event) (done bool)) (done bool) {
-	client, err := l.voters.Pick(ctx)
+	client, err := l.pick(ctx)
 	if err != nil {
 		return false
 	}
-	ctx, cancel := context.WithCancel(clientv3.WithRequireLeader(ctx))
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	for resp := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1)) {
-		for _, event := range resp.Events {
-			if each(event) {
+	changes := client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(after+1))
+	for {
+		select {
+		case <-time.After(urgeEvery):
+			if !l.idle {
+				l.voters.Urge()
+			}
+		case resp, open := <-changes:
+			if !open {
+				pause(ctx, rewatchPause)
+				return false
+			}
+			if slices.ContainsFunc(resp.Events, each) {
 				return true
 			}
 		}
 	}
-	if ctx.Err() == nil {
-		l.voters.Doubt(client)
-	}
-	pause(ctx, rewatchPause)
-	return false
 }

@@ -6,7 +6,8 @@ import (
 	"braid/internal/ledger/voter"
 )
 
-// Restore makes a stopped node the one voter of a ledger with a backup's records.
+// Restore makes a stopped node the one voter of a ledger with a backup's records,
+// or, if that is nil, with those of its own copy.
 func Restore(c Config, backup io.Reader) error {
 	if err := c.Check(); err != nil {
 		return err

@@ -47,5 +47,5 @@ type One struct{ Client *clientv3.Client }
 // Pick returns the one client.
 func (o One) Pick(context.Context) (*clientv3.Client, error) { return o.Client, nil }
 
-// Doubt does nothing, since there is no other voter.
-func (One) Doubt(*clientv3.Client) {}
+// Urge does nothing, since there is no other voter.
+func (One) Urge() {}

@@ -27,6 +27,7 @@ const revisionJump = 1 << 32
 
 // Backup writes a copy of the ledger that has every write that ended before the call.
 func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
+	v.finder.Urge()
 	client, err := v.finder.Pick(ctx)
 	if err != nil {
 		return err
@@ -54,9 +55,10 @@ func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 	return packer.Close()
 }
 
-// Restore makes a stopped node the one voter of a ledger with a backup's records.
-// Other nodes give up their seats when they hear of it, and are given new ones.
-// A backup that is not whole changes nothing.
+// Restore makes a stopped node the one voter of a ledger with a backup's records,
+// or, if that is nil, with those of its own copy. Other nodes give up their seats
+// when they hear of it, and are given new ones. A backup that is not whole
+// changes nothing.
 func Restore(dir string, self piece.Node, backup io.Reader) error {
 	work, err := os.MkdirTemp(filepath.Dir(dir), "restore-")
 	if err != nil {
@@ -64,16 +66,18 @@ func Restore(dir string, self piece.Node, backup io.Reader) error {
 	}
 	defer os.RemoveAll(work)
 	database, restored := filepath.Join(work, "database"), filepath.Join(work, "ledger")
-	if err := unpack(backup, database); err != nil {
+	if backup == nil {
+		database = filepath.Join(dir, etcdDir, "member", "snap", "db")
+	} else if err := unpack(backup, database); err != nil {
 		return fmt.Errorf("read the backup: %w", err)
 	}
 	member := Member{Seat: newSeat(), Node: self}
 	if err := snapshot.NewV3(zap.NewNop()).Restore(snapshot.RestoreConfig{
 		SnapshotPath: database, OutputDataDir: filepath.Join(restored, etcdDir),
 		Name: member.name(), PeerURLs: []string{member.Seat.url()}, InitialCluster: member.name() + "=" + member.Seat.url(),
-		RevisionBump: revisionJump, MarkCompacted: true,
+		RevisionBump: revisionJump, MarkCompacted: true, SkipHashCheck: backup == nil,
 	}); err != nil {
-		return fmt.Errorf("read the backup: %w", err)
+		return fmt.Errorf("restore the ledger: %w", err)
 	}
 	_, last, _ := readSeat(dir, self) // there may be none
 	roll := Roll{Era: max(uint64(time.Now().Unix()/60), last.Era+1), Members: []Member{member}}

@@ -17,7 +17,14 @@ import (
 
 const (
 	lookEvery   = time.Second
+	idleEvery   = 5 * time.Second
 	homeTimeout = time.Second
+	// A node is urged for so long after the ledger last said so.
+	urgedFor = 10 * time.Second
+	// A site's member is replaced well within homeWithin, and starts within
+	// startWithin. Waiting for it saves the links a handshake for every node.
+	homeWithin  = 45 * time.Second
+	startWithin = 4 * time.Second
 )
 
 var errNoVoter = errors.New("no member of the ledger is serving")
@@ -28,15 +35,16 @@ type finder struct {
 	*Voter
 	start sync.Once
 	found chan struct{} // closed once there is a client
-	doubt chan struct{}
+	wake  chan struct{}
 
 	choice sync.Mutex
+	urged  time.Time
 	node   piece.Node
 	client *clientv3.Client
 }
 
 func newFinder(v *Voter) *finder {
-	return &finder{Voter: v, found: make(chan struct{}), doubt: make(chan struct{}, 1)}
+	return &finder{Voter: v, found: make(chan struct{}), wake: make(chan struct{}, 1)}
 }
 
 func (f *finder) Pick(ctx context.Context) (*clientv3.Client, error) {
@@ -53,26 +61,46 @@ func (f *finder) Pick(ctx context.Context) (*clientv3.Client, error) {
 	return f.client, nil
 }
 
-func (f *finder) Doubt(*clientv3.Client) {
-	select {
-	case f.doubt <- struct{}{}:
-	default:
+func (f *finder) Urge() {
+	f.choice.Lock()
+	defer f.choice.Unlock()
+	if time.Since(f.urged) > urgedFor {
+		select {
+		case f.wake <- struct{}{}:
+		default:
+		}
 	}
+	f.urged = time.Now()
+}
+
+func (f *finder) isUrged() bool {
+	f.choice.Lock()
+	defer f.choice.Unlock()
+	return time.Since(f.urged) <= urgedFor
 }
 
 func (f *finder) run() {
-	for f.ctx.Err() == nil {
-		node := f.look()
-		if node != "" && node != f.node {
+	for atHome := time.Now(); f.ctx.Err() == nil; {
+		lead, _ := f.mesh.Lead(f.mesh.Self().Site())
+		starting := f.node == "" && time.Since(atHome) < startWithin
+		node, well := f.look(lead == f.mesh.Self() || f.isUrged() && !starting || time.Since(atHome) > homeWithin)
+		if well && node.Site() == f.mesh.Self().Site() {
+			atHome = time.Now()
+		}
+		if node != "" && node != f.node && (well || f.node == "" || f.isUrged()) {
 			f.connect(node)
 		}
-		if sleep(f.ctx, 2*hurry); f.node == "" {
-			continue
+		rest := idleEvery
+		switch {
+		case f.node == "":
+			rest = min(2*hurry+time.Since(atHome)/10, lookEvery)
+		case f.isUrged():
+			rest = lookEvery
 		}
 		select {
 		case <-f.ctx.Done():
-		case <-f.doubt:
-		case <-time.After(lookEvery):
+		case <-f.wake:
+		case <-time.After(rest):
 		}
 	}
 	if f.client != nil {
@@ -90,47 +118,53 @@ func (f *finder) using() piece.Node {
 	return f.node
 }
 
-// look asks as few nodes as it can, and stays with its choice among equals. Only
-// the lead searches other sites, and the rest try what it has found: else each
-// election would have every node shake hands with every site.
-func (f *finder) look() piece.Node {
+// The circles of nodes to ask, the nearest first.
+const (
+	chosenAtHome = iota
+	restAtHome
+	chosenAbroad
+	restAbroad
+	circleCount
+)
+
+// look asks as few nodes as it can, and stays with its choice among equals. If no
+// member has a leader, it settles for one that can still be read. Only the lead
+// searches other sites, and the rest try what it has found: else each election
+// would have every node shake hands with every site.
+func (f *finder) look(abroad bool) (node piece.Node, well bool) {
 	roll, _ := f.known()
-	var circles [4][]piece.Node // the nearest first
-	for _, n := range append(roll.nodes(), f.informants()...) {
-		i := 2*rank(n.Site() == f.mesh.Self().Site()) + rank(n == f.node)
-		circles[i] = append(circles[i], n)
-	}
 	lead, _ := f.mesh.Lead(f.mesh.Self().Site())
-	if lead != f.mesh.Self() {
-		circles[3] = nil
+	var circles [circleCount][]piece.Node
+	for _, n := range append(roll.nodes(), f.informants()...) {
+		if i := chosenAbroad*rank(n.Site() == f.mesh.Self().Site()) + rank(n == f.node); i < restAbroad || lead == f.mesh.Self() {
+			circles[i] = append(circles[i], n)
+		}
 	}
-	var fallback piece.Node
-	for i := range circles {
-		nodes := circles[i]
-		timeout := greetTimeout
-		if i < 2 {
-			timeout = homeTimeout
+	for i := 0; i < chosenAbroad || abroad && i < circleCount; i++ {
+		timeout := homeTimeout
+		if i >= chosenAbroad {
+			timeout = greetTimeout
 		}
 		// The calls that lose the race run on, so that their connections are kept.
 		ctx, cancel := context.WithTimeout(f.ctx, timeout)
-		answers := f.greet(ctx, nodes, greeting{}, good)
+		answers := f.greet(ctx, circles[i], greeting{}, good)
 		time.AfterFunc(timeout, cancel)
 		if now, _ := f.known(); now.edition() > roll.edition() {
-			return f.look()
+			return f.look(abroad)
 		}
 		if found := answers[lead].Uses; found != "" && lead != f.mesh.Self() {
-			circles[3] = []piece.Node{found}
+			circles[restAbroad] = []piece.Node{found}
 		}
-		for _, node := range nodes {
-			if good(answers[node]) {
-				return node
+		for _, n := range circles[i] {
+			if good(answers[n]) {
+				return n, true
 			}
-			if answers[node].Phase == Serving && fallback == "" {
-				fallback = node
+			if answers[n].Phase == Serving && node == "" {
+				node = n
 			}
 		}
 	}
-	return fallback
+	return node, false
 }
 
 // informants are nodes that are likely to know the roll.

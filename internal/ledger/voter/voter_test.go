@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"braid/internal/ledger"
@@ -158,10 +159,7 @@ func TestACorruptRecordCostsTheSeat(t *testing.T) {
 	c := startCluster(t, "a/0", "b/0", "c/0")
 	c.write("a/0", "note")
 	_, held := c.voters["a/0"].known()
-	path := filepath.Join(c.data("a/0"), etcdDir, "member", "snap", "db")
-	c.until("the record is in the database", func() bool { return bytes.Contains(must(os.ReadFile(path)), []byte("written")) })
-	c.write("a/0", "another") // so that the first is not replayed from the log
-	c.until("both are", func() bool { return bytes.Contains(must(os.ReadFile(path)), []byte("another")) })
+	path := c.awaitDatabase("a/0")
 	c.kill("a/0")
 	c.check(os.WriteFile(path, bytes.ReplaceAll(must(os.ReadFile(path)), []byte("written"), []byte("wrotten")), 0o600))
 	c.start("a/0")
@@ -194,4 +192,38 @@ func TestABackupOutlivesTheQuorum(t *testing.T) {
 	if _, err := c.shelf("c/0").Get(c.ctx, "forgotten"); !errors.Is(err, ledger.ErrNotFound) {
 		t.Fatalf("the voter of the old ledger still has its records: %v", err)
 	}
+}
+
+// awaitDatabase waits until what the node has written is in its database, and not
+// only in its log. It returns the file.
+func (c *cluster) awaitDatabase(node piece.Node) string {
+	path := filepath.Join(c.data(node), etcdDir, "member", "snap", "db")
+	for _, key := range []string{"begins a commit", "shows that it ended"} {
+		c.write(node, key)
+		c.until("a write is in the database", func() bool { return bytes.Contains(must(os.ReadFile(path)), []byte(key)) })
+	}
+	return path
+}
+
+func TestTheLastCopyCanGoOnAlone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "b/0", "c/0")
+	c.write("b/0", "note")
+	c.awaitDatabase("a/0")
+	c.kill("a/0", "b/0", "c/0")
+	c.check(Restore(c.data("a/0"), "a/0", nil))
+	c.start("a/0")
+	c.read("a/0", "note")
+}
+
+func TestAFollowedShelfComesBackWithTheSitesMember(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "a/1", "a/2", "b/0", "c/0")
+	var notes atomic.Int64
+	go c.shelf("a/2").Follow(c.ctx, func(all map[string]string) { notes.Store(int64(len(all))) })
+	c.write("b/0", "before")
+	c.until("the follower has one note", func() bool { return notes.Load() == 1 })
+	c.kill("a/0")
+	c.write("b/0", "after")
+	c.until("the follower has both", func() bool { return notes.Load() == 2 })
 }
