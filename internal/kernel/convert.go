@@ -19,7 +19,7 @@ const (
 	// A split of about half a million rows is one short task. Its row groups let
 	// a filter skip most of it.
 	splitRowGroups = 8
-	splitOptions   = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}'"
+	splitOptions   = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}'"
 	maxSplitBytes  = 128 << 20
 	// maxStatLength keeps long strings out of the ledger.
 	maxStatLength = 48
