@@ -11,7 +11,7 @@ import (
 	"braid/internal/piece"
 )
 
-const partOptions = "FORMAT parquet, COMPRESSION zstd, PARQUET_VERSION v2"
+const partOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, WRITE_BLOOM_FILTER false"
 
 // inexact finds, outside quotes, the types that Parquet would round.
 var inexact = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(U?HUGEINT|INTERVAL|TIME WITH TIME ZONE|TIMESTAMPTZ_NS)($|[,)\[])`)
