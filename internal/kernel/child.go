@@ -121,6 +121,9 @@ func (c *child) call(ctx context.Context, req request, each func(*reply) error) 
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
+	if c.cmd.ProcessState.ExitCode() == exitMemory {
+		return nil, errorf(Memory, "the query needs far more memory than a slot has; look for huge strings or lists in it, or give the nodes more")
+	}
 	return nil, errorf(Crash, "the kernel's process died (%v) %s", c.cmd.ProcessState, strings.TrimSpace(string(c.stderr)))
 }
 

@@ -73,6 +73,7 @@ func TestErrorsHaveClasses(t *testing.T) {
 		"a bad row":             {Task{Op: Map, Stage: r.withMap("SELECT ('x' || range)::INT FROM range(3)")}, Query},
 		"a late bad row":        {Task{Op: Map, Stage: r.withMap("SELECT if(range < 2000000, '', error('IO Error: late')) FROM range(2000001)")}, Query},
 		"too large a value":     {Task{Op: Map, Stage: r.withMap("SELECT len(list(range)) FROM range(100000000)")}, Memory},
+		"uncounted memory":      {Task{Op: Map, Stage: r.withMap("SELECT max(md5(repeat('x', 800000000 + range))) FROM range(3)")}, Memory},
 		"a missing split":       {Task{Op: Map, Stage: stage, Inputs: []string{r.dir + "/none"}}, Input},
 		"a damaged split":       {Task{Op: Map, Stage: stage, Inputs: []string{short}}, Input},
 		"a damaged piece":       {Task{Op: Reduce, Stage: stage, Inputs: []string{short}}, Input},

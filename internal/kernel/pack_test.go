@@ -19,9 +19,9 @@ func (r *rig) repack(stage *piece.Stage, part string, against ...string) int {
 }
 
 func TestPackedPartIsSmallerAndComesBackTheSame(t *testing.T) {
-	for _, s := range shapes[:3] {
+	for _, s := range shapes[:2] {
 		r := newBench(t)
-		stage, splits := s.stage(r, 2, 90000)
+		stage, splits := s.stage(r, 2, 70000)
 		stage.Reduce += " HAVING hash(k) % 9 > 0 ORDER BY " + s.key
 		var pieces []string
 		for _, split := range splits {

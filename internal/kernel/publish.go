@@ -47,35 +47,60 @@ func exactly(columns []piece.Column, write func(stored []piece.Column) error) er
 // publish writes a part for users. Its bytes depend on the rows alone.
 func (e *engine) publish(rows *duck.Source, columns []piece.Column, to string) error {
 	return exactly(columns, func(stored []piece.Column) error {
-		cell := e.cell()
-		err := e.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", named(stored, duck.Scan(0)), duck.Quote(cell), partOptions), evenly(rows))
-		if err != nil {
+		chunks := &chunker{next: rows.Open(nil), from: new(lane.Block), chunk: lane.NewBlock(duck.Kinds(rows.Types...))}
+		if err := chunks.fill(); err != nil {
+			return err
+		}
+		cell, source := e.cell(), &duck.Source{Types: rows.Types, Rows: rows.Rows}
+		source.Open = func([]bool) func() (*lane.Block, error) { return chunks.take }
+		sql := fmt.Sprintf("COPY (%s) TO %s (%s, ROW_GROUP_SIZE %d)", named(stored, duck.Scan(0)), duck.Quote(cell), partOptions, rowGroupRows(chunks.chunk))
+		if err := e.db.Run(sql, source); err != nil {
 			return err
 		}
 		return linkOrCopy(cell, to)
 	})
 }
 
-// evenly gives the rows in full chunks, however they were stored, because
-// DuckDB ends a row group where a chunk ends.
-func evenly(rows *duck.Source) *duck.Source {
-	return &duck.Source{Types: rows.Types, Rows: rows.Rows, Open: func([]bool) func() (*lane.Block, error) {
-		next, chunk, from, row := rows.Open(nil), lane.NewBlock(duck.Kinds(rows.Types...)), new(lane.Block), 0
-		return func() (_ *lane.Block, err error) {
-			for chunk.Reset(); from != nil && chunk.Rows < duck.ChunkRows; {
-				if n := min(from.Rows-row, duck.ChunkRows-chunk.Rows); n > 0 {
-					chunk.Append(from, row, row+n)
-					row += n
-				} else if from, err = next(); err != nil {
-					return nil, err
-				} else {
-					row = 0
-				}
-			}
-			if chunk.Rows == 0 {
-				return nil, nil
-			}
-			return chunk, nil
+// rowGroupRows sizes row groups by the first chunk, since DuckDB cannot spill one.
+func rowGroupRows(first *lane.Block) int {
+	const mostChunks, mostBytes = 60, 12 << 20
+	size := 1 + 8*len(first.Lanes)*first.Rows
+	for _, l := range first.Lanes {
+		size += len(l.Data)
+	}
+	return duck.ChunkRows * min(max(mostBytes/size, 1), mostChunks)
+}
+
+// A chunker gives rows in full chunks, however they were stored, because DuckDB
+// ends a row group where a chunk ends.
+type chunker struct {
+	next  func() (*lane.Block, error)
+	from  *lane.Block
+	row   int
+	chunk *lane.Block
+	taken bool
+}
+
+func (c *chunker) fill() (err error) {
+	for c.chunk.Reset(); c.from != nil && c.chunk.Rows < duck.ChunkRows && err == nil; {
+		if n := min(c.from.Rows-c.row, duck.ChunkRows-c.chunk.Rows); n > 0 {
+			c.chunk.Append(c.from, c.row, c.row+n)
+			c.row += n
+		} else {
+			c.from, err = c.next()
+			c.row = 0
 		}
-	}}
+	}
+	return err
+}
+
+// take gives the chunk that fill made first, then the rest.
+func (c *chunker) take() (_ *lane.Block, err error) {
+	if c.taken {
+		err = c.fill()
+	}
+	if c.taken = true; c.chunk.Rows == 0 {
+		return nil, err
+	}
+	return c.chunk, err
 }

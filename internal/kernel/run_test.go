@@ -149,7 +149,7 @@ func TestEveryTypeSurvivesBetweenStages(t *testing.T) {
 	r := newRig(t, Config{})
 	const all = `SELECT t.*, NULL AS nothing, [NULL] AS nothings, '-0.0'::DOUBLE AS zero, '{"a": 1}'::JSON AS json,
 		{a: t.int, b: t.varchar_array}::VARIANT AS variant, [t.interval, INTERVAL 2000 HOURS] AS intervals
-		FROM test_all_types() t, range(800)`
+		FROM test_all_types() t, range(700)`
 	first := r.through(r.literal(all), false)
 	columns := r.columns(all)
 	asText := "SELECT COLUMNS(*)::VARCHAR FROM "

@@ -52,10 +52,7 @@ func RunChildIfAsked() {
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0)
 	memory, _ := strconv.ParseInt(limit, 10, 64)
 	w := &worker{dir: dir, memory: memory, replies: gob.NewEncoder(inherit(4))}
-	// Untouched, this takes no memory. It makes Go keep a task's pages for the
-	// next, where faulting them in again took a quarter of the time.
-	ballast := make([]byte, min(memory/16, 48<<20))
-	defer runtime.KeepAlive(ballast)
+	defer runtime.KeepAlive(tuneCollector(memory))
 	requests := make(chan request)
 	go w.listen(gob.NewDecoder(inherit(3)), requests)
 	for req := range requests {
@@ -103,6 +100,7 @@ func (w *worker) exit() {
 }
 
 func (w *worker) handle(req request, rep *reply) (err error) {
+	defer guardMemory(w.memory)()
 	switch {
 	case req.Statement != nil:
 		err = w.execute(req.Statement, rep)
@@ -127,8 +125,6 @@ const lockDown = "SET enable_external_access = false; SET lock_configuration = t
 
 // settings begins every set-up script.
 func (w *worker) settings(spill string) string {
-	// The rest is for lanes, and for what DuckDB does not count.
-	const share, least = 0.7, 64 << 20
 	return fmt.Sprintf(`SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; SET enable_external_file_cache = false;
-		SET memory_limit = '%dB'; SET temp_directory = %s;`, max(int64(share*float64(w.memory)), least), duck.Quote(spill))
+		SET memory_limit = '%dB'; SET temp_directory = %s;`, duckMemory(w.memory), duck.Quote(spill))
 }

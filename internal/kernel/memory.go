@@ -1,0 +1,54 @@
+package kernel
+
+import (
+	"fmt"
+	"os"
+	"runtime/debug"
+	"time"
+)
+
+// exitMemory is the status of a child that found itself far over its limit.
+const exitMemory = 97
+
+// memorySlack keeps a very small limit from failing tasks that would spill.
+const memorySlack = 512 << 20
+
+// duckMemory is DuckDB's share of a slot. The rest is for lanes, and for what
+// DuckDB does not count.
+func duckMemory(slot int64) int64 { return max(slot/2, slot-400<<20, 64<<20) }
+
+// tuneCollector returns memory that must be kept alive. Untouched, it takes no
+// pages, but it makes Go keep one task's pages for the next.
+func tuneCollector(slot int64) []byte {
+	ballast := make([]byte, min(slot/16, 48<<20))
+	debug.SetMemoryLimit(max(slot/4, 96<<20) + int64(len(ballast)))
+	return ballast
+}
+
+// guardMemory ends the process if it grows far past its limit before stop is
+// called. DuckDB's own limit does not cover single huge values.
+func guardMemory(slot int64) (stop func()) {
+	done, ticks := make(chan struct{}), time.NewTicker(100*time.Millisecond)
+	go func() {
+		defer ticks.Stop()
+		for {
+			select {
+			case <-done:
+				return
+			case <-ticks.C:
+				if privateMemory() > slot+slot/4+memorySlack {
+					os.Exit(exitMemory)
+				}
+			}
+		}
+	}()
+	return func() { close(done) }
+}
+
+// privateMemory is 0 where there is no /proc.
+func privateMemory() int64 {
+	var size, resident, shared int64
+	text, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(text), &size, &resident, &shared)
+	return (resident - shared) * int64(os.Getpagesize())
+}
