@@ -12,9 +12,11 @@ import (
 	"time"
 
 	"github.com/klauspost/compress/zstd"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/etcdutl/v3/snapshot"
 	"go.uber.org/zap"
 
+	"braid/internal/ledger"
 	"braid/internal/piece"
 )
 
@@ -27,16 +29,11 @@ const revisionJump = 1 << 32
 
 // Backup writes a copy of the ledger that has every write that ended before the call.
 func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
-	v.finder.Urge()
-	client, err := v.finder.Pick(ctx)
+	client, err := v.current(ctx)
 	if err != nil {
-		return err
+		return fmt.Errorf("back up the ledger: %w", err)
 	}
-	current, cancel := context.WithTimeout(ctx, changeTimeout)
-	defer cancel()
-	if _, err := client.Get(current, "any key"); err != nil {
-		return fmt.Errorf("ask the ledger's leader how far it is: %w", err)
-	}
+	defer client.Close()
 	database, err := client.SnapshotWithVersion(ctx)
 	if err != nil {
 		return fmt.Errorf("back up the ledger: %w", err)
@@ -53,6 +50,31 @@ func (v *Voter) Backup(ctx context.Context, to io.Writer) error {
 		return fmt.Errorf("back up the ledger: %w", err)
 	}
 	return packer.Close()
+}
+
+// current connects to a member that has caught up with the leader. The connection
+// is the caller's own, so that the finder's changes of mind do not break it.
+func (v *Voter) current(ctx context.Context) (*clientv3.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for ; ctx.Err() == nil; sleep(ctx, hurry) {
+		v.finder.Urge()
+		node := v.finder.using()
+		if node == "" {
+			continue
+		}
+		client, err := v.finder.newClient(node)
+		if err != nil {
+			return nil, err
+		}
+		once, cancel := context.WithTimeout(ctx, changeTimeout)
+		_, err = client.Get(once, "any key") // it goes by the leader
+		if cancel(); err == nil {
+			return client, nil
+		}
+		_ = client.Close() // it reports only its own cancellation
+	}
+	return nil, ledger.ErrUnavailable
 }
 
 // Restore makes a stopped node the one voter of a ledger with a backup's records,

@@ -178,10 +178,8 @@ func (v *Voter) informants() []piece.Node {
 	return nodes
 }
 
-// connect changes member. Closing the old client ends its calls and watches,
-// which are then tried again.
-func (f *finder) connect(node piece.Node) {
-	client, err := clientv3.New(clientv3.Config{
+func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{
 		Endpoints:          []string{"ledger:0"},
 		Logger:             zap.NewNop(),
 		MaxCallSendMsgSize: 2 * maxRequest,
@@ -195,6 +193,12 @@ func (f *finder) connect(node piece.Node) {
 			}),
 		},
 	})
+}
+
+// connect changes member. Closing the old client ends its calls and watches,
+// which are then tried again.
+func (f *finder) connect(node piece.Node) {
+	client, err := f.newClient(node)
 	if err != nil {
 		f.config.Log.Error("ledger: make a client", "err", err)
 		return
