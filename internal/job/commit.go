@@ -20,6 +20,10 @@ const (
 	// slowed is the share of its rate below which a link's hops are thought over.
 	// Gentler swings are left to later groups, so that none bounces.
 	slowed = 0.6
+	// bearable is a wait that is never worth a new route, and settle is how long a
+	// route is kept though it looks late.
+	bearable = 2 * time.Second
+	settle   = 2 * time.Second
 	// fewGroups are committed before their pieces exist, to save a round trip.
 	fewGroups = 4
 )
@@ -139,6 +143,7 @@ func (d *Driver) bind(st *stage, g *group, net *network) bool {
 		d.committed++
 		g.seq = d.committed
 	}
+	g.committed = d.now
 	g.route, g.spread, g.reducer, g.why, g.offer = &route{hops}, copying, o.Reducer, o.Why, nil
 	d.owe(g, all)
 	st.touch(g)
@@ -154,7 +159,8 @@ func (d *Driver) uncommit(st *stage, g *group, why string) {
 }
 
 // review looks again at the groups under way, in the order in which the links
-// will carry them, and takes back those that a slowed link would make late.
+// will carry them, and takes back those that a link would make late: one
+// that has slowed, or that has more to carry than the others will need to finish.
 func (d *Driver) review(st *stage, view func() *network) {
 	var moving []*group
 	for _, g := range st.groups {
@@ -168,22 +174,43 @@ func (d *Driver) review(st *stage, view func() *network) {
 	}
 	slices.SortFunc(moving, func(a, b *group) int { return cmp.Compare(a.seq, b.seq) })
 	net, ahead := view(), newMatrix(len(d.sites))
-	bearable := max(2*time.Second, min(horizon, st.left)).Seconds()
+	usual := d.usualEnd(st, net)
 	for _, g := range moving {
 		late := slices.IndexFunc(g.owes, func(h hop) bool {
 			rate := net.links[h.from][h.to].Rate
-			return rate < slowed*h.rate && float64(ahead[h.from][h.to]+h.size) > rate*bearable
+			seconds := float64(ahead[h.from][h.to]+h.size) / rate
+			overtaken := seconds > 1.5*usual && d.now > g.committed+settle
+			return seconds > bearable.Seconds() && (overtaken || rate < slowed*h.rate && seconds > min(horizon.Seconds(), usual))
 		})
 		switch {
 		case late >= 0 && g.route != nil:
 			h := g.owes[late]
-			d.uncommit(st, g, fmt.Sprintf("the link from %s to %s slowed", d.sites[h.from].name, d.sites[h.to].name))
+			d.uncommit(st, g, fmt.Sprintf("the link from %s to %s would have made it late", d.sites[h.from].name, d.sites[h.to].name))
 		case late >= 0:
-			g.spread = nil
+			g.spread, g.committed = nil, d.now
 			d.owe(g, nil)
 		}
 		for _, h := range g.owes {
 			ahead[h.from][h.to] += h.size
 		}
 	}
+}
+
+// usualEnd is the seconds until a typical byte's link has carried all that is
+// planned for it. Unlike the placement's time, one swamped link does not set it.
+func (d *Driver) usualEnd(st *stage, net *network) float64 {
+	var weighed, total float64
+	for from, links := range net.links {
+		for to, link := range links {
+			size := d.owed[from][to]
+			if st.planned != nil {
+				size += max(0, st.planned[from][to])
+			}
+			if link.Rate > 0 {
+				weighed += float64(size) * float64(size) / link.Rate
+				total += float64(size)
+			}
+		}
+	}
+	return weighed / max(total, 1)
 }

@@ -3,6 +3,7 @@ package job
 import (
 	"math/bits"
 	"slices"
+	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -30,10 +31,11 @@ type group struct {
 	changed bool   // since orders were last given
 	ordered []order.Steps
 
-	reducer int   // of the latest route, or -1
-	seq     int64 // its place among the job's groups, from when it was first committed
-	why     string
-	moves   []Move
+	reducer   int           // of the latest route, or -1
+	seq       int64         // its place among the job's groups, from when it was first committed
+	committed time.Duration // when that was
+	why       string
+	moves     []Move
 }
 
 // A siteSet has a bit for each site.

@@ -23,7 +23,7 @@ func (d *Driver) packs(st *stage, net *network, h hop) bool {
 
 // rebate is the placement's: only a rollup's part says what its pieces say.
 func (st *stage) rebate() float64 {
-	if len(st.spec.Sides) == 1 && st.spec.Yield > 0.5 {
+	if len(st.spec.Sides) == 1 && st.sizes.parts.of(100) > 50 {
 		return 0.9
 	}
 	return 0

@@ -29,13 +29,21 @@ func (r *ratio) add(over, under int64) {
 
 func (r ratio) of(n int64) int64 { return max(1, int64(float64(n)*r.over/r.under)) }
 
-func newSizes(layout *order.Layout, yield float64) sizes {
+func newSizes(layout *order.Layout, spec *piece.Stage) sizes {
+	// A rollup's part is about its merged piece. If a filter makes it less, that
+	// shows soon; guessing too little would swamp slow links with copies meanwhile.
+	yield := spec.Yield
+	if isRollup(spec) {
+		yield = max(yield, 1)
+	}
 	s := sizes{overlaps: layout.Overlaps, shrinks: map[piece.Cover]float64{}, pieces: guessed(1), parts: guessed(yield), packed: guessed(0.8)}
 	for _, o := range s.overlaps {
 		s.total += o.Bytes * int64(o.Cover.Len())
 	}
 	return s
 }
+
+func isRollup(spec *piece.Stage) bool { return len(spec.Sides) == 1 && spec.Sides[0].Combine != "" }
 
 // own is the size of one share's piece of a group.
 func (s *sizes) own(g *group, share int) int64 {

@@ -315,7 +315,7 @@ func bands(sh *share, slots int, held [][]int64, i int) (edges []int) {
 // setLayout takes the bytes that each share is expected to hold of each group.
 func (d *Driver) setLayout(st *stage, layout *order.Layout, held [][]int64) {
 	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands)
-	st.layout, st.sizes = layout, newSizes(layout, st.spec.Yield)
+	st.layout, st.sizes = layout, newSizes(layout, st.spec)
 	for i := range layout.Groups() {
 		st.groups = append(st.groups, newGroup(i, len(d.sites), held[i]))
 	}

@@ -96,6 +96,14 @@ type Task struct {
 	Again   bool  `cbor:",omitempty"` // the receiver may have it already
 }
 
+// Bytes is the size of the task's inputs.
+func (t Task) Bytes() (n int64) {
+	for _, in := range t.Inputs {
+		n += in.File.Size
+	}
+	return n
+}
+
 // An Input is a file, and nodes of this site that hold it.
 type Input struct {
 	File piece.File

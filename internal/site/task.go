@@ -41,7 +41,7 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	default:
 		err = w.compute(ctx, t)
 	}
-	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "to", t.To, "took", time.Since(began), "err", err)
+	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
 	if err == nil {
 		return lead.Outcome{Task: t.ID}
 	}
