@@ -1,0 +1,48 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// reader submits a job that reads another's output as the table x.
+func (f fixture) reader(request string, output ledger.Job) ledger.Job {
+	spec := ledger.Spec{RequestID: request, SQL: "FROM x", Tables: []string{"x"}, Inputs: map[string]ledger.JobID{"x": output.ID}}
+	return ok(f.Submit(f.ctx, spec, "a", nil, true))
+}
+
+func TestAPinnedOutputIsReadOnceWhateverIsRepairedLater(t *testing.T) {
+	f := setUp(t)
+	first := f.submit("1", "x")
+	m := manifest("part", 3)
+	m.Parts[0].Sites, m.Parts[1].Sites, m.Parts[2].Sites = []piece.Site{"a", "b"}, []piece.Site{"b", "c"}, []piece.Site{"a", "c"}
+	first = ok(f.Publish(f.ctx, first.Attempt, first.Epoch, m, nil))
+	reader := f.reader("2", first)
+	f.same(reader.State, ledger.Waiting)
+	table := ok(f.OutputTable(f.ctx, "x", first, []piece.Site{"a", "c"}))
+	ok(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{table}))
+	f.is(f.AddCopies(f.ctx, first.ID, map[piece.Hash][]piece.Site{hash("part2"): {"b"}}), nil)
+
+	readAt := map[piece.Site][]piece.Hash{}
+	for _, load := range ok(f.PinnedBy(f.ctx, reader.Attempt, ledger.Pin{Table: "x", Version: table.Version})).Loads {
+		for _, split := range ok(f.Splits(f.ctx, load)) {
+			readAt[load.Site] = append(readAt[load.Site], split.Hash)
+		}
+	}
+	f.same(readAt, map[piece.Site][]piece.Hash{"a": {hash("part2")}, "b": {hash("part0"), hash("part1")}})
+
+	f.is(errOf(f.DropOutput(f.ctx, first.ID, "by ada")), ledger.ErrInvalid)
+	ok(f.Cancel(f.ctx, reader.ID, "by ada"))
+	ok(f.DropOutput(f.ctx, first.ID, "by ada"))
+}
+
+func TestAnOutputThatWasDroppedMeanwhileCannotBePinned(t *testing.T) {
+	f := setUp(t)
+	first := ok(f.publish(f.submit("1", "x")))
+	table := ok(f.OutputTable(f.ctx, "x", first, nil))
+	ok(f.DropOutput(f.ctx, first.ID, "by ada"))
+	reader := f.reader("2", first)
+	f.is(errOf(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{table})), ledger.ErrChanged)
+}
