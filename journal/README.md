@@ -3,3 +3,6 @@
 - [Sampling](sample-after-map.md): sample all map output, with one lot for each key
 - [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
 - [Carrying parcels](carrying.md): one ordered stream of small batches over many connections, in place of a request for each file
+- [What a job costs the ledger](ledger-writes.md): read locally and swap, so submit and publish are one round each; lists live in the ledger; compress connections, not records
+- [Voters with old disks](old-disks.md): a count that rises while a voter runs, remembered by the others, tells an old disk before etcd starts
+- [Keeping outputs](keeping.md): holders push repairs and a manifest only grows; timers only propose, and a ledger write decides
