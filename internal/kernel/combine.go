@@ -5,7 +5,6 @@ import (
 	"sort"
 
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 )
 
 func (e *engine) combine(t *Task) (Result, error) {
@@ -17,7 +16,7 @@ func (e *engine) combine(t *Task) (Result, error) {
 	for i := range t.Stage.Sides {
 		if blocks := blocksOf(inputs, i); len(blocks) > 0 {
 			out := &pieceWriter{side: i, files: files, finder: newFinder(t.Bounds)}
-			if err := e.combineSide(&t.Stage.Sides[i], blocks, out); err != nil {
+			if err := e.combineSide(t, blocks, out); err != nil {
 				return Result{}, err
 			}
 		}
@@ -25,7 +24,8 @@ func (e *engine) combine(t *Task) (Result, error) {
 	return closeAll(files)
 }
 
-func (e *engine) combineSide(side *piece.Side, blocks []lane.Extent, out *pieceWriter) error {
+func (e *engine) combineSide(t *Task, blocks []lane.Extent, out *pieceWriter) error {
+	side := &t.Stage.Sides[out.side]
 	k, err := e.newKeyed(side)
 	if err != nil {
 		return err
@@ -33,6 +33,11 @@ func (e *engine) combineSide(side *piece.Side, blocks []lane.Extent, out *pieceW
 	s, rows := &scope{engine: e}, "input"
 	if err := s.defineRows("input", side.Columns, blocks); err != nil {
 		return err
+	}
+	if program := t.Stage.Program; program != nil && program.Combiner != "" {
+		if s, err = s.throughCombiner(t, blocks); err != nil {
+			return err
+		}
 	}
 	if side.Combine != "" {
 		rows = "(" + shaped(side.Columns, side.Combine) + ")"

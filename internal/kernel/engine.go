@@ -23,6 +23,8 @@ type engine struct {
 	jail   string
 	jailed []string
 	keys   map[piece.ID]string
+	memory int64
+	hidden []string // from programs
 	tasks  int
 }
 
@@ -36,7 +38,7 @@ func (w *worker) openEngine() (*engine, error) {
 	if err != nil {
 		return nil, errorf(Crash, "%v", err)
 	}
-	return &engine{db: db, jail: jail, keys: map[piece.ID]string{}}, nil
+	return &engine{db: db, jail: jail, memory: w.memory, keys: map[piece.ID]string{}}, nil
 }
 
 // cell names a new file in the jail.
@@ -143,6 +145,20 @@ func (s *scope) stream(query string, types []*duck.Type, into *lane.Block, each 
 		query = "WITH " + strings.Join(s.views, ", ") + " " + query
 	}
 	return s.engine.db.Stream(query, s.sources, types, into, each)
+}
+
+// fill streams a query into the block, and calls flush when it is full and at the end.
+func (s *scope) fill(query string, types []*duck.Type, block *lane.Block, flush func() error) error {
+	err := s.stream(query, types, block, func() error {
+		if isFull(block) {
+			return flush()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
 }
 
 func openAll(paths []string) (files []*lane.File, err error) {

@@ -101,7 +101,7 @@ func (e *engine) bestDiff(t *Task, rows lane.Table) (best *lane.Diff, label []by
 	}
 	// Reducing costs time at both ends. It pays where it merges several pieces, or
 	// gives columns that no side has, such as a mean. SQL may fail on too few rows.
-	if best != nil && len(t.Stage.Wholes) == 0 && (len(t.Inputs) > 2 || best.Unpaired > worth/2) {
+	if best != nil && len(t.Stage.Wholes) == 0 && t.Stage.Program == nil && (len(t.Inputs) > 2 || best.Unpaired > worth/2) {
 		if err := try(reduced, best.Keys); err != nil && classify(err).Class != Query {
 			return nil, nil, err
 		}

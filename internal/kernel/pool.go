@@ -41,6 +41,11 @@ type Config struct {
 	// file system of the tasks' files, or they are copied. The default is the
 	// system's temporary folder.
 	Dir string
+	// Programs allows stages with a piece.Program. A command gets half a slot's
+	// memory, and of the machine's files sees only /usr and the like, less the
+	// Hidden folders.
+	Programs bool
+	Hidden   []string
 }
 
 // A Pool owns child processes. It is safe for concurrent use.

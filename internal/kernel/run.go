@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -25,7 +24,10 @@ const (
 
 // Run waits for a slot and does the task. Cancelling kills its child.
 func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
-	rep, err := p.ask(ctx, request{Task: &task}, nil)
+	if task.Stage != nil && task.Stage.Program != nil && !p.config.Programs {
+		return Result{}, errorf(Query, "this node runs no programs; an operator can allow them in each node's configuration")
+	}
+	rep, err := p.ask(ctx, request{Task: &task, Hidden: p.config.Hidden}, nil)
 	if err != nil {
 		return Result{}, err
 	}
@@ -58,7 +60,11 @@ func (w *worker) withEngine(use func(*engine) error) (err error) {
 	return w.engine.explain(err)
 }
 
-func (e *engine) run(t *Task) (Result, error) {
+func (e *engine) run(t *Task, hidden []string) (Result, error) {
+	if t.Stage != nil && t.Stage.Program != nil {
+		e.hidden = hidden
+		defer os.Remove(t.programRows())
+	}
 	switch {
 	case t.Stage == nil:
 	case t.Op == Map && t.Side >= 0 && t.Side < len(t.Stage.Sides):
@@ -124,67 +130,6 @@ func keysOf(b *lane.Block) *lane.Lane { return &b.Lanes[len(b.Lanes)-1] }
 
 func withoutKeys(b *lane.Block) *lane.Block { return lane.NewBlock(b.Kinds()[:len(b.Lanes)-2]) }
 
-func (e *engine) mapSide(t *Task) (Result, error) {
-	side := &t.Stage.Sides[t.Side]
-	k, err := e.newKeyed(side)
-	if err != nil {
-		return Result{}, err
-	}
-	file, counts, sample := lane.NewWriter(t.output(0), nil), counted(side.Columns, k.types), newSampler(t.Side)
-	var sum uint64
-	flush := func() error {
-		defer k.block.Reset()
-		sum += k.block.Sum(counts)
-		sample.add(k.block)
-		return file.Write(t.Side, k.block, lane.Quick)
-	}
-	if side.Scan != nil || len(t.Inputs) > 0 {
-		s, err := e.mapScope(t, side)
-		if err == nil {
-			err = s.fill("SELECT *, "+k.key+" FROM ("+shaped(side.Columns, side.Map)+")", k.types, k.block, flush)
-		}
-		if err != nil {
-			return Result{}, err
-		}
-	}
-	result := Result{Outputs: []Output{{file.Path, file.Rows, piece.Fingerprint(sum)}}}
-	result.Sample, result.Tight = sample.finish()
-	return result, file.Close()
-}
-
-// fill streams a query into the block, and calls flush when it is full and at the end.
-func (s *scope) fill(query string, types []*duck.Type, block *lane.Block, flush func() error) error {
-	err := s.stream(query, types, block, func() error {
-		if isFull(block) {
-			return flush()
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
-func (e *engine) mapScope(t *Task, side *piece.Side) (*scope, error) {
-	if strings.Contains(fmt.Sprint(side.Map, side.Key), "braid_") {
-		if err := e.db.Exec(fmt.Sprintf(`CREATE OR REPLACE TEMP MACRO braid_share() AS %d;
-			CREATE OR REPLACE TEMP MACRO braid_batch() AS %d`, t.Share, t.Batch)); err != nil {
-			return nil, err
-		}
-	}
-	s := &scope{engine: e}
-	if err := s.defineWholes(side.Wholes, t.Wholes); err != nil {
-		return nil, err
-	}
-	if side.Scan == nil {
-		return s, s.defineParts("input", t.Inputs)
-	}
-	splits, err := e.admit(t.Inputs)
-	s.define("input", readParquet(splits, side.Scan.Columns))
-	return s, err
-}
-
 func newFiles(t *Task) []*lane.Writer {
 	files := make([]*lane.Writer, len(t.Bounds)+1)
 	for g := range files {
@@ -201,62 +146,4 @@ func closeAll(files []*lane.Writer) (result Result, err error) {
 		result.Outputs = append(result.Outputs, Output{Path: file.Path, Rows: file.Rows})
 	}
 	return result, nil
-}
-
-func (e *engine) reduce(t *Task) (Result, error) {
-	s, err := e.sidesScope(t)
-	if err == nil {
-		err = s.defineWholes(t.Stage.Wholes, t.Wholes)
-	}
-	if err != nil {
-		return Result{}, err
-	}
-	columns := t.Stage.Columns
-	types, err := typesOf(e.db, columns)
-	if err != nil {
-		return Result{}, err
-	}
-	label, _ := json.Marshal(columns) // strings and booleans cannot fail
-	file, coding := lane.NewWriter(t.output(0), label), lane.Tight
-	if t.Publish {
-		coding = lane.Quick
-	}
-	block, counts := lane.NewBlock(duck.Kinds(types...)), counted(columns, types)
-	var sum uint64
-	err = s.fill(shaped(columns, t.Stage.Reduce), types, block, func() error {
-		defer block.Reset()
-		sum += block.Sum(counts)
-		return file.Write(0, block, coding)
-	})
-	if err == nil {
-		err = file.Close()
-	}
-	out := Output{file.Path, file.Rows, piece.Fingerprint(sum)}
-	if err == nil && t.Publish {
-		out.Path, err = t.part(), e.publishFile(file.Path, types, t)
-	}
-	return Result{Outputs: []Output{out}}, err
-}
-
-func (e *engine) publishFile(path string, types []*duck.Type, t *Task) error {
-	defer os.Remove(path)
-	file, err := lane.Open(path)
-	if err != nil {
-		return err
-	}
-	return e.publish(newSource(types, file.Blocks), t.Stage.Columns, t.part())
-}
-
-func (e *engine) sidesScope(t *Task) (*scope, error) {
-	files, err := openAll(t.Inputs)
-	if err != nil {
-		return nil, err
-	}
-	s := &scope{engine: e}
-	for i, side := range t.Stage.Sides {
-		if err := s.defineRows(fmt.Sprint("side", i), side.Columns, blocksOf(files, i)); err != nil {
-			return nil, err
-		}
-	}
-	return s, nil
 }

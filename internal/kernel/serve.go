@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 
+	"braid/internal/kernel/confine"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
@@ -21,6 +22,7 @@ const childVariable = "BRAID_KERNEL_CHILD"
 // A request has one field set.
 type request struct {
 	Task         *Task
+	Hidden       []string // goes with Task
 	Statement    *statement
 	Infer        []Source
 	Convert      *Conversion
@@ -42,12 +44,13 @@ type reply struct {
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
 // Otherwise it does nothing.
 func RunChildIfAsked() {
+	confine.RunChildIfAsked()
 	limit, dir, ok := strings.Cut(os.Getenv(childVariable), " ")
 	if !ok {
 		return
 	}
 	// A terminal signals the whole process group. The parent decides what follows.
-	signal.Ignore(os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM)
 	// When the machine runs out of memory, this process is the one to lose.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("500"), 0)
 	memory, _ := strconv.ParseInt(limit, 10, 64)
@@ -107,7 +110,7 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	case req.Task != nil && req.Task.Op == Cut:
 		rep.Result, err = cut(req.Task)
 	case req.Task != nil:
-		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task); return err })
+		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task, req.Hidden); return err })
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
 	case req.Infer != nil:

@@ -17,6 +17,8 @@ type Stage struct {
 	// views that WholeView names.
 	Wholes  []ID
 	Columns []Column // of Reduce
+	// Program, if set, runs between the stage's rows and its SQL.
+	Program *Program `json:",omitempty"`
 	// Single keeps all rows in one group, whatever their size.
 	Single bool
 	// Yield guesses the bytes that Reduce writes for each byte that it reads.

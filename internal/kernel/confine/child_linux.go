@@ -1,0 +1,158 @@
+package confine
+
+import (
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"runtime"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// The new root is built over this folder, in the child's own mount namespace.
+	staging = "/tmp"
+	inner   = "/box"
+	workDir = "/job"
+	// maxProcesses counts threads too. It is for fork bombs, not for runtimes.
+	maxProcesses = 512
+)
+
+var (
+	software = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
+	devices  = []string{"/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"}
+	// A fixed hash seed keeps Python's sets in one order from run to run.
+	environment = []string{"PATH=/usr/local/bin:/usr/bin:/bin:" + workDir, "HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2"}
+)
+
+// RunChildIfAsked confines this process and becomes the command, if Run started
+// it. Otherwise it does nothing.
+func RunChildIfAsked() {
+	asNobody, ok := os.LookupEnv(childVariable)
+	if !ok {
+		return
+	}
+	runtime.LockOSThread() // privileges belong to a thread
+	control := os.NewFile(controlFD, "control")
+	fmt.Fprint(control, become(control, asNobody == "true"))
+	os.Exit(1)
+}
+
+// become returns only if it fails.
+func become(control *os.File, asNobody bool) error {
+	var b Box
+	if err := gob.NewDecoder(control).Decode(&b); err != nil {
+		return err
+	}
+	for _, step := range []struct {
+		name string
+		do   func() error
+	}{
+		{"close the node's files", func() error { return unix.CloseRange(controlFD, math.MaxInt32, unix.CLOSE_RANGE_CLOEXEC) }},
+		{"build its root", b.buildRoot},
+		{"enter its root", enterRoot},
+		{"drop privileges", func() error { return dropPrivileges(asNobody) }},
+		{"set limits", b.setLimits},
+	} {
+		if err := step.do(); err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		}
+	}
+	// The exit keeps the shell as the first process, which signals treat specially.
+	return unix.Exec("/bin/sh", []string{"sh", "-c", b.Command + "\nexit $?"}, environment)
+}
+
+func (b *Box) buildRoot() error {
+	const root = staging + inner
+	unix.Umask(0)
+	err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_PRIVATE, "")
+	if err != nil {
+		return err
+	}
+	if err := unix.Mount("tmpfs", staging, "tmpfs", unix.MS_NOSUID, fmt.Sprint("nr_inodes=20k,size=", b.Memory)); err != nil {
+		return err
+	}
+	for _, dir := range []string{workDir, "/tmp", "/proc", "/dev/shm"} {
+		err = errors.Join(err, os.MkdirAll(root+dir, 0o777))
+	}
+	for _, path := range append(software, devices...) {
+		err = errors.Join(err, show(path, root+path))
+	}
+	for name, target := range map[string]string{"fd": "", "stdin": "/0", "stdout": "/1", "stderr": "/2"} {
+		err = errors.Join(err, os.Symlink("/proc/self/fd"+target, root+"/dev/"+name))
+	}
+	for _, dir := range b.Hidden {
+		if dir, problem := filepath.EvalSymlinks(dir); problem == nil && exists(root+dir) {
+			err = errors.Join(err, unix.Mount("tmpfs", root+dir, "tmpfs", unix.MS_RDONLY, ""))
+		}
+	}
+	for name, content := range b.Files {
+		path := filepath.Join(root+workDir, filepath.Clean("/"+name))
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o777), os.WriteFile(path, content, 0o777))
+	}
+	// Inside some containers this is not allowed, and few commands miss it.
+	_ = unix.Mount("proc", root+"/proc", "proc", unix.MS_RDONLY|unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, "subset=pid")
+	return err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
+}
+
+// show makes a file or folder appear at another path, read-only.
+func show(path, at string) error {
+	info, err := os.Lstat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err = errors.Join(err, os.MkdirAll(filepath.Dir(at), 0o755)); err != nil {
+		return err
+	}
+	switch {
+	case info.Mode()&fs.ModeSymlink != 0:
+		target, err := os.Readlink(path)
+		return errors.Join(err, os.Symlink(target, at))
+	case info.IsDir():
+		err = os.Mkdir(at, 0o755)
+	default:
+		err = os.WriteFile(at, nil, 0o644)
+	}
+	return errors.Join(err, unix.Mount(path, at, "", unix.MS_BIND|unix.MS_REC, ""),
+		unix.MountSetattr(unix.AT_FDCWD, at, unix.AT_RECURSIVE, &unix.MountAttr{Attr_set: unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID}))
+}
+
+// enterRoot lets go of the machine's files. The chroot on top denies the command
+// user namespaces of its own, in which it would have privileges again.
+func enterRoot() error {
+	return errors.Join(unix.Chdir(staging), unix.PivotRoot(".", "."), unix.Unmount(".", unix.MNT_DETACH), unix.Chroot(inner), unix.Chdir(workDir))
+}
+
+func dropPrivileges(asNobody bool) error {
+	// Without these, the root of this namespace would regain everything at exec.
+	const noRoot, noRootLocked = 1 << 0, 1 << 1
+	err := errors.Join(unix.Prctl(unix.PR_SET_SECUREBITS, noRoot|noRootLocked, 0, 0, 0), unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0))
+	if asNobody {
+		// /dev/stdout opens its pipe anew, which takes leave to.
+		err = errors.Join(err, unix.Fchown(1, nobody, nobody), unix.Fchown(2, nobody, nobody),
+			syscall.Setgroups(nil), syscall.Setgid(nobody), syscall.Setuid(nobody))
+	}
+	// Last, as a change of user clears it.
+	return errors.Join(err, unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0))
+}
+
+func (b *Box) setLimits() (err error) {
+	// The limit on data stops a leap between two patrols. It is loose, because
+	// runtimes reserve more than they use.
+	for resource, limit := range map[int]int64{
+		unix.RLIMIT_CORE: 0, unix.RLIMIT_NPROC: maxProcesses, unix.RLIMIT_FSIZE: b.Memory, unix.RLIMIT_DATA: 2*b.Memory + 1<<30,
+	} {
+		err = errors.Join(err, unix.Setrlimit(resource, &unix.Rlimit{Cur: uint64(limit), Max: uint64(limit)}))
+	}
+	return err
+}

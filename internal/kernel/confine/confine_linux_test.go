@@ -1,0 +1,83 @@
+package confine
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestMain(m *testing.M) {
+	RunChildIfAsked()
+	os.Exit(m.Run())
+}
+
+func run(t *testing.T, b Box) (string, error) {
+	t.Helper()
+	stdin, err := os.Open("confine.go")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stdin.Close()
+	b.Memory, b.Output = 64<<20, 1<<20
+	if b.Patience == 0 {
+		b.Patience = time.Hour
+	}
+	var out strings.Builder
+	err = b.Run(stdin, func(stdout io.Reader) error {
+		_, err := io.Copy(&out, stdout)
+		return err
+	})
+	if errors.Is(err, ErrUnavailable) {
+		t.Skip(err)
+	}
+	return out.String(), err
+}
+
+func TestCommandHasItsFilesAndInput(t *testing.T) {
+	files := map[string][]byte{"first": []byte("#!/bin/sh\nhead -c 10 /dev/stdin > /tmp/x; cat /tmp/x ../job/a/b > /dev/stdout"), "../a/b": []byte("!")}
+	if out, err := run(t, Box{Command: "./first # a comment", Files: files}); out != "// Package!" || err != nil {
+		t.Errorf("got %q, %v", out, err)
+	}
+}
+
+func TestCommandCannotReachOut(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	here, _ := os.Getwd()
+	t.Setenv("SECRET", "1")
+	for _, attempt := range []string{
+		"cat " + here + "/confine.go", "cat /etc/passwd", "cat /../../etc/passwd", "cat /proc/1/root/etc/passwd", "ls /usr/share/*",
+		"touch /usr/braid-test", "mount -o remount,rw /usr", "chroot / true", "unshare -U true", "cat /proc/sys/kernel/hostname",
+		fmt.Sprintf("kill -0 %d", os.Getpid()), "test -n \"$SECRET\"", "test -e /dev/fd/3", "grep 'CapEff.*[1-9]' /proc/self/status",
+		fmt.Sprintf("bash -c 'echo > /dev/tcp/127.0.0.1/%d'", listener.Addr().(*net.TCPAddr).Port),
+	} {
+		if out, err := run(t, Box{Command: "if " + attempt + "; then echo reached; else echo refused; fi", Hidden: []string{"/usr/share"}}); out != "refused\n" {
+			t.Errorf("%s: got %q, %v", attempt, out, err)
+		}
+	}
+}
+
+func TestBadCommandIsStoppedWithItsReason(t *testing.T) {
+	for want, b := range map[string]Box{
+		"exit status 3; its standard error ends:\noh no": {Command: "echo oh no >&2; exit 3"},
+		"exit status 139":                  {Command: "sh -c 'kill -SEGV $$'"},
+		"not found":                        {Command: "./missing"},
+		"neither read nor wrote for 200ms": {Command: "sleep 1000 & exec >&- 2>&-; sleep 1000", Patience: 200 * time.Millisecond},
+		"wrote more than 1 MiB":            {Command: "yes"},
+		"out of all proportion":            {Command: "yes >&2"},
+		"took more than 64 MiB":            {Command: "for i in 1 2 3 4; do (head -c 30000000 /dev/zero; sleep 1000) | tail -c 30000000 & done; wait"},
+	} {
+		_, err := run(t, b)
+		if _, own := errors.AsType[*Failure](err); !own || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %.200v, want %s", b.Command, err, want)
+		}
+	}
+}

@@ -1,0 +1,121 @@
+package confine
+
+import (
+	"bytes"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	childVariable = "BRAID_CONFINE"
+	// nobody is who a command runs as, where the node may be anyone but itself.
+	nobody = 65534
+	// The child reads its Box from this socket, and writes there why it gave up.
+	controlFD = 3
+)
+
+func (w *watch) run(read func(io.Reader) error) error {
+	// The child is killed when the thread that started it ends.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	pair, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	control, theirs := os.NewFile(uintptr(pair[0]), "control"), os.NewFile(uintptr(pair[1]), "control")
+	defer control.Close()
+	cmd, stdout, stderr, err := w.start(theirs, true)
+	if err != nil {
+		cmd, stdout, stderr, err = w.start(theirs, false)
+	}
+	if theirs.Close(); err != nil {
+		return fmt.Errorf("%w: %w; allow it user namespaces", ErrUnavailable, err)
+	}
+	w.kill = func() { _ = cmd.Process.Kill() } // as the first of its namespace, it takes all with it
+	_ = gob.NewEncoder(control).Encode(w.Box)  // a child that cannot read this says so
+	if complaint, _ := io.ReadAll(control); len(complaint) > 0 {
+		w.condemn(fmt.Errorf("%w: %s", ErrUnavailable, complaint))
+	}
+	return w.follow(cmd, stdout, stderr, read)
+}
+
+func (w *watch) start(control *os.File, asNobody bool) (cmd *exec.Cmd, stdout, stderr io.Reader, err error) {
+	users, groups := []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}, []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
+	if asNobody {
+		other := syscall.SysProcIDMap{ContainerID: nobody, HostID: nobody, Size: 1}
+		users, groups = append(users, other), append(groups, other)
+	}
+	cmd = exec.Command("/proc/self/exe")
+	cmd.Env, cmd.Stdin, cmd.ExtraFiles = []string{fmt.Sprint(childVariable, "=", asNobody)}, w.stdin, []*os.File{control}
+	cmd.SysProcAttr = &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWPID |
+			unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP,
+		UidMappings: users, GidMappings: groups, GidMappingsEnableSetgroups: asNobody,
+		Setsid: true, // no terminal
+	}
+	if stdout, err = cmd.StdoutPipe(); err != nil {
+		return nil, nil, nil, err
+	}
+	if stderr, err = cmd.StderrPipe(); err != nil {
+		return nil, nil, nil, err
+	}
+	return cmd, stdout, stderr, cmd.Start()
+}
+
+func (w *watch) follow(cmd *exec.Cmd, stdout, stderr io.Reader, read func(io.Reader) error) error {
+	done, kept := make(chan struct{}), make(chan struct{})
+	defer close(done)
+	go w.patrol(func() int64 { return memoryUnder(cmd.Process.Pid) }, done)
+	go func() {
+		defer close(kept)
+		_, _ = io.Copy(writerFunc(w.keep), stderr)
+	}()
+	if err := read(io.TeeReader(stdout, writerFunc(w.count))); err != nil {
+		w.condemn(err)
+	}
+	<-kept
+	err := cmd.Wait()
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		err = &Failure{Reason: "ended with " + exit.String()}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.verdict != nil {
+		return w.verdict
+	}
+	return err
+}
+
+// memoryUnder sums the memory of a process and its descendants, but for mapped files.
+func memoryUnder(pid int) (sum int64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	for line := range strings.Lines(string(status)) {
+		var name string
+		var kib int64
+		if _, err := fmt.Sscan(line, &name, &kib); err == nil && (name == "RssAnon:" || name == "RssShmem:") {
+			sum += kib << 10
+		}
+	}
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list)
+		for children := bytes.NewReader(text); ; {
+			var child int
+			if _, err := fmt.Fscan(children, &child); err != nil {
+				break
+			}
+			sum += memoryUnder(child)
+		}
+	}
+	return sum
+}

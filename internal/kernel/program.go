@@ -1,0 +1,149 @@
+package kernel
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+	"unicode/utf8"
+
+	"braid/internal/kernel/confine"
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+const (
+	defaultPatience = 10 * time.Minute // as in Hadoop
+	maxLine         = 16 << 20
+	// A command may write this much, and so many times its input.
+	outputFloor, outputFactor = 256 << 20, 100
+	sortedLines               = "SELECT key || chr(9) || value FROM %s ORDER BY key, value"
+)
+
+// ProgramColumns are those of a program's side, and of its output.
+func ProgramColumns() []piece.Column {
+	return []piece.Column{{Name: "key", Type: "VARCHAR"}, {Name: "value", Type: "VARCHAR"}}
+}
+
+// A step is one of a program's commands.
+type step struct {
+	role, command string
+	lines         string // SQL for its input
+	view          string // that holds its output
+}
+
+// through runs a step over a scope's rows, and gives the scope of its output.
+// The lines go by way of a file, so that a command waits for nothing, and any
+// silence is its own.
+func (s *scope) through(t *Task, st step) (*scope, error) {
+	input, size, err := s.writeLines(filepath.Join(t.Dir, "lines"), st.lines)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	output := lane.NewWriter(t.programRows(), nil)
+	read := func(lines io.Reader) error { return readLines(lines, output) }
+	if st.command == "" {
+		err = read(input)
+	} else {
+		box := confine.Box{
+			Command: st.command, Files: t.Stage.Program.Files, Hidden: s.engine.hidden, Memory: s.engine.memory / 2,
+			Patience: cmp.Or(t.Stage.Program.Patience, defaultPatience), Output: outputFloor + outputFactor*size,
+		}
+		err = box.Run(input, read)
+	}
+	if _, own := errors.AsType[*confine.Failure](err); own {
+		return nil, errorf(Query, "the %s (%s) %v", st.role, st.command, err)
+	} else if errors.Is(err, confine.ErrUnavailable) {
+		return nil, errorf(Query, "%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	files, err := openAll([]string{output.Path})
+	if err != nil {
+		return nil, err
+	}
+	after := &scope{engine: s.engine}
+	return after, after.defineRows(st.view, ProgramColumns(), blocksOf(files, 0))
+}
+
+func (t *Task) programRows() string { return filepath.Join(t.Dir, "program.rows") }
+
+// writeLines gives a file without a name, open for reading only.
+func (s *scope) writeLines(path, query string) (lines *os.File, size int64, err error) {
+	types, err := s.engine.db.Types([]string{"VARCHAR"})
+	if err != nil {
+		return nil, 0, err
+	}
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o444)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer os.Remove(path)
+	block, text := lane.NewBlock(duck.Kinds(types...)), []byte(nil)
+	err = s.stream(shaped(ProgramColumns()[:1], query), types, block, func() error {
+		defer block.Reset()
+		text = text[:0]
+		for row := range block.Rows {
+			text = append(append(text, block.Lanes[1].At(row)...), '\n')
+		}
+		size += int64(len(text))
+		_, err := f.Write(text)
+		return err
+	})
+	if err = errors.Join(err, f.Close()); err != nil {
+		return nil, 0, err
+	}
+	lines, err = os.Open(path)
+	return lines, size, err
+}
+
+// readLines turns lines into rows of key and value.
+func readLines(lines io.Reader, file *lane.Writer) error {
+	block, scanner := lane.NewBlock([]lane.Kind{lane.Flag, lane.Bytes, lane.Flag, lane.Bytes}), bufio.NewScanner(lines)
+	scanner.Buffer(make([]byte, 64<<10), maxLine)
+	for scanner.Scan() {
+		if !utf8.Valid(scanner.Bytes()) {
+			return &confine.Failure{Reason: fmt.Sprintf("wrote a line that is not UTF-8: %.60q", scanner.Bytes())}
+		}
+		key, value, _ := bytes.Cut(scanner.Bytes(), []byte{'\t'})
+		block.Lanes[1].Add(key)
+		block.Lanes[3].Add(value)
+		if block.Rows++; isFull(block) {
+			if err := file.Write(0, block, lane.Quick); err != nil {
+				return err
+			}
+			block.Reset()
+		}
+	}
+	if errors.Is(scanner.Err(), bufio.ErrTooLong) {
+		return &confine.Failure{Reason: fmt.Sprintf("wrote a line of more than %d MiB", maxLine>>20)}
+	}
+	return errors.Join(scanner.Err(), file.Write(0, block, lane.Quick), file.Close())
+}
+
+// throughCombiner refuses new keys, which might belong to another group.
+func (s *scope) throughCombiner(t *Task, before []lane.Extent) (*scope, error) {
+	command := t.Stage.Program.Combiner
+	after, err := s.through(t, step{"combiner", command, fmt.Sprintf(sortedLines, "input"), "input"})
+	if err != nil {
+		return nil, err
+	}
+	if err := after.defineRows("original", ProgramColumns(), before); err != nil {
+		return nil, err
+	}
+	types, err := typesOf(s.engine.db, ProgramColumns()[:1])
+	if err != nil {
+		return nil, err
+	}
+	strays := lane.NewBlock(duck.Kinds(types...))
+	return after, after.stream("SELECT key FROM input ANTI JOIN original USING (key) LIMIT 1", types, strays, func() error {
+		return errorf(Query, "the combiner (%s) wrote the key %.60q, which it had not read; only the mapper and the reducer may make keys", command, strays.Lanes[1].At(0))
+	})
+}

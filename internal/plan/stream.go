@@ -1,0 +1,41 @@
+package plan
+
+import (
+	"fmt"
+	"strings"
+
+	"braid/internal/kernel"
+	"braid/internal/piece"
+	"braid/internal/plan/syntax"
+)
+
+// Stream plans a map-reduce program over a table. The mapper gets a line for each
+// row: its values with tabs between, NULL as \N, and a line break or tab within a
+// value as \n, \r or \t. A table of one column keeps its tabs, as its rows are lines.
+// The output has the columns key and value.
+func Stream(table Table, program piece.Program) *Plan {
+	fields := make([]string, len(table.Columns))
+	for i, c := range table.Columns {
+		field := fmt.Sprintf(`replace(replace(%s::VARCHAR, chr(10), '\n'), chr(13), '\r')`, syntax.Name(c.Name))
+		if len(fields) > 1 {
+			field = fmt.Sprintf(`replace(%s, chr(9), '\t')`, field)
+		}
+		fields[i] = fmt.Sprintf(`coalesce(%s, '\N')`, field)
+	}
+	side := piece.Side{
+		Scan:    &piece.Scan{Table: table.Name, Columns: table.Columns},
+		Map:     "SELECT concat_ws(chr(9), " + strings.Join(fields, ", ") + ") FROM input",
+		Key:     []piece.KeyTerm{{Expr: "key"}},
+		Columns: kernel.ProgramColumns(),
+	}
+	if program.Combiner != "" {
+		side.Combine = "FROM input"
+	}
+	stage := piece.Stage{Sides: []piece.Side{side}, Reduce: "FROM side0", Columns: side.Columns, Program: &program}
+	stage.ID = piece.Name(stage)
+	stage.Title, stage.Yield = "run a program over "+table.Name, 0.5
+	for _, site := range table.Sites {
+		stage.Bytes += site.Bytes
+	}
+	return &Plan{Stages: []piece.Stage{stage}, Columns: stage.Columns}
+}
