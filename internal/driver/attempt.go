@@ -37,6 +37,7 @@ type attempt struct {
 }
 
 func (t *term) begin(j ledger.Job, recall bool) *attempt {
+	slog.Debug("job begins", "job", j.ID, "epoch", j.Epoch)
 	a := &attempt{term: t, record: j}
 	a.ctx, a.cancel = context.WithCancel(t.ctx)
 	t.running[j.Attempt] = a
@@ -115,6 +116,7 @@ func (a *attempt) decide() {
 func (a *attempt) plan(query plan.Query) {
 	p, ok := persist(a, "plan it", func(ctx context.Context) (*plan.Plan, error) { return plan.Make(ctx, a.term.Pool, query) })
 	if ok {
+		slog.Debug("job planned", "job", a.record.ID, "stages", len(p.Stages))
 		a.tell(func(d *job.Driver) { d.Planned(p.Stages) })
 	}
 }
@@ -131,12 +133,14 @@ func (a *attempt) tell(what func(*job.Driver)) {
 func (a *attempt) publish(manifest piece.Manifest, status job.Status) {
 	ctx, cancel := context.WithTimeout(a.ctx, publishWithin+time.Duration(len(manifest.Parts))*10*time.Millisecond)
 	defer cancel()
+	slog.Debug("job confirmed", "job", a.record.ID, "parts", len(manifest.Parts))
 	story, err := cbor.Marshal(status)
 	if err == nil {
 		crash.BeforePublish.Reach()
 		_, err = a.term.Ledger.Publish(ctx, a.record.Attempt, a.record.Epoch, manifest, story)
 		crash.Published.Reach()
 	}
+	slog.Debug("job written", "job", a.record.ID, "err", err)
 	if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
 		slog.Warn("publish a job; will try again", "job", a.record.ID, "err", err)
 		a.tell((*job.Driver).Unpublished)
