@@ -56,7 +56,7 @@ if __name__ == "__main__":
     parser.add_argument("faults", nargs="*", default=list(FAULTS), help="which faults; all by default")
     parser.add_argument("--at", default="5s", help="when the fault strikes")
     parser.add_argument("--runs", type=int, default=3)
-    args = parser.parse_args()
+    args = parser.parse_intermixed_args()
     for name in args.faults:
         runs = [play(args.dir.resolve(), FAULTS[name], args.at) for _ in range(args.runs)]
         print(f"{name}: {'BAD' if None in runs else round(statistics.median(runs), 1)} s, of {runs}", flush=True)
