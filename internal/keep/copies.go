@@ -44,6 +44,11 @@ func (k *Keeper) outputs(ctx context.Context, visit func(ledger.Job, piece.Manif
 
 // audit finds the parts that this site should hold and does not.
 func (t *term) audit(ctx context.Context, _ Policy) error {
+	// With every node present, as after a site's disks were lost, no restart can bring a part back.
+	grace := missingFor
+	if !slices.ContainsFunc(t.Mesh.Roster(), func(m mesh.Member) bool { return !m.Alive }) {
+		grace = 0
+	}
 	var missing []piece.Hash
 	err := t.outputs(ctx, func(_ ledger.Job, m piece.Manifest) error {
 		var hashes []piece.Hash
@@ -64,7 +69,7 @@ func (t *term) audit(ctx context.Context, _ Policy) error {
 	t.missing = t.missing.see(now, missing)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.lacks = slices.DeleteFunc(missing, func(h piece.Hash) bool { return t.missing.length(now, h) < missingFor })
+	t.lacks = slices.DeleteFunc(missing, func(h piece.Hash) bool { return t.missing.length(now, h) < grace })
 	return err
 }
 
