@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	// probeLimit lets a client pass over a paused node, and the ledger elect a leader.
-	probeLimit = 6 * time.Second
-	// probePause keeps the probes' share of the slowest link under a percent.
+	// probeLimit lets a client pass over a paused node.
+	probeLimit = 4 * time.Second
+	// probePause spares the links: each probe is a round among the ledger's voters.
 	probePause = 2 * time.Second
+	glance     = 200 * time.Millisecond
 )
 
 // probe asks for a job that does not exist. Only the ledger can deny it.
@@ -42,7 +43,18 @@ type User struct {
 
 type desk struct {
 	*client.Client
+	calls  atomic.Int32
 	silent atomic.Bool
+}
+
+// watch probes the site while it is in use, or silent.
+func (d *desk) watch(ctx context.Context) {
+	for Sleep(ctx, glance) {
+		if d.calls.Load() > 0 || !d.answers() {
+			d.silent.Store(probe(ctx, d.Client) != nil)
+			Sleep(ctx, probePause)
+		}
+	}
 }
 
 func (d *desk) answers() bool { return !d.silent.Load() }
@@ -62,11 +74,7 @@ func (c *Cluster) NewUser(sites ...piece.Site) (*User, error) {
 		}
 		d := &desk{Client: own}
 		u.desks = append(u.desks, d)
-		u.probes.Go(func() {
-			for Sleep(ctx, probePause) {
-				d.silent.Store(probe(ctx, own) != nil)
-			}
-		})
+		u.probes.Go(func() { d.watch(ctx) })
 	}
 	return u, nil
 }
@@ -91,11 +99,13 @@ func (u *User) Do(ctx context.Context, turn int, call func(context.Context, *cli
 		}
 		here, leave := context.WithCancel(ctx)
 		go func() {
-			for Sleep(here, 200*time.Millisecond) && worthStaying() {
+			for Sleep(here, glance) && worthStaying() {
 			}
 			leave()
 		}()
+		d.calls.Add(1)
 		err := call(here, d.Client)
+		d.calls.Add(-1)
 		left := here.Err() != nil
 		leave()
 		if err == nil || !left || ctx.Err() != nil {
