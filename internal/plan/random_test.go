@@ -120,11 +120,22 @@ func (g *generator) job() (query string, ordered bool) {
 		g.ctes = []relation{{"w", body.columns}}
 		query = "WITH w AS (" + body.sql + ") "
 	}
+	if g.chance(6) {
+		return query + g.leaders(), true
+	}
 	body := g.query(2, nil)
 	if ordered = g.chance(35); ordered {
 		body.sql += g.orderBy(len(body.columns)) + one(g, "", "", " LIMIT 7", " LIMIT 3 OFFSET 2", " OFFSET 4")
 	}
 	return query + body.sql, ordered
+}
+
+// leaders asks for the keys with the greatest totals.
+func (g *generator) leaders() string {
+	from := g.from(0)
+	total := one(g, "count(*)", "sum("+g.value(from.columns, one(g, integer, integer, decimal))+")")
+	return fmt.Sprintf("SELECT %s AS total, %s, %s FROM %s GROUP BY 2 %s", total, g.value(from.columns, g.kind()),
+		g.aggregate(from.columns, g.kind(), false), from.sql, one(g, "ORDER BY 1 DESC, 2 LIMIT 3", "HAVING total >= 10 ORDER BY 2"))
 }
 
 func (g *generator) orderBy(columns int) string {

@@ -35,8 +35,9 @@ type run struct {
 	parts  map[piece.ID][]located
 
 	plan   *plan.Plan
-	sent   int64 // bytes between sites, without the output's second copy
-	undone int   // stages that were reduced, and then left out of the plan
+	steps  []string // the titles of the stages that were mapped, in order
+	sent   int64    // bytes between sites, without the output's second copy
+	undone int      // stages that were reduced, and then left out of the plan
 }
 
 type located struct {
@@ -193,6 +194,7 @@ func (r *run) mapStage(stage *piece.Stage) {
 		seen.Sides = append(seen.Sides, sum)
 	}
 	r.mapped[stage.ID], r.query.Observed[stage.ID] = m, seen
+	r.steps = append(r.steps, stage.Title)
 }
 
 // copyWholes counts the bytes that bring wholes to a site, once for each site.

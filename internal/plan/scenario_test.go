@@ -63,6 +63,6 @@ func (r *run) report(t *testing.T) {
 	t.Logf("%s: %d bytes, %d stages, %d more mapped, %d more reduced, warnings %q",
 		t.Name(), r.sent, len(r.plan.Stages), len(r.mapped)-len(r.parts), r.undone, r.plan.Warnings)
 	if *showPlans {
-		t.Log(show(r.plan))
+		t.Logf("mapped: %q\n%s", r.steps, show(r.plan))
 	}
 }

@@ -35,7 +35,7 @@ const (
 	// each of Sets if there are any.
 	Group
 	// Window computes those of Out that its input lacks, over the rows that
-	// share Keys.
+	// share Keys. If it has a Limit, that is a rank beyond which no row is of use.
 	Window
 	// Sort orders rows by Order, if there is one, then applies Offset and Limit.
 	Sort
@@ -68,6 +68,7 @@ type Node struct {
 	Aggregates []*Aggregate
 	Sets       [][]*Column
 	SetID      *Column // GROUPING() of all Keys
+	Bar        *Bar    // or nil
 
 	Order         []Order
 	Offset, Limit int64 // Limit is NoLimit if there is none
@@ -101,6 +102,14 @@ type View struct {
 func (v View) Over(query string) string {
 	names := strings.Join(Each(v.Names, syntax.Name), ", ")
 	return fmt.Sprintf("%s(%s) AS (SELECT %s FROM (%s))", v.Name, names, List(v.Columns), query)
+}
+
+// A Bar says which of a Group's rows are of use: those in which an exact sum or
+// count is at least Least or, if that is nil, among the Top greatest.
+type Bar struct {
+	Aggregate *Aggregate
+	Least     *Expr // a positive DOUBLE
+	Top       int64
 }
 
 // A Shared tree is computed once, and read in several places.

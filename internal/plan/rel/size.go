@@ -79,6 +79,9 @@ func Groups(rows Size, keys []*Column) Size {
 	if len(keys) > 1 { // columns go together more often than not
 		return Size{drawn(rows.Rows), drawn(rows.Low) / 10}
 	}
+	if table := keys[0].TableRows; values <= table { // rows of a table are drawn without putting them back
+		drawn = func(rows float64) float64 { return values * (1 - math.Pow(1-min(1, rows/table), table/values)) }
+	}
 	return Size{drawn(rows.Rows), drawn(rows.Low)}
 }
 
@@ -157,6 +160,10 @@ func selectivity(cond *Expr) (share Size) {
 		return share.AtMost(1)
 	case "<>", NotOp, "!~~":
 		return Size{0.8, 0.05}
+	case "<", "<=", ">", ">=":
+		if cond.Args[0].Column != nil && cond.Args[1].Column != nil {
+			return Size{0.4, 0.1}
+		}
 	case IsNotNull:
 		return Size{1, 0.5}
 	}

@@ -39,6 +39,7 @@ func Query(t *rel.Typist, q *rel.Query) {
 	for _, shared := range slices.Backward(q.Shared) {
 		shared.Node = needs.prune(shared.Node, needs[shared])
 	}
+	q.Walk(markBars)
 	markLoose(q)
 }
 

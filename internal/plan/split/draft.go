@@ -45,6 +45,18 @@ type side struct {
 	bytes   float64
 }
 
+// name is the same for sides with the same rows, whatever their key or stage.
+func (s side) name() piece.ID { return piece.Name(s.scan, s.from, s.rows, s.combine) }
+
+func (d *draft) bytes() (bytes float64) {
+	if d != nil {
+		for _, side := range d.sides {
+			bytes += side.bytes
+		}
+	}
+	return bytes
+}
+
 // exchange begins a stage that brings rows with equal keys together. Combine,
 // if not empty, must already have been applied to the flow.
 func (s *splitter) exchange(f flow, step string, key []*rel.Column, combine string) flow {
@@ -55,10 +67,11 @@ func (s *splitter) exchange(f flow, step string, key []*rel.Column, combine stri
 	}
 	var views []string
 	for _, b := range f.branches {
-		name := piece.Name(b.scan, b.from, b.rows, combine)
-		view := "side_" + hex.EncodeToString(name[:])
-		views = append(views, view)
-		d.add(side{b, f.columns, combine, key, view, f.bytes() / float64(len(f.branches))})
+		fresh := side{branch: b, columns: f.columns, combine: combine, key: key, bytes: f.bytes() / float64(len(f.branches))}
+		name := fresh.name()
+		fresh.view = "side_" + hex.EncodeToString(name[:])
+		views = append(views, fresh.view)
+		d.add(fresh)
 	}
 	return flow{branches: []branch{{rows: unionOf(views)}}, draft: d, columns: f.columns, size: f.size}
 }
@@ -155,30 +168,14 @@ func (s *splitter) fits(f flow) bool {
 	if f.draft == nil {
 		return f.isInline()
 	}
-	var guessed, seen float64
-	for _, side := range f.draft.sides {
-		guessed, seen = guessed+side.bytes, seen+float64(s.seen[side.view].Bytes)
-	}
-	return guessed <= smallBytes && seen <= slack*smallBytes
+	return f.draft.bytes() <= smallBytes && s.seenBytes(f) <= slack*smallBytes
 }
 
-// isSkewed reports whether the flow's stage has been seen to have a hot key.
-func (s *splitter) isSkewed(f flow) bool { return len(s.hotKeys(f)) > 0 }
-
-// hotShare of a side's rows on one key is worth mapping again for.
-const hotShare = 0.05
-
-// hotKeys lists the keys that would send much of a side to one reducer.
-func (s *splitter) hotKeys(f flow) (keys []piece.Mark) {
+func (s *splitter) seenBytes(f flow) (bytes float64) {
 	for _, side := range f.draft.sides {
-		seen := s.seen[side.view]
-		for _, mark := range s.hot[piece.Name(f.draft.finish(side))] {
-			if share := float64(mark.Rows) / float64(max(1, seen.Rows)); share >= hotShare && share*float64(seen.Bytes) > slack*smallBytes {
-				keys = append(keys, mark)
-			}
-		}
+		bytes += float64(s.seen[side.name()].Bytes)
 	}
-	return keys
+	return bytes
 }
 
 func (d *draft) finish(s side) piece.Side {
@@ -218,11 +215,10 @@ func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	d, b := f.draft, f.branches[0]
 	c := closed{warning: d.warning}
 	c.Stage = piece.Stage{Reduce: b.sql(), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0}
-	read := 1.0
+	read := 1 + d.bytes()
 	for i, side := range d.sides {
-		c.Sides, c.views = append(c.Sides, d.finish(side)), append(c.views, side.view)
+		c.Sides, c.names = append(c.Sides, d.finish(side)), append(c.names, side.name())
 		c.Reduce = strings.ReplaceAll(c.Reduce, side.view, fmt.Sprint("side", i))
-		read += side.bytes
 	}
 	c.ID = piece.Name(c.Stage) // before the guesses, which change while the stage does not
 	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(f.bytes()/read, 10)

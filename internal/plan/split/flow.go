@@ -175,3 +175,10 @@ func unionOf(rows []string) string {
 func labels(columns []*rel.Column) string {
 	return strings.Join(rel.Each(columns, func(c *rel.Column) string { return c.Label }), ", ")
 }
+
+// sameKeys joins r and b, which both have the columns under the same names.
+func sameKeys(columns []*rel.Column) *rel.Expr {
+	return rel.And(rel.Each(columns, func(c *rel.Column) *rel.Expr {
+		return rel.Infix(rel.Same, rel.SQL("r."+c.Name), rel.SQL("b."+c.Name))
+	})...)
+}

@@ -19,17 +19,22 @@ type bundle struct {
 	operands   []*rel.Column
 	distinct   bool
 	summed     bool // its rows are states
+	quantile   bool
 
 	flow
 	combine string
+	unpack  func(rows string) string // if the rows are not sent as they are
 }
 
-func bundles(n *rel.Node) (all []bundle) {
+// bundles divides a Group's aggregates. If apart is set, each quantile is alone.
+func bundles(n *rel.Node, apart bool) (all []bundle) {
 	for _, a := range n.Aggregates {
 		b := bundle{distinct: a.Distinct, summed: !a.Distinct && len(a.States) > 0}
 		operands := rel.Without(rel.Uses(a.Call()), n.Keys)
+		_, quantile := fraction(a)
+		b.quantile = apart && quantile && len(operands) == 1
 		i := slices.IndexFunc(all, func(other bundle) bool {
-			return other.distinct == b.distinct && other.summed == b.summed && (!b.distinct || slices.Equal(other.operands, operands))
+			return !other.quantile && !b.quantile && other.distinct == b.distinct && other.summed == b.summed && (!b.distinct || slices.Equal(other.operands, operands))
 		})
 		if i < 0 {
 			i, all = len(all), append(all, b)
@@ -42,22 +47,46 @@ func bundles(n *rel.Node) (all []bundle) {
 	return all
 }
 
+// group computes a Group from rows, or from states that something below it made.
 func (s *splitter) group(n *rel.Node, f flow) flow {
 	if len(n.Keys)+len(n.Aggregates) == 0 {
 		return inline(&rel.Node{})
 	}
-	if f, ok := s.regroup(f, n.CommonKeys()); ok {
-		return grouped(n, f, func(a *rel.Aggregate) *rel.Expr { return a.Call() })
+	if f, ok := s.regroup(f, n.CommonKeys()); ok && f.holds(statesOf(n.Aggregates)) {
+		return grouped(n, f, (*rel.Aggregate).Merged)
+	} else if ok {
+		return grouped(n, f, (*rel.Aggregate).Call)
 	}
-	all := bundles(n)
+	all := bundles(n, false)
 	if len(all) > 1 {
 		f = s.close(f)
 	}
-	direct := s.finishGroup(n, rel.Each(all, func(b bundle) bundle { return s.fill(n, b, f) }))
-	if few := n.SizeFrom(f.size).Rows < fewGroups; len(n.Sets) > 0 || s.fits(direct) || !few && !s.isSkewed(direct) {
+	all = rel.Each(all, func(b bundle) bundle { return s.fill(n, b, f) })
+	if len(all) == 1 {
+		if totals, ok := s.contenders(n, all[0]); ok {
+			all[0].flow = totals
+		}
+	}
+	direct := s.finishGroup(n, all)
+	if len(n.Sets) > 0 || s.fits(direct) || rel.All(all, func(b bundle) bool { return b.summed }) {
 		return direct
 	}
-	return s.finishGroup(n, rel.Each(all, func(b bundle) bundle { return s.spread(n, b, f) }))
+	large := rel.True
+	if hot, _ := s.hotKeys(direct); n.SizeFrom(f.size).Rows >= fewGroups {
+		if len(hot) == 0 {
+			return direct
+		}
+		large = s.hasKey(direct, hot)
+	}
+	all = bundles(n, true)
+	if len(all) > 1 || !all[0].distinct {
+		f = s.close(f)
+	}
+	return s.finishGroup(n, rel.Each(all, func(b bundle) bundle { return s.spread(n, b, f, large) }))
+}
+
+func (f flow) holds(states []rel.State) bool {
+	return len(states) > 0 && slices.Contains(f.columns, states[0].Column)
 }
 
 func groupStep(keys []*rel.Column) string {
@@ -97,6 +126,10 @@ func groupBy(keys []*rel.Column, sets [][]*rel.Column) string {
 // fill gives a bundle its rows.
 func (s *splitter) fill(n *rel.Node, b bundle, f flow) bundle {
 	switch columns := slices.Concat(n.Keys, b.operands); {
+	case b.summed && f.holds(statesOf(b.aggregates)):
+		states := statesOf(b.aggregates)
+		f = f.query(slices.Concat(n.Keys, stateColumns(states)), merging(n.Keys, states), groupBy(n.Keys, nil))
+		b.flow, b.combine = s.recondense(f, n.Keys, states)
 	case b.summed:
 		b.flow, b.combine = s.condense(f, n.Keys, statesOf(b.aggregates))
 	case b.distinct && len(columns) > 0:
@@ -109,8 +142,11 @@ func (s *splitter) fill(n *rel.Node, b bundle, f flow) bundle {
 
 // spread fills a bundle without sending all the values of one key to one site.
 // Distinct values are first brought together by key and value, and so counted
-// in many groups.
-func (s *splitter) spread(n *rel.Node, b bundle, f flow) bundle {
+// in many groups. Large picks the rows of the keys that have too many.
+func (s *splitter) spread(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle {
+	if b.quantile {
+		return s.clamp(n, b, f, large)
+	}
 	if !b.spreads() {
 		return s.fill(n, b, f)
 	}
@@ -185,6 +221,9 @@ func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 	values := map[*rel.Aggregate]*rel.Expr{}
 	for i, b := range all {
 		own := rel.SQL(fmt.Sprint("bundle = ", i))
+		if b.unpack != nil {
+			rows[i] = b.unpack(rows[i])
+		}
 		if len(all) > 1 {
 			rows[i] = fmt.Sprintf("(SELECT *, %d AS bundle FROM %s)", i, rows[i])
 		}
@@ -201,7 +240,7 @@ func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 			}
 		}
 	}
-	if len(key) == 0 && !rel.All(all, func(b bundle) bool { return b.summed || b.spreads() && len(n.Sets) == 0 }) {
+	if len(key) == 0 && !s.fits(f) && !rel.All(all, func(b bundle) bool { return b.summed || b.quantile }) {
 		f = f.edit(func(d *draft) { d.warning = "an aggregate that needs all values, with no key to divide them by" })
 	}
 	return grouped(n, f.reading(nil, unionOf(rows)), func(a *rel.Aggregate) *rel.Expr { return values[a] })

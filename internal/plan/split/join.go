@@ -19,7 +19,9 @@ const (
 // A join is a Join node with the flows of its left and right input.
 type join struct {
 	*rel.Node
-	in [2]flow
+	in      [2]flow
+	combine [2]string // for an input that has been condensed
+	above   *rel.Node // the Group that reads the join, if one does
 }
 
 // keys lists one input's columns of the pairs.
@@ -58,37 +60,50 @@ func (j join) sql(left, right string) string {
 	return fmt.Sprintf("SELECT %s FROM %s %s JOIN %s ON %s", list(j.Out), left, j.Kind, right, on)
 }
 
-func (s *splitter) join(n *rel.Node, left, right flow) flow {
+// join gives a Join's rows. For a Group above it, it may give that Group's keys
+// and states instead.
+func (s *splitter) join(n, above *rel.Node) flow {
+	left, right := s.flow(n.Inputs[0]), s.flow(n.Inputs[1])
 	if n.Kind.Tests() && len(right.columns) == 0 { // any one row answers an EXISTS
 		right = s.sort(&rel.Node{Limit: 1}, right)
 		right.size = rel.Exactly(1)
 	}
-	j := join{n, [2]flow{s.settled(left), s.settled(right)}}
-	f := s.chooseJoin(&j)
-	f.size = n.SizeFrom(j.in[0].size, j.in[1].size)
-	return f
+	j := join{Node: n, in: [2]flow{s.settled(left), s.settled(right)}, above: above}
+	return s.chooseJoin(j)
 }
 
-// chooseJoin picks the way to join that sends the fewest bytes. It corrects
-// the inputs' sizes by what it finds out.
-func (s *splitter) chooseJoin(j *join) flow {
+// chooseJoin picks the way to join that sends the fewest bytes.
+func (s *splitter) chooseJoin(j join) flow {
+	sized := func(f flow) flow {
+		f.size = j.SizeFrom(j.in[0].size, j.in[1].size)
+		return f
+	}
 	for _, small := range []int{1, 0} {
 		if j.in[small].isInline() && j.canCopy(small) {
-			return j.beside(small, j.in[small].branches[0])
+			return sized(j.beside(small, j.in[small].branches[0]))
 		}
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
 	atOnePlace = atOnePlace.reading(j.Out, "("+j.sql(rows[0], rows[1])+")")
 	if s.fits(atOnePlace) {
-		return atOnePlace
+		return sized(atOnePlace)
 	}
-	if small, whole, ok := s.chooseCopy(j); ok {
-		return j.beside(small, whole)
+	s.sift(&j, true)
+	if small, whole, ok := s.chooseCopy(&j); ok {
+		return sized(j.beside(small, whole))
 	}
 	if len(j.Pairs) == 0 {
-		return atOnePlace.warn("a join without an equality, or of types that differ in kind")
+		return sized(atOnePlace.warn("a join without an equality, or of types that differ in kind"))
 	}
-	return s.shuffle(*j)
+	size := sized(flow{}).size
+	s.sift(&j, false)
+	s.sumBelow(&j)
+	f, ok := s.narrowFirst(j)
+	if !ok {
+		f = s.shuffle(j)
+		f.size = size
+	}
+	return f
 }
 
 // chooseCopy finds an input that is cheaper to copy to every site than the
@@ -101,7 +116,7 @@ func (s *splitter) chooseCopy(j *join) (small int, whole branch, ok bool) {
 		order = []int{0, 1}
 	}
 	for _, small := range rel.Keep(order, j.canCopy) {
-		whole, bytes := s.gather(&j.in[small], keys(j.Pairs, small), j.Kind.Tests())
+		whole, bytes := s.gather(&j.in[small], source(j.in[small]), keys(j.Pairs, small), j.Kind.Tests())
 		if j.Kind == rel.Scalar || bytes <= maxWholeBytes && s.copyCost(bytes) < s.shuffleCost(*j) {
 			return small, whole, true
 		}
@@ -125,14 +140,14 @@ func (s *splitter) shuffleCost(j join) (bytes float64) {
 
 // gather makes a flow the output of a stage, for SQL to read as a whole. It
 // gives the fewest bytes that the whole may have, and corrects the flow's size.
-func (s *splitter) gather(f *flow, key []*rel.Column, distinct bool) (whole branch, bytes float64) {
+func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool) (whole branch, bytes float64) {
 	gathered, unreduced := *f, false
 	if b := f.branches[0]; f.draft == nil && (len(f.branches) > 1 || b.rows != "input") {
 		combine := ""
 		if unreduced = true; distinct && len(f.columns) > 0 {
 			gathered, combine = s.condense(gathered, f.columns, nil)
 		}
-		gathered = s.exchange(gathered, "gather "+source(*f), rel.Merge(key), combine)
+		gathered = s.exchange(gathered, "gather "+what, rel.Merge(key), combine)
 		if combine != "" {
 			gathered = gathered.query(f.columns, "DISTINCT "+list(f.columns), "")
 		}
@@ -203,7 +218,8 @@ func (s *splitter) align(j join) (pairs []rel.Pair, kept [2]bool) {
 			return pairs, kept
 		}
 	}
-	return j.Pairs, [2]bool{}
+	local, others := rel.Part(j.Pairs, func(p rel.Pair) bool { return p.Left.Local || p.Right.Local })
+	return append(local, others...), [2]bool{}
 }
 
 // shuffle exchanges both inputs by the join's key.
@@ -216,6 +232,9 @@ func (s *splitter) shuffle(j join) flow {
 		} else {
 			in[i] = s.joinSide(j, i, pairs)
 		}
+	}
+	if f, ok := s.aroundHotKeys(j, in, kept); ok {
+		return f
 	}
 	f, rows := merge(in[:]...)
 	f = f.doing(j.step()).reading(j.Out, "("+j.sql(rows[0], rows[1])+")").edit(func(d *draft) {
@@ -232,7 +251,7 @@ func (s *splitter) shuffle(j join) flow {
 }
 
 func (s *splitter) joinSide(j join, input int, pairs []rel.Pair) flow {
-	f, combine := s.stored(j.in[input]), ""
+	f, combine := s.stored(j.in[input]), j.combine[input]
 	if strict := rel.Keep(j.Pairs, func(p rel.Pair) bool { return !p.Nulls }); j.dropsUnmatched(input) && len(strict) > 0 {
 		f = f.where(rel.And(rel.Each(keys(strict, input), func(c *rel.Column) *rel.Expr { return rel.Postfix(rel.Ref(c), rel.IsNotNull) })...))
 	}

@@ -13,12 +13,25 @@ func (s *splitter) window(n *rel.Node, f flow) flow {
 	}
 	f, ok := s.regroup(f, n.Keys)
 	if !ok {
-		f = s.exchange(f, step, keyOrder(n.Keys), "")
-		if len(n.Keys) == 0 {
-			f = f.warn("a window without PARTITION BY")
-		}
+		f = s.partition(n, f, step)
 	}
 	return f.doing(step).query(n.Out, computing(n.Out, n.Computed()), "")
+}
+
+// partition exchanges a Window's rows. If only the first few of each partition
+// are of use, each site sends only its own first few.
+func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
+	combine := ""
+	if n.Limit > 0 {
+		first := fmt.Sprintf(" QUALIFY %s <= %d", n.Computed()[0].Def, n.Limit)
+		f, combine = s.close(f).query(f.columns, list(f.columns), first), "SELECT * FROM input"+first
+		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.Limit) * float64(s.Sites))
+	}
+	f = s.exchange(f, step, keyOrder(n.Keys), combine)
+	if len(n.Keys) == 0 {
+		return f.warn("a window without PARTITION BY")
+	}
+	return f
 }
 
 func (s *splitter) sort(n *rel.Node, f flow) flow {
@@ -81,5 +94,9 @@ func (s *splitter) ordered(f flow, step string, order []rel.Order) flow {
 	})
 }
 
-// keyOrder orders the columns of a key whose order is free.
-func keyOrder(key []*rel.Column) []*rel.Column { return key }
+// keyOrder puts first the columns whose ranges follow the sites. A group is then
+// mostly at one site already, and can be reduced there.
+func keyOrder(key []*rel.Column) []*rel.Column {
+	local, others := rel.Part(key, func(c *rel.Column) bool { return c.Local })
+	return append(local, others...)
+}

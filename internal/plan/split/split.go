@@ -35,8 +35,8 @@ type splitter struct {
 	Job
 	// What the maps so far have shown. A side keeps its name from one plan to
 	// the next even where its stage does not.
-	seen map[string]piece.ObservedSide // by side.view
-	hot  map[piece.ID][]piece.Mark     // by the name of the whole piece.Side
+	seen map[piece.ID]piece.ObservedSide // by side.name
+	hot  map[piece.ID][]piece.Mark       // by the name of the whole piece.Side
 
 	closed []closed // all that this pass considered, used or not
 	shared map[*rel.Shared]flow
@@ -44,13 +44,13 @@ type splitter struct {
 
 type closed struct {
 	piece.Stage
-	views   []string
+	names   []piece.ID // of its sides
 	warning string
 }
 
 // Stages plans a job. Each stage comes after those that it reads.
 func Stages(job Job) (stages []piece.Stage, warnings []string) {
-	s := &splitter{Job: job, seen: map[string]piece.ObservedSide{}, hot: map[piece.ID][]piece.Mark{}}
+	s := &splitter{Job: job, seen: map[piece.ID]piece.ObservedSide{}, hot: map[piece.ID][]piece.Mark{}}
 	s.Sites = max(2, s.Sites)
 	for {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
@@ -67,7 +67,7 @@ func (s *splitter) learn() (news bool) {
 		for i, side := range s.Observed[stage.ID].Sides {
 			name := piece.Name(stage.Sides[i])
 			if _, known := s.hot[name]; !known {
-				s.seen[stage.views[i]], s.hot[name], news = side, side.Hot, true
+				s.seen[stage.names[i]], s.hot[name], news = side, side.Hot, true
 			}
 		}
 	}
@@ -107,8 +107,15 @@ func (s *splitter) flow(n *rel.Node) flow {
 		return inline(n)
 	case rel.Reuse:
 		return s.reuse(n)
+	case rel.Join:
+		return s.join(n, nil)
 	}
-	inputs := rel.Each(n.Inputs, s.flow)
+	inputs := rel.Each(n.Inputs, func(input *rel.Node) flow {
+		if n.Op == rel.Group && input.Op == rel.Join {
+			return s.join(input, n)
+		}
+		return s.flow(input)
+	})
 	size := n.SizeFrom(rel.Each(inputs, func(f flow) rel.Size { return f.size })...)
 	var f flow
 	switch n.Op {
@@ -116,8 +123,6 @@ func (s *splitter) flow(n *rel.Node) flow {
 		f = inputs[0].query(n.Out, list(n.Out), " WHERE "+rel.And(n.Conds...).String())
 	case rel.Project:
 		f = inputs[0].query(n.Out, computing(n.Out, n.Computed()), "")
-	case rel.Join:
-		return s.join(n, inputs[0], inputs[1])
 	case rel.Group:
 		f = s.group(n, inputs[0])
 	case rel.Window:

@@ -1,0 +1,77 @@
+package plan_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/datadriven"
+
+	"braid/internal/piece"
+	"braid/internal/plan"
+)
+
+// sketch makes a table of so many rows at each of three sites. A column is
+// "name type distinct", and has ranges that follow the sites if its name is depot.
+func sketch(name string, rows int64, columns ...string) plan.Table {
+	table := plan.Table{Name: name, Sites: make([]plan.SiteStats, 3)}
+	for _, column := range columns {
+		var c piece.Column
+		var distinct int64
+		must(fmt.Sscan(column, &c.Name, &c.Type, &distinct))
+		table.Columns = append(table.Columns, c)
+		for i := range table.Sites {
+			s := &table.Sites[i]
+			s.Site, s.Rows = piece.Site(fmt.Sprint("site", i)), rows
+			stats := piece.Stats{Column: c.Name, Distinct: min(distinct, rows), Bytes: 3 * rows}
+			if c.Name == "depot" {
+				stats.Min, stats.Max = string(s.Site)+"-a", string(s.Site)+"-z"
+			}
+			s.Stats = append(s.Stats, stats)
+		}
+	}
+	return table
+}
+
+var freight = []plan.Table{
+	sketch("shipments", 4e6, "shipment BIGINT 4000000", "route INTEGER 5000", "depot VARCHAR 40", "grams BIGINT 900000", "price DECIMAL(12,2) 90000"),
+	sketch("payments", 4e6, "shipment BIGINT 4000000", "card BIGINT 2000000", "amount DECIMAL(12,2) 90000", "disputed BOOLEAN 2"),
+	sketch("routes", 2000, "route INTEGER 2000", "corridor VARCHAR 60"),
+}
+
+// TestPlans keeps plans as transcripts. "plan" plans a query, and "mapped"
+// plans it again after a stage's first side has been seen to have so many rows.
+// Refresh them with -rewrite.
+func TestPlans(t *testing.T) {
+	var q plan.Query
+	var last *plan.Plan
+	datadriven.RunTest(t, "testdata/plans.txt", func(t *testing.T, d *datadriven.TestData) string {
+		if d.Cmd == "plan" {
+			q = plan.Query{SQL: d.Input, Now: now, Tables: freight, Observed: map[piece.ID]piece.Observed{}}
+		} else {
+			var stage, rows int
+			d.ScanArgs(t, "stage", &stage)
+			d.ScanArgs(t, "rows", &rows)
+			sides := make([]piece.ObservedSide, len(last.Stages[stage-1].Sides))
+			sides[0] = piece.ObservedSide{Rows: int64(rows), Bytes: 6 * int64(rows)}
+			q.Observed[last.Stages[stage-1].ID] = piece.Observed{Sides: sides}
+		}
+		before := last
+		last = must(plan.Make(t.Context(), pool, q))
+		if before != nil && before.Stages[len(before.Stages)-1].ID == last.Stages[len(last.Stages)-1].ID {
+			return "the same stages"
+		}
+		return strings.TrimSpace(show(last))
+	})
+}
+
+func BenchmarkMake(b *testing.B) {
+	const sql = "SELECT corridor, sum(grams) FROM shipments JOIN routes USING (route) WHERE price > %d GROUP BY ALL"
+	for _, fresh := range []int{1, 0} {
+		b.Run([]string{"again", "new query"}[fresh], func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				must(plan.Make(b.Context(), pool, plan.Query{SQL: fmt.Sprintf(sql, i*fresh), Now: now, Tables: freight}))
+			}
+		})
+	}
+}

@@ -1,0 +1,99 @@
+package split
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"braid/internal/plan/rel"
+)
+
+// tiles is how many equal runs a batch's values of one key are summed up as.
+// About two runs' worth of the values must then be sent.
+const tiles = 128
+
+// fraction gives the place, from 0 to 1, of the value that an exact quantile picks.
+func fraction(a *rel.Aggregate) (float64, bool) {
+	if a.Distinct || a.Filter != nil || len(a.Order) > 0 || len(a.Args) == 0 || a.Args[0].Column == nil {
+		return 0, false
+	}
+	if typ := a.Args[0].Column.Type; !rel.IsPlain(typ) && !rel.IsFloat(typ) {
+		return 0, false
+	}
+	switch a.Function {
+	case "median":
+		return 0.5, true
+	case "quantile", "quantile_cont", "quantile_disc":
+		place, err := strconv.ParseFloat(a.Args[len(a.Args)-1].Value, 64)
+		return place, err == nil && place >= 0
+	}
+	return 0, false
+}
+
+// The brackets. Each tile of a batch has a least value, a greatest and a count.
+// Fewer than r values are less than the least of the tile at which the counts,
+// added up in that order, reach r; likewise for the greatest. The margins cover
+// every way of rounding a quantile's rank.
+const (
+	tileSQL = `SELECT %[1]smin(%[2]s) AS low, max(%[2]s) AS high, count(*) AS weight
+FROM (SELECT %[1]s%[2]s, ntile(%[3]d) OVER (%[4]s ORDER BY %[2]s) AS tile FROM %[5]s WHERE %[2]s IS NOT NULL) GROUP BY %[1]stile`
+
+	bracketSQL = `SELECT %[1]smin(low) FILTER (WHERE by_low >= total * %[2]g - 2) AS low,
+min(high) FILTER (WHERE by_high >= least(total, total * %[2]g + 3)) AS high
+FROM (SELECT *, sum(weight) OVER (%[3]s) AS total, sum(weight) OVER (%[3]s ORDER BY low) AS by_low,
+sum(weight) OVER (%[3]s ORDER BY high) AS by_high FROM %[4]s) GROUP BY ALL`
+
+	// Taking away one least and one greatest value leaves a median as it was.
+	trimSQL = `(SELECT * REPLACE (CASE WHEN %[1]s IS NULL OR low = high THEN 1 WHEN %[1]s IN (low, high) THEN weight + 1 -
+min(weight) FILTER (WHERE %[1]s IN (low, high)) OVER (%[2]s) ELSE weight END AS weight)
+FROM (SELECT *, min(%[1]s) OVER (%[2]s) AS low, max(%[1]s) OVER (%[2]s) AS high
+FROM (SELECT * EXCLUDE (weight), CAST(sum(weight) AS BIGINT) AS weight FROM %[3]s GROUP BY ALL)))`
+)
+
+// clamp fills the bundle of one quantile without sending its values. A first
+// stage finds, for each large key, two values between which the answer must lie.
+// Values outside them are then moved onto them, which changes no rank between,
+// and equal values travel as one with a count.
+func (s *splitter) clamp(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle {
+	value, partition := b.aggregates[0].Args[0].Column, ""
+	if len(n.Keys) > 0 {
+		partition = "PARTITION BY " + rel.List(n.Keys)
+	}
+	brackets := s.brackets(n.Keys, b.aggregates[0], f.where(large), partition)
+	columns := slices.Concat(n.Keys, b.operands)
+	f = f.needing(brackets.wholes).then(columns, func(rows string) string {
+		return fmt.Sprintf("SELECT %s FROM %s r LEFT JOIN %s b ON %s", defining(columns, func(c *rel.Column) *rel.Expr {
+			if c == value {
+				return rel.SQL("CASE WHEN ? < low THEN low WHEN ? > high THEN high ELSE ? END", rel.Ref(c), rel.Ref(c), rel.Ref(c))
+			}
+			return rel.SQL("r." + c.Name)
+		}), rows, brackets.rows, sameKeys(n.Keys))
+	})
+	weight := &rel.Column{Name: "weight", Type: "BIGINT", Def: rel.Call("count_star")}
+	b.flow, b.combine = s.condense(f, columns, []rel.State{{Column: weight, Merge: rel.SQL("CAST(sum(weight) AS BIGINT)")}})
+	b.unpack = func(rows string) string {
+		if b.aggregates[0].Function == "median" {
+			rows = fmt.Sprintf(trimSQL, value, partition, rows)
+		}
+		return fmt.Sprintf("(SELECT %s, unnest(range(weight)) AS copy FROM %s)", rel.List(columns), rows)
+	}
+	return b
+}
+
+func (s *splitter) brackets(keys []*rel.Column, a *rel.Aggregate, f flow, partition string) branch {
+	value, prefix := a.Args[0].Column, ""
+	for _, key := range keys {
+		prefix += key.Name + ", "
+	}
+	place, _ := fraction(a)
+	columns := slices.Concat(keys, []*rel.Column{{Name: "low", Type: value.Type}, {Name: "high", Type: value.Type}})
+	f = f.then(append(slices.Clip(columns), &rel.Column{Name: "weight", Type: "BIGINT"}), func(rows string) string {
+		return fmt.Sprintf(tileSQL, prefix, value, tiles, partition, rows)
+	})
+	f.size = f.size.AtMost(fewGroups * tiles * float64(s.Sites))
+	f = s.exchange(f, "find where the "+a.Function+" of "+value.Label+" lies", keys, "")
+	f = f.then(columns, func(rows string) string { return fmt.Sprintf(bracketSQL, prefix, place, partition, rows) })
+	f.size = f.size.AtMost(fewGroups)
+	whole, _ := s.gather(&f, "", nil, false)
+	return whole
+}
