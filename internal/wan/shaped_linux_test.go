@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"iter"
 	"log/slog"
 	"net"
 	"slices"
@@ -22,7 +23,7 @@ import (
 	"braid/internal/pki"
 )
 
-// These benchmarks run two carriers over a shaped link, and need root:
+// These benchmarks run carriers over shaped links, and need root:
 //
 //	go test ./internal/wan -run - -bench Link -benchtime 1x
 
@@ -43,7 +44,6 @@ type bench struct {
 }
 
 func eachShape(b *testing.B, shapes []shape, run func(*bench)) {
-	slog.SetLogLoggerLevel(slog.LevelError)
 	for _, s := range shapes {
 		b.Run(s.String(), func(b *testing.B) {
 			run(newBench(b, s))
@@ -54,7 +54,15 @@ func eachShape(b *testing.B, shapes []shape, run func(*bench)) {
 
 func newBench(b *testing.B, s shape) *bench {
 	sites := []scenario.Site{{Name: "a", Nodes: 1}, {Name: "b", Nodes: 1}}
-	n, err := network.Start(sites, scenario.FullMesh(sites, s.mbps, s.rttMs))
+	n, ends := startEnds(b, sites, scenario.FullMesh(sites, s.mbps, s.rttMs))
+	time.Sleep(time.Duration(3*s.rttMs) * time.Millisecond)
+	return &bench{B: b, shape: s, net: n, a: ends[0], b: ends[1]}
+}
+
+// startEnds runs one node at each site, and opens every link.
+func startEnds(b *testing.B, sites []scenario.Site, links []scenario.Link) (*network.Network, []*end) {
+	slog.SetLogLoggerLevel(slog.LevelError)
+	n, err := network.Start(sites, links)
 	if errors.Is(err, network.ErrNotPermitted) {
 		b.Skip(err)
 	}
@@ -80,11 +88,28 @@ func newBench(b *testing.B, s shape) *bench {
 		b.Cleanup(func() { m.Close() })
 		ends = append(ends, newEnd(b, m))
 	}
-	ends[0].Open("b")
-	ends[1].Open("a")
-	meshtest.Eventually(b, "the link is open", func() bool { return ends[0].Stats()["b"].RTT > 0 && ends[1].Stats()["a"].RTT > 0 })
-	time.Sleep(time.Second + time.Duration(3*s.rttMs)*time.Millisecond)
-	return &bench{B: b, shape: s, net: n, a: ends[0], b: ends[1]}
+	for from, to := range pairs(ends) {
+		from.Open(to.site())
+	}
+	for from, to := range pairs(ends) {
+		meshtest.Eventually(b, "the link is open", func() bool { return from.Stats()[to.site()].RTT > 0 })
+	}
+	time.Sleep(time.Second)
+	return n, ends
+}
+
+func (e *end) site() piece.Site { return e.mesh.Self().Site() }
+
+func pairs(ends []*end) iter.Seq2[*end, *end] {
+	return func(yield func(from, to *end) bool) {
+		for _, from := range ends {
+			for _, to := range ends {
+				if from != to && !yield(from, to) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // flood keeps about three seconds' worth of parcels queued, until the benchmark ends.
@@ -96,8 +121,8 @@ func (b *bench) flood(from, to *end) {
 		wg.Go(func() {
 			for b.Context().Err() == nil {
 				n := seq.Add(1)
-				p := from.parcelFor(piece.Owner(fmt.Sprint(from.mesh.Self().Site(), n)), max(50_000, int(b.mbps*bytesPerMbit/20)))
-				p.To, p.Seq = to.mesh.Self().Site(), n
+				p := from.parcelFor(piece.Owner(fmt.Sprint(from.site(), to.site(), n)), max(50_000, int(b.mbps*bytesPerMbit/20)))
+				p.To, p.Seq = to.site(), n
 				if errors.Is(from.Send(b.Context(), p), ErrDown) {
 					time.Sleep(50 * time.Millisecond)
 				}
@@ -256,4 +281,45 @@ func BenchmarkLinkCut(b *testing.B) {
 		must(b, b.net.SetRate(back, b.mbps))
 		b.ReportMetric(b.until(func(s LinkStats) bool { return !s.Down }), "up-s")
 	})
+}
+
+// BenchmarkLinkUplink floods one site's shared uplink, both ways, from four others.
+// Shares are multiples of an even one.
+func BenchmarkLinkUplink(b *testing.B) {
+	const uplinkMbps, even = 40, 40 * bytesPerMbit / 4
+	sites := []scenario.Site{{Name: "a", UplinkMbps: uplinkMbps}, {Name: "b"}, {Name: "c"}, {Name: "d"}, {Name: "e"}}
+	links := scenario.FullMesh(sites, uplinkMbps, 100)
+	for i, rttMs := range []float64{30, 250, 80, 170} {
+		links[i].RTTms = rttMs
+	}
+	_, ends := startEnds(b, sites, links)
+	var flows [][2]*end
+	for _, far := range ends[1:] {
+		flows = append(flows, [2]*end{ends[0], far}, [2]*end{far, ends[0]})
+	}
+	for _, f := range flows {
+		(&bench{B: b, shape: shape{mbps: uplinkMbps / 2}}).flood(f[0], f[1])
+		time.Sleep(time.Second) // so that most links join a full uplink
+	}
+	var shares []float64
+	for range 40 {
+		time.Sleep(500 * time.Millisecond)
+		for _, f := range flows {
+			if shares = append(shares, f[0].Stats()[f[1].site()].Flow/even); *trace {
+				fmt.Printf("%4.0f", 100*shares[len(shares)-1])
+			}
+		}
+		if *trace {
+			fmt.Println()
+		}
+	}
+	slices.Sort(shares)
+	var sum float64
+	for _, share := range shares {
+		sum += share
+	}
+	b.ReportMetric(100*sum/float64(len(shares)), "goodput%")
+	b.ReportMetric(shares[len(shares)/20], "share-p5")
+	b.ReportMetric(shares[len(shares)*19/20], "share-p95")
+	b.ReportMetric(0, "ns/op")
 }
