@@ -31,6 +31,8 @@ type claim struct {
 	Lead      Member // zero if it knows none
 	Term      uint64
 	Followers int // counted only by the lead itself
+	// Content says that it has just heard from its lead.
+	Content bool
 }
 
 func (c claim) leads() bool { return c.From != "" && c.From == c.Lead.Node }
@@ -58,6 +60,8 @@ func (m *Mesh) claim() claim {
 	c := claim{From: m.Self()}
 	if r := m.currentReign(); r != nil {
 		c.Followers = r.followers()
+	} else if s := m.following.Load(); s != nil && s.ended.Err() == nil {
+		c.Content = uptime()-time.Duration(s.heard.Load()) < stallLimit
 	}
 	m.view.mu.Lock()
 	defer m.view.mu.Unlock()
@@ -84,13 +88,13 @@ func (m *Mesh) takePart() {
 	var lost piece.Node // the last lead, once it has failed to answer
 	for m.ctx.Err() == nil {
 		former, _ := m.Lead(m.Self().Site())
-		lead, outranked := m.search(former, lost)
+		lead, wait := m.search(former, lost)
 		fittest := slices.MinFunc(m.Roster(), byFitness).Node == m.Self()
 		switch {
 		case lead != "":
 			m.follow(lead)
 			lost, patience = "", time.Time{}
-		case outranked || !fittest && time.Now().Before(patience):
+		case wait || !fittest && time.Now().Before(patience):
 			lost = former
 			sleep(m.ctx, askAgain)
 		case m.ctx.Err() == nil:
@@ -100,8 +104,9 @@ func (m *Mesh) takePart() {
 	}
 }
 
-// search returns a node that says it leads, or else whether a fitter candidate is alive.
-func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, outranked bool) {
+// search returns a node that says it leads, or else whether to wait: for a
+// fitter candidate, or for a lead that others hear and this node cannot.
+func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, wait bool) {
 	self := m.view.ownEntry()
 	candidates := slices.DeleteFunc(m.Roster(), func(c Member) bool { return c.Node == m.Self() || c.Node == lost })
 	slices.SortFunc(candidates, func(a, b Member) int {
@@ -112,11 +117,11 @@ func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, outranked bool)
 	for size := firstWave; asked < len(candidates); size *= 2 {
 		wave := candidates[asked:min(asked+size, len(candidates))]
 		asked += len(wave)
-		found, answered := m.canvass(m.ctx, wave, former)
+		found, answered, content := m.canvass(m.ctx, wave, former)
 		if found.leads() {
 			return found.From, false
 		}
-		if slices.ContainsFunc(answered, fitter) {
+		if content || slices.ContainsFunc(answered, fitter) {
 			return "", true
 		}
 		anyAnswer = anyAnswer || len(answered) > 0
@@ -128,8 +133,9 @@ func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, outranked bool)
 }
 
 // canvass asks nodes who leads, and returns the first lead to say so itself.
-// Others' word that it is the suspect is not followed up.
-func (m *Mesh) canvass(ctx context.Context, nodes []Member, suspect piece.Node) (lead claim, answered []Member) {
+// Others' word that it is the suspect is not followed up. Content says that
+// some node is hearing from another lead.
+func (m *Mesh) canvass(ctx context.Context, nodes []Member, suspect piece.Node) (lead claim, answered []Member, content bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {
@@ -151,12 +157,13 @@ func (m *Mesh) canvass(ctx context.Context, nodes []Member, suspect piece.Node) 
 	}
 	for range nodes {
 		if a := <-answers; a.leads() {
-			return a.claim, nil
+			return a.claim, nil, false
 		} else if a.From != "" {
 			answered = append(answered, a.from)
+			content = content || a.Content && a.Lead.Node != m.Self()
 		}
 	}
-	return claim{}, answered
+	return claim{}, answered, content
 }
 
 // ask returns the zero claim if the node does not answer.

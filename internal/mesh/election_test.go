@@ -2,8 +2,10 @@ package mesh_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
@@ -121,5 +123,46 @@ func TestSitesFindEachOtherAfterTheirSeedsHaveDied(t *testing.T) {
 	}
 	c.Restart("a/1", knowing(c, "a/0", "b/0"))
 	c.Restart("b/1", knowing(c, "a/0", "b/0"))
+	c.Settle()
+}
+
+func TestANodeThatCannotReachItsLeadDoesNotRivalIt(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, "a/0", "a/1", "a/2")
+	for _, node := range []piece.Node{"a/2", "a/1", "a/0"} {
+		c.Restart(node)
+		c.Settle()
+	}
+	c.Block(func(x, y piece.Node) bool { return x == "a/0" && y == "a/2" })
+	meshtest.Eventually(t, "the lead has lost it", func() bool { return !c.Mesh("a/2").Roster()[0].Alive })
+	// A slow machine may let it lead for a moment, which does no harm.
+	var led time.Time
+	meshtest.Eventually(t, "it has not led for a good while", func() bool {
+		if led.IsZero() || leadAt(c, "a/0", "a") == "a/0" {
+			led = time.Now()
+		}
+		return time.Since(led) > 4*time.Second
+	})
+}
+
+func TestLeadsSettleAfterRandomFaults(t *testing.T) {
+	t.Parallel()
+	nodes := []piece.Node{"a/0", "a/1", "a/2", "a/3", "a/4", "b/0", "b/1", "c/0"}
+	c := meshtest.Start(t, nodes...)
+	seed := rand.Uint64()
+	t.Log("seed", seed)
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range 20 {
+		switch node, side := nodes[random.IntN(len(nodes))], random.Uint32(); random.IntN(3) {
+		case 0:
+			c.Stop(node)
+		case 1:
+			c.Restart(node)
+		case 2:
+			c.Block(func(x, y piece.Node) bool { return side>>slices.Index(nodes, x)&1 != side>>slices.Index(nodes, y)&1 })
+		}
+		time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
+	}
+	c.Heal()
 	c.Settle()
 }

@@ -122,6 +122,7 @@ func (m *Mesh) follow(lead piece.Node) {
 	ctx, cancel := context.WithTimeout(m.ctx, missLimit*siteBeat)
 	defer cancel()
 	if s, err := OpenStream[news, news](ctx, m, lead, followService); err == nil {
+		m.following.Store(s)
 		s.Send(news{Members: []Member{m.config.Self}})
 		(&gossip{mesh: m, stream: s, following: true}).run(m.ctx)
 		m.log.Debug("lost the lead", "lead", lead, "err", context.Cause(s.ended))

@@ -46,6 +46,7 @@ type linkWatch struct {
 	site   piece.Site
 	stream *Stream[news, news] // nil while there is none
 	quiet  int                 // ticks since the site was last heard
+	heard  int64               // the stream's, at the last tick
 	probes chan *conn          // nil for a probe that failed
 	// running counts probes under way, and turn all that were started.
 	running, turn int
@@ -84,8 +85,8 @@ func (w *linkWatch) run() {
 
 func (w *linkWatch) tick() {
 	w.quiet++
-	if w.stream != nil && w.stream.heard.Swap(false) {
-		w.quiet = 0
+	if w.stream != nil && w.stream.heard.Load() > w.heard {
+		w.quiet, w.heard = 0, w.stream.heard.Load()
 	}
 	w.setDown(w.quiet >= downTicks)
 	// Fresh probes, because TCP's own retries are too far apart to see an outage end.

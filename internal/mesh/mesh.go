@@ -22,6 +22,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -75,6 +76,7 @@ type Mesh struct {
 	nodeRoutes, publicRoutes *http.ServeMux
 	client                   *http.Client
 	users, postgres          *listener
+	following                atomic.Pointer[Stream[news, news]] // the last stream to a lead
 	complaints               rate.Sometimes
 
 	mu       sync.Mutex

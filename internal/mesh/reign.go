@@ -190,8 +190,8 @@ func (r *reign) lookForRivals() {
 		}
 		first := turn % len(absent)
 		absent = slices.Concat(absent[first:], absent[:first])
-		rival, _ := m.canvass(r.ctx, absent[:min(rivalsAsked, len(absent))], "")
-		if rival.leads() && rival.beats(m.claim()) {
+		rival, _, content := m.canvass(r.ctx, absent[:min(rivalsAsked, len(absent))], "")
+		if own := m.claim(); rival.leads() && rival.beats(own) || content && own.Followers == 0 {
 			m.log.Info("giving way to another lead", "lead", rival.From)
 			r.end()
 		}

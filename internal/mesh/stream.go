@@ -40,7 +40,7 @@ type Stream[Out, In any] struct {
 	beat  time.Duration
 	inbox chan []byte
 	wake  chan struct{}
-	heard atomic.Bool // set whenever bytes arrive
+	heard atomic.Int64 // the uptime when bytes last arrived
 	ended context.Context
 	end   context.CancelCauseFunc
 
@@ -219,12 +219,16 @@ func compressTo(w io.Writer) func([]byte) error {
 	}
 }
 
+var processStart = time.Now()
+
+func uptime() time.Duration { return time.Since(processStart) }
+
 // A patientReader fails after several beats of silence. It counts beats, not
 // time, so that a process that was itself paused or starved blames no one.
 type patientReader struct {
 	conn  net.Conn
 	beat  time.Duration
-	heard *atomic.Bool
+	heard *atomic.Int64
 }
 
 func (r patientReader) Read(b []byte) (int, error) {
@@ -234,7 +238,7 @@ func (r patientReader) Read(b []byte) (int, error) {
 		_ = r.conn.SetReadDeadline(time.Now().Add(wait))
 		n, err := r.conn.Read(b)
 		if n > 0 {
-			r.heard.Store(true)
+			r.heard.Store(int64(uptime()))
 			return n, nil
 		}
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
