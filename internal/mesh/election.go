@@ -3,7 +3,6 @@ package mesh
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,9 +10,6 @@ import (
 )
 
 const (
-	whoMethod = "mesh.Who"
-	// askLimit is how long a node of the same site has to say who leads.
-	askLimit = 500 * time.Millisecond
 	// askAgain is the pause while a better candidate makes up its mind.
 	askAgain = 100 * time.Millisecond
 	// startGrace is how long a node that has just started leaves the lead to
@@ -67,19 +63,6 @@ func (m *Mesh) claim() claim {
 	defer m.view.mu.Unlock()
 	c.Lead, c.Term = m.view.roster[m.view.lead].Member, m.view.term
 	return c
-}
-
-func (m *Mesh) answerWho(ctx context.Context, asker *claim) (*claim, error) {
-	if asker.From != Caller(ctx) || asker.From.Site() != m.Self().Site() {
-		return nil, fmt.Errorf("%s is not of this site", Caller(ctx))
-	}
-	own := m.claim()
-	if r := m.currentReign(); r != nil && asker.leads() && asker.beats(own) {
-		m.view.meet(asker.Lead)
-		r.end()
-		return &claim{From: m.Self(), Lead: asker.Lead, Term: asker.Term}, nil
-	}
-	return &own, nil
 }
 
 // takePart follows the site's lead, or is it, for as long as the mesh runs.
@@ -164,19 +147,6 @@ func (m *Mesh) canvass(ctx context.Context, nodes []Member, suspect piece.Node) 
 		}
 	}
 	return claim{}, answered, content
-}
-
-// ask returns the zero claim if the node does not answer.
-func (m *Mesh) ask(ctx context.Context, node piece.Node) claim {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
-	own := m.claim()
-	answer, err := Call[claim, claim](ctx, m, node, whoMethod, &own)
-	if err != nil || answer.From != node {
-		m.noteRefusal(node, err)
-		return claim{}
-	}
-	return *answer
 }
 
 func (v *view) ownEntry() Member {

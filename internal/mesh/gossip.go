@@ -119,7 +119,7 @@ func (g *gossip) absorb(heard news) {
 // follow keeps a stream to the lead until it breaks.
 func (m *Mesh) follow(lead piece.Node) {
 	began := time.Now()
-	ctx, cancel := context.WithTimeout(m.ctx, missLimit*siteBeat)
+	ctx, cancel := context.WithTimeout(m.ctx, missLimit*m.asker.patience())
 	defer cancel()
 	if s, err := OpenStream[news, news](ctx, m, lead, followService); err == nil {
 		m.following.Store(s)

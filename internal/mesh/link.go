@@ -50,6 +50,7 @@ type linkWatch struct {
 	probes chan *conn          // nil for a probe that failed
 	// running counts probes under way, and turn all that were started.
 	running, turn int
+	greeting      sync.Map // of the nodes with which a handshake is under way
 }
 
 func (w *linkWatch) run() {
@@ -117,8 +118,7 @@ func (w *linkWatch) probe() {
 	go func() {
 		ctx, cancel := context.WithTimeout(w.ctx, probeLimit)
 		defer cancel()
-		c, err := w.mesh.connect(ctx, p, linkService)
-		w.mesh.noteRefusal(p.target(), err)
+		c := w.shakeHands(ctx, p)
 		select {
 		case w.probes <- c:
 		case <-w.ctx.Done():
@@ -127,6 +127,26 @@ func (w *linkWatch) probe() {
 			}
 		}
 	}()
+}
+
+// shakeHands returns nil if the probe fails. Only one at a time gets as far as a
+// handshake with any one node, since more would only slow a starved node or a full link.
+func (w *linkWatch) shakeHands(ctx context.Context, p path) *conn {
+	s, bytes, err := w.mesh.open(ctx, p)
+	if err != nil {
+		return nil
+	}
+	if _, busy := w.greeting.LoadOrStore(p.target(), true); busy {
+		s.Close()
+		return nil
+	}
+	defer w.greeting.Delete(p.target())
+	c, err := w.mesh.greet(ctx, s, bytes, p.target(), linkService)
+	if err != nil {
+		w.mesh.noteRefusal(p.target(), err)
+		s.Close()
+	}
+	return c
 }
 
 // adopt listens to a probe's node from now on, unless the present one is doing well.

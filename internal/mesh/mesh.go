@@ -77,6 +77,7 @@ type Mesh struct {
 	client                   *http.Client
 	users, postgres          *listener
 	following                atomic.Pointer[Stream[news, news]] // the last stream to a lead
+	asker                    asker
 	complaints               rate.Sometimes
 
 	mu       sync.Mutex
