@@ -39,6 +39,8 @@ type flakyKV struct {
 	rounds atomic.Int64 // calls that need the leader
 	// lose, if set, runs after the next write has applied, whose answer is then lost.
 	lose atomic.Pointer[func()]
+	// stale, if set, answers the next read, as a voter that is behind would.
+	last, stale atomic.Pointer[clientv3.TxnResponse]
 }
 
 func (kv *flakyKV) Txn(ctx context.Context) clientv3.Txn {
@@ -66,7 +68,11 @@ func (t *flakyTxn) Then(ops ...clientv3.Op) clientv3.Txn {
 }
 
 func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
+	if stale := t.kv.stale.Swap(nil); stale != nil {
+		return stale, nil
+	}
 	resp, err := t.Txn.Commit()
+	t.kv.last.Store(resp)
 	if t.round {
 		t.kv.rounds.Add(1)
 	}

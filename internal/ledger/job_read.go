@@ -150,19 +150,8 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 		if err != nil || j.State.Ended() {
 			return j, err
 		}
-		if l.watch(ctx, overPrefix+string(id), seen, func(e *clientv3.Event) bool {
-			if e.Type != mvccpb.PUT {
-				return false
-			}
-			ended, failure := decodeJob(e.Kv)
-			done := failure != nil || ended.Try() >= j.Try()
-			if done {
-				j, err = ended, failure
-			}
-			return done
-		}) {
-			return j, err
-		}
+		// The end that wakes it may be an earlier attempt's, so the job is read again.
+		l.watch(ctx, overPrefix+string(id), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.PUT })
 	}
 }
 

@@ -46,7 +46,7 @@ func TestOnlyTheCurrentDriverPublishes(t *testing.T) {
 	f.is(errOf(f.publish(first)), ledger.ErrFenced)
 	f.is(errOf(f.Fail(f.ctx, first.Attempt, first.Epoch, "late")), ledger.ErrFenced)
 
-	retried := ok(f.Retry(f.ctx, first.ID, "b"))
+	retried := ok(f.Retry(f.ctx, first.Attempt, "b"))
 	f.is(errOf(f.publish(claimed)), ledger.ErrFenced)
 	f.is(errOf(f.publish(retried)), ledger.ErrInvalid) // not pinned yet
 	f.is(errOf(f.Output(f.ctx, "out")), ledger.ErrNotFound)
@@ -59,8 +59,8 @@ func TestOnlyTheCurrentDriverPublishes(t *testing.T) {
 	f.loseNextAnswer(func() {})
 	finished := ok(f.publish(retried))
 
-	f.is(errOf(f.Cancel(f.ctx, first.ID, "")), ledger.ErrFinished)
-	f.is(errOf(f.Retry(f.ctx, first.ID, "a")), ledger.ErrFinished)
+	f.is(errOf(f.Cancel(f.ctx, first.Attempt, "")), ledger.ErrFinished)
+	f.is(errOf(f.Retry(f.ctx, first.Attempt, "a")), ledger.ErrFinished)
 	f.same(ok(f.Output(f.ctx, "out")), finished)
 }
 
@@ -72,7 +72,7 @@ func TestCancelOrPublishWinsButNotBoth(t *testing.T) {
 		var errCancel, errPublish error
 		var both sync.WaitGroup
 		both.Go(func() { _, errPublish = f.publish(j) })
-		both.Go(func() { _, errCancel = f.Cancel(f.ctx, j.ID, "") })
+		both.Go(func() { _, errCancel = f.Cancel(f.ctx, j.Attempt, "") })
 		both.Wait()
 		_, errOutput := f.Output(f.ctx, name)
 		published := errPublish == nil && errors.Is(errCancel, ledger.ErrFinished) && errOutput == nil
@@ -86,11 +86,13 @@ func TestCancelOrPublishWinsButNotBoth(t *testing.T) {
 func TestAnUnansweredWriteSparesTheNextAttempt(t *testing.T) {
 	f := setUp(t)
 	j := f.submit("r", "")
-	f.loseNextAnswer(func() { ok(f.Retry(f.ctx, j.ID, "b")) })
-	ok(f.Cancel(f.ctx, j.ID, ""))
+	f.loseNextAnswer(func() { ok(f.Retry(f.ctx, j.Attempt, "b")) })
+	ok(f.Cancel(f.ctx, j.Attempt, ""))
 	f.same(ok(f.Job(f.ctx, j.ID)).State, ledger.Waiting)
+	f.same(ok(f.Retry(f.ctx, j.Attempt, "a")).Try(), 2)
+	second := ok(f.Job(f.ctx, j.ID))
 	f.loseNextAnswer(func() {})
-	f.same(ok(f.Retry(f.ctx, j.ID, "a")).Try(), 3)
+	f.same(ok(f.Retry(f.ctx, second.Attempt, "a")).Try(), 3)
 }
 
 func TestARetryHasAsLongAsTheFirstAttempt(t *testing.T) {
@@ -157,9 +159,9 @@ func TestFollowShowsOpenJobsAndTheirEnds(t *testing.T) {
 	f.same((<-seen).ID, early.ID)
 	late := f.submit("late", "")
 	f.same((<-seen).Seq, late.Seq)
-	ok(f.Cancel(f.ctx, early.ID, ""))
+	ok(f.Cancel(f.ctx, early.Attempt, ""))
 	f.same((<-seen).State, ledger.Cancelled)
-	ok(f.Retry(f.ctx, early.ID, "b"))
+	ok(f.Retry(f.ctx, early.Attempt, "b"))
 	again := <-seen
 	f.same([]any{again.State, again.Seq, again.Driver}, []any{ledger.Waiting, early.Seq, "b"})
 }
@@ -171,4 +173,15 @@ func TestWaitJobSeesTheEnd(t *testing.T) {
 	go func() { ended <- ok(f.WaitJob(f.ctx, j.ID)) }()
 	ok(f.Fail(f.ctx, j.Attempt, j.Epoch, "a bad row"))
 	f.same((<-ended).Reason, "a bad row")
+}
+
+func TestWaitJobPassesOverTheEndOfAnAttemptThatWasRetried(t *testing.T) {
+	f := setUp(t)
+	j := ok(f.Local().Job(f.ctx, f.submit("r", "").ID))
+	running := f.kv.last.Load()
+	ok(f.Cancel(f.ctx, j.Attempt, "first"))
+	again := ok(f.Retry(f.ctx, j.Attempt, "b"))
+	ok(f.Cancel(f.ctx, again.Attempt, "second"))
+	f.kv.stale.Store(running)
+	f.same(ok(f.WaitJob(f.ctx, j.ID)).Reason, "second")
 }

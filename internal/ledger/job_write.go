@@ -187,26 +187,23 @@ func (l *Ledger) Fail(ctx context.Context, attempt piece.Owner, epoch int64, rea
 	})
 }
 
-// Cancel ends a job. For a finished job it gives the record and ErrFinished.
-func (l *Ledger) Cancel(ctx context.Context, id JobID, reason string) (Job, error) {
-	return l.changeOnce(ctx, id, func(j Job) (Job, error) { return j.Cancel(reason, time.Now().UTC()) })
+// Cancel ends a job, unless it has gone on to another attempt. For a finished job
+// it gives the record and ErrFinished.
+func (l *Ledger) Cancel(ctx context.Context, attempt piece.Owner, reason string) (Job, error) {
+	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Cancel(reason, time.Now().UTC()) })
 }
 
-// Retry begins a new attempt, driven from the given site. For a finished job it
-// gives the record and ErrFinished.
-func (l *Ledger) Retry(ctx context.Context, id JobID, driver piece.Site) (Job, error) {
-	return l.changeOnce(ctx, id, func(j Job) (Job, error) { return j.Retry(driver, nonce(), time.Now().UTC()) })
+// Retry replaces an attempt by a new one, driven from the given site, unless that
+// has happened already. For a finished job it gives the record and ErrFinished.
+func (l *Ledger) Retry(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
+	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Retry(driver, nonce(), time.Now().UTC()) })
 }
 
-// changeOnce keeps a repeat of an unanswered write from hitting the next attempt.
-func (l *Ledger) changeOnce(ctx context.Context, id JobID, step func(Job) (Job, error)) (Job, error) {
-	aimed := 0
-	return l.change(ctx, id, func(t *txn, j Job) (Job, error) {
-		if t.unsure && j.Try() > aimed {
+// changeOnce keeps a write that is repeated, or late, from hitting the next attempt.
+func (l *Ledger) changeOnce(ctx context.Context, attempt piece.Owner, step func(Job) (Job, error)) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+		if j.Attempt != attempt && j.State != Finished {
 			return j, nil
-		}
-		if !t.unsure {
-			aimed = j.Try()
 		}
 		return step(j)
 	})

@@ -34,7 +34,7 @@ func TestAPinnedOutputIsReadOnceWhateverIsRepairedLater(t *testing.T) {
 	f.same(readAt, map[piece.Site][]piece.Hash{"a": {hash("part2")}, "b": {hash("part0"), hash("part1")}})
 
 	f.is(errOf(f.DropOutput(f.ctx, first.ID, "by ada")), ledger.ErrInvalid)
-	ok(f.Cancel(f.ctx, reader.ID, "by ada"))
+	ok(f.Cancel(f.ctx, reader.Attempt, "by ada"))
 	ok(f.DropOutput(f.ctx, first.ID, "by ada"))
 }
 

@@ -23,7 +23,7 @@ func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
 	f.same([]any{rowsOf(pinned), pinned.Loads[0].Site, f.life(old.ID)}, []any{3, "a", ledger.Kept})
 	f.same(ok(f.begin("t", "b", file{"y", "day=2"})).Sources, "[]")
 
-	ok(f.Cancel(f.ctx, before.ID, ""))
+	ok(f.Cancel(f.ctx, before.Attempt, ""))
 	f.same([]any{f.life(old.ID), ok(f.Fate(f.ctx, first)).Keeps(splitOf("y"))}, []any{ledger.Dead, true})
 }
 

@@ -49,11 +49,11 @@ func TestTidySparesWhatIsNamedOrPinned(t *testing.T) {
 	ok(f.DropPartitions(f.ctx, "t", "day=1"))
 	named := f.blobs()
 
-	ok(f.Cancel(f.ctx, fenced.ID, ""))
+	ok(f.Cancel(f.ctx, fenced.Attempt, ""))
 	f.is(errOf(f.Publish(f.ctx, fenced.Attempt, fenced.Epoch, manifest("part", 5000), nil)), ledger.ErrFenced)
 	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named})
 
-	ok(f.Cancel(f.ctx, reader.ID, ""))
+	ok(f.Cancel(f.ctx, reader.Attempt, ""))
 	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named - 2})
 	f.same([]any{f.life(dropped.ID), f.life(kept.ID), f.life(finished.Attempt)}, []any{ledger.Dead, ledger.Kept, ledger.Kept})
 }

@@ -71,14 +71,14 @@ func (s *Service) Jobs(ctx context.Context, req *api.JobsRequest, stream *connec
 // Cancel ends a job that has not finished.
 func (s *Service) Cancel(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
 	return s.change(ctx, "cancel", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
-		return s.Ledger.Cancel(ctx, j.ID, "cancelled by "+auth.From(ctx).Name)
+		return s.Ledger.Cancel(ctx, j.Attempt, "cancelled by "+auth.From(ctx).Name)
 	})
 }
 
 // Retry begins a new attempt, driven from this site.
 func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
 	return s.change(ctx, "retry", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
-		return s.Ledger.Retry(ctx, j.ID, s.driverSite())
+		return s.Ledger.Retry(ctx, j.Attempt, s.driverSite())
 	})
 }
 
