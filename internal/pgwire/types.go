@@ -1,7 +1,9 @@
 package pgwire
 
 import (
+	"cmp"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"regexp"
 	"strconv"
@@ -103,8 +105,8 @@ func withValues(statement *pgproto3.Parse, bind *pgproto3.Bind) (string, error) 
 
 func asText(types *pgtype.Map, oid uint32, binary []byte) ([]byte, error) {
 	t, known := types.TypeForOID(oid)
-	if !known {
-		return nil, fmt.Errorf("type %d is not supported", oid)
+	if _, err := literal(oid, []byte{}); err != nil || !known { // an array's header alone can ask for gigabytes
+		return nil, cmp.Or(err, errors.New("a binary value needs a type"))
 	}
 	value, err := t.Codec.DecodeValue(types, oid, pgtype.BinaryFormatCode, binary)
 	if err != nil {
