@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
 )
@@ -100,11 +102,36 @@ func (b batch) query(options string) string {
 // name, with their partitions' columns. One that holds no value has the type
 // "NULL", so that it clashes with nothing. Errors name the file and the remedy.
 func (p *Pool) Infer(ctx context.Context, sources []Source) ([]piece.Column, error) {
-	rep, err := p.ask(ctx, request{Infer: sources}, nil)
+	lots := slices.Collect(slices.Chunk(sources, FilesAtOnce))
+	all := inference{Sources: sources, Found: make([][][]piece.Column, len(lots))}
+	group, each := errgroup.WithContext(ctx)
+	for i, lot := range lots {
+		group.Go(func() error {
+			rep, err := p.ask(each, request{Sniff: lot}, nil)
+			if err == nil {
+				all.Found[i] = rep.Sniffed
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	rep, err := p.ask(ctx, request{Infer: &all}, nil)
 	if err != nil {
 		return nil, err
 	}
 	return rep.Columns, nil
+}
+
+// FilesAtOnce is about a second's work, however small the files: DuckDB guesses
+// each one's form by itself.
+const FilesAtOnce = 200
+
+// An inference has the columns that were found, by lot of sources and by format.
+type inference struct {
+	Sources []Source
+	Found   [][][]piece.Column
 }
 
 // A clerk works on the user's own files. It runs no SQL of a job's, so its
@@ -125,12 +152,12 @@ func (w *worker) withClerk(use func(clerk) error) (err error) {
 	return use(c)
 }
 
-func (c clerk) infer(sources []Source) ([]piece.Column, error) {
+// sniff gives the columns of the sources of each format.
+func (c clerk) sniff(sources []Source) (found [][]piece.Column, err error) {
 	all, err := batches(sources)
 	if err != nil {
 		return nil, err
 	}
-	var queries []string
 	for _, b := range all {
 		columns, err := c.inferBatch(b)
 		if err != nil {
@@ -139,7 +166,17 @@ func (c clerk) infer(sources []Source) ([]piece.Column, error) {
 				return err
 			})
 		}
-		queries = append(queries, "("+noRows(columns)+")")
+		found = append(found, columns)
+	}
+	return found, nil
+}
+
+func (c clerk) infer(all *inference) ([]piece.Column, error) {
+	var queries []string
+	for _, columns := range slices.Concat(all.Found...) {
+		if query := "(" + noRows(columns) + ")"; !slices.Contains(queries, query) {
+			queries = append(queries, query)
+		}
 	}
 	if len(queries) == 0 {
 		return nil, nil
@@ -148,7 +185,7 @@ func (c clerk) infer(sources []Source) ([]piece.Column, error) {
 	if err != nil {
 		return nil, err
 	}
-	return c.addPartitions(columns, sources)
+	return c.addPartitions(columns, all.Sources)
 }
 
 func (c clerk) inferBatch(b batch) ([]piece.Column, error) {

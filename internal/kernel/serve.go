@@ -24,7 +24,8 @@ type request struct {
 	Task         *Task
 	Hidden       []string // goes with Task
 	Statement    *statement
-	Infer        []Source
+	Sniff        []Source
+	Infer        *inference
 	Convert      *Conversion
 	Export, Read *export
 	EndSession   bool
@@ -39,6 +40,7 @@ type reply struct {
 	Text    string
 	Result  Result
 	Columns []piece.Column
+	Sniffed [][]piece.Column
 }
 
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
@@ -113,6 +115,8 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task, req.Hidden); return err })
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
+	case req.Sniff != nil:
+		return w.withClerk(func(c clerk) error { rep.Sniffed, err = c.sniff(req.Sniff); return err })
 	case req.Infer != nil:
 		return w.withClerk(func(c clerk) error { rep.Columns, err = c.infer(req.Infer); return err })
 	case req.Convert != nil:

@@ -198,7 +198,7 @@ func pack(sources []*source, nodes int) (batches []*batch) {
 	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.partition, b.partition) })
 	var weight int64
 	for i, s := range sources {
-		if i == 0 || s.partition != sources[i-1].partition || weight+s.weight() > limit {
+		if i == 0 || s.partition != sources[i-1].partition || weight+s.weight() > limit || len(batches[len(batches)-1].sources) == kernel.FilesAtOnce {
 			batches, weight = append(batches, new(batch)), 0
 		}
 		last := batches[len(batches)-1]
