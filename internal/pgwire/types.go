@@ -91,13 +91,13 @@ func withValues(statement *pgproto3.Parse, bind *pgproto3.Bind) (string, error) 
 			oid = statement.ParameterOIDs[n-1]
 		}
 		value, formats := bind.Parameters[n-1], bind.ParameterFormatCodes
-		if total += len(value); total > maxMessage {
-			return "", fmt.Errorf("the values have over %d bytes", maxMessage)
-		}
 		if value != nil && len(formats) > 0 && formats[min(n, len(formats))-1] == pgproto3.BinaryFormat {
 			if value, err = asText(types, oid, value); err != nil {
 				return "", fmt.Errorf("read $%d: %w", n, err)
 			}
+		}
+		if total += len(value); total > maxMessage {
+			return "", fmt.Errorf("the values have over %d bytes", maxMessage)
 		}
 		return literal(oid, value)
 	})
