@@ -139,8 +139,10 @@ type Job struct {
 	Deadline  *timestamppb.Timestamp `protobuf:"bytes,13,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	Ended     *timestamppb.Timestamp `protobuf:"bytes,14,opt,name=ended,proto3" json:"ended,omitempty"`
 	// The size of a finished job's output.
-	Rows          int64 `protobuf:"varint,15,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes         int64 `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Rows  int64 `protobuf:"varint,15,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes int64 `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The job is a program, and its SQL only names its input.
+	IsProgram     bool `protobuf:"varint,17,opt,name=is_program,json=isProgram,proto3" json:"is_program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -287,6 +289,13 @@ func (x *Job) GetBytes() int64 {
 	return 0
 }
 
+func (x *Job) GetIsProgram() bool {
+	if x != nil {
+		return x.IsProgram
+	}
+	return false
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A submission that repeats a request id gives the job that the first made.
@@ -304,7 +313,9 @@ type SubmitRequest struct {
 	// Ids of jobs whose outputs the SQL reads, by the table names that it uses. A
 	// name that is neither here nor a table's means the newest job of that name.
 	// The job waits for those jobs, and fails if one of them does.
-	Inputs        map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Inputs map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In place of SQL.
+	Program       *Program `protobuf:"bytes,8,opt,name=program,proto3" json:"program,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +399,103 @@ func (x *SubmitRequest) GetInputs() map[string]string {
 	return nil
 }
 
+func (x *SubmitRequest) GetProgram() *Program {
+	if x != nil {
+		return x.Program
+	}
+	return nil
+}
+
+// A Program is shell commands in the manner of Hadoop Streaming. They read and
+// write lines, with the key before the first tab. The output has the columns key
+// and value.
+type Program struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The mapper gets a line for each of its rows, with tabs between the values.
+	Table    string `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Mapper   string `protobuf:"bytes,2,opt,name=mapper,proto3" json:"mapper,omitempty"`
+	Combiner string `protobuf:"bytes,3,opt,name=combiner,proto3" json:"combiner,omitempty"`
+	Reducer  string `protobuf:"bytes,4,opt,name=reducer,proto3" json:"reducer,omitempty"`
+	// By name. They are put, executable, in the folder where the commands run.
+	Files map[string][]byte `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// How long a command may neither read nor write. Unset is ten minutes.
+	Patience      *durationpb.Duration `protobuf:"bytes,6,opt,name=patience,proto3" json:"patience,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Program) Reset() {
+	*x = Program{}
+	mi := &file_braid_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Program) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Program) ProtoMessage() {}
+
+func (x *Program) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Program.ProtoReflect.Descriptor instead.
+func (*Program) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Program) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Program) GetMapper() string {
+	if x != nil {
+		return x.Mapper
+	}
+	return ""
+}
+
+func (x *Program) GetCombiner() string {
+	if x != nil {
+		return x.Combiner
+	}
+	return ""
+}
+
+func (x *Program) GetReducer() string {
+	if x != nil {
+		return x.Reducer
+	}
+	return ""
+}
+
+func (x *Program) GetFiles() map[string][]byte {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Program) GetPatience() *durationpb.Duration {
+	if x != nil {
+		return x.Patience
+	}
+	return nil
+}
+
 type JobRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A job's id, or a name.
@@ -398,7 +506,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_braid_proto_msgTypes[3]
+	mi := &file_braid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +518,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[3]
+	mi := &file_braid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +531,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{3}
+	return file_braid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *JobRequest) GetJob() string {
@@ -444,7 +552,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +564,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +577,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{4}
+	return file_braid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobsRequest) GetLimit() int32 {
@@ -497,7 +605,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +617,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +630,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{5}
+	return file_braid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WatchRequest) GetJob() string {
@@ -551,7 +659,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +671,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +684,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{6}
+	return file_braid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeRequest) GetJob() string {
@@ -604,7 +712,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +724,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +737,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{7}
+	return file_braid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Change) GetJob() *Job {
@@ -659,7 +767,7 @@ type JobStatus struct {
 
 func (x *JobStatus) Reset() {
 	*x = JobStatus{}
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +779,7 @@ func (x *JobStatus) String() string {
 func (*JobStatus) ProtoMessage() {}
 
 func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +792,7 @@ func (x *JobStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
 func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{8}
+	return file_braid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JobStatus) GetJob() *Job {
@@ -732,7 +840,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +852,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +865,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{9}
+	return file_braid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StageStatus) GetId() string {
@@ -827,7 +935,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +947,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +960,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{10}
+	return file_braid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Market) GetBids() []*Bid {
@@ -891,7 +999,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +1011,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +1024,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{11}
+	return file_braid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Bid) GetKind() int32 {
@@ -956,7 +1064,7 @@ type Seats struct {
 
 func (x *Seats) Reset() {
 	*x = Seats{}
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1076,7 @@ func (x *Seats) String() string {
 func (*Seats) ProtoMessage() {}
 
 func (x *Seats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1089,7 @@ func (x *Seats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seats.ProtoReflect.Descriptor instead.
 func (*Seats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{12}
+	return file_braid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Seats) GetBySite() []int32 {
@@ -1001,7 +1109,7 @@ type Prices struct {
 
 func (x *Prices) Reset() {
 	*x = Prices{}
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1121,7 @@ func (x *Prices) String() string {
 func (*Prices) ProtoMessage() {}
 
 func (x *Prices) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1134,7 @@ func (x *Prices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prices.ProtoReflect.Descriptor instead.
 func (*Prices) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{13}
+	return file_braid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Prices) GetByReceiver() []float64 {
@@ -1051,7 +1159,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1171,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1184,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{14}
+	return file_braid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SiteProgress) GetSite() string {
@@ -1138,7 +1246,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1258,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1271,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{15}
+	return file_braid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Group) GetFromKey() []byte {
@@ -1234,7 +1342,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1354,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1367,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{16}
+	return file_braid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetAfter() *durationpb.Duration {
@@ -1303,7 +1411,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1315,7 +1423,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1328,7 +1436,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{17}
+	return file_braid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExplainRequest) GetSubject() isExplainRequest_Subject {
@@ -1385,7 +1493,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1505,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1518,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{18}
+	return file_braid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Explanation) GetStages() []*Stage {
@@ -1455,7 +1563,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1575,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1588,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{19}
+	return file_braid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Stage) GetId() string {
@@ -1534,7 +1642,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1654,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1667,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{20}
+	return file_braid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Side) GetInput() isSide_Input {
@@ -1635,7 +1743,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1755,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1768,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{21}
+	return file_braid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Column) GetName() string {
@@ -1689,7 +1797,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1809,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1822,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{22}
+	return file_braid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Output) GetJob() *Job {
@@ -1749,7 +1857,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1761,7 +1869,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1882,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{23}
+	return file_braid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *File) GetHash() []byte {
@@ -1802,7 +1910,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1922,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1935,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Part) GetFile() *File {
@@ -1863,7 +1971,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1983,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1996,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -1921,7 +2029,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2041,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2054,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -1964,7 +2072,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2084,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2097,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 type TablesResponse struct {
@@ -2001,7 +2109,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2013,7 +2121,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2026,7 +2134,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -2049,7 +2157,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2061,7 +2169,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2074,7 +2182,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Table) GetName() string {
@@ -2125,7 +2233,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2245,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2258,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TableSite) GetSite() string {
@@ -2200,7 +2308,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2320,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2333,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -2262,7 +2370,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2382,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2395,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -2326,7 +2434,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2446,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2459,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -2414,7 +2522,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2534,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2547,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Source) GetId() []byte {
@@ -2468,7 +2576,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2588,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2601,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -2533,7 +2641,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2545,7 +2653,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2558,7 +2666,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -2600,7 +2708,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2720,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2733,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Load) GetId() string {
@@ -2663,7 +2771,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2675,7 +2783,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2688,7 +2796,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -2729,7 +2837,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2849,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2862,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -2777,7 +2885,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2897,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2802,7 +2910,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -2842,7 +2950,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +2962,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +2975,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -2889,7 +2997,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3009,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3022,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Split) GetFile() *File {
@@ -2959,7 +3067,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3079,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3092,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -3040,7 +3148,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3052,7 +3160,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3065,7 +3173,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *User) GetName() string {
@@ -3090,7 +3198,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3210,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3223,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 type UsersResponse struct {
@@ -3127,7 +3235,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3139,7 +3247,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3152,7 +3260,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -3173,7 +3281,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3293,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3306,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -3224,7 +3332,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3236,7 +3344,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3249,7 +3357,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -3275,7 +3383,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3287,7 +3395,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3300,7 +3408,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Node) GetName() string {
@@ -3353,7 +3461,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3473,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3486,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 type NodesResponse struct {
@@ -3392,7 +3500,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3512,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3525,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -3445,7 +3553,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3457,7 +3565,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3470,7 +3578,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -3499,7 +3607,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3511,7 +3619,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3524,7 +3632,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Invitation) GetToken() string {
@@ -3562,7 +3670,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3574,7 +3682,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3587,7 +3695,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -3621,7 +3729,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3741,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3754,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -3668,7 +3776,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3680,7 +3788,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3693,7 +3801,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -3730,7 +3838,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3850,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3755,7 +3863,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -3808,7 +3916,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3820,7 +3928,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3833,7 +3941,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -3841,7 +3949,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xe7\x03\n" +
+	"\x04Done\"\x86\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -3860,7 +3968,9 @@ const file_braid_proto_rawDesc = "" +
 	"\bdeadline\x18\r \x01(\v2\x1a.google.protobuf.TimestampR\bdeadline\x120\n" +
 	"\x05ended\x18\x0e \x01(\v2\x1a.google.protobuf.TimestampR\x05ended\x12\x12\n" +
 	"\x04rows\x18\x0f \x01(\x03R\x04rows\x12\x14\n" +
-	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\"\xbd\x02\n" +
+	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"is_program\x18\x11 \x01(\bR\tisProgram\"\xea\x02\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -3869,10 +3979,22 @@ const file_braid_proto_rawDesc = "" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x125\n" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\tR\tplacement\x12;\n" +
-	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x1a9\n" +
+	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x12+\n" +
+	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x1e\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
+	"\aProgram\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
+	"\x06mapper\x18\x02 \x01(\tR\x06mapper\x12\x1a\n" +
+	"\bcombiner\x18\x03 \x01(\tR\bcombiner\x12\x18\n" +
+	"\areducer\x18\x04 \x01(\tR\areducer\x122\n" +
+	"\x05files\x18\x05 \x03(\v2\x1c.braid.v1.Program.FilesEntryR\x05files\x125\n" +
+	"\bpatience\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bpatience\x1a8\n" +
+	"\n" +
+	"FilesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\"L\n" +
@@ -4157,187 +4279,192 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
 	(*Job)(nil),                   // 2: braid.v1.Job
 	(*SubmitRequest)(nil),         // 3: braid.v1.SubmitRequest
-	(*JobRequest)(nil),            // 4: braid.v1.JobRequest
-	(*JobsRequest)(nil),           // 5: braid.v1.JobsRequest
-	(*WatchRequest)(nil),          // 6: braid.v1.WatchRequest
-	(*ChangeRequest)(nil),         // 7: braid.v1.ChangeRequest
-	(*Change)(nil),                // 8: braid.v1.Change
-	(*JobStatus)(nil),             // 9: braid.v1.JobStatus
-	(*StageStatus)(nil),           // 10: braid.v1.StageStatus
-	(*Market)(nil),                // 11: braid.v1.Market
-	(*Bid)(nil),                   // 12: braid.v1.Bid
-	(*Seats)(nil),                 // 13: braid.v1.Seats
-	(*Prices)(nil),                // 14: braid.v1.Prices
-	(*SiteProgress)(nil),          // 15: braid.v1.SiteProgress
-	(*Group)(nil),                 // 16: braid.v1.Group
-	(*Move)(nil),                  // 17: braid.v1.Move
-	(*ExplainRequest)(nil),        // 18: braid.v1.ExplainRequest
-	(*Explanation)(nil),           // 19: braid.v1.Explanation
-	(*Stage)(nil),                 // 20: braid.v1.Stage
-	(*Side)(nil),                  // 21: braid.v1.Side
-	(*Column)(nil),                // 22: braid.v1.Column
-	(*Output)(nil),                // 23: braid.v1.Output
-	(*File)(nil),                  // 24: braid.v1.File
-	(*Part)(nil),                  // 25: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 26: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 27: braid.v1.Chunk
-	(*TablesRequest)(nil),         // 28: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 29: braid.v1.TablesResponse
-	(*Table)(nil),                 // 30: braid.v1.Table
-	(*TableSite)(nil),             // 31: braid.v1.TableSite
-	(*DeclareRequest)(nil),        // 32: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 33: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 34: braid.v1.DropRequest
-	(*Source)(nil),                // 35: braid.v1.Source
-	(*BeginLoadRequest)(nil),      // 36: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 37: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 38: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 39: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 40: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 41: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 42: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 43: braid.v1.Split
-	(*ColumnStats)(nil),           // 44: braid.v1.ColumnStats
-	(*User)(nil),                  // 45: braid.v1.User
-	(*UsersRequest)(nil),          // 46: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 47: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 48: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 49: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 50: braid.v1.Node
-	(*NodesRequest)(nil),          // 51: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 52: braid.v1.NodesResponse
-	(*InviteRequest)(nil),         // 53: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 54: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 55: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 56: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 57: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 58: braid.v1.Policy
-	(*BackupRequest)(nil),         // 59: braid.v1.BackupRequest
-	nil,                           // 60: braid.v1.SubmitRequest.InputsEntry
-	(*timestamppb.Timestamp)(nil), // 61: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 62: google.protobuf.Duration
+	(*Program)(nil),               // 4: braid.v1.Program
+	(*JobRequest)(nil),            // 5: braid.v1.JobRequest
+	(*JobsRequest)(nil),           // 6: braid.v1.JobsRequest
+	(*WatchRequest)(nil),          // 7: braid.v1.WatchRequest
+	(*ChangeRequest)(nil),         // 8: braid.v1.ChangeRequest
+	(*Change)(nil),                // 9: braid.v1.Change
+	(*JobStatus)(nil),             // 10: braid.v1.JobStatus
+	(*StageStatus)(nil),           // 11: braid.v1.StageStatus
+	(*Market)(nil),                // 12: braid.v1.Market
+	(*Bid)(nil),                   // 13: braid.v1.Bid
+	(*Seats)(nil),                 // 14: braid.v1.Seats
+	(*Prices)(nil),                // 15: braid.v1.Prices
+	(*SiteProgress)(nil),          // 16: braid.v1.SiteProgress
+	(*Group)(nil),                 // 17: braid.v1.Group
+	(*Move)(nil),                  // 18: braid.v1.Move
+	(*ExplainRequest)(nil),        // 19: braid.v1.ExplainRequest
+	(*Explanation)(nil),           // 20: braid.v1.Explanation
+	(*Stage)(nil),                 // 21: braid.v1.Stage
+	(*Side)(nil),                  // 22: braid.v1.Side
+	(*Column)(nil),                // 23: braid.v1.Column
+	(*Output)(nil),                // 24: braid.v1.Output
+	(*File)(nil),                  // 25: braid.v1.File
+	(*Part)(nil),                  // 26: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 27: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 28: braid.v1.Chunk
+	(*TablesRequest)(nil),         // 29: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 30: braid.v1.TablesResponse
+	(*Table)(nil),                 // 31: braid.v1.Table
+	(*TableSite)(nil),             // 32: braid.v1.TableSite
+	(*DeclareRequest)(nil),        // 33: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 34: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 35: braid.v1.DropRequest
+	(*Source)(nil),                // 36: braid.v1.Source
+	(*BeginLoadRequest)(nil),      // 37: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 38: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 39: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 40: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 41: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 42: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 43: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 44: braid.v1.Split
+	(*ColumnStats)(nil),           // 45: braid.v1.ColumnStats
+	(*User)(nil),                  // 46: braid.v1.User
+	(*UsersRequest)(nil),          // 47: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 48: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 49: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 50: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 51: braid.v1.Node
+	(*NodesRequest)(nil),          // 52: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 53: braid.v1.NodesResponse
+	(*InviteRequest)(nil),         // 54: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 55: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 56: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 57: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 58: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 59: braid.v1.Policy
+	(*BackupRequest)(nil),         // 60: braid.v1.BackupRequest
+	nil,                           // 61: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 62: braid.v1.Program.FilesEntry
+	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 64: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	61, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	61, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	61, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	62, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	60, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
-	2,  // 6: braid.v1.Change.job:type_name -> braid.v1.Job
-	2,  // 7: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	62, // 8: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	10, // 9: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	15, // 10: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	16, // 11: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	11, // 12: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	12, // 13: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	13, // 14: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	14, // 15: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	17, // 16: braid.v1.Group.moves:type_name -> braid.v1.Move
-	62, // 17: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	20, // 18: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	22, // 19: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	9,  // 20: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	21, // 21: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,  // 22: braid.v1.Output.job:type_name -> braid.v1.Job
-	22, // 23: braid.v1.Output.columns:type_name -> braid.v1.Column
-	25, // 24: braid.v1.Output.parts:type_name -> braid.v1.Part
-	24, // 25: braid.v1.Part.file:type_name -> braid.v1.File
-	30, // 26: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	22, // 27: braid.v1.Table.columns:type_name -> braid.v1.Column
-	31, // 28: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	35, // 29: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	38, // 30: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	35, // 31: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	22, // 32: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	38, // 33: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	24, // 34: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	38, // 35: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	35, // 36: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	22, // 37: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	43, // 38: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	38, // 39: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	24, // 40: braid.v1.Split.file:type_name -> braid.v1.File
-	44, // 41: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	45, // 42: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	45, // 43: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	50, // 44: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	62, // 45: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	61, // 46: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	62, // 47: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	62, // 48: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	62, // 49: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	62, // 50: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	62, // 51: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	62, // 52: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	3,  // 53: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	5,  // 54: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	4,  // 55: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	4,  // 56: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	6,  // 57: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	18, // 58: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	7,  // 59: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	7,  // 60: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	4,  // 61: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	26, // 62: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	28, // 63: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	32, // 64: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	33, // 65: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	34, // 66: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	36, // 67: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	39, // 68: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	41, // 69: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	38, // 70: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	42, // 71: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	58, // 72: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	59, // 73: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	46, // 74: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	48, // 75: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	49, // 76: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	51, // 77: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	53, // 78: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	55, // 79: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	57, // 80: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 81: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 82: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 83: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	9,  // 84: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	9,  // 85: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	19, // 86: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	8,  // 87: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	8,  // 88: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	23, // 89: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	27, // 90: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	29, // 91: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 92: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 93: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 94: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	37, // 95: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	40, // 96: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 97: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 98: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,  // 99: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	58, // 100: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	27, // 101: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	47, // 102: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 103: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 104: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	52, // 105: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	54, // 106: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	56, // 107: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 108: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	81, // [81:109] is the sub-list for method output_type
-	53, // [53:81] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	63, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	63, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	63, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	64, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	61, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	4,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
+	62, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	64, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	2,  // 9: braid.v1.Change.job:type_name -> braid.v1.Job
+	2,  // 10: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	64, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	11, // 12: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	16, // 13: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	17, // 14: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	12, // 15: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	13, // 16: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	14, // 17: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	15, // 18: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	18, // 19: braid.v1.Group.moves:type_name -> braid.v1.Move
+	64, // 20: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	21, // 21: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	23, // 22: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	10, // 23: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	22, // 24: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,  // 25: braid.v1.Output.job:type_name -> braid.v1.Job
+	23, // 26: braid.v1.Output.columns:type_name -> braid.v1.Column
+	26, // 27: braid.v1.Output.parts:type_name -> braid.v1.Part
+	25, // 28: braid.v1.Part.file:type_name -> braid.v1.File
+	31, // 29: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	23, // 30: braid.v1.Table.columns:type_name -> braid.v1.Column
+	32, // 31: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	36, // 32: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	39, // 33: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	36, // 34: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	23, // 35: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	39, // 36: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	25, // 37: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	39, // 38: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	36, // 39: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	23, // 40: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	44, // 41: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	39, // 42: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	25, // 43: braid.v1.Split.file:type_name -> braid.v1.File
+	45, // 44: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	46, // 45: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	46, // 46: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	51, // 47: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	64, // 48: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	63, // 49: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	64, // 50: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	64, // 51: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	64, // 52: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	64, // 53: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	64, // 54: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	64, // 55: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	3,  // 56: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	6,  // 57: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	5,  // 58: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	5,  // 59: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	7,  // 60: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	19, // 61: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	8,  // 62: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	8,  // 63: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	5,  // 64: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	27, // 65: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	29, // 66: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	33, // 67: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	34, // 68: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	35, // 69: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	37, // 70: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	40, // 71: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	42, // 72: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	39, // 73: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	43, // 74: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	59, // 75: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	60, // 76: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	47, // 77: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	49, // 78: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	50, // 79: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	52, // 80: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	54, // 81: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	56, // 82: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	58, // 83: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 84: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 85: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 86: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	10, // 87: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	10, // 88: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	20, // 89: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	9,  // 90: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	9,  // 91: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	24, // 92: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	28, // 93: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	30, // 94: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 95: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 96: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 97: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	38, // 98: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	41, // 99: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 100: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 101: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,  // 102: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	59, // 103: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	28, // 104: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	48, // 105: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 106: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 107: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	53, // 108: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	55, // 109: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	57, // 110: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 111: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	84, // [84:112] is the sub-list for method output_type
+	56, // [56:84] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -4345,15 +4472,15 @@ func file_braid_proto_init() {
 	if File_braid_proto != nil {
 		return
 	}
-	file_braid_proto_msgTypes[17].OneofWrappers = []any{
+	file_braid_proto_msgTypes[18].OneofWrappers = []any{
 		(*ExplainRequest_Job)(nil),
 		(*ExplainRequest_Sql)(nil),
 	}
-	file_braid_proto_msgTypes[20].OneofWrappers = []any{
+	file_braid_proto_msgTypes[21].OneofWrappers = []any{
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[33].OneofWrappers = []any{
+	file_braid_proto_msgTypes[34].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -4363,7 +4490,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   60,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,11 +31,14 @@ for that job, and fails if that one does. A table of the same name comes first.
 
 Given a folder, it submits every .sql file in it and waits for them all. The exit
 code is 0 if all finished, else that of the first that did not. A file may have
-its own "-- priority: 10" and "-- deadline: 2h" lines.`
+its own "-- priority: 10" and "-- deadline: 2h" lines.
+
+With --mapper and --reducer the job is a program over a table, as in Hadoop
+Streaming. An operator must have allowed programs. See docs/programs.md.`
 
 func submitVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "submit QUERY | FILE.sql | FOLDER | -",
+		Use:   "submit QUERY | FILE.sql | FOLDER | - | TABLE --mapper CMD --reducer CMD",
 		Short: "Start a job, or a folder of jobs",
 		Long:  aboutSubmit,
 		Example: `  braid submit rollup.sql --priority 10 --deadline 2h
@@ -43,14 +46,17 @@ func submitVerb() *cobra.Command {
   braid submit night/ --param day=2027-01-04 --request-id night-2027-01-04`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addJobFlags(cmd)
+	flags, program := addJobFlags(cmd), addProgramFlags(cmd)
 	wait := cmd.Flags().Bool("wait", false, "wait for the end, and exit as the job did; the default for a folder")
 	cmd.Flags().BoolVar(&flags.retry, "retry", false, "if --request-id finds a job that failed or was cancelled, start it again")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		if info, err := os.Stat(args[0]); err == nil && info.IsDir() {
+		read := flags.read
+		if program.given() {
+			read = func(table string) (*api.SubmitRequest, error) { return program.request(flags, table) }
+		} else if info, err := os.Stat(args[0]); err == nil && info.IsDir() {
 			return s.submitNight(ctx, args[0], flags, *wait || !cmd.Flags().Changed("wait"))
 		}
-		req, err := flags.read(args[0])
+		req, err := read(args[0])
 		if err != nil {
 			return err
 		}

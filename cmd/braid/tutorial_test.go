@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/scenario"
 	"braid/internal/piece"
@@ -19,18 +20,31 @@ var (
 	promptLine   = regexp.MustCompile(`(?m)^(\w+)\$ (.*)\n`)
 )
 
-// TestTutorial runs the commands of docs/analysts.md. In what they print, … is any text.
-func TestTutorial(t *testing.T) {
-	dir := t.TempDir()
-	text, err := os.ReadFile("../../docs/analysts.md")
-	if err := errors.Join(err, os.CopyFS(dir, os.DirFS("../../examples/tutorial"))); err != nil {
-		t.Fatal(err)
-	}
-	night, err := scenario.Read(dir)
+// TestTutorials runs the commands in the documents for analysts.
+func TestTutorials(t *testing.T) {
+	night, err := scenario.Read("../../examples/tutorial")
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := labtest.Start(t, night.Sites)
+	start := func(t *testing.T) *labtest.Cluster {
+		return labtest.StartWith(t, cluster.Config{Sites: night.Sites, Programs: true})
+	}
+	t.Run("analysts", func(t *testing.T) { followTutorial(t, start(t), "../../docs/analysts.md") })
+	t.Run("programs", func(t *testing.T) {
+		c := start(t)
+		needPrograms(t, c, "osaka")
+		if _, err := exec.LookPath("/usr/bin/python3"); err != nil {
+			t.Skip(err)
+		}
+		followTutorial(t, c, "../../docs/programs.md")
+	})
+}
+
+// followTutorial runs a document's commands. In what they print, … is any text.
+func followTutorial(t *testing.T, c *labtest.Cluster, path string) {
+	dir := t.TempDir()
+	text, err := os.ReadFile(path)
+	c.Must(errors.Join(err, os.CopyFS(dir, os.DirFS("../../examples/tutorial"))))
 	var session string
 	for _, block := range consoleBlock.FindAllStringSubmatch(string(text), -1) {
 		session += block[1]
@@ -45,7 +59,7 @@ func TestTutorial(t *testing.T) {
 				t.Skip("its Postgres client is not installed")
 			}
 			cmd := exec.CommandContext(c.Context(), "bash", "-o", "pipefail", "-c", strings.Replace(step[2], "python3 frame.py", python()+" frame.py", 1))
-			cmd.Dir, cmd.Env = dir, userEnv(t, c, piece.Site(step[1]), dir)
+			cmd.Dir, cmd.Env = dir, append(os.Environ(), userEnv(t, c, piece.Site(step[1]), os.Getenv("HOME"))...) // where Go keeps its cache
 			got, err := cmd.CombinedOutput()
 			want := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(printed[i+1]), "…", ".+") + "$")
 			if err != nil || !want.Match(got) {

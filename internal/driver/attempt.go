@@ -46,12 +46,16 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 		if !ok {
 			return
 		}
+		query := Query(j.Spec, tables)
+		if query.Program, ok = persist(a, "read its program", func(ctx context.Context) (*piece.Program, error) { return t.Ledger.Program(ctx, j) }); !ok {
+			return
+		}
 		config, err := a.configure(tables, recall)
 		if err != nil {
 			a.fail(err.Error())
 			return
 		}
-		t.with(func() { a.query, a.config, a.waiting = Query(j.Spec, tables), config, "it is queued behind other jobs" })
+		t.with(func() { a.query, a.config, a.waiting = query, config, "it is queued behind other jobs" })
 	})
 	return a
 }

@@ -152,6 +152,9 @@ func (d *Driver) choosePart(st *stage, g *group) {
 	}
 	for i, s := range d.sites {
 		if parts := g.held[i].Parts; s.live && len(parts) > 0 {
+			if g.part != nil && st.spec.Program != nil && g.part.Sum != parts[0].Sum {
+				d.out.Fail = fickle("reducer", s.name)
+			}
 			if g.part != nil {
 				d.resetAfter(st)
 			} else {

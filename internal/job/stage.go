@@ -1,6 +1,7 @@
 package job
 
 import (
+	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -38,7 +39,8 @@ type stage struct {
 
 // A share is one site's input to a stage.
 type share struct {
-	site int
+	firstRun *piece.Fingerprint // of a program
+	site     int
 	order.Progress
 	sample  sample.Share
 	missing time.Duration // since when Missing has been as it is
@@ -237,6 +239,7 @@ func (d *Driver) lay(st *stage) {
 	if st.feed == nil || !st.needed || st.isFinal() {
 		return
 	}
+	d.checkReruns(st)
 	if st.layout != nil {
 		d.layAgain(st)
 		return
@@ -371,4 +374,23 @@ func (d *Driver) rerank() {
 	}
 	d.rank = d.Rank
 	d.rank.Work = bits.Len64(uint64(left)) - bits.Len64(uint64((d.now-d.began)/(2*time.Minute)))
+}
+
+// checkReruns fails a program that maps the same rows to different lines. SQL
+// may have several right answers; a program's author should know of it.
+func (d *Driver) checkReruns(st *stage) {
+	for _, sh := range st.shares {
+		if st.spec.Program == nil || !sh.mapped() {
+			continue
+		}
+		if sh.firstRun == nil {
+			sh.firstRun = new(sh.Run)
+		} else if *sh.firstRun != sh.Run {
+			d.out.Fail = fickle("mapper or combiner", d.sites[sh.site].name)
+		}
+	}
+}
+
+func fickle(step string, site piece.Site) string {
+	return fmt.Sprintf("the %s answered differently on a rerun at %s; it must not depend on chance or the clock", step, site)
 }

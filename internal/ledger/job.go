@@ -46,6 +46,8 @@ type Spec struct {
 	Placement string    `cbor:"9,keyasint,omitempty"`
 	// Inputs says which of the Tables are other jobs' outputs.
 	Inputs map[string]JobID `cbor:"30,keyasint,omitempty"`
+	// Program, if set, runs over the one table that the SQL names.
+	Program Blob `cbor:"31,keyasint,omitzero"`
 }
 
 // A Pin fixes one table's input.

@@ -160,6 +160,7 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 	}
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
 		t.writes = append(t.writes, last[:]...)
+		t.deleteProgram(j)
 		if j.Name != "" {
 			key, mine := namePrefix+j.Name, j.nameValue()
 			newer := clientv3.Compare(clientv3.Value(key), ">", mine)

@@ -61,6 +61,7 @@ func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {
 			return fmt.Errorf("job %s %w", id, ErrChanged)
 		}
 		t.delete(j.key())
+		t.deleteProgram(j)
 		t.delete(blobPrefix+string(attempt)+"/", clientv3.WithPrefix())
 		t.put(gonePrefix+string(id), true)
 		return nil

@@ -47,6 +47,8 @@ type Config struct {
 	Slots int `json:"slots,omitempty"`
 	// Memory is for all tasks together. The default is 2 GiB a slot.
 	Memory Bytes `json:"memory,omitempty"`
+	// Programs lets users run their own commands as jobs, confined. Set it on all nodes or none.
+	Programs bool `json:"programs,omitempty"`
 	// LinkCaps bound, by the other site's name, the Mbit/s of job data that this
 	// site sends it. Any gateway may carry any link, so give them all the same.
 	LinkCaps map[piece.Site]float64 `json:"link_caps_mbps,omitempty"`

@@ -44,7 +44,7 @@ func Run(ctx context.Context, c Config) error {
 	if err := os.RemoveAll(c.TempDir()); err != nil {
 		return fmt.Errorf("clear what the last run left: %w", err)
 	}
-	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Memory: int64(c.Memory), Dir: c.TempDir()})
+	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Memory: int64(c.Memory), Dir: c.TempDir(), Programs: c.Programs, Hidden: []string{c.Data, c.Identity}})
 	defer pool.Close()
 	m, err := c.startMesh(slog.Default())
 	if err != nil {
@@ -73,7 +73,7 @@ func Run(ctx context.Context, c Config) error {
 	}
 	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
 	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
-	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, BackUp: seat.Backup, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
+	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs, BackUp: seat.Backup, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
 	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}
 
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)

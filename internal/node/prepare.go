@@ -19,11 +19,12 @@ const seedCount = 8
 
 // A Member is one node of a cluster that Prepare writes.
 type Member struct {
-	Node    piece.Node
-	Addr    string
-	Private bool
-	Slots   int
-	Memory  int64
+	Node     piece.Node
+	Addr     string
+	Private  bool
+	Slots    int
+	Memory   int64
+	Programs bool
 }
 
 // A Prepared is the folder of a cluster that Prepare wrote.
@@ -93,7 +94,7 @@ func (f founding) peer(m Member) Peer {
 }
 
 func (f founding) writeNode(m Member) error {
-	c := Config{Peer: f.peer(m), Data: f.Data(m.Node), Slots: m.Slots, Memory: Bytes(m.Memory), AdminTokenHash: client.HashToken(f.token)}
+	c := Config{Peer: f.peer(m), Data: f.Data(m.Node), Slots: m.Slots, Memory: Bytes(m.Memory), Programs: m.Programs, AdminTokenHash: client.HashToken(f.token)}
 	for site, peers := range f.sites {
 		if site != m.Node.Site() {
 			peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Private })

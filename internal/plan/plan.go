@@ -25,6 +25,8 @@ type Query struct {
 	SQL    string
 	Now    time.Time
 	Tables []Table
+	// Program, if set, runs over the only table, in place of the SQL.
+	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the
 	// reason why those plans differ.
 	Observed map[piece.ID]piece.Observed
@@ -56,6 +58,9 @@ func Tables(ctx context.Context, pool *kernel.Pool, sql string) (names []string,
 
 // Make plans a query. An error that is the user's is a *Refusal.
 func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err error) {
+	if q.Program != nil {
+		return Stream(q.Tables[0], *q.Program), nil
+	}
 	err = consult(ctx, pool, func(d *duck) error {
 		tree, err := parse(d, q.SQL)
 		if err != nil {

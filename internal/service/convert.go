@@ -38,7 +38,7 @@ func jobOf(j ledger.Job) *api.Job {
 		Id: string(j.ID), Name: j.Name, Sql: j.SQL, User: j.User, RequestId: j.RequestID,
 		State:  api.State(api.State_value[strings.ToUpper(string(j.State))]),
 		Reason: legible(j.Reason + j.Output.Dropped), Priority: int32(j.Priority), Placement: j.Placement,
-		Driver: string(j.Driver), Attempt: string(j.Attempt), Rows: j.Output.Rows, Bytes: j.Output.Bytes,
+		Driver: string(j.Driver), Attempt: string(j.Attempt), IsProgram: j.Program != ledger.Blob{}, Rows: j.Output.Rows, Bytes: j.Output.Bytes,
 		Submitted: timeOf(j.Now), Deadline: timeOf(j.Deadline), Ended: timeOf(j.Ended),
 	}
 }

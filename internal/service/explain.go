@@ -18,7 +18,7 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 		if err != nil {
 			return nil, err
 		}
-		if explanation.Run, err = s.status(ctx, j, true); err != nil || len(explanation.Run.Stages) > 0 {
+		if explanation.Run, err = s.status(ctx, j, true); err != nil || len(explanation.Run.Stages) > 0 || explanation.Run.Job.IsProgram {
 			return explanation, err
 		}
 		spec = j.Spec

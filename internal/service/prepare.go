@@ -113,6 +113,10 @@ func (p *preparer) foresee(ctx context.Context, name string, j ledger.Job) (ledg
 	case ledger.Dead:
 		return table, &plan.Refusal{Reason: fmt.Sprintf("%s is job %s, which has no output (%s); run it again first", name, j.ID, cmp.Or(j.Output.Dropped, string(j.State)))}
 	}
+	if j.Program != (ledger.Blob{}) {
+		table.Columns = kernel.ProgramColumns()
+		return table, nil
+	}
 	if p.foresight--; p.foresight < 0 {
 		return table, nil
 	}

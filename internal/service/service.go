@@ -53,6 +53,8 @@ type Config struct {
 	Desk   *membership.Desk
 	// BackUp writes a copy of the ledger.
 	BackUp func(context.Context, io.Writer) error
+	// Programs says whether this node runs users' programs.
+	Programs bool
 	// Locate lists the live nodes of a site that hold each file.
 	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
 	// Ask gets a job's progress from its driver's site, with or without its groups.
@@ -79,8 +81,11 @@ func Register(config Config) {
 	s.manifests, _ = lru.New[ledger.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
 	for procedure, role := range roles {
 		limit := maxRequest
-		if procedure == api.BraidBeginLoadProcedure || procedure == api.BraidCommitLoadProcedure {
+		switch {
+		case procedure == api.BraidBeginLoadProcedure, procedure == api.BraidCommitLoadProcedure:
 			limit = maxLoadRequest
+		case procedure == api.BraidSubmitProcedure && config.Programs:
+			limit += maxProgram
 		}
 		_, handler := api.NewBraidHandler(s, connect.WithReadMaxBytes(limit), connect.WithInterceptors(coder{}),
 			connect.WithCompression("gzip", nil, nil)) // parts are compressed already

@@ -26,12 +26,19 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 	if err != nil {
 		return nil, err
 	}
+	program, err := s.programOf(req, &spec)
+	if err != nil {
+		return nil, err
+	}
 	query, err := s.prepare(ctx, spec)
-	ctx, cancel := patiently(ctx)
-	defer cancel()
 	if err == nil {
 		err = s.claimName(ctx, spec.Name)
 	}
+	if err == nil && program != nil {
+		spec.Program, err = s.storeProgram(ctx, spec, *program)
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
 	if isRefusal(err) || errors.Is(err, auth.ErrForbidden) {
 		// It may have been accepted before its table was dropped.
 		if j, lookup := s.Ledger.Job(ctx, ledger.IDOf(spec.User, spec.RequestID)); !errors.Is(lookup, ledger.ErrNotFound) {
@@ -83,6 +90,8 @@ func (s *Service) claimName(ctx context.Context, name string) error {
 	if name == "" || user.May(auth.Administer) {
 		return nil
 	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
 	output, err := s.Ledger.Local().Output(ctx, name)
 	owner := output.User
 	if errors.Is(err, ledger.ErrNotFound) {

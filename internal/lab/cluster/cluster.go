@@ -44,6 +44,8 @@ type Config struct {
 	Logs string
 	// Env is added to the environment of every process.
 	Env []string
+	// Programs lets jobs be users' own commands.
+	Programs bool
 	// MemoryDisks gives each node a file system of its own, which Fill needs. It takes root.
 	MemoryDisks bool
 }
@@ -95,7 +97,7 @@ func (c *Cluster) prepare() (err error) {
 		for n := range site.Nodes {
 			members = append(members, node.Member{
 				Node: site.Node(n), Addr: netip.AddrPortFrom(c.addr(i), uint16(firstPort+n)).String(),
-				Slots: slots, Memory: int64(slots) * slotMemory(c.Sites),
+				Slots: slots, Memory: int64(slots) * slotMemory(c.Sites), Programs: c.Programs,
 			})
 		}
 	}
