@@ -1556,7 +1556,9 @@ type Stage struct {
 	Sides  []*Side                `protobuf:"bytes,3,rep,name=sides,proto3" json:"sides,omitempty"`
 	Reduce string                 `protobuf:"bytes,4,opt,name=reduce,proto3" json:"reduce,omitempty"`
 	// All rows go to one reducer.
-	Single        bool `protobuf:"varint,5,opt,name=single,proto3" json:"single,omitempty"`
+	Single bool `protobuf:"varint,5,opt,name=single,proto3" json:"single,omitempty"`
+	// A guess at the size of all sites' pieces together.
+	Bytes         int64 `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1624,6 +1626,13 @@ func (x *Stage) GetSingle() bool {
 		return x.Single
 	}
 	return false
+}
+
+func (x *Stage) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
 }
 
 type Side struct {
@@ -2151,6 +2160,8 @@ type Table struct {
 	Sites         []*TableSite           `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	DeclaredSites []string               `protobuf:"bytes,4,rep,name=declared_sites,json=declaredSites,proto3" json:"declared_sites,omitempty"`
 	SealBy        []string               `protobuf:"bytes,5,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
+	// Rises with every change.
+	Version       int64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2218,6 +2229,13 @@ func (x *Table) GetSealBy() []string {
 		return x.SealBy
 	}
 	return nil
+}
+
+func (x *Table) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type TableSite struct {
@@ -2427,7 +2445,10 @@ type DropRequest struct {
 	//	*DropRequest_Table
 	Subject isDropRequest_Subject `protobuf_oneof:"subject"`
 	// With a table: only this partition, at every site.
-	Partition     string `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Partition string `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// With a table: only what this version had, so that a request that is repeated
+	// or arrives late drops nothing newer. Zero is the latest.
+	Version       int64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2492,6 +2513,13 @@ func (x *DropRequest) GetPartition() string {
 		return x.Partition
 	}
 	return ""
+}
+
+func (x *DropRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type isDropRequest_Subject interface {
@@ -4071,13 +4099,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x06stages\x18\x01 \x03(\v2\x0f.braid.v1.StageR\x06stages\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12%\n" +
-	"\x03run\x18\x04 \x01(\v2\x13.braid.v1.JobStatusR\x03run\"\x83\x01\n" +
+	"\x03run\x18\x04 \x01(\v2\x13.braid.v1.JobStatusR\x03run\"\x99\x01\n" +
 	"\x05Stage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12$\n" +
 	"\x05sides\x18\x03 \x03(\v2\x0e.braid.v1.SideR\x05sides\x12\x16\n" +
 	"\x06reduce\x18\x04 \x01(\tR\x06reduce\x12\x16\n" +
-	"\x06single\x18\x05 \x01(\bR\x06single\"}\n" +
+	"\x06single\x18\x05 \x01(\bR\x06single\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"}\n" +
 	"\x04Side\x12\x16\n" +
 	"\x05table\x18\x01 \x01(\tH\x00R\x05table\x12\x16\n" +
 	"\x05stage\x18\x02 \x01(\tH\x00R\x05stage\x12\x10\n" +
@@ -4107,13 +4136,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x0f\n" +
 	"\rTablesRequest\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xb2\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xcc\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +
 	"\x05sites\x18\x03 \x03(\v2\x13.braid.v1.TableSiteR\x05sites\x12%\n" +
 	"\x0edeclared_sites\x18\x04 \x03(\tR\rdeclaredSites\x12\x17\n" +
-	"\aseal_by\x18\x05 \x03(\tR\x06sealBy\"\x81\x01\n" +
+	"\aseal_by\x18\x05 \x03(\tR\x06sealBy\x12\x18\n" +
+	"\aversion\x18\x06 \x01(\x03R\aversion\"\x81\x01\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -4129,11 +4159,12 @@ const file_braid_proto_rawDesc = "" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartition\"h\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\"\x82\x01\n" +
 	"\vDropRequest\x12\x18\n" +
 	"\x06output\x18\x01 \x01(\tH\x00R\x06output\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\tH\x00R\x05table\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartitionB\t\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x03R\aversionB\t\n" +
 	"\asubject\"6\n" +
 	"\x06Source\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +

@@ -105,7 +105,7 @@ func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(
 func (c *Client) Discard(job *api.Job) {
 	ctx, cancel := context.WithTimeout(context.Background(), tidyLimit)
 	defer cancel()
-	_ = c.Drop(ctx, &api.DropRequest{Subject: &api.DropRequest_Output{Output: job.Id}})
+	_, _ = ask(ctx, c, api.BraidClient.Drop, &api.DropRequest{Subject: &api.DropRequest_Output{Output: job.Id}})
 }
 
 // Explain gives the stages of a query or a job, and where a job's groups went.

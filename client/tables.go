@@ -5,7 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"io"
+	"slices"
+	"strings"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"braid/api"
 )
@@ -28,8 +32,25 @@ func (c *Client) Seal(ctx context.Context, table, partition string) error {
 	return err
 }
 
-// Drop removes an output, a table or a table's partition.
+// Drop removes an output, a table or a table's partition. It first finds what the
+// request means now, so that a repeat of it removes nothing newer.
 func (c *Client) Drop(ctx context.Context, req *api.DropRequest) error {
+	req = proto.CloneOf(req)
+	if req.GetTable() == "" {
+		out, err := c.Output(ctx, req.GetOutput())
+		if err != nil {
+			return err
+		}
+		req.Subject = &api.DropRequest_Output{Output: out.Job.Id}
+	} else if req.Version == 0 {
+		tables, err := c.Tables(ctx)
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, req.GetTable()) }); i >= 0 {
+			req.Version = tables[i].Version
+		}
+	}
 	_, err := ask(ctx, c, api.BraidClient.Drop, req)
 	return err
 }

@@ -72,6 +72,9 @@ func explainPlan(plan *api.Explanation) string {
 		if add("reduce", stage.Reduce); stage.Single {
 			add("groups", "one: all of these rows go to one reducer")
 		}
+		if stage.Bytes > 0 {
+			add("pieces", "about "+size(stage.Bytes)+" at all sites together, by a guess")
+		}
 		text.WriteString(align(rows))
 	}
 	if len(plan.Columns) > 0 {

@@ -138,3 +138,12 @@ func BenchmarkLoad(b *testing.B) {
 	seconds(b, "s/again", func() { c.Do("a", "load", "tiny", tiny) })
 	seconds(b, "s/10M-rows", func() { b.Log(c.Do("a", "load", "huge", huge)) })
 }
+
+func BenchmarkRead(b *testing.B) {
+	c := labtest.Start(b, labtest.Sites(2, 2))
+	c.Load("a", "t", "SELECT range AS id, md5(range::TEXT) AS text, range / 7 AS kg FROM range(2000000)")
+	seconds(b, "s/job", func() { c.Do("a", "submit", "--wait", "--name", "rows", "FROM t") })
+	seconds(b, "s/get", func() { c.Do("b", "get", "rows", filepath.Join(b.TempDir(), "rows")) })
+	seconds(b, "s/get-csv", func() { c.Do("b", "get", "rows", filepath.Join(b.TempDir(), "rows.csv")) })
+	seconds(b, "s/job+psql", func() { c.Do("b", "env", "--", "psql", "-XAt", "-o", os.DevNull, "-c", "FROM t") })
+}

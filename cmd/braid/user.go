@@ -16,6 +16,7 @@ func init() { verbs = append(verbs, userVerb) }
 
 func userVerb() *cobra.Command {
 	cmd := &cobra.Command{Use: "user", Short: "Add, list and revoke users", Args: cobra.NoArgs}
+	cmd.RunE = func(*cobra.Command, []string) error { return usageError("say what to do: add, list or revoke") }
 	cmd.AddCommand(userAddVerb(), userListVerb(), userRevokeVerb())
 	return cmd
 }

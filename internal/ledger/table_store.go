@@ -200,21 +200,30 @@ func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
 // DropPartitions removes the partitions that have every column=value of the
 // selector, with their seals, at all sites. An empty selector removes the whole
 // table. Jobs that have pinned the rows keep them until they end.
-func (l *Ledger) DropPartitions(ctx context.Context, table, selector string) (dropped Partition, err error) {
-	var upTo int64 // a repeat must not drop what was loaded after the first try
+func (l *Ledger) DropPartitions(ctx context.Context, table, selector string) (Partition, error) {
+	return l.DropAsOf(ctx, table, selector, 0)
+}
+
+// DropAsOf is DropPartitions for what a version of the table had, so that a
+// repeat cannot drop what was loaded after the first try. Zero is the latest.
+func (l *Ledger) DropAsOf(ctx context.Context, table, selector string, version int64) (dropped Partition, err error) {
+	var upTo int64
 	err = l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table))
 		if err != nil {
 			return err
 		}
 		if !t.unsure {
-			upTo = h.Version
+			upTo = cmp.Or(version, h.Version)
+		}
+		if h.Version < upTo { // this voter is behind, or the caller is wrong
+			return fmt.Errorf("version %d of table %s: %w", upTo, table, ErrNotFound)
 		}
 		now := t.drop(h, selector, upTo)
 		switch {
 		case len(t.writes) > 0:
 			dropped = now
-		case !t.unsure:
+		case !t.unsure && upTo == h.Version:
 			return fmt.Errorf("table %s, partition %q: %w", table, selector, ErrNotFound)
 		}
 		return nil

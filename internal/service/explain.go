@@ -39,7 +39,7 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 }
 
 func stageOf(stage piece.Stage) *api.Stage {
-	return &api.Stage{Id: stage.ID.String(), Title: stage.Title, Reduce: stage.Reduce, Single: stage.Single, Sides: each(stage.Sides, sideOf)}
+	return &api.Stage{Id: stage.ID.String(), Title: stage.Title, Reduce: stage.Reduce, Single: stage.Single, Bytes: stage.Bytes, Sides: each(stage.Sides, sideOf)}
 }
 
 func sideOf(side piece.Side) *api.Side {

@@ -184,3 +184,17 @@ func TestANodeRefusesLoadsThatCouldHarmATable(t *testing.T) {
 	_, err = b.CommitLoad(ctx, &api.CommitLoadRequest{Load: begun.Load})
 	wantCode(t, "another site's load", err, connect.CodeInvalidArgument)
 }
+
+func TestALateCopyOfADropSparesWhatWasLoadedSince(t *testing.T) {
+	c := start(t, "a/0")
+	dir := days(t, 2)
+	must(c.load("a", "scans", dir))
+	drop := &api.DropRequest{Subject: &api.DropRequest_Table{Table: "scans"}, Partition: "day=1", Version: must(c.admin("a").Tables(c.ctx))[0].Version}
+	must(0, c.admin("a").Drop(c.ctx, drop))
+	if again := must(c.load("a", "scans", dir)); again.Files != 1 {
+		t.Fatalf("after the drop, loading again gave %+v", again)
+	}
+	if must(0, c.admin("a").Drop(c.ctx, drop)); c.rows("scans") != 2 {
+		t.Errorf("the table has %d rows", c.rows("scans"))
+	}
+}

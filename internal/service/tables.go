@@ -22,7 +22,7 @@ func (s *Service) Tables(ctx context.Context, _ *api.TablesRequest) (*api.Tables
 }
 
 func tableOf(t ledger.Table) *api.Table {
-	table := &api.Table{Name: t.Name, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy}
+	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy}
 	at := func(site piece.Site) *api.TableSite {
 		i, found := slices.BinarySearchFunc(table.Sites, string(site), func(s *api.TableSite, name string) int { return cmp.Compare(s.Site, name) })
 		if !found {
@@ -100,14 +100,18 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 	}
 	err := cmp.Or(auth.From(ctx).Need(auth.Administer), checkPartition(req.Partition))
 	if err == nil {
-		_, err = s.Ledger.DropPartitions(ctx, req.GetTable(), req.Partition)
+		_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), req.Partition, req.Version)
 	}
 	auth.Audit(ctx, "drop input", err, "table", req.GetTable(), "partition", req.Partition)
 	return new(api.Done), err
 }
 
 func (s *Service) dropOutput(ctx context.Context, ref string) error {
-	j, err := s.findOutput(ctx, ref)
+	find := s.findOutput
+	if isJobID(ref) {
+		find = s.findNear // the write checks the rest
+	}
+	j, err := find(ctx, ref)
 	if err != nil {
 		return err
 	}
