@@ -90,8 +90,14 @@ func (l *Lead) dispatch() {
 	}
 	for _, a := range l.attempts {
 		l.startSends(a)
-		free = l.offer(a, free, l.localNode)
-		free = l.offer(a, free, l.anyNode)
+	}
+	for _, t := range l.turns() {
+		if t.stepsOnly {
+			free = l.offer(t.attempt, free, l.stepNode)
+			continue
+		}
+		free = l.offer(t.attempt, free, l.localNode)
+		free = l.offer(t.attempt, free, l.anyNode)
 	}
 	for _, a := range l.attempts {
 		free = l.offer(a, free, l.rival)
@@ -157,6 +163,14 @@ func (l *Lead) anyNode(w work, t *tries, free []*node) *node {
 		return l.idlest(free, nil)
 	}
 	return l.idlest(free, t.failedOn)
+}
+
+// stepNode is anyNode for the tasks of groups that are under way.
+func (l *Lead) stepNode(w work, t *tries, free []*node) *node {
+	if w.key.op > Combine || w.key.cover != 0 {
+		return l.anyNode(w, t, free)
+	}
+	return nil
 }
 
 // rival picks a node to race a task that has taken far longer than its fellows.
