@@ -6,3 +6,4 @@
 - [What a job costs the ledger](ledger-writes.md): read locally and swap, so submit and publish are one round each; lists live in the ledger; compress connections, not records
 - [Voters with old disks](old-disks.md): a count that rises while a voter runs, remembered by the others, tells an old disk before etcd starts
 - [Keeping outputs](keeping.md): holders push repairs and a manifest only grows; timers only propose, and a ledger write decides
+- [Shared uplinks](shared-uplinks.md): each link's rate is its present share; inferring the uplink would have helped one seed in twelve

@@ -16,6 +16,9 @@ const (
 	idlePing = time.Second
 	// A session ends when a ping has gone unanswered for this long, and two round trips.
 	silence = 1500 * time.Millisecond
+	// Or when pings are answered but no batch is applied for this long: one lane
+	// has died alone, or the gateway's disk hangs.
+	stuckAfter = 8 * time.Second
 	// A link is down when it has had no session for four round trips and this
 	// long. If the mesh still gets through, the fault may be one gateway's.
 	downAfter     = time.Second
@@ -24,6 +27,7 @@ const (
 
 var (
 	errSilent = errors.New("the gateway fell silent")
+	errStuck  = errors.New("the gateway stopped taking batches")
 	errMoving = errors.New("the gateway could not store a file")
 )
 
@@ -44,6 +48,8 @@ type link struct {
 	logged   stamp
 	pinged   stamp
 	awaiting stamp // since when a reply is due; 0 if none is
+	applied  int64 // of this session's bytes
+	movedAt  stamp // when that last rose, or was all of them
 
 	mu      sync.Mutex
 	shown   LinkStats
@@ -106,6 +112,7 @@ func (l *link) begin(s *session) {
 		slog.Info("link is up again", "to", l.dialer.to)
 	}
 	l.session, l.down, l.awaiting, l.pinged = s, false, 0, -idlePing
+	l.applied, l.movedAt = 0, l.now()
 	l.pacer.restart(l.now(), s.handshake/2)
 	l.wg.Go(func() {
 		err := s.run(func(r reply) { l.do(func() { l.hear(s, r) }) }, func() { l.do(func() {}) })
@@ -121,7 +128,7 @@ func (l *link) lose(s *session, why error) {
 	s.close()
 	l.session, l.lostAt = nil, l.now()
 	l.queue.restart()
-	if errors.Is(why, errMoving) {
+	if errors.Is(why, errMoving) || errors.Is(why, errStuck) {
 		l.connect("", s.gateway)
 	} else {
 		l.connect(s.gateway, "") // it has the beginnings of our files
@@ -134,6 +141,9 @@ func (l *link) hear(s *session, r reply) {
 	}
 	l.awaiting = 0
 	if r.Report != nil {
+		if applied := r.Report.Received - r.Report.Waiting; applied > l.applied || applied == l.pacer.path.sent.bytes {
+			l.applied, l.movedAt = applied, l.now()
+		}
 		// Or the flow would seem to stop at each lost packet, and then to leap.
 		r.Report.Received += s.stranded()
 		l.pacer.hear(l.now(), *r.Report)
@@ -154,6 +164,9 @@ func (l *link) step() time.Duration {
 	rtt := l.pacer.roundTrip()
 	if l.session != nil && l.awaiting > 0 && now-l.awaiting > silence+2*rtt {
 		l.lose(l.session, errSilent)
+	}
+	if l.session != nil && now-l.movedAt > stuckAfter+4*rtt {
+		l.lose(l.session, errStuck)
 	}
 	if l.session == nil {
 		without := now - l.lostAt - 4*rtt

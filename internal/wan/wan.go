@@ -9,7 +9,8 @@
 // milliseconds, and nothing waits for an answer unless it asked a question.
 //
 // The pacer decides when a batch may go, from the one-way delay of pings on the
-// control connection. It also learns the link's rate. It and Uplink are pure.
+// control connection. It also learns the link's rate, which under a shared uplink
+// is the link's present share of it.
 package wan
 
 import (

@@ -211,6 +211,25 @@ func TestAPausedGatewayIsReplaced(t *testing.T) {
 	must(t, second.store.Verify(p.Hash))
 }
 
+func TestAGatewayThatAnswersButHangsIsReplaced(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "b/0", "b/1")
+	from := newEnd(t, c.Mesh("a/0"))
+	hung, err := store.Open(t.TempDir())
+	must(t, err)
+	t.Cleanup(New(c.Mesh("b/0"), hung, func(Parcel) { <-t.Context().Done() }).Close)
+	from.Open("b")
+	meshtest.Eventually(t, "the link is open", func() bool { return from.Stats()["b"].RTT > 0 })
+	newEnd(t, c.Mesh("b/1"))
+	var results []<-chan error
+	for range maxSettling + 3*maxRecords {
+		results = append(results, from.start(t.Context(), from.parcel(100)))
+	}
+	for _, result := range results {
+		must(t, <-result)
+	}
+}
+
 func TestAFileThatIsNotWhatItClaimsIsNeverHeld(t *testing.T) {
 	_, from, to := pair(t)
 	p := from.parcel(1000)
