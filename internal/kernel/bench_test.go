@@ -68,7 +68,9 @@ func newBench(t testing.TB) *rig {
 func (r *rig) childTime() (total float64) {
 	for _, c := range r.pool.idle {
 		for _, thread := range matches(fmt.Sprintf("/proc/%d/task/*/schedstat", c.cmd.Process.Pid)) {
-			total += float64(number(strings.Fields(string(r.read(thread)))[0])) / 1e6
+			text, _ := os.ReadFile(thread) // it may have just ended
+			nanoseconds, _, _ := strings.Cut(string(text), " ")
+			total += float64(number(nanoseconds)) / 1e6
 		}
 	}
 	return total

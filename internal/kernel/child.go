@@ -51,7 +51,7 @@ func makeChildDir(parent string) (string, error) {
 }
 
 func (c *child) start(memory int64) error {
-	program, err := os.Executable()
+	program, err := thisProgram()
 	if err != nil {
 		return err
 	}
@@ -69,11 +69,22 @@ func (c *child) start(memory int64) error {
 	c.pipes[1], c.replies = replies, gob.NewDecoder(replies)
 
 	c.cmd = exec.CommandContext(c.life, program)
-	// None of the node's environment, which may hold secrets.
-	c.cmd.Env = []string{fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=1"}
+	c.cmd.Args = []string{"braid-kernel"}
+	// None of the node's environment, which may hold secrets. With one processor,
+	// Go would hand it to another thread at every call of DuckDB.
+	c.cmd.Env = []string{fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=2"}
 	c.cmd.ExtraFiles = []*os.File{theirRequests, theirReplies}
 	c.cmd.Stderr = &c.stderr
 	return c.cmd.Start()
+}
+
+// thisProgram stays the running one when an upgrade replaces its file.
+func thisProgram() (string, error) {
+	const running = "/proc/self/exe"
+	if _, err := os.Stat(running); err == nil {
+		return running, nil
+	}
+	return os.Executable()
 }
 
 // reap waits for the process to end, and cleans up.

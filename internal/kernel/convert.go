@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,8 +20,6 @@ const (
 	splitRowGroups = 8
 	splitOptions   = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}'"
 	maxSplitBytes  = 128 << 20
-	// maxStatLength keeps long strings out of the ledger.
-	maxStatLength = 48
 )
 
 // A Conversion turns some sources of one partition into splits.
@@ -64,20 +61,47 @@ func (c clerk) convert(v *Conversion) (splits []Converted, err error) {
 	if len(columns) == 0 {
 		columns = v.Columns
 	}
-	for i, b := range all {
-		dir := filepath.Join(v.Dir, strconv.Itoa(i))
-		if err := c.writeSplits(b, columns, fixed, dir); err != nil {
-			return nil, blame(b.paths, err, func(path string) error {
-				return c.writeSplits(batch{b.reader, []string{path}}, columns, fixed, dir)
-			})
-		}
-		written, err := c.measureAll(dir, columns)
-		if err != nil {
+	var handfuls []batch
+	for _, b := range all {
+		handfuls = append(handfuls, c.handfuls(b)...)
+	}
+	rows, dir := handfuls[0], filepath.Join(v.Dir, "splits")
+	if len(handfuls) > 1 {
+		if rows, err = c.gather(handfuls, columns, fixed); err != nil {
 			return nil, err
 		}
-		splits = append(splits, written...)
 	}
-	return splits, nil
+	if err := c.writeOrBlame(rows, columns, fixed, dir); err != nil {
+		return nil, err
+	}
+	return c.measureAll(dir, columns)
+}
+
+// gather converts each handful by itself, and gives the results as one batch.
+func (c clerk) gather(handfuls []batch, columns []piece.Column, fixed map[string]string) (batch, error) {
+	all := batch{reader: parquetReader}
+	if err := os.MkdirAll(c.dir, 0o700); err != nil {
+		return all, err
+	}
+	for i, b := range handfuls {
+		dir := filepath.Join(c.dir, strconv.Itoa(i))
+		if err := c.writeOrBlame(b, columns, fixed, dir); err != nil {
+			return all, err
+		}
+		paths, err := splitsIn(dir)
+		if err != nil {
+			return all, err
+		}
+		all.paths = append(all.paths, paths...)
+	}
+	return all, nil
+}
+
+func (c clerk) writeOrBlame(b batch, columns []piece.Column, fixed map[string]string, dir string) error {
+	if err := c.writeSplits(b, columns, fixed, dir); err != nil {
+		return blame(b.paths, err, func(path string) error { return c.writeSplits(batch{b.reader, []string{path}}, columns, fixed, dir) })
+	}
+	return nil
 }
 
 // partitionValues gives SQL for each of the partition's columns, by its name in lower case.
@@ -120,7 +144,7 @@ func (c clerk) writeSplits(b batch, columns []piece.Column, fixed map[string]str
 			if err := os.RemoveAll(dir); err != nil {
 				return err
 			}
-			return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), duck.Quote(dir), splitOptions, limit))
+			return c.db.Exec(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), duck.Quote(dir), splitOptions, limit))
 		}
 		// DuckDB takes one limit at a time, and few rows are so wide as to need the second.
 		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", splitRowGroups)); err != nil || largestFile(dir) <= maxSplitBytes {
@@ -146,12 +170,17 @@ func (c clerk) read(b batch, columns []piece.Column) (query string, present []pi
 	if b.reader == parquetReader && len(columns) > 0 {
 		return readParquet(literally(b.paths), columns), columns, nil
 	}
-	if present, err = describe(c.db, b.query("")); err != nil {
+	if present, err = c.describe(b.query("")); err != nil {
 		return "", nil, err
 	}
 	var differing []piece.Column
 	for i, column := range present {
-		if j := find(columns, column.Name); j >= 0 && column.Type != columns[j].Type && column.Type != unknownType {
+		j := find(columns, column.Name)
+		if j < 0 || column.Type == columns[j].Type || column.Type == unknownType {
+			continue
+		}
+		// Given types, the JSON reader stops detecting how dates are written. A cast loses only text.
+		if b.reader == csvReader || strings.Contains(columns[j].Type, "VARCHAR") || strings.Contains(columns[j].Type, "JSON") {
 			present[i].Type = columns[j].Type
 			differing = append(differing, present[i])
 		}
@@ -166,66 +195,11 @@ func (c clerk) read(b batch, columns []piece.Column) (query string, present []pi
 	return b.query(", auto_detect = true, columns = {" + join(present, spell) + "}"), present, nil
 }
 
-func (c clerk) measureAll(dir string, columns []piece.Column) (splits []Converted, err error) {
-	for i := 0; ; i++ {
-		path := filepath.Join(dir, fmt.Sprint(i, ".parquet"))
-		if _, err := os.Stat(path); os.IsNotExist(err) {
-			return splits, nil
-		}
-		split, err := c.measure(path, columns)
-		if err != nil {
-			return nil, err
-		}
-		if split.Rows > 0 {
-			splits = append(splits, split)
-		}
+// splitsIn lists what writeSplits wrote, in the order of the rows.
+func splitsIn(dir string) (paths []string, err error) {
+	entries, err := os.ReadDir(dir)
+	for i := range entries {
+		paths = append(paths, filepath.Join(dir, fmt.Sprint(i, ".parquet")))
 	}
-}
-
-// extremes is SQL for text that bounds a column, or empty if its type has none.
-func extremes(column piece.Column) string {
-	name := duck.Name(column.Name)
-	switch t := column.Type; {
-	case t == "VARCHAR":
-		return fmt.Sprintf("left(min(%s), %d), if(length(max(%[1]s)) > %[2]d, left(max(%[1]s), %[2]d) || chr(1114111), max(%[1]s))", name, maxStatLength)
-	case t == "FLOAT": // its text must still bound it if the column widens
-		return fmt.Sprintf("min(%s)::DOUBLE, max(%[1]s)::DOUBLE", name)
-	case ordered.MatchString(t):
-		return fmt.Sprintf("min(%s), max(%[1]s)", name)
-	}
-	return ""
-}
-
-var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
-
-func (c clerk) measure(path string, columns []piece.Column) (Converted, error) {
-	paths := literally([]string{path})
-	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
-	query, from := "SELECT count(*)", "FROM read_parquet("+duck.List(paths)+")"
-	for _, column := range columns {
-		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s)", extremes(column), duck.Name(column.Name))
-		from = readParquet(paths, columns)
-	}
-	rows, err := c.db.Texts(query + " " + from)
-	if err != nil {
-		return Converted{}, err
-	}
-	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + duck.List(paths) + ") GROUP BY 1")
-	split := Converted{Path: path, Rows: number(rows[0][0])}
-	for i, column := range columns {
-		row := rows[0][1+4*i:]
-		values := number(row[2])
-		stats := piece.Stats{Column: column.Name, Min: row[0], Max: row[1], Nulls: split.Rows - values, Distinct: min(number(row[3]), values)}
-		if j := slices.IndexFunc(sizes, func(size []string) bool { return size[0] == column.Name }); j >= 0 {
-			stats.Bytes = number(sizes[j][1])
-		}
-		split.Stats = append(split.Stats, stats)
-	}
-	return split, err
-}
-
-// number reads a count that DuckDB wrote.
-func number(text string) int64 {
-	n, _ := strconv.ParseInt(text, 10, 64)
-	return n
+	return paths, err
 }

@@ -65,6 +65,8 @@ func classify(err error) *Error {
 		class = classifyMessage(string(message))
 	case errors.Is(err, lane.ErrCorrupt):
 		class = Input
+	case errors.Is(err, lane.ErrTooWide):
+		class = Memory
 	default:
 		class = Disk
 	}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -19,97 +18,27 @@ import (
 // unknownType is the type of a column that has held no value.
 const unknownType = `"NULL"`
 
-// A Source is a user's file of Parquet, CSV or JSON lines, told by its name.
-type Source struct {
-	Path      string
-	Partition string // such as "day=2027-01-04/region=eu", or empty
-}
-
-type reader string
-
-const (
-	parquetReader reader = "read_parquet"
-	csvReader     reader = "read_csv"
-	jsonReader    reader = "read_json"
-)
-
-func readerOf(path string) reader {
-	switch filepath.Ext(strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(path), ".gz"), ".zst")) {
-	case ".parquet":
-		return parquetReader
-	case ".csv", ".tsv":
-		return csvReader
-	case ".jsonl", ".ndjson", ".json":
-		return jsonReader
-	}
-	return ""
-}
-
-// Loadable reports whether a file's name is that of a Source.
-func Loadable(path string) bool { return readerOf(path) != "" }
-
-// A batch is files of one format.
-type batch struct {
-	reader reader
-	paths  []string
-}
-
-// batches divides sources by format, in order of first appearance. It leaves
-// out empty text files, in which DuckDB would see a column.
-func batches(sources []Source) (all []batch, err error) {
-	for _, source := range sources {
-		info, err := os.Stat(source.Path)
-		r := readerOf(source.Path)
-		switch {
-		case err != nil:
-			return nil, errorf(Input, "%v", err)
-		case r == "":
-			return nil, errorf(Input, "%s: unknown format; name it .parquet, .csv or .jsonl (the last two also with .gz or .zst)", source.Path)
-		case info.Size() == 0 && r != parquetReader:
-			continue
-		}
-		i := slices.IndexFunc(all, func(b batch) bool { return b.reader == r })
-		if i < 0 {
-			i, all = len(all), append(all, batch{reader: r})
-		}
-		all[i].paths = append(all[i].paths, source.Path)
-	}
-	return all, nil
-}
-
-var globbing = regexp.MustCompile(`[*?\[]`)
-
-// literally keeps DuckDB from taking paths for patterns or URLs.
-func literally(paths []string) []string {
-	plain := make([]string, len(paths))
-	for i, path := range paths {
-		if absolute, err := filepath.Abs(path); err == nil {
-			path = absolute
-		}
-		plain[i] = globbing.ReplaceAllString(path, "[$0]")
-	}
-	return plain
-}
-
-func (b batch) query(options string) string {
-	if b.reader == csvReader {
-		options += ", header = true"
-	}
-	return fmt.Sprintf("FROM %s(%s, union_by_name = true, hive_partitioning = false%s)", b.reader, duck.List(literally(b.paths)), options)
-}
-
 // Infer gives the columns that DuckDB would, reading the sources together by
 // name, with their partitions' columns. One that holds no value has the type
 // "NULL", so that it clashes with nothing. Errors name the file and the remedy.
 func (p *Pool) Infer(ctx context.Context, sources []Source) ([]piece.Column, error) {
-	lots := slices.Collect(slices.Chunk(sources, FilesAtOnce))
-	all := inference{Sources: sources, Found: make([][][]piece.Column, len(lots))}
+	// JSON is quick to sniff, and its files must be seen together: see witness.
+	isJSON := func(s Source) bool { return readerOf(s.Path) == jsonReader }
+	lots := slices.Collect(slices.Chunk(slices.DeleteFunc(slices.Clone(sources), isJSON), FilesAtOnce))
+	if json := slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return !isJSON(s) }); len(json) > 0 {
+		at := len(lots)
+		if isJSON(sources[0]) { // the first file's columns come first
+			at = 0
+		}
+		lots = slices.Insert(lots, at, json)
+	}
+	all := inference{Sources: sources, Found: make([][]piece.Column, len(lots))}
 	group, each := errgroup.WithContext(ctx)
 	for i, lot := range lots {
 		group.Go(func() error {
 			rep, err := p.ask(each, request{Sniff: lot}, nil)
 			if err == nil {
-				all.Found[i] = rep.Sniffed
+				all.Found[i] = rep.Columns
 			}
 			return err
 		})
@@ -128,10 +57,10 @@ func (p *Pool) Infer(ctx context.Context, sources []Source) ([]piece.Column, err
 // each one's form by itself.
 const FilesAtOnce = 200
 
-// An inference has the columns that were found, by lot of sources and by format.
+// An inference has the columns that were found, in each lot of sources.
 type inference struct {
 	Sources []Source
-	Found   [][][]piece.Column
+	Found   [][]piece.Column
 }
 
 // A clerk works on the user's own files. It runs no SQL of a job's, so its
@@ -139,6 +68,20 @@ type inference struct {
 type clerk struct {
 	db  *duck.DB
 	dir string
+	// atOnce is how many text files DuckDB may open together. It keeps 32 MiB for
+	// each that it has sniffed, however small.
+	atOnce int
+}
+
+// handfuls cuts a batch into those that DuckDB can read together.
+func (c clerk) handfuls(b batch) (all []batch) {
+	if b.reader == parquetReader {
+		return []batch{b}
+	}
+	for paths := range slices.Chunk(b.paths, c.atOnce) {
+		all = append(all, batch{b.reader, paths})
+	}
+	return all
 }
 
 func (w *worker) withClerk(use func(clerk) error) (err error) {
@@ -147,53 +90,106 @@ func (w *worker) withClerk(use func(clerk) error) (err error) {
 			return errorf(Crash, "%v", err)
 		}
 	}
-	c := clerk{w.unlocked, filepath.Join(w.dir, "clerk")}
+	c := clerk{w.unlocked, filepath.Join(w.dir, "clerk"), int(min(max(duckMemory(w.memory)/(96<<20), 1), 16))}
 	defer os.RemoveAll(c.dir)
 	return use(c)
 }
 
-// sniff gives the columns of the sources of each format.
-func (c clerk) sniff(sources []Source) (found [][]piece.Column, err error) {
+func (c clerk) describe(query string) (columns []piece.Column, err error) {
+	rows, err := c.db.Script("DESCRIBE " + query)
+	for _, row := range rows {
+		columns = append(columns, piece.Column{Name: row[0], Type: row[1]})
+	}
+	return columns, err
+}
+
+func (c clerk) sniff(sources []Source) ([]piece.Column, error) {
 	all, err := batches(sources)
 	if err != nil {
 		return nil, err
 	}
+	var columns []piece.Column
 	for _, b := range all {
-		columns, err := c.inferBatch(b)
-		if err != nil {
-			return nil, blame(b.paths, err, func(path string) error {
-				_, err := c.inferBatch(batch{b.reader, []string{path}})
-				return err
-			})
+		var witnesses []string
+		var shown []piece.Column
+		for _, some := range c.handfuls(b) {
+			if b.reader != jsonReader || len(witnesses) > c.atOnce {
+				if columns, err = c.unite(columns, shown); err != nil {
+					return nil, err
+				}
+				witnesses, shown = nil, nil
+			}
+			if witnesses, shown, err = c.witness(witnesses, shown, some); err != nil {
+				return nil, blame(some.paths, err, func(path string) error {
+					_, err := c.inferBatch(batch{b.reader, []string{path}})
+					return err
+				})
+			}
 		}
-		found = append(found, columns)
+		if columns, err = c.unite(columns, shown); err != nil {
+			return nil, err
+		}
 	}
-	return found, nil
+	return columns, nil
 }
 
-func (c clerk) infer(all *inference) ([]piece.Column, error) {
-	var queries []string
-	for _, columns := range slices.Concat(all.Found...) {
-		if query := "(" + noRows(columns) + ")"; !slices.Contains(queries, query) {
-			queries = append(queries, query)
+func (c clerk) infer(all *inference) (columns []piece.Column, err error) {
+	for _, found := range all.Found {
+		if columns, err = c.unite(columns, found); err != nil {
+			return nil, err
 		}
 	}
-	if len(queries) == 0 {
+	if columns == nil {
 		return nil, nil
-	}
-	columns, err := describe(c.db, strings.Join(queries, " UNION ALL BY NAME "))
-	if err != nil {
-		return nil, err
 	}
 	return c.addPartitions(columns, all.Sources)
 }
 
-func (c clerk) inferBatch(b batch) ([]piece.Column, error) {
-	columns, err := describe(c.db, b.query(""))
-	if err != nil || b.reader != csvReader {
-		return columns, err
+func (c clerk) unite(a, b []piece.Column) ([]piece.Column, error) {
+	switch {
+	case a == nil:
+		return b, nil
+	case b == nil, slices.Equal(a, b):
+		return a, nil
 	}
-	// DuckDB calls an empty CSV column text. Most text shows in the first rows.
+	return c.describe("(" + noRows(a) + ") UNION ALL BY NAME (" + noRows(b) + ")")
+}
+
+// witness gives the columns of some more files together with the witnesses,
+// which have shown the columns so far. JSON's types unite by rules that only its
+// reader knows, so the few files that changed them are read again with the rest.
+func (c clerk) witness(witnesses []string, shown []piece.Column, more batch) ([]string, []piece.Column, error) {
+	all, err := c.inferBatch(batch{more.reader, slices.Concat(witnesses, more.paths)})
+	for _, path := range more.paths {
+		if err != nil || more.reader != jsonReader || slices.Equal(shown, all) {
+			break
+		}
+		var with []piece.Column
+		if with, err = c.inferBatch(batch{jsonReader, append(slices.Clip(witnesses), path)}); !slices.Equal(with, shown) {
+			witnesses, shown = append(witnesses, path), with
+		}
+	}
+	return witnesses, all, err
+}
+
+func (c clerk) inferBatch(b batch) ([]piece.Column, error) {
+	columns, err := c.describe(b.query(""))
+	switch {
+	case err != nil:
+		return nil, err
+	case b.reader == csvReader:
+		return c.markEmpty(b, columns)
+	case b.reader == jsonReader && len(columns) == 1 && columns[0].Name == "json": // as DuckDB describes a file without lines
+		if rows, err := c.db.Script(b.query("") + " LIMIT 1"); len(rows) == 0 {
+			return nil, err
+		}
+	}
+	return columns, nil
+}
+
+// markEmpty finds the CSV columns that DuckDB calls text for want of any value.
+// Real text mostly shows in the first rows.
+func (c clerk) markEmpty(b batch, columns []piece.Column) ([]piece.Column, error) {
 	var empty []int
 	for i, column := range columns {
 		if column.Type == "VARCHAR" {
@@ -204,7 +200,7 @@ func (c clerk) inferBatch(b batch) ([]piece.Column, error) {
 		if len(empty) == 0 {
 			break
 		}
-		seen, err := c.db.Texts("SELECT DISTINCT lower(name) FROM (UNPIVOT (SELECT nullif(count(COLUMNS(*)), 0) FROM (" + rows + ")) ON COLUMNS(*))")
+		seen, err := c.db.Script("SELECT DISTINCT lower(name) FROM (UNPIVOT (SELECT nullif(count(COLUMNS(*)), 0) FROM (" + rows + ")) ON COLUMNS(*))")
 		if err != nil {
 			return nil, err
 		}
@@ -249,7 +245,7 @@ func (c clerk) addPartitions(columns []piece.Column, sources []Source) ([]piece.
 	if err != nil {
 		return nil, err
 	}
-	added, err := describe(c.db, query)
+	added, err := c.describe(query)
 	if err != nil {
 		return nil, errorf(Input, "%s; give every file's folders the same columns", strings.ReplaceAll(firstLine(err), c.dir+"/", ""))
 	}
@@ -270,27 +266,4 @@ func find(columns []piece.Column, name string) int {
 func firstLine(err error) string {
 	line, _, _ := strings.Cut(err.Error(), "\n")
 	return line
-}
-
-// advice is where DuckDB's messages turn to options that braid does not have.
-var advice = regexp.MustCompile(`(?s)\s*(\n\s*\n|\nPossible|\nTry |\. Try |\nThe search space).*`)
-
-// blame finds the file that made a batch fail, by trying each alone.
-func blame(paths []string, err error, try func(path string) error) error {
-	if class := classify(err).Class; class != Query && class != Input {
-		return err
-	}
-	culprit := paths[0]
-	if len(paths) > 1 {
-		culprit = fmt.Sprintf("%s and %d more files", paths[0], len(paths)-1)
-		for _, path := range paths {
-			if alone := try(path); alone != nil {
-				culprit, err = path, alone
-				break
-			}
-		}
-	}
-	what := strings.Join(strings.Fields(strings.ReplaceAll(advice.ReplaceAllString(err.Error(), ""), "\n", "; ")), " ")
-	what = strings.Replace(what, " in line ", " near line ", 1) // DuckDB's count of JSON lines can be one too high
-	return errorf(Input, "%s: %s; correct the file or leave it out, and load again", culprit, strings.TrimRight(what, ".;"))
 }

@@ -69,6 +69,24 @@ func TestLoadEqualsDuckDBReadingByName(t *testing.T) {
 	}
 }
 
+func TestMoreFilesThanDuckDBCanOpenBecomeOneSplit(t *testing.T) {
+	r := newRig(t, Config{Memory: 400 << 20})
+	var sources []Source
+	for i := range 20 {
+		json, csv := fmt.Sprintf(`{"n": %d, "list": [], "mixed": 1}`, i), fmt.Sprintf("n,gap\n%d,\n", 20+i)
+		if i == 13 {
+			json, csv = `{"n": 13, "list": [1], "mixed": "x"}`, "n,gap\n33,0.5\n"
+		}
+		sources = append(sources, r.source(fmt.Sprint(i, ".jsonl"), json), r.source(fmt.Sprint(i, ".csv"), csv))
+	}
+	sources = append(sources, r.source("head.csv", "n\n"), r.source("head2.csv", "n\n"), r.source("none.json", "\n"))
+	columns, splits, err := r.load(sources)
+	check(t, err)
+	whole := fmt.Sprintf("FROM read_json('%s/*.jsonl', union_by_name = true) UNION ALL BY NAME FROM read_csv('%[1]s/[0-9]*.csv', union_by_name = true) ORDER BY n", r.dir)
+	equal(t, []any{columns, len(splits)}, []any{r.columns(whole), 1})
+	equal(t, r.rows("FROM '%s'", splits[0].Path), r.rows("%s", whole))
+}
+
 func TestLargeSourceIsCutInOrder(t *testing.T) {
 	r := newRig(t, Config{})
 	_, splits, err := r.load([]Source{r.source("big.parquet", "SELECT range AS i, nullif(repeat('z', 60 * (range % 2)), '') AS s, [1] AS l FROM range(1200000)")})

@@ -40,7 +40,6 @@ type reply struct {
 	Text    string
 	Result  Result
 	Columns []piece.Column
-	Sniffed [][]piece.Column
 }
 
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
@@ -116,7 +115,7 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
 	case req.Sniff != nil:
-		return w.withClerk(func(c clerk) error { rep.Sniffed, err = c.sniff(req.Sniff); return err })
+		return w.withClerk(func(c clerk) error { rep.Columns, err = c.sniff(req.Sniff); return err })
 	case req.Infer != nil:
 		return w.withClerk(func(c clerk) error { rep.Columns, err = c.infer(req.Infer); return err })
 	case req.Convert != nil:

@@ -81,12 +81,19 @@ func (db *DB) Close() {
 
 // Exec runs any number of statements.
 func (db *DB) Exec(script string) error {
+	_, err := db.Script(script)
+	return err
+}
+
+// Script is Exec, and gives the last statement's VARCHAR values. It binds once
+// where Texts binds twice, which counts when binding means sniffing files.
+func (db *DB) Script(script string) ([][]string, error) {
 	var result c.Result
 	defer c.DestroyResult(&result)
 	if c.Query(db.conn, script, &result) == c.StateError {
-		return Error(c.ResultError(&result))
+		return nil, Error(c.ResultError(&result))
 	}
-	return nil
+	return allTexts(&result), nil
 }
 
 // prepare binds one statement. It refuses a script of several.
@@ -113,7 +120,7 @@ func (db *DB) Texts(sql string, args ...string) (rows [][]string, err error) {
 		return nil, err
 	}
 	defer c.DestroyPrepare(&statement)
-	if c.PreparedStatementType(statement) == c.StatementTypeSelect && !allText(statement) {
+	if c.PreparedStatementType(statement) == c.StatementTypeSelect && !givesOnlyText(statement) {
 		c.DestroyPrepare(&statement)
 		sql = "SELECT COLUMNS(*)::VARCHAR FROM (" + strings.TrimRight(sql, "; \t\n") + "\n)"
 		if statement, err = db.prepare(sql, args); err != nil {
@@ -125,14 +132,18 @@ func (db *DB) Texts(sql string, args ...string) (rows [][]string, err error) {
 	if c.ExecutePrepared(statement, &result) == c.StateError {
 		return nil, Error(c.ResultError(&result))
 	}
-	for chunk := c.FetchChunk(result); chunk.Ptr != nil; chunk = c.FetchChunk(result) {
-		rows = append(rows, texts(&result, chunk)...)
-		c.DestroyDataChunk(&chunk)
-	}
-	return rows, nil
+	return allTexts(&result), nil
 }
 
-func allText(statement c.PreparedStatement) bool {
+func allTexts(result *c.Result) (rows [][]string) {
+	for chunk := c.FetchChunk(*result); chunk.Ptr != nil; chunk = c.FetchChunk(*result) {
+		rows = append(rows, texts(result, chunk)...)
+		c.DestroyDataChunk(&chunk)
+	}
+	return rows
+}
+
+func givesOnlyText(statement c.PreparedStatement) bool {
 	for i := range c.PreparedStatementColumnCount(statement) {
 		if c.PreparedStatementColumnType(statement, i) != c.TypeVarchar {
 			return false

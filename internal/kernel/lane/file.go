@@ -23,6 +23,9 @@ const (
 	flushBytes = 16 << 10
 )
 
+// ErrTooWide means that a block's values are too long for a file.
+var ErrTooWide = errors.New("a few thousand rows take more than 1 GiB; select shorter strings or lists")
+
 // A Coding trades time for size.
 type Coding byte
 
@@ -100,7 +103,9 @@ func (w *Writer) Write(tag int, b *Block, coding Coding) error {
 	room := scratch.Get().(*[]byte)
 	defer scratch.Put(room)
 	body := Encode((*room)[:0], b, coding)
-	*room = body
+	if *room = body; b.Size() > maxBytes || len(body) > maxBytes {
+		return ErrTooWide
+	}
 	w.Rows += int64(b.Rows)
 	w.pending = appendCount(appendCount(appendCount(append(w.pending, byte(coding)), tag), b.Rows), len(body))
 	if len(w.pending)+len(body) < flushBytes {

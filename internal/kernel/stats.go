@@ -1,0 +1,79 @@
+package kernel
+
+import (
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"braid/internal/kernel/duck"
+	"braid/internal/piece"
+)
+
+// maxStatLength keeps long strings out of the ledger.
+const maxStatLength = 48
+
+func (c clerk) measureAll(dir string, columns []piece.Column) (splits []Converted, err error) {
+	paths, err := splitsIn(dir)
+	if err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		split, err := c.measure(path, columns)
+		if err != nil {
+			return nil, err
+		}
+		if split.Rows > 0 {
+			splits = append(splits, split)
+		}
+	}
+	return splits, nil
+}
+
+// extremes is SQL for text that bounds a column, or empty if its type has none.
+func extremes(column piece.Column) string {
+	name := duck.Name(column.Name)
+	switch t := column.Type; {
+	case t == "VARCHAR":
+		return fmt.Sprintf("left(min(%s), %d), if(length(max(%[1]s)) > %[2]d, left(max(%[1]s), %[2]d) || chr(1114111), max(%[1]s))", name, maxStatLength)
+	case t == "FLOAT": // its text must still bound it if the column widens
+		return fmt.Sprintf("min(%s)::DOUBLE, max(%[1]s)::DOUBLE", name)
+	case ordered.MatchString(t):
+		return fmt.Sprintf("min(%s), max(%[1]s)", name)
+	}
+	return ""
+}
+
+var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
+
+func (c clerk) measure(path string, columns []piece.Column) (Converted, error) {
+	paths := literally([]string{path})
+	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
+	query, from := "SELECT count(*)", "FROM read_parquet("+duck.List(paths)+")"
+	for _, column := range columns {
+		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s)", extremes(column), duck.Name(column.Name))
+		from = readParquet(paths, columns)
+	}
+	rows, err := c.db.Texts(query + " " + from)
+	if err != nil {
+		return Converted{}, err
+	}
+	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + duck.List(paths) + ") GROUP BY 1")
+	split := Converted{Path: path, Rows: number(rows[0][0])}
+	for i, column := range columns {
+		row := rows[0][1+4*i:]
+		values := number(row[2])
+		stats := piece.Stats{Column: column.Name, Min: row[0], Max: row[1], Nulls: split.Rows - values, Distinct: min(number(row[3]), values)}
+		if j := slices.IndexFunc(sizes, func(size []string) bool { return size[0] == column.Name }); j >= 0 {
+			stats.Bytes = number(sizes[j][1])
+		}
+		split.Stats = append(split.Stats, stats)
+	}
+	return split, err
+}
+
+// number reads a count that DuckDB wrote.
+func number(text string) int64 {
+	n, _ := strconv.ParseInt(text, 10, 64)
+	return n
+}
