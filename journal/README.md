@@ -10,3 +10,6 @@
 - [The client](client.md): pings find a stalled node, every call is repeated, and those that destroy are aimed at what they meant
 - [Loading](loading.md): a file is known by its path and its bytes; tiny files cost a guess each, so they go in parallel lots
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
+- [Site leads](site-leads.md): heartbeats to a sticky lead, chosen inside the site; one question at a time, or overload feeds itself
+- [Paths](paths.md): leads watch the links and every node breaks its own stuck connections; TCP's timers killed slow readers
+- [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair

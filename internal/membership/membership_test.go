@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -32,6 +33,27 @@ func TestThreeSitesAreSetUpFromOneJoinLine(t *testing.T) {
 	o.load("b", "x,10\n")
 	o.checkSums("c", "x,11\ny,2\n")
 	o.refused("b", "invite", "lacks the role")
+}
+
+func TestANodeListensOnOnePort(t *testing.T) {
+	o := newOperator(t, 2)
+	o.init("a/1")
+	o.do("a", "sql", "SELECT 1")
+	var open []string
+	o.must(o.net.Within("a", func() error {
+		// A socket with no remote address takes traffic from anyone.
+		unconnected := regexp.MustCompile(`:([0-9A-F]{4}) 0+:0000 `)
+		for _, table := range []string{"tcp", "tcp6", "udp", "udp6"} {
+			text, _ := os.ReadFile("/proc/thread-self/net/" + table) // IPv6 may be off
+			for _, match := range unconnected.FindAllStringSubmatch(string(text), -1) {
+				open = append(open, table+" "+match[1])
+			}
+		}
+		return nil
+	}))
+	if want := fmt.Sprintf("[tcp %04X]", 7401); fmt.Sprint(open) != want {
+		t.Fatalf("the open ports are %v, want %s", open, want)
+	}
 }
 
 func TestATokenAdmitsOnlyWhatItSays(t *testing.T) {
@@ -77,6 +99,20 @@ func TestACertificateRenewsItself(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestANodeCanChangeItsAddress(t *testing.T) {
+	o := newOperator(t, 2)
+	o.join(o.init("a/1"), "b/1", false)
+	o.await("a", "nodes", "b/1 +up")
+	o.stops["b/1"]()
+	path := filepath.Join(o.dir, "b/1/node.yaml")
+	text, err := os.ReadFile(path)
+	o.must(err)
+	o.must(os.WriteFile(path, []byte(strings.Replace(string(text), ":7402", ":7500", 1)), 0o600))
+	o.start("b/1")
+	o.await("a", "nodes", `b/1 +up +\S+:7500`)
+	o.do("a", "sql", "SELECT 1")
 }
 
 func TestEveryNodeThatHeldTheDataCanBeReplaced(t *testing.T) {

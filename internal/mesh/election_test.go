@@ -166,3 +166,21 @@ func TestLeadsSettleAfterRandomFaults(t *testing.T) {
 	c.Heal()
 	c.Settle()
 }
+
+func TestTheLatestWordOnAnAddressSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, "a/0", "a/1")
+	placing := func(addr string) func(*mesh.Config) {
+		return func(config *mesh.Config) { config.Peers[1].Addr = addr }
+	}
+	c.Restart("a/0", placing("old:1"))
+	c.Restart("a/1")
+	c.Settle()
+	c.Stop("a/1")
+	if got := c.Restart("a/0", placing("old:1")).Roster()[1].Addr; got != c.Member("a/1").Addr {
+		t.Errorf("with the same configuration it dials %s", got)
+	}
+	if got := c.Restart("a/0", placing("new:1")).Roster()[1].Addr; got != "new:1" {
+		t.Errorf("with a new configuration it dials %s", got)
+	}
+}

@@ -47,7 +47,7 @@ func FuzzNews(f *testing.F) {
 }
 
 func FuzzPeersFile(f *testing.F) {
-	f.Add(must(json.Marshal(savedPeers{peersFormat, fuzzMesh().Peers(), []Decree{{Name: "b/0", Standing: Draining, Count: 1}}})))
+	f.Add(must(json.Marshal(savedPeers{Format: peersFormat, Peers: fuzzMesh().Peers(), Decrees: []Decree{{Name: "b/0", Standing: Draining, Count: 1}}})))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var saved savedPeers
 		if json.Unmarshal(data, &saved) != nil {

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"braid/internal/lab/labtest"
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/mesh"
@@ -34,7 +33,7 @@ type pair struct {
 }
 
 func startPair(b *testing.B, mbps float64) pair {
-	n, authority := shape(b, labtest.Sites(2, 1), mbps), check(pki.NewAuthority())
+	n, authority := shape(b, []scenario.Site{{Name: "a", Nodes: 1}, {Name: "b", Nodes: 1}}, mbps), check(pki.NewAuthority())
 	member := func(site piece.Site) mesh.Member {
 		addr := n.Addr(site).String() + ":7000"
 		return mesh.Member{Node: piece.Node(site + "/0"), Addr: addr, WideAddr: addr}

@@ -26,7 +26,7 @@ import (
 )
 
 // The benchmarks here run one process a node over shaped links, and give the
-// figures in journal/mesh.md:
+// figures in journal/site-leads.md and journal/paths.md:
 //
 //	go test ./internal/mesh -run - -bench . -benchtime 1x
 const childEnv = "BRAID_MESH_BENCHMARK_NODE"

@@ -106,9 +106,7 @@ func Start(config Config) (*Mesh, error) {
 		routed:     map[*conn]*routedConn{},
 		refusals:   map[piece.Node]refusal{},
 	}
-	saved := m.recallPeers()
-	m.view = newView(config.Self, saved.Peers, config.Peers)
-	if m.Enact(saved.Decrees...); m.Standing(m.Self()) == Removed {
+	if m.view = m.firstView(); m.Standing(m.Self()) == Removed {
 		return nil, fmt.Errorf("start %s: %w", m.Self(), ErrRemoved)
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())

@@ -8,6 +8,7 @@ import (
 	"os"
 	"time"
 
+	"braid/internal/piece"
 	"braid/internal/pki"
 )
 
@@ -24,6 +25,20 @@ type savedPeers struct {
 	Format  int
 	Peers   []Member
 	Decrees []Decree
+	// Configured names the configured peers at the time.
+	Configured piece.ID
+}
+
+// firstView believes what the node had learned over its configuration, unless that has changed since.
+func (m *Mesh) firstView() *view {
+	saved := m.recallPeers()
+	older, newer := m.config.Peers, saved.Peers
+	if saved.Configured != piece.Name(m.config.Peers) {
+		older, newer = newer, older
+	}
+	v := newView(m.config.Self, older, newer)
+	v.putDecrees(saved.Decrees)
+	return v
 }
 
 // recallPeers ignores a file that it cannot read, since the configured peers may be enough.
@@ -48,8 +63,9 @@ func (m *Mesh) rememberPeers() {
 		return
 	}
 	var last []byte
+	configured := piece.Name(m.config.Peers)
 	save := func() {
-		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.Decrees()})); !bytes.Equal(text, last) {
+		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.Decrees(), configured})); !bytes.Equal(text, last) {
 			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
 				m.log.Warn("cannot remember the peers", "err", err)
 			}

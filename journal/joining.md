@@ -1,0 +1,32 @@
+# Joining and leaving
+
+These were decided by reasoning about failures. The options that lost were not built.
+
+**Where the authority's key lives.** On every node, or in the ledger, any stolen disk would mint identities for ever, and
+removing a node would mean nothing. A key for each site has the same fault inside the site. So it is a file on the one or two
+nodes that the operator chooses. The price is that joins need one of them up. Certificates last a year and renew after four
+months, so a signer can be away for eight.
+
+**What a token is.** A record in the ledger could be revoked, but `braid init` must print a token before any ledger runs. So a
+token is its site and expiry, sealed by the authority's key, with the authority's hash as a pin. It cannot be revoked, and so
+lasts a week at most.
+
+**How a removal reaches 1,000 nodes.** If each node watched the ledger, the lock-out would fail exactly when the ledger is out
+of reach, and a restarted node would accept anyone until it had caught up. So the ledger records a decree, and the mesh's
+gossip spreads it and keeps it on each disk. A removal beats every other decree, so no order is needed, and a name is never reused.
+
+**What draining does.** It adds no mover of its own. A draining node's copies stop counting, and the usual repair makes more;
+the same goes for a site's outputs and the ledger's seats. `braid remove` only checks that they have finished.
+
+Input was the exception, since it never leaves its site. My first version refused to remove a site with rows. But a partition
+can only be dropped at all sites at once, so that left no way out without losing data. Now the operator may name an heir. Each
+load is copied there under a new id, and one ledger write swaps the two, so every version of the table has each row once and
+running jobs keep the old copy.
+
+**Found by thinking the steps through, before any test:**
+
+- Two nodes of a new site that both join before either starts would each lead it for ever. A join now returns the site's
+  other new nodes.
+- A job that began when there was one site could never publish once there were two. Drivers now start over when a lone site
+  is joined or a site leaves.
+- A node that is locked out at once never hears why. Its open connections now last one second more.
