@@ -11,7 +11,6 @@ import (
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 // A Name is a node's, or a whole site's.
@@ -124,14 +123,27 @@ func (d *Desk) checkDrain(ctx context.Context, name Name) error {
 	return nil
 }
 
-// checkForce refuses only what would stop the whole cluster.
+// checkKnown keeps a mistyped name from passing for a lock-out. It needs the
+// node's site only if the node did not come by a join.
+func (d *Desk) checkKnown(ctx context.Context, name Name) error {
+	if _, err := d.joined.Get(ctx, string(name)); !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	}
+	roster, err := d.roster(ctx, name.site())
+	if err == nil && !slices.ContainsFunc(roster, func(m mesh.Member) bool { return name.covers(m.Node) }) {
+		return refuse("there is no node %s; see `braid nodes`", name)
+	}
+	return err
+}
+
+// checkForce refuses only an unknown name, and what would stop the whole cluster.
 func (d *Desk) checkForce(ctx context.Context, name Name) error {
+	check := d.checkKnown
 	if name.isSite() {
-		if err := d.checkDrain(ctx, name); err != nil {
-			return err
-		}
-	} else if err := pki.CheckName(piece.Node(name)); err != nil {
-		return refuse("%w", err)
+		check = d.checkDrain
+	}
+	if err := check(ctx, name); err != nil {
+		return err
 	}
 	voters, staying := 0, 0
 	for _, seat := range d.Seats(ctx) {

@@ -112,3 +112,21 @@ func TestASiteThatIsLostForGoodCanBeGivenUp(t *testing.T) {
 	c.Data = c.Data[:1]
 	c.Check(c.Submit("a", rollup))
 }
+
+func TestAJobThatWaitsForASecondCopyOutlivesThatSite(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 3))
+	c.MayCrash = true
+	c.Load("a", "t", rows)
+	c.Do("a", "drain", "b") // so that the ledger does not need it
+	c.Fault("kill: b")
+	job := c.Submit("a", rollup)
+	labtest.Eventually(t, func() error {
+		if status := c.Do("a", "status", job.Id); !strings.Contains(status, "second") {
+			return fmt.Errorf("its status is %s", status)
+		}
+		return nil
+	})
+	c.Do("a", "remove", "b", "--force")
+	c.Check(job)
+}

@@ -133,6 +133,7 @@ func TestEveryNodeThatHeldTheDataCanBeReplaced(t *testing.T) {
 	o.must(os.Rename(filepath.Join(o.dir, "next.yaml"), filepath.Join(o.dir, "a.yaml")))
 
 	o.refused("a", "remove a/1", "not drained")
+	o.refused("a", "remove a/11 --force", "there is no node")
 	o.do("a", "drain a/1")
 	o.do("a", "remove a/1")
 	o.awaitExit("a/1", 3)
