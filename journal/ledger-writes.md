@@ -17,7 +17,7 @@ Figures are from `go test ./internal/ledger/voter -run - -bench WideArea -bencht
 - **A pin is a table's version,** not a list of loads, so it has the same size after a year of nights. The write is
   conditional on that version being the latest. That is also what makes a drop safe: no new pin can reach dropped rows.
 - **The name moves inside the publishing write.** Its value sorts by age, and etcd compares it, so nothing is read.
-- **Every site has a member.** With four or six sites, one would have had no voter, and each of its "local" reads would have
+- **Every site has a member.** With six sites, one would have had no voter, and each of its "local" reads would have
   crossed a link. It gets a learner. Etcd's own server refuses learners all but reads; braid serves them without that check,
   and raft forwards their writes.
 

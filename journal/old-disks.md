@@ -39,10 +39,14 @@ Measured with `braid lab run` on 2 Mbps and 200 ms, two nodes a site and one sma
 |---|---|---|
 | 3 sites, a follower rewound | 6.5 s | 3.2 s |
 | 3 sites, the leader wiped | 7 s | 6.0 s |
-| 7 sites, a voter wiped and another site killed | 10 s | 8.5 s |
-| 7 sites, a voter rewound with that site still down | 19 s; 7.5 s after the fix below | 2.9 s |
+| 7 sites, a voter wiped and another site killed | 7 to 10 s (three runs) | 8.5 s |
+| 7 sites, a voter rewound with that site still down | 19 s; 5.6 s after the fix below | 2.6 s |
 
 Every job finished in each run.
+
+**Wrong guess: one voter a site is enough.** Three sites then have three voters, and wiping one and rewinding another 5 s later lost the
+ledger for good, since the first had no successor yet. Fewer than five sites now keep five voters where they have the nodes, at most
+two a site, which outlasts any site or any two disks. The price is that a link to a site with two carries the log twice.
 
 ## What went wrong
 
@@ -53,7 +57,7 @@ Every job finished in each run.
   happen whenever a node gets a new seat. Found by reading; the proxy drops such messages.
 - Every node follows the list of users, so each one searched other sites whenever its own member was down. With 60 nodes at a
   site whose member was killed, its links carried 1.89 MB in 31 s; 1.78 MB once only the lead searched (`7a7201f`); and 0.81 MB
-  once nodes with no caller waited at home (`433152b`, which also has compressed connections).
+  once nodes with no caller waited at home (`433152b`). The first and last had compressed connections, and the second did not.
 - Etcd checks its log but not its database. Every value now ends in a checksum, and a member that fails a scan of them loses its
   seat. A flipped bit in a key is not caught.
 

@@ -47,7 +47,7 @@ func (p Prepared) Profile(site piece.Site) string {
 
 // Prepare writes a whole new cluster into a folder, ready to start in any
 // order: what `braid init` and `braid join` would do one node at a time. The
-// first node of each of the first sites is a voter, and holds the authority's key.
+// nodes that voter.Founders picks are the voters; each site's first holds the authority's key.
 func Prepare(dir string, members []Member) (Prepared, error) {
 	authority, err := pki.NewAuthority()
 	if err != nil {
@@ -90,7 +90,9 @@ type founding struct {
 }
 
 func (f founding) peer(m Member) Peer {
-	return Peer{Name: m.Node, Address: m.Addr, Private: m.Private, Voter: slices.Contains(f.founders, m.Node)}
+	// A site's second voter is its last node, and leads only if it is its second too.
+	first := slices.IndexFunc(f.founders, func(n piece.Node) bool { return n.Site() == m.Node.Site() })
+	return Peer{Name: m.Node, Address: m.Addr, Private: m.Private, Voter: first >= 0 && f.founders[first] == m.Node}
 }
 
 func (f founding) writeNode(m Member) error {

@@ -104,11 +104,13 @@ func (c Config) writeIdentity(dir string, authority *pki.Authority, founders []p
 	if err != nil {
 		return err
 	}
-	if err := identity.Save(dir); err != nil || !c.Voter {
+	if err := identity.Save(dir); err != nil || !slices.Contains(founders, c.Name) {
 		return err
 	}
-	if err := authority.Save(dir); err != nil {
-		return err
+	if c.Voter {
+		if err := authority.Save(dir); err != nil {
+			return err
+		}
 	}
 	return voter.Found(c.LedgerDir(), founders)
 }

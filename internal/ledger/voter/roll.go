@@ -85,22 +85,33 @@ const maxVoters = 7
 // no more losses than the odd number below it.
 func votersAmong(members int) int { return max(0, min(members-1+members%2, maxVoters)) }
 
-// perSite is how many members each site keeps. A cluster too small to survive
-// the loss of a site can still survive that of a node.
-func perSite(sites int) int { return (2 + sites) / max(1, sites) }
+// enoughMembers survive the loss of any two disks. A cluster of fewer sites keeps
+// more than one at some, if it has the nodes.
+const enoughMembers = 5
 
-// Founders picks a new cluster's voters, from the first nodes of each site.
-func Founders(nodes []piece.Node) []piece.Node {
-	sites := map[piece.Site]bool{}
-	for _, n := range nodes {
-		sites[n.Site()] = true
-	}
-	var picked []piece.Node
+// perSite is the most members that a site keeps. Of three sites or more, none
+// has half the votes.
+func perSite(sites int) int { return (enoughMembers - 1 + sites) / max(1, sites) }
+
+// spread picks the first item of each site, and then others until there are enough.
+func spread[T any](items []T, sites int, siteOf func(T) piece.Site) (firsts, others []T) {
 	taken := map[piece.Site]int{}
-	for _, n := range nodes {
-		if taken[n.Site()]++; taken[n.Site()] <= perSite(len(sites)) {
-			picked = append(picked, n)
+	for _, item := range items {
+		if taken[siteOf(item)]++; taken[siteOf(item)] == 1 {
+			firsts = append(firsts, item)
+		} else if taken[siteOf(item)] <= perSite(sites) {
+			others = append(others, item)
 		}
 	}
-	return picked[:votersAmong(len(picked))]
+	return firsts, others[:max(0, min(len(others), enoughMembers-len(firsts)))]
+}
+
+// Founders picks a new cluster's voters: each site's first node and, if those are
+// few, the last ones too. The second is left to lead its site.
+func Founders(nodes []piece.Node) []piece.Node {
+	firsts, _ := spread(nodes, 1, piece.Node.Site)
+	rest := slices.DeleteFunc(slices.Clone(nodes), func(n piece.Node) bool { return slices.Contains(firsts, n) })
+	slices.Reverse(rest)
+	_, others := spread(slices.Concat(firsts, rest), len(firsts), piece.Node.Site)
+	return slices.Concat(firsts, others)[:votersAmong(len(firsts)+len(others))]
 }

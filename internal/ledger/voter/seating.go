@@ -69,22 +69,23 @@ func rank(good bool) int {
 	return 1
 }
 
-// seating decides the next change, if one is due, and which sites lack a live
-// member; adding those comes first. It never takes a live voter away while
+// seating decides the next change, if one is due, and which sites should get
+// another member; adding one comes first. It never takes a live voter away while
 // another member is in doubt, and never removes a dead one before its successor
 // can vote.
 func seating(sites []piece.Site, members []health) (step Step, short []piece.Site) {
-	quota := perSite(len(sites))
-	kept, live := keep(members, quota)
-	for _, site := range sites {
-		if live[site] < quota {
-			short = append(short, site)
-		}
-	}
+	staying := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Leaving })
+	staying = prefer(staying, func(h health) []bool {
+		return []bool{h.Leader, !h.gone() && (!h.Learner || h.Phase == Serving), !h.Learner, !h.gone()}
+	})
+	firsts, others := spread(staying, len(sites), func(h health) piece.Site { return h.Node.Site() })
+	kept := slices.Concat(firsts, others)
 	able := slices.DeleteFunc(slices.Clone(kept), func(h health) bool { return h.Learner && h.Phase != Serving })
-	able = prefer(able, func(h health) []bool { return []bool{h.Leader, !h.lost(), !h.Learner, !h.gone()} })
+	able = prefer(able, func(h health) []bool {
+		return []bool{h.Leader, !h.lost(), slices.Contains(firsts, h), !h.Learner, !h.gone()}
+	})
 	voters := able[:votersAmong(len(able))]
-	if len(voters) == 0 {
+	if short = shortSites(sites, staying); len(voters) == 0 {
 		return step, short
 	}
 	calm := !slices.ContainsFunc(members, func(h health) bool { return h.Phase != Serving && !(h.Learner && h.gone()) })
@@ -101,26 +102,26 @@ func seating(sites []piece.Site, members []health) (step Step, short []piece.Sit
 	}
 	first(remove, members, func(h health) bool { return !h.Learner && !h.Leader && calm && !slices.Contains(voters, h) })
 	first(remove, members, func(h health) bool {
-		surplus := !slices.Contains(kept, h) && (h.gone() || h.Leaving || live[h.Node.Site()] > quota)
+		surplus := !slices.Contains(kept, h) && (h.gone() || h.Leaving || h.Phase == Serving)
 		return h.Learner && (surplus || h.Phase == Vacant || h.Phase == Unfit)
 	})
 	return step, short
 }
 
-// keep picks each site's best members, and counts its live ones.
-func keep(members []health, quota int) (kept []health, live map[piece.Site]int) {
-	live, taken := map[piece.Site]int{}, map[piece.Site]int{}
-	for _, h := range prefer(members, func(h health) []bool {
-		return []bool{h.Leader, !h.gone() && (!h.Learner || h.Phase == Serving), !h.Learner, !h.gone()}
-	}) {
-		site := h.Node.Site()
-		if !h.gone() && !h.Leaving {
-			live[site]++
-		}
-		if !h.Leaving && taken[site] < quota {
-			kept = append(kept, h)
-			taken[site]++
+// shortSites lists the sites without a live member. If the cluster has too few,
+// it lists all that have room, those that have lost one first.
+func shortSites(sites []piece.Site, members []health) []piece.Site {
+	live, gone, all := map[piece.Site]int{}, map[piece.Site]int{}, 0
+	for _, h := range members {
+		if h.gone() {
+			gone[h.Node.Site()]++
+		} else if live[h.Node.Site()]++; live[h.Node.Site()] <= perSite(len(sites)) {
+			all++
 		}
 	}
-	return kept, live
+	short := slices.DeleteFunc(slices.Clone(sites), func(site piece.Site) bool {
+		return live[site] > 0 && (all >= enoughMembers || live[site] >= perSite(len(sites)))
+	})
+	slices.SortStableFunc(short, func(a, b piece.Site) int { return cmp.Or(gone[b]-gone[a], live[a]-live[b]) })
+	return short
 }

@@ -35,30 +35,52 @@ func parse(text string) (sites []piece.Site, members []health) {
 
 func TestSeating(t *testing.T) {
 	for members, want := range map[string]string{
-		"a/0* b/0 c/0":              "[]",
-		"a/0* b/0 c/0 d/0?":         "[]",
-		"a/0* b/0 c/0-":             "[c]",
-		"a/0* b/0 c/0- c/1?~":       "[]",
-		"a/0* b/0 c/0- c/1?":        "remove c/0 []",
-		"a/0* b/0 c/1?":             "promote c/1 []",
-		"a/0* b/0 c/0 c/1?":         "remove c/1 []",
-		"a/0* b/0 c/0- d/0?":        "[c]",
-		"a/0* b/0 c/0! d/0?":        "remove c/0 [c]",
-		"a/0* b/0 c/0 d/0? e/0?":    "promote d/0 []",
-		"a/0* b/0 c/0 d/0 e/0! f/0": "remove e/0 [e]",
-		"a/0* a/1? a/2?":            "promote a/1 []",
-		"a/0* a/1 b/0 c/0?":         "promote c/0 []",
-		"a/0* a/1 b/0 c/0":          "remove a/1 []",
-		"a/0* a/1 b/0 c/0-":         "[c]",
-		"a/0*> a/1? b/0 c/0":        "promote a/1 []",
-		"a/0*> a/1 b/0 c/0":         "hand over a/1 []",
-		"a/0> a/1* b/0 c/0":         "remove a/0 []",
-		"a/0> a/1?~ b/0* c/0":       "[]",
-		"a/0*>":                     "[a]",
+		"a/0* b/0 c/0 d/0 e/0":        "[]",
+		"a/0* b/0 c/0 d/0 e/0 f/0?":   "[]",
+		"a/0* b/0 c/0 d/0 e/0-":       "[e]",
+		"a/0* b/0 c/0 d/0 e/0- e/1?~": "[]",
+		"a/0* b/0 c/0 d/0 e/0- e/1?":  "remove e/0 []",
+		"a/0* b/0 c/0 d/0 e/1?":       "promote e/1 []",
+		"a/0* b/0 c/0 d/0 e/0 e/1?":   "remove e/1 []",
+		"a/0* b/0 c/0 d/0 e/0- f/0?":  "[e]",
+		"a/0* b/0 c/0 d/0 e/0! f/0?":  "remove e/0 [e]",
+		"a/0* a/1? a/2?":              "promote a/1 [a]",
+		"a/0* b/0 c/0":                "[a b c]",
+		"a/0* a/1? b/0 c/0":           "[b c]",
+		"a/0* a/1? b/0 b/1? c/0":      "promote a/1 []",
+		"a/0* a/1 b/0 b/1- c/0":       "[b c]",
+		"a/0* a/1 b/0 b/1- c/0 c/1?":  "remove b/1 []",
+		"a/0* a/1 b/0 c/0?":           "promote c/0 [b c]",
+		"a/0* a/1 b/0 c/0":            "remove a/1 [b c]",
+		"a/0* a/1 b/0 c/0-":           "[c b]",
+		"a/0* a/1 a/2 b/0 b/1 c/0":    "remove a/2 []",
+		"a/0*> a/1? b/0 c/0":          "promote a/1 [a b c]",
+		"a/0*> a/1 b/0 c/0":           "hand over a/1 [a b c]",
+		"a/0> a/1* b/0 c/0":           "remove a/0 [a b c]",
+		"a/0> a/1?~ b/0* c/0":         "[a b c]",
+		"a/0*>":                       "[a]",
 	} {
 		step, short := seating(parse(members))
 		if got := strings.TrimSpace(fmt.Sprintf("%v %s %v", step.Act, step.Member.Node, short)); got != want {
 			t.Errorf("%s: got %q, want %q", members, got, want)
+		}
+	}
+}
+
+func TestFounders(t *testing.T) {
+	for nodes, want := range map[string]string{
+		"a/0 a/1":                             "[a/0]",
+		"a/0 a/1 a/2 b/0":                     "[a/0 b/0 a/2]",
+		"a/0 a/1 a/2 a/3 b/0 c/0":             "[a/0 b/0 c/0]",
+		"a/0 a/1 a/2 b/0 b/1 b/2 c/0 c/1 c/2": "[a/0 b/0 c/0 c/2 b/2]",
+		"a/0 a/1 b/0 c/0 d/0 e/0 f/0":         "[a/0 b/0 c/0 d/0 e/0]",
+	} {
+		var names []piece.Node
+		for name := range strings.FieldsSeq(nodes) {
+			names = append(names, piece.Node(name))
+		}
+		if got := fmt.Sprint(Founders(names)); got != want {
+			t.Errorf("%s: got %s, want %s", nodes, got, want)
 		}
 	}
 }

@@ -1,7 +1,8 @@
 // Package voter runs the ledger's etcd members, and finds them for other nodes.
 //
 // Start runs on every node. Each site keeps one member, so that its reads are
-// local, and up to seven of them vote. A member runs in a child process, and all
+// local, and up to seven of them vote. Fewer than five sites keep five in all.
+// A member runs in a child process, and all
 // its traffic passes through the mesh.
 //
 // Etcd lets a member vote that has forgotten what it acknowledged, and then

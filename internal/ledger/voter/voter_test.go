@@ -227,3 +227,15 @@ func TestAFollowedShelfComesBackWithTheSitesMember(t *testing.T) {
 	c.write("b/0", "after")
 	c.until("the follower has both", func() bool { return notes.Load() == 2 })
 }
+
+func TestThreeSitesOutliveTwoDisks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0", "a/1", "b/0", "b/1", "c/0")
+	c.write("c/0", "before")
+	c.kill("a/0", "b/0")
+	c.check(errors.Join(os.RemoveAll(c.data("a/0")), os.RemoveAll(c.data("b/0"))))
+	c.start("a/0", "b/0")
+	c.settle("c/0", 5)
+	c.kill("a/0", "a/1")
+	c.read("b/0", "before")
+}
