@@ -1483,10 +1483,12 @@ func (*ExplainRequest_Sql) isExplainRequest_Subject() {}
 type Explanation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The plan as it would be made now. A job that has begun has a run instead.
-	Stages        []*Stage   `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
-	Columns       []*Column  `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
-	Warnings      []string   `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
-	Run           *JobStatus `protobuf:"bytes,4,opt,name=run,proto3" json:"run,omitempty"`
+	Stages   []*Stage   `protobuf:"bytes,1,rep,name=stages,proto3" json:"stages,omitempty"`
+	Columns  []*Column  `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	Warnings []string   `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Run      *JobStatus `protobuf:"bytes,4,opt,name=run,proto3" json:"run,omitempty"`
+	// A rough guess from statistics, without relays or the output's second copy.
+	Expected      []*ExpectedTraffic `protobuf:"bytes,5,rep,name=expected,proto3" json:"expected,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1551,73 @@ func (x *Explanation) GetRun() *JobStatus {
 	return nil
 }
 
+func (x *Explanation) GetExpected() []*ExpectedTraffic {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+type ExpectedTraffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            string                 `protobuf:"bytes,2,opt,name=to,proto3" json:"to,omitempty"`
+	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpectedTraffic) Reset() {
+	*x = ExpectedTraffic{}
+	mi := &file_braid_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpectedTraffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpectedTraffic) ProtoMessage() {}
+
+func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpectedTraffic.ProtoReflect.Descriptor instead.
+func (*ExpectedTraffic) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ExpectedTraffic) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ExpectedTraffic) GetTo() string {
+	if x != nil {
+		return x.To
+	}
+	return ""
+}
+
+func (x *ExpectedTraffic) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 type Stage struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1565,7 +1634,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1646,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1659,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{20}
+	return file_braid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Stage) GetId() string {
@@ -1651,7 +1720,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +1732,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +1745,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{21}
+	return file_braid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Side) GetInput() isSide_Input {
@@ -1752,7 +1821,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1833,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1846,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{22}
+	return file_braid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Column) GetName() string {
@@ -1806,7 +1875,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1887,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1900,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{23}
+	return file_braid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Output) GetJob() *Job {
@@ -1866,7 +1935,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1878,7 +1947,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1891,7 +1960,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *File) GetHash() []byte {
@@ -1919,7 +1988,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1931,7 +2000,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1944,7 +2013,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Part) GetFile() *File {
@@ -1980,7 +2049,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2061,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2074,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -2038,7 +2107,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2119,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2132,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2081,7 +2150,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2162,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2175,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 type TablesResponse struct {
@@ -2118,7 +2187,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2130,7 +2199,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2143,7 +2212,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -2168,7 +2237,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2180,7 +2249,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2193,7 +2262,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Table) GetName() string {
@@ -2251,7 +2320,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2332,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2345,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TableSite) GetSite() string {
@@ -2326,7 +2395,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2407,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2420,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -2388,7 +2457,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2469,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2482,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -2455,7 +2524,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2536,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2549,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -2550,7 +2619,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2631,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2644,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Source) GetId() []byte {
@@ -2604,7 +2673,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2616,7 +2685,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2629,7 +2698,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -2669,7 +2738,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2750,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2763,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -2736,7 +2805,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2748,7 +2817,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2761,7 +2830,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Load) GetId() string {
@@ -2799,7 +2868,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2880,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2893,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -2865,7 +2934,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +2946,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +2959,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -2913,7 +2982,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +2994,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3007,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -2978,7 +3047,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +3059,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +3072,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -3025,7 +3094,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3106,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3119,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Split) GetFile() *File {
@@ -3095,7 +3164,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3176,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3189,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -3176,7 +3245,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3188,7 +3257,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3201,7 +3270,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *User) GetName() string {
@@ -3226,7 +3295,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3238,7 +3307,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3251,7 +3320,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 type UsersResponse struct {
@@ -3263,7 +3332,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3344,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3357,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -3309,7 +3378,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3390,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3403,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -3360,7 +3429,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3441,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3454,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -3411,7 +3480,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3423,7 +3492,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3436,7 +3505,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Node) GetName() string {
@@ -3489,7 +3558,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3570,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3583,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 type NodesResponse struct {
@@ -3528,7 +3597,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3609,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3622,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -3581,7 +3650,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3662,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3675,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -3635,7 +3704,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3647,7 +3716,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3660,7 +3729,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Invitation) GetToken() string {
@@ -3698,7 +3767,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3779,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3792,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -3757,7 +3826,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3838,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3851,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -3804,7 +3873,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3816,7 +3885,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3829,7 +3898,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -3866,7 +3935,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3878,7 +3947,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3891,7 +3960,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -3944,7 +4013,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3956,7 +4025,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3969,7 +4038,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -4094,12 +4163,17 @@ const file_braid_proto_rawDesc = "" +
 	"\x0eExplainRequest\x12\x12\n" +
 	"\x03job\x18\x01 \x01(\tH\x00R\x03job\x12\x12\n" +
 	"\x03sql\x18\x02 \x01(\tH\x00R\x03sqlB\t\n" +
-	"\asubject\"\xa5\x01\n" +
+	"\asubject\"\xdc\x01\n" +
 	"\vExplanation\x12'\n" +
 	"\x06stages\x18\x01 \x03(\v2\x0f.braid.v1.StageR\x06stages\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12%\n" +
-	"\x03run\x18\x04 \x01(\v2\x13.braid.v1.JobStatusR\x03run\"\x99\x01\n" +
+	"\x03run\x18\x04 \x01(\v2\x13.braid.v1.JobStatusR\x03run\x125\n" +
+	"\bexpected\x18\x05 \x03(\v2\x19.braid.v1.ExpectedTrafficR\bexpected\"K\n" +
+	"\x0fExpectedTraffic\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
+	"\x05bytes\x18\x03 \x01(\x03R\x05bytes\"\x99\x01\n" +
 	"\x05Stage\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12$\n" +
@@ -4310,7 +4384,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -4333,64 +4407,65 @@ var file_braid_proto_goTypes = []any{
 	(*Move)(nil),                  // 18: braid.v1.Move
 	(*ExplainRequest)(nil),        // 19: braid.v1.ExplainRequest
 	(*Explanation)(nil),           // 20: braid.v1.Explanation
-	(*Stage)(nil),                 // 21: braid.v1.Stage
-	(*Side)(nil),                  // 22: braid.v1.Side
-	(*Column)(nil),                // 23: braid.v1.Column
-	(*Output)(nil),                // 24: braid.v1.Output
-	(*File)(nil),                  // 25: braid.v1.File
-	(*Part)(nil),                  // 26: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 27: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 28: braid.v1.Chunk
-	(*TablesRequest)(nil),         // 29: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 30: braid.v1.TablesResponse
-	(*Table)(nil),                 // 31: braid.v1.Table
-	(*TableSite)(nil),             // 32: braid.v1.TableSite
-	(*DeclareRequest)(nil),        // 33: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 34: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 35: braid.v1.DropRequest
-	(*Source)(nil),                // 36: braid.v1.Source
-	(*BeginLoadRequest)(nil),      // 37: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 38: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 39: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 40: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 41: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 42: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 43: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 44: braid.v1.Split
-	(*ColumnStats)(nil),           // 45: braid.v1.ColumnStats
-	(*User)(nil),                  // 46: braid.v1.User
-	(*UsersRequest)(nil),          // 47: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 48: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 49: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 50: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 51: braid.v1.Node
-	(*NodesRequest)(nil),          // 52: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 53: braid.v1.NodesResponse
-	(*InviteRequest)(nil),         // 54: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 55: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 56: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 57: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 58: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 59: braid.v1.Policy
-	(*BackupRequest)(nil),         // 60: braid.v1.BackupRequest
-	nil,                           // 61: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 62: braid.v1.Program.FilesEntry
-	(*timestamppb.Timestamp)(nil), // 63: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 64: google.protobuf.Duration
+	(*ExpectedTraffic)(nil),       // 21: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                 // 22: braid.v1.Stage
+	(*Side)(nil),                  // 23: braid.v1.Side
+	(*Column)(nil),                // 24: braid.v1.Column
+	(*Output)(nil),                // 25: braid.v1.Output
+	(*File)(nil),                  // 26: braid.v1.File
+	(*Part)(nil),                  // 27: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 28: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 29: braid.v1.Chunk
+	(*TablesRequest)(nil),         // 30: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 31: braid.v1.TablesResponse
+	(*Table)(nil),                 // 32: braid.v1.Table
+	(*TableSite)(nil),             // 33: braid.v1.TableSite
+	(*DeclareRequest)(nil),        // 34: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 35: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 36: braid.v1.DropRequest
+	(*Source)(nil),                // 37: braid.v1.Source
+	(*BeginLoadRequest)(nil),      // 38: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 39: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 40: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 41: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 42: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 43: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 44: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 45: braid.v1.Split
+	(*ColumnStats)(nil),           // 46: braid.v1.ColumnStats
+	(*User)(nil),                  // 47: braid.v1.User
+	(*UsersRequest)(nil),          // 48: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 49: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 50: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 51: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 52: braid.v1.Node
+	(*NodesRequest)(nil),          // 53: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 54: braid.v1.NodesResponse
+	(*InviteRequest)(nil),         // 55: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 56: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 57: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 58: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 59: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 60: braid.v1.Policy
+	(*BackupRequest)(nil),         // 61: braid.v1.BackupRequest
+	nil,                           // 62: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 63: braid.v1.Program.FilesEntry
+	(*timestamppb.Timestamp)(nil), // 64: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 65: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	63, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	63, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	63, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	64, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	61, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	64, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	64, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	64, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	65, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	62, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	4,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	62, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	64, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	63, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	65, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	2,  // 9: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,  // 10: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	64, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	65, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	11, // 12: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
 	16, // 13: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	17, // 14: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
@@ -4399,103 +4474,104 @@ var file_braid_proto_depIdxs = []int32{
 	14, // 17: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	15, // 18: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	18, // 19: braid.v1.Group.moves:type_name -> braid.v1.Move
-	64, // 20: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	21, // 21: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	23, // 22: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	65, // 20: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	22, // 21: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	24, // 22: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	10, // 23: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	22, // 24: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,  // 25: braid.v1.Output.job:type_name -> braid.v1.Job
-	23, // 26: braid.v1.Output.columns:type_name -> braid.v1.Column
-	26, // 27: braid.v1.Output.parts:type_name -> braid.v1.Part
-	25, // 28: braid.v1.Part.file:type_name -> braid.v1.File
-	31, // 29: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	23, // 30: braid.v1.Table.columns:type_name -> braid.v1.Column
-	32, // 31: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	36, // 32: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	39, // 33: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	36, // 34: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	23, // 35: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	39, // 36: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	25, // 37: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	39, // 38: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	36, // 39: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	23, // 40: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	44, // 41: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	39, // 42: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	25, // 43: braid.v1.Split.file:type_name -> braid.v1.File
-	45, // 44: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	46, // 45: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	46, // 46: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	51, // 47: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	64, // 48: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	63, // 49: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	64, // 50: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	64, // 51: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	64, // 52: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	64, // 53: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	64, // 54: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	64, // 55: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	3,  // 56: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	6,  // 57: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	5,  // 58: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	5,  // 59: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	7,  // 60: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	19, // 61: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	8,  // 62: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	8,  // 63: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	5,  // 64: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	27, // 65: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	29, // 66: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	33, // 67: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	34, // 68: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	35, // 69: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	37, // 70: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	40, // 71: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	42, // 72: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	39, // 73: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	43, // 74: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	59, // 75: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	60, // 76: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	47, // 77: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	49, // 78: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	50, // 79: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	52, // 80: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	54, // 81: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	56, // 82: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	58, // 83: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 84: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 85: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 86: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	10, // 87: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	10, // 88: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	20, // 89: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	9,  // 90: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	9,  // 91: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	24, // 92: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	28, // 93: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	30, // 94: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 95: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 96: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 97: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	38, // 98: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	41, // 99: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 100: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 101: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,  // 102: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	59, // 103: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	28, // 104: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	48, // 105: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 106: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 107: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	53, // 108: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	55, // 109: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	57, // 110: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 111: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	84, // [84:112] is the sub-list for method output_type
-	56, // [56:84] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	21, // 24: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	23, // 25: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,  // 26: braid.v1.Output.job:type_name -> braid.v1.Job
+	24, // 27: braid.v1.Output.columns:type_name -> braid.v1.Column
+	27, // 28: braid.v1.Output.parts:type_name -> braid.v1.Part
+	26, // 29: braid.v1.Part.file:type_name -> braid.v1.File
+	32, // 30: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	24, // 31: braid.v1.Table.columns:type_name -> braid.v1.Column
+	33, // 32: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	37, // 33: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	40, // 34: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	37, // 35: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	24, // 36: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	40, // 37: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	26, // 38: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	40, // 39: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	37, // 40: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	24, // 41: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	45, // 42: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	40, // 43: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	26, // 44: braid.v1.Split.file:type_name -> braid.v1.File
+	46, // 45: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	47, // 46: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	47, // 47: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	52, // 48: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	65, // 49: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	64, // 50: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	65, // 51: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	65, // 52: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	65, // 53: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	65, // 54: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	65, // 55: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	65, // 56: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	3,  // 57: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	6,  // 58: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	5,  // 59: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	5,  // 60: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	7,  // 61: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	19, // 62: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	8,  // 63: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	8,  // 64: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	5,  // 65: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	28, // 66: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	30, // 67: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	34, // 68: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	35, // 69: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	36, // 70: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	38, // 71: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	41, // 72: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	43, // 73: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	40, // 74: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	44, // 75: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	60, // 76: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	61, // 77: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	48, // 78: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	50, // 79: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	51, // 80: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	53, // 81: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	55, // 82: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	57, // 83: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	59, // 84: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 85: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 86: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 87: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	10, // 88: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	10, // 89: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	20, // 90: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	9,  // 91: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	9,  // 92: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	25, // 93: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	29, // 94: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	31, // 95: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 96: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 97: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 98: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	39, // 99: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	42, // 100: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 101: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 102: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,  // 103: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	60, // 104: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	29, // 105: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	49, // 106: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 107: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 108: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	54, // 109: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	56, // 110: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	58, // 111: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 112: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	85, // [85:113] is the sub-list for method output_type
+	57, // [57:85] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -4507,11 +4583,11 @@ func file_braid_proto_init() {
 		(*ExplainRequest_Job)(nil),
 		(*ExplainRequest_Sql)(nil),
 	}
-	file_braid_proto_msgTypes[21].OneofWrappers = []any{
+	file_braid_proto_msgTypes[22].OneofWrappers = []any{
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[34].OneofWrappers = []any{
+	file_braid_proto_msgTypes[35].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -4521,7 +4597,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,6 +79,7 @@ func explainPlan(plan *api.Explanation) string {
 		}
 		text.WriteString(align(rows))
 	}
+	text.WriteString(explainTraffic(plan.Expected))
 	if len(plan.Columns) > 0 {
 		fmt.Fprintf(&text, "\noutput: %s\n", columnList(plan.Columns))
 	}
@@ -84,6 +87,28 @@ func explainPlan(plan *api.Explanation) string {
 		fmt.Fprintf(&text, "warning: %s\n", warning)
 	}
 	return text.String()
+}
+
+// explainTraffic draws a row for each sender and a column for each receiver.
+func explainTraffic(links []*api.ExpectedTraffic) string {
+	if len(links) == 0 {
+		return ""
+	}
+	var sites []string
+	bytes := map[[2]string]string{}
+	for _, link := range links {
+		sites, bytes[[2]string{link.From, link.To}] = append(sites, link.From, link.To), size(link.Bytes)
+	}
+	sites = slices.Compact(slices.Sorted(slices.Values(sites)))
+	rows := [][]string{append([]string{"", "FROM \\ TO"}, sites...)}
+	for _, from := range sites {
+		row := []string{"", from}
+		for _, to := range sites {
+			row = append(row, cmp.Or(bytes[[2]string{from, to}], "-"))
+		}
+		rows = append(rows, row)
+	}
+	return "\nexpected on the links, roughly, before relays and the output's second copy:\n" + align(rows)
 }
 
 func explainRun(run *api.JobStatus, every bool) string {

@@ -55,8 +55,9 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 			plan.scans = append(plan.scans, n)
 		}
 	})
-	job := split.Job{Query: q, Columns: b.columns, Sites: countSites(b.Tables), Observed: b.Observed, KeySQL: b.keySQL}
-	plan.Stages, plan.Warnings = split.Stages(job)
+	job := split.Job{Query: q, Columns: b.columns, Rows: rowsBySite(b.Tables), Observed: b.Observed, KeySQL: b.keySQL}
+	made := split.Stages(job)
+	plan.Stages, plan.Warnings, plan.Traffic = made.Stages, made.Warnings, made.Traffic
 	return plan, b.check(plan.Stages)
 }
 

@@ -2,13 +2,13 @@ package plan_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
 
 	"braid/internal/piece"
 	"braid/internal/plan"
+	"braid/internal/plan/rel"
 )
 
 // sketch makes a table of so many rows at each of three sites. A column is
@@ -61,7 +61,9 @@ func TestPlans(t *testing.T) {
 		if before != nil && before.Stages[len(before.Stages)-1].ID == last.Stages[len(last.Stages)-1].ID {
 			return "the same stages"
 		}
-		return strings.TrimSpace(show(last))
+		return show(last) + fmt.Sprint("expected: ", rel.Each(last.Traffic, func(t plan.Traffic) string {
+			return fmt.Sprintf("%s>%s %d KB", t.From, t.To, t.Bytes>>10)
+		}))
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
+	"braid/internal/plan/split"
 	"braid/internal/plan/syntax"
 )
 
@@ -38,9 +39,14 @@ type Plan struct {
 	Stages   []piece.Stage
 	Columns  []piece.Column
 	Warnings []string
+	// Traffic is a rough guess by link, without relays or the output's second copy.
+	Traffic []Traffic
 
 	scans []*rel.Node
 }
+
+// Traffic is the bytes that a job is expected to send over one link.
+type Traffic = split.Traffic
 
 // A Refusal is an error in the user's SQL, in words for that user.
 type Refusal = syntax.Refusal

@@ -2,6 +2,7 @@ package plan_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -62,6 +63,18 @@ func TestFunctionListsMatchDuckDB(t *testing.T) {
 		if _, err := plan.Tables(t.Context(), pool, "SELECT "+f[0]+"()"); f[1] != "aggregate" && err == nil {
 			t.Errorf("%s is volatile, and not refused", f[0])
 		}
+	}
+}
+
+func TestShortQueryCannotAskForEndlessPlanning(t *testing.T) {
+	sql := "WITH c0 AS (SELECT hour FROM logs)"
+	for i := range 14 {
+		sql += fmt.Sprintf(", c%d AS MATERIALIZED (FROM c%d UNION ALL FROM c%[2]d)", i+1, i)
+	}
+	p, err := planLogs(t, sql+" SELECT count(*) FROM c14")
+	check(t, err)
+	if len(p.Stages) != 1 || len(p.Stages[0].Sides) != 1 || !strings.Contains(p.Warnings[0], "too many tables") {
+		t.Errorf("got %s, want the table read once, and a warning", show(p))
 	}
 }
 

@@ -80,12 +80,13 @@ const maxNamed = 3660
 // begun and that the filters do not exclude. By names the columns of a
 // partition, in order.
 func Partitions(ctx context.Context, pool *kernel.Pool, plan *Plan, table string, by, begun []string) (needed []string, err error) {
+	scans := rel.Keep(plan.scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(table) })
+	if len(scans) == 0 { // a program has no filter
+		return begun, nil
+	}
 	err = consult(ctx, pool, func(d *duck) error {
 		needed = nil
-		for _, n := range plan.scans {
-			if syntax.Fold(n.Table.Name) != syntax.Fold(table) {
-				continue
-			}
+		for _, n := range scans {
 			candidates := slices.Concat(begun, named(d, n, by, begun))
 			scan := &piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}
 			if scan.Keep != "" && len(candidates) > 0 {

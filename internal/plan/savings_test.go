@@ -36,6 +36,12 @@ func TestSavings(t *testing.T) {
 		{"wide columns at once", "SELECT max(note || amount) FROM orders JOIN bills USING (id) WHERE amount >= price", "on a sample", 500},
 		{"hot key", "SELECT count(*), max(name) FROM orders JOIN customers USING (customer) WHERE price > credit", "partners of hot keys", 150},
 		{"hot NULL", "SELECT count(*), count(name), sum(price - credit), sum(id) FROM orders LEFT JOIN customers c ON agent = c.customer", "partners of hot keys", 160},
+		{"hot key, outer", `SELECT count(*), count(id), sum(credit - price) FROM customers c LEFT JOIN orders o
+			ON o.customer = c.customer AND credit < price`, "partners that matched", 200},
+		{"hot NULL, full", `SELECT count(*), count(id), count(name), sum(credit - price) FROM customers c FULL JOIN orders
+			ON agent = c.customer`, "partners that matched", 200},
+		{"hot key, anti", `SELECT count(*), sum(credit) FROM customers c
+			WHERE NOT EXISTS (FROM orders o WHERE o.customer = c.customer AND id = credit * 3 + price)`, "partners that matched", 200},
 		{"hot distinct", "SELECT customer, count(DISTINCT note), sum(price) FROM orders GROUP BY ALL", "group by customer, note", 450},
 		{"hot median", "SELECT agent, median(id), quantile_cont(price, 0.9), quantile_disc(id, 0) FROM orders GROUP BY ALL", "where the median", 120},
 		{"one median", "SELECT median(price), median(note), quantile(id, 1) FROM orders", "where the median", 40},

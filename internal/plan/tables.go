@@ -87,14 +87,15 @@ func less(a, b string) bool {
 	return a < b
 }
 
-func countSites(tables []Table) int {
-	sites := map[piece.Site]bool{}
+func rowsBySite(tables []Table) map[string]map[piece.Site]float64 {
+	rows := map[string]map[piece.Site]float64{}
 	for _, t := range tables {
+		rows[t.Name] = map[piece.Site]float64{}
 		for _, s := range t.Sites {
-			sites[s.Site] = true
+			rows[t.Name][s.Site] += float64(s.Rows)
 		}
 	}
-	return len(sites)
+	return rows
 }
 
 func (s SiteStats) of(column string) (piece.Stats, bool) {

@@ -7,6 +7,7 @@ import (
 	"braid/api"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/plan"
 )
 
 // Explain gives the plan of a query or of a job that has not begun, and
@@ -34,6 +35,9 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 	default:
 		explanation.Stages = each(query.plan.Stages, stageOf)
 		explanation.Columns, explanation.Warnings = each(query.plan.Columns, columnOf), query.plan.Warnings
+		explanation.Expected = each(query.plan.Traffic, func(t plan.Traffic) *api.ExpectedTraffic {
+			return &api.ExpectedTraffic{From: string(t.From), To: string(t.To), Bytes: t.Bytes}
+		})
 	}
 	return explanation, nil
 }

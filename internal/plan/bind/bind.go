@@ -8,6 +8,7 @@
 package bind
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -32,6 +33,7 @@ type binder struct {
 	tables []*rel.Table
 	reads  map[string]int // how often each table's name appears
 	shared []*rel.Shared
+	steps  int
 }
 
 // A relation is a node with the names by which SQL may reach its columns.
@@ -67,7 +69,24 @@ func newBinder(t *rel.Typist, tree syntax.Node, tables []*rel.Table) *binder {
 	return b
 }
 
-func (b *binder) finish(bind func() relation) (*rel.Query, error) {
+// maxSteps bounds the queries and tables that are bound. A short text can ask
+// for very many, as each reader of a WITH entry binds it anew.
+const maxSteps = 3000
+
+var errTooLarge = errors.New("too many tables and subqueries")
+
+func (b *binder) step() {
+	if b.steps++; b.steps > maxSteps {
+		panic(errTooLarge)
+	}
+}
+
+func (b *binder) finish(bind func() relation) (q *rel.Query, err error) {
+	defer func() {
+		if b.steps > maxSteps {
+			q, err = nil, recover().(error)
+		}
+	}()
 	r, err := attempt(bind)
 	if err != nil {
 		return nil, err
@@ -139,6 +158,7 @@ func with(n syntax.Node, ctes *cte) *cte {
 
 // named reads a table or a WITH entry.
 func (b *binder) named(ref syntax.Node, ctes *cte) relation {
+	b.step()
 	name := syntax.Fold(ref.Text("table_name"))
 	for c := ctes; c != nil && ref.Text("schema_name") == ""; c = c.before {
 		if c.name == name {

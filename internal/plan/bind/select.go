@@ -42,6 +42,7 @@ type item struct {
 
 // newBlock binds a SELECT as far as its WHERE.
 func (b *binder) newBlock(n syntax.Node, ctes *cte, outer *block) *block {
+	b.step()
 	if n["sample"] != nil {
 		giveUp("a sample")
 	}
@@ -55,9 +56,15 @@ func (b *binder) newBlock(n syntax.Node, ctes *cte, outer *block) *block {
 	return k
 }
 
+// maxItemLength stops items that each read the one before twice.
+const maxItemLength = 1 << 20
+
 func (k *block) selectItem(n syntax.Node) {
 	if n.Text("class") != "STAR" {
 		it := item{name: n.Text("alias"), aliased: n.Text("alias") != "", expr: k.expr(n)}
+		if len(it.expr.String()) > maxItemLength {
+			giveUp("aliases that expand to very long SQL")
+		}
 		if path := n.Texts("column_names"); len(path) > 0 {
 			it.name = cmp.Or(it.name, path[len(path)-1])
 		}

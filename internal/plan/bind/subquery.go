@@ -42,7 +42,13 @@ func (k *block) filterBySubquery(test syntax.Node, negated bool) {
 		operand = k.resolve(k.expr(test.Child("child")))
 	}
 	s := k.rows(test)
-	if operand != nil {
+	switch {
+	case operand == nil:
+	case operand.Op == "row" && len(operand.Args) == len(s.values) && len(s.values) > 1 && test.Text("comparison_type") == "COMPARE_EQUAL":
+		for i, value := range s.values {
+			s.conds = append(s.conds, rel.Infix("=", operand.Args[i], value))
+		}
+	default:
 		s.conds = append(s.conds, compare(test, operand, s))
 	}
 	if negated {
@@ -129,7 +135,6 @@ func (k *block) open(n syntax.Node) (*block, inner) {
 	if body.Text("type") == "SELECT_NODE" {
 		if sub, err := attempt(func() *block { return k.newBlock(body, k.ctes, k) }); err == nil {
 			if len(sub.correlated) > 0 {
-				sub.checkSimple()
 				return sub, inner{}
 			}
 			if r, err := attempt(sub.finish); err == nil {
@@ -141,13 +146,16 @@ func (k *block) open(n syntax.Node) (*block, inner) {
 	return nil, inner{node: r.node, values: rel.Refs(r.columns())}
 }
 
-// checkSimple gives up unless a correlated block is a filter and a select list.
-func (k *block) checkSimple() {
-	t := k.tree
-	if len(t.List("modifiers"))+len(t.List("group_sets"))+len(k.windows) > 0 || t["having"] != nil || t["qualify"] != nil ||
-		t.Text("aggregate_handling") != "STANDARD_HANDLING" || slices.ContainsFunc(k.itemExprs(), (*rel.Expr).Expands) {
-		giveUp("a correlated subquery with GROUP BY, ORDER BY or a window")
+// simple gives up unless a correlated block is a filter, a select list and
+// modifiers, and reads those.
+func (k *block) simple() modifiers {
+	t, m := k.tree, k.readModifiers()
+	if len(t.List("group_sets"))+len(k.windows)+len(m.distinctOn) > 0 || t["having"] != nil || t["qualify"] != nil ||
+		t.Text("aggregate_handling") != "STANDARD_HANDLING" || slices.ContainsFunc(k.itemExprs(), (*rel.Expr).Expands) ||
+		m.offset > 0 || m.limit == 0 {
+		giveUp("a correlated subquery with GROUP BY, OFFSET or a window")
 	}
+	return m
 }
 
 // rows binds the subquery of EXISTS or ANY.
@@ -156,8 +164,8 @@ func (k *block) rows(n syntax.Node) inner {
 	if sub == nil {
 		return s
 	}
-	if len(sub.aggregates) > 0 {
-		giveUp("a correlated aggregate under EXISTS or IN")
+	if m := sub.simple(); len(sub.aggregates) > 0 || m.limit != rel.NoLimit && n.Text("subquery_type") == "ANY" {
+		giveUp("a correlated aggregate or LIMIT under EXISTS or IN")
 	}
 	s.conds = rel.Each(sub.correlated, sub.resolve)
 	if n.Text("subquery_type") == "ANY" {
@@ -176,12 +184,9 @@ func (k *block) scalar(n syntax.Node) *rel.Expr {
 		k.joinInner(rel.Scalar, s, nil)
 		return s.values[0]
 	}
-	value := sub.items[0].expr
+	value, m := sub.items[0].expr, sub.simple()
 	if len(sub.aggregates) == 0 {
-		rows := sub.register(&rel.Aggregate{Function: "count_star"})
-		only := sub.register(&rel.Aggregate{Function: "first", Args: rel.Refs(sub.compute(value))})
-		tooMany := rel.Call("error", rel.Constant("'More than one row returned by a subquery used as an expression'", ""))
-		value = rel.SQL("CASE WHEN ? > 1 THEN ? ELSE ? END", rows, tooMany, only)
+		value = sub.onlyRow(value, m)
 	}
 	s = sub.groupByCorrelation(k.node.Out)
 	k.joinInner(rel.Left, s, nil)
@@ -196,6 +201,20 @@ func (k *block) scalar(n syntax.Node) *rel.Expr {
 		giveUp("a correlated subquery of a constant")
 	}
 	return value
+}
+
+// onlyRow picks the value of a correlated block's one row with aggregates.
+func (k *block) onlyRow(value *rel.Expr, m modifiers) *rel.Expr {
+	first := &rel.Aggregate{Function: "first", Args: rel.Refs(k.compute(value))}
+	if m.limit == 1 {
+		first.Order = rel.Keep(m.order, func(o rel.Order) bool { return !o.Expr.IsConstant() })
+		return k.register(first)
+	}
+	if m.distinct {
+		giveUp("a correlated SELECT DISTINCT")
+	}
+	tooMany := rel.Call("error", rel.Constant("'More than one row returned by a subquery used as an expression'", ""))
+	return rel.SQL("CASE WHEN ? > 1 THEN ? ELSE ? END", k.register(&rel.Aggregate{Function: "count_star"}), tooMany, k.register(first))
 }
 
 // groupByCorrelation aggregates a correlated block once for all outer rows.

@@ -120,6 +120,9 @@ func (r *region) ride(n *rel.Node, all bool) *rel.Node {
 	return n
 }
 
+// maxPairs bounds the search in a region of very many tables.
+const maxPairs = 400
+
 // cheapestPair prefers two leaves that an equality ties to any that none does.
 func (r *region) cheapestPair() (first, second int) {
 	type pair struct {
@@ -127,8 +130,9 @@ func (r *region) cheapestPair() (first, second int) {
 		rows        float64
 	}
 	var pairs []pair
+	lefts := max(1, maxPairs/len(r.leaves))
 	for j, right := range r.leaves {
-		for i, left := range r.leaves[:j] {
+		for i, left := range r.leaves[:min(j, lefts)] {
 			both := slices.Concat(left.Out, right.Out)
 			conds := rel.Keep(r.conds, func(cond *rel.Expr) bool { return cond.Within(both) })
 			p := pair{i, j, 1, rel.NewJoin(rel.Inner, left, right, nil, conds...).Size.Rows}

@@ -42,7 +42,8 @@ type side struct {
 	combine string
 	key     []*rel.Column // one for each of the draft's terms
 	view    string        // stands for the side in SQL until its number is known
-	bytes   float64
+	bytes   float64       // to choose by
+	likely  float64       // to show to people
 }
 
 // name is the same for sides with the same rows, whatever their key or stage.
@@ -67,7 +68,8 @@ func (s *splitter) exchange(f flow, step string, key []*rel.Column, combine stri
 	}
 	var views []string
 	for _, b := range f.branches {
-		fresh := side{branch: b, columns: f.columns, combine: combine, key: key, bytes: f.bytes() / float64(len(f.branches))}
+		fresh := side{branch: b, columns: f.columns, combine: combine, key: key}
+		fresh.bytes, fresh.likely = f.bytes()/float64(len(f.branches)), f.likelyBytes()/float64(len(f.branches))
 		name := fresh.name()
 		fresh.view = "side_" + hex.EncodeToString(name[:])
 		views = append(views, fresh.view)
@@ -213,15 +215,15 @@ func (s *splitter) settled(f flow) flow {
 
 func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	d, b := f.draft, f.branches[0]
-	c := closed{warning: d.warning}
+	c := closed{sides: d.sides, output: f.likelyBytes(), warning: d.warning}
 	c.Stage = piece.Stage{Reduce: b.sql(), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0}
-	read := 1 + d.bytes()
+	read := 1.0
 	for i, side := range d.sides {
-		c.Sides, c.names = append(c.Sides, d.finish(side)), append(c.names, side.name())
+		c.Sides, read = append(c.Sides, d.finish(side)), read+side.likely
 		c.Reduce = strings.ReplaceAll(c.Reduce, side.view, fmt.Sprint("side", i))
 	}
 	c.ID = piece.Name(c.Stage) // before the guesses, which change while the stage does not
-	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(f.bytes()/read, 10)
+	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(c.output/read, 10)
 	s.closed = append(s.closed, c)
 	return c.ID
 }

@@ -200,7 +200,7 @@ func (s *splitter) condense(f flow, keys []*rel.Column, states []rel.State) (flo
 
 // recondense is condense for rows that hold states already.
 func (s *splitter) recondense(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
-	sites := float64(s.Sites)
+	sites := float64(s.sites)
 	f.size = rel.Groups(f.size.Times(rel.Exactly(1/sites)), keys).Times(rel.Exactly(sites))
 	if f.draft != nil {
 		size := f.size

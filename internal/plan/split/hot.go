@@ -47,7 +47,7 @@ func (s *splitter) hasKey(f flow, keys []piece.Key) *rel.Expr {
 func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) {
 	for x := range in {
 		hot, bytes := s.hotKeys(in[x])
-		if len(hot) == 0 || kept[x] || kept[1-x] || !j.canCopy(1-x) {
+		if len(hot) == 0 || kept[x] || kept[1-x] || !j.canCopy(1-x) && !j.canRecall(1-x) {
 			continue
 		}
 		cold, warm := j, j
@@ -56,13 +56,58 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 			cold.in[i], warm.in[i] = f.where(rel.Not(isHot)), f.where(isHot)
 		}
 		warm.in[1-x].size = rel.Exactly(float64(len(hot)))
-		partners, size := s.gather(&warm.in[1-x], "the partners of hot keys", nil, j.Kind.Tests())
-		if size > maxWholeBytes || s.copyCost(size) > bytes {
+		partners, size := s.gather(&warm.in[1-x], "the partners of hot keys", nil, j.Kind.Tests() && x == 0)
+		if s.copyCost(size) > bytes {
 			continue // both inputs are hot, and the join's output dwarfs either
 		}
 		f := s.stored(s.shuffle(cold))
-		f.branches = slices.Concat(f.branches, warm.beside(1-x, partners).branches)
+		if j.canCopy(1 - x) {
+			f.branches = slices.Concat(f.branches, warm.beside(1-x, partners).branches)
+		} else {
+			f.branches = slices.Concat(f.branches, s.recall(warm, 1-x, partners))
+		}
 		return f, true
 	}
 	return flow{}, false
+}
+
+// canRecall reports whether an input's rows can be told apart by the columns
+// that the join compares.
+func (j join) canRecall(input int) bool {
+	compared := rel.Without(rel.Among(j.in[input].columns, rel.Uses(j.Conds...)), keys(j.Pairs, input))
+	return j.Kind != rel.AsOf && j.Kind != rel.AsOfLeft && rel.All(compared, func(c *rel.Column) bool { return rel.IsPlain(c.Type) })
+}
+
+// recall joins a copied input whose rows must come out once, or when they have
+// no partner anywhere. No one site knows that, so the sites report which of them
+// they matched, and the rest is settled where those rows lie.
+func (s *splitter) recall(j join, small int, copied branch) (branches []branch) {
+	own, large := j.in[small], j.in[1-small].needing(copied.wholes)
+	compared, on := rel.Among(own.columns, rel.Uses(j.Conds...)), rel.And(j.Conds...)
+	matched := large.then(compared, func(rows string) string {
+		return fmt.Sprintf("SELECT %s FROM %s SEMI JOIN %s ON %s", list(compared), copied.rows, rows, on)
+	})
+	matched.size = own.size
+	found, _ := s.gather(&matched, "the partners that matched", nil, true)
+	exists := rel.Form("", fmt.Sprintf("EXISTS (FROM %s b WHERE %s)", found.rows, sameKeys(compared)))
+	where := " WHERE NOT " + exists.String()
+	switch j.Kind {
+	case rel.Semi:
+		where = " WHERE " + exists.String()
+	case rel.Mark:
+		where = ""
+	}
+	branches = own.needing(found.wholes).query(j.Out, defining(j.Out, func(c *rel.Column) *rel.Expr {
+		switch {
+		case c == j.Mark:
+			return exists
+		case slices.Contains(large.columns, c):
+			return rel.Cast(rel.SQL("NULL"), c.Type)
+		}
+		return nil
+	}), " r"+where).branches
+	if kind, pairs := map[rel.Kind]rel.Kind{rel.Left: rel.Inner, rel.Full: rel.Left}[j.Kind]; pairs {
+		branches = append(branches, large.query(j.Out, list(j.Out), fmt.Sprintf(" %s JOIN %s ON %s", kind, copied.rows, on)).branches...)
+	}
+	return branches
 }

@@ -4,16 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
 	"braid/internal/plan/rel"
-)
-
-const (
-	// maxWholeBytes bounds what every map task must hold in memory.
-	maxWholeBytes = 128 << 20
-	// copyPenalty weighs a copied byte against an exchanged one. A copy must reach
-	// the worst connected site too, and all else waits for it.
-	copyPenalty = 2
 )
 
 // A join is a Join node with the flows of its left and right input.
@@ -93,7 +84,10 @@ func (s *splitter) chooseJoin(j join) flow {
 		return sized(j.beside(small, whole))
 	}
 	if len(j.Pairs) == 0 {
-		return sized(atOnePlace.warn("a join without an equality, or of types that differ in kind"))
+		if j.in[0].bytes()+j.in[1].bytes() > smallBytes {
+			atOnePlace = atOnePlace.warn("a join without an equality, or of types that differ in kind")
+		}
+		return sized(atOnePlace)
 	}
 	size := sized(flow{}).size
 	s.sift(&j, false)
@@ -117,16 +111,12 @@ func (s *splitter) chooseCopy(j *join) (small int, whole branch, ok bool) {
 	}
 	for _, small := range rel.Keep(order, j.canCopy) {
 		whole, bytes := s.gather(&j.in[small], source(j.in[small]), keys(j.Pairs, small), j.Kind.Tests())
-		if j.Kind == rel.Scalar || bytes <= maxWholeBytes && s.copyCost(bytes) < s.shuffleCost(*j) {
+		if j.Kind == rel.Scalar || s.copyCost(bytes) < s.shuffleCost(*j) {
 			return small, whole, true
 		}
 	}
 	return 0, branch{}, false
 }
-
-func (s *splitter) copyCost(bytes float64) float64 { return bytes * float64(s.Sites-1) * copyPenalty }
-
-func (s *splitter) moved(bytes float64) float64 { return bytes * float64(s.Sites-1) / float64(s.Sites) }
 
 func (s *splitter) shuffleCost(j join) (bytes float64) {
 	_, kept := s.align(j)
@@ -136,41 +126,6 @@ func (s *splitter) shuffleCost(j join) (bytes float64) {
 		}
 	}
 	return bytes
-}
-
-// gather makes a flow the output of a stage, for SQL to read as a whole. It
-// gives the fewest bytes that the whole may have, and corrects the flow's size.
-func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool) (whole branch, bytes float64) {
-	gathered, unreduced := *f, false
-	if b := f.branches[0]; f.draft == nil && (len(f.branches) > 1 || b.rows != "input") {
-		combine := ""
-		if unreduced = true; distinct && len(f.columns) > 0 {
-			gathered, combine = s.condense(gathered, f.columns, nil)
-		}
-		gathered = s.exchange(gathered, "gather "+what, rel.Merge(key), combine)
-		if combine != "" {
-			gathered = gathered.query(f.columns, "DISTINCT "+list(f.columns), "")
-		}
-	}
-	id := s.close(gathered).branches[0].from
-	bytes = max(gathered.size.Low, gathered.size.Rows/100) * rel.Width(f.columns)
-	switch seen := s.Observed[id]; {
-	case unreduced && len(seen.Sides) > 0:
-		f.size, bytes = rel.Size{}, 0
-		for _, side := range seen.Sides {
-			f.size, bytes = f.size.Plus(rel.Exactly(float64(side.Rows))), bytes+float64(side.Bytes)
-		}
-	case seen.Reduced:
-		f.size, bytes = rel.Exactly(float64(seen.Rows)), float64(seen.Bytes)
-	}
-	return branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}, bytes
-}
-
-func source(f flow) string {
-	if scan := f.branches[0].scan; scan != nil {
-		return scan.Table
-	}
-	return "rows"
 }
 
 // beside joins one input's rows, where they lie, to all of the other.

@@ -53,6 +53,9 @@ func mayHold(cond *rel.Expr) *rel.Expr {
 	return rel.SQL("(NOT ? OR try(? IS TRUE))", rel.And(single...), tried)
 }
 
+// maxListed keeps a long IN list from tripling the size of a stage.
+const maxListed = 200
+
 // overlaps compares a column's range with the constants that cond compares the
 // column with. It gives nil if cond is anything else.
 func overlaps(cond *rel.Expr) *rel.Expr {
@@ -61,7 +64,7 @@ func overlaps(cond *rel.Expr) *rel.Expr {
 	if cond.Op == rel.InOp || cond.Op == rel.Between {
 		c, op, constants = cond.Args[0].Column, cond.Op, cond.Args[1:]
 	}
-	if c == nil || !rel.All(constants, func(e *rel.Expr) bool { return keepsOrder(c, e) }) {
+	if c == nil || len(constants) > maxListed || !rel.All(constants, func(e *rel.Expr) bool { return keepsOrder(c, e) }) {
 		return nil
 	}
 	low, high := bound("min", c), bound("max", c)

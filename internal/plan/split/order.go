@@ -25,7 +25,7 @@ func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
 	if n.Limit > 0 {
 		first := fmt.Sprintf(" QUALIFY %s <= %d", n.Computed()[0].Def, n.Limit)
 		f, combine = s.close(f).query(f.columns, list(f.columns), first), "SELECT * FROM input"+first
-		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.Limit) * float64(s.Sites))
+		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.Limit) * float64(s.sites))
 	}
 	f = s.exchange(f, step, keyOrder(n.Keys), combine)
 	if len(n.Keys) == 0 {
@@ -66,7 +66,7 @@ func (s *splitter) sort(n *rel.Node, f flow) flow {
 func (s *splitter) top(f flow, step, order string, rows int64) flow {
 	tail := fmt.Sprintf("%s LIMIT %d", order, rows)
 	first := func(f flow) flow {
-		f.size = f.size.AtMost(float64(rows) * float64(s.Sites))
+		f.size = f.size.AtMost(float64(rows) * float64(s.sites))
 		return f.query(f.columns, list(f.columns), tail)
 	}
 	if f.draft != nil {

@@ -90,7 +90,7 @@ func (s *splitter) brackets(keys []*rel.Column, a *rel.Aggregate, f flow, partit
 	f = f.then(append(slices.Clip(columns), &rel.Column{Name: "weight", Type: "BIGINT"}), func(rows string) string {
 		return fmt.Sprintf(tileSQL, prefix, value, tiles, partition, rows)
 	})
-	f.size = f.size.AtMost(fewGroups * tiles * float64(s.Sites))
+	f.size = f.size.AtMost(fewGroups * tiles * float64(s.sites))
 	f = s.exchange(f, "find where the "+a.Function+" of "+value.Label+" lies", keys, "")
 	f = f.then(columns, func(rows string) string { return fmt.Sprintf(bracketSQL, prefix, place, partition, rows) })
 	f.size = f.size.AtMost(fewGroups)

@@ -63,12 +63,12 @@ func (s *splitter) newSieve(j join, input int, pairs []rel.Pair, bytes float64, 
 	whole, cost := s.gather(&hashes, "the keys of "+source(f), hashes.columns, true)
 	possible := max(1, values(key), values(keys(pairs, 1-input)))
 	v.branch, v.passes = whole, hashes.size.Times(rel.Exactly(1/possible)).Plus(rel.Exactly(1.0/meshes)).AtMost(1)
-	saved := s.moved(bytes) * (1 - max(v.passes.Low, v.passes.Rows/100))
+	saved := s.moved(bytes) * (1 - max(v.passes.Low, v.passes.Rows/maxHope))
 	if kept { // its rows were together already, and now must be exchanged again
 		saved -= s.moved(f.bytes())
 	}
 	// Counts of distinct values are too rough to believe in a smaller gain.
-	return v, v.passes.Low < 0.6 && cost <= maxWholeBytes && saved > s.copyCost(cost)+stageBytes
+	return v, v.passes.Low < 0.6 && saved > s.copyCost(cost)+stageBytes
 }
 
 // values guesses how many values a key has before any filter.
@@ -96,7 +96,7 @@ func (s *splitter) through(v sieve, f flow, key []*rel.Column, below bool) flow 
 		for i, side := range d.sides {
 			own := rel.Each(key, func(c *rel.Column) *rel.Column { return side.key[f.termOf(c)] })
 			d.sides[i].branch = apply(flow{branches: []branch{side.branch}, columns: side.columns}, own).branches[0]
-			d.sides[i].bytes *= v.passes.Rows
+			d.sides[i].bytes, d.sides[i].likely = side.bytes*v.passes.Rows, side.likely*v.passes.Rows
 		}
 	})
 }

@@ -13,6 +13,7 @@ package split
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -24,8 +25,8 @@ import (
 // A Job is what stages are made from.
 type Job struct {
 	Query    *rel.Query
-	Columns  []piece.Column // the output's names and types
-	Sites    int            // that hold input
+	Columns  []piece.Column                    // the output's names and types
+	Rows     map[string]map[piece.Site]float64 // by table
 	Observed map[piece.ID]piece.Observed
 	// KeySQL gives the SQL for a row's piece.Key.
 	KeySQL func(piece.Side) string
@@ -33,6 +34,7 @@ type Job struct {
 
 type splitter struct {
 	Job
+	sites int // that hold input, but at least two
 	// What the maps so far have shown. A side keeps its name from one plan to
 	// the next even where its stage does not.
 	seen map[piece.ID]piece.ObservedSide // by side.name
@@ -44,14 +46,26 @@ type splitter struct {
 
 type closed struct {
 	piece.Stage
-	names   []piece.ID // of its sides
+	sides   []side
+	output  float64 // likely bytes
 	warning string
 }
 
-// Stages plans a job. Each stage comes after those that it reads.
-func Stages(job Job) (stages []piece.Stage, warnings []string) {
+// A Plan is a job's stages, each after those that it reads.
+type Plan struct {
+	Stages   []piece.Stage
+	Warnings []string
+	Traffic  []Traffic
+}
+
+// Stages plans a job.
+func Stages(job Job) Plan {
 	s := &splitter{Job: job, seen: map[piece.ID]piece.ObservedSide{}, hot: map[piece.ID][]piece.Mark{}}
-	s.Sites = max(2, s.Sites)
+	holders := spread{}
+	for _, rows := range job.Rows {
+		maps.Copy(holders, rows)
+	}
+	s.sites = max(2, len(holders))
 	for {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
 		s.closed, s.shared = nil, map[*rel.Shared]flow{}
@@ -67,17 +81,19 @@ func (s *splitter) learn() (news bool) {
 		for i, side := range s.Observed[stage.ID].Sides {
 			name := piece.Name(stage.Sides[i])
 			if _, known := s.hot[name]; !known {
-				s.seen[stage.names[i]], s.hot[name], news = side, side.Hot, true
+				s.seen[stage.sides[i].name()], s.hot[name], news = side, side.Hot, true
 			}
 		}
 	}
 	return news
 }
 
-func (s *splitter) reachable(last piece.ID) (stages []piece.Stage, warnings []string) {
+// reachable makes a plan of the stages that the last one needs.
+func (s *splitter) reachable(last piece.ID) (plan Plan) {
+	var stages []closed
 	var visit func(id piece.ID)
 	visit = func(id piece.ID) {
-		if id == (piece.ID{}) || slices.ContainsFunc(stages, func(stage piece.Stage) bool { return stage.ID == id }) {
+		if id == (piece.ID{}) || slices.ContainsFunc(stages, func(c closed) bool { return c.ID == id }) {
 			return
 		}
 		stage := s.closed[slices.IndexFunc(s.closed, func(c closed) bool { return c.ID == id })]
@@ -89,13 +105,14 @@ func (s *splitter) reachable(last piece.ID) (stages []piece.Stage, warnings []st
 		for _, before := range stage.Wholes {
 			visit(before)
 		}
-		stages = append(stages, stage.Stage)
+		stages, plan.Stages = append(stages, stage), append(plan.Stages, stage.Stage)
 		if stage.warning != "" {
-			warnings = append(warnings, fmt.Sprintf("stage %d sends its rows to one reducer, because of %s", len(stages), stage.warning))
+			plan.Warnings = append(plan.Warnings, fmt.Sprintf("stage %d sends its rows to one reducer, because of %s", len(stages), stage.warning))
 		}
 	}
 	visit(last)
-	return stages, warnings
+	plan.Traffic = s.traffic(stages)
+	return plan
 }
 
 // flow gives a node's rows, with exactly its Out for columns.
@@ -160,10 +177,16 @@ func inline(n *rel.Node) flow {
 	return flow{branches: []branch{{rows: rows}}, columns: n.Out, size: n.Size}
 }
 
+// maxBranches is how many Maps a shared tree may cost each reader. A larger one
+// is stored once.
+const maxBranches = 4
+
 func (s *splitter) reuse(n *rel.Node) flow {
 	f, known := s.shared[n.Shared]
 	if !known {
-		f = s.close(s.flow(n.Shared.Node))
+		if f = s.close(s.flow(n.Shared.Node)); len(f.branches) > maxBranches {
+			f = s.close(s.atHome(f).pick(f.columns))
+		}
 		s.shared[n.Shared] = f
 	}
 	return f.renamed(n.From[0], n.Out)
@@ -200,8 +223,7 @@ func (s *splitter) opaque(n *rel.Node, inputs []flow) flow {
 // output closes the last stage.
 func (s *splitter) output(f flow) piece.ID {
 	if f.draft == nil && !f.isInline() {
-		tagged := f.query(slices.Concat(f.columns, home), computing(slices.Concat(f.columns, home), home), "")
-		f = s.exchange(tagged, "keep rows where they lie", home, "")
+		f = s.atHome(f)
 	}
 	columns := slices.Clone(s.Columns)
 	names := make([]string, len(columns))
@@ -211,8 +233,14 @@ func (s *splitter) output(f flow) piece.ID {
 	return s.closeAs(f.opened().query(f.columns, strings.Join(names, ", "), ""), columns)
 }
 
+// atHome gives a stored flow a stage that need not move it.
+func (s *splitter) atHome(f flow) flow {
+	tagged := slices.Concat(f.columns, home)
+	return s.exchange(f.query(tagged, computing(tagged, home), ""), "keep rows where they lie", home, "")
+}
+
 // home is a key that says where a row lies, so that it can stay there.
 var home = []*rel.Column{
-	{Name: "home_share", Type: "INTEGER", Def: rel.Call("braid_share")},
+	{Name: "home_share", Type: "INTEGER", Def: rel.Call("braid_share"), Shape: rel.Shape{Local: true}},
 	{Name: "home_batch", Type: "INTEGER", Def: rel.Call("braid_batch")},
 }

@@ -17,7 +17,7 @@ func (s *splitter) contenders(n *rel.Node, b bundle) (flow, bool) {
 	}
 	states, total := statesOf(n.Aggregates), n.Bar.Aggregate.States[0].Column
 	// The remainder makes sure that there are no more totals than the sites reckoned with.
-	share := &rel.Column{Name: home[0].Name, Type: home[0].Type, Def: rel.SQL(fmt.Sprint("? % ", s.Sites), home[0].Def)}
+	share := &rel.Column{Name: home[0].Name, Type: home[0].Type, Def: rel.SQL(fmt.Sprint("? % ", s.sites), home[0].Def), Shape: home[0].Shape}
 	by := slices.Concat([]*rel.Column{share}, n.Keys)
 	columns := slices.Concat(by, stateColumns(states))
 	totals := b.query(columns, computing(columns, by[:1]), "")
@@ -30,15 +30,15 @@ func (s *splitter) contenders(n *rel.Node, b bundle) (flow, bool) {
 		bar, likely = rel.Form("", "(FROM "+whole.rows+")"), totals.needing(whole.wholes)
 	}
 	totals = totals.pick(columns[1:])
-	clears := rel.SQL(fmt.Sprintf("CAST(? AS DOUBLE) * %d.000001 >= ?", s.Sites), rel.Ref(total), bar)
+	clears := rel.SQL(fmt.Sprintf("CAST(? AS DOUBLE) * %d.000001 >= ?", s.sites), rel.Ref(total), bar)
 	likely = likely.where(rel.SQL("(? IS NULL OR ?)", bar, clears)).pick(n.Keys)
 	likely.size = likely.size.Times(rel.Size{Rows: 0.01, Low: 0.001})
 	named, bytes := s.gather(&likely, "the keys that could qualify", n.Keys, true)
-	if bytes > maxWholeBytes || s.copyCost(bytes) > s.moved(totals.bytes())/2 {
+	if s.copyCost(bytes) > s.moved(totals.bytes())/2 {
 		return totals, true
 	}
 	totals = totals.needing(named.wholes).query(totals.columns, "r.*", fmt.Sprintf(" r SEMI JOIN %s b ON %s", named.rows, sameKeys(n.Keys)))
-	totals.size = likely.size.Times(rel.Exactly(float64(s.Sites))).AtMost(totals.size.Rows)
+	totals.size = likely.size.Times(rel.Exactly(float64(s.sites))).AtMost(totals.size.Rows)
 	return totals, true
 }
 
@@ -48,7 +48,7 @@ func (s *splitter) topBar(n *rel.Node, totals flow, total *rel.Column) branch {
 	step := "find a bar for the first " + fmt.Sprint(n.Bar.Top)
 	first := fmt.Sprintf(" QUALIFY row_number() OVER (PARTITION BY %s ORDER BY %s DESC) <= %d", home[0], total, n.Bar.Top)
 	best := totals.query(totals.columns, list(totals.columns), first)
-	best.size = best.size.AtMost(float64(n.Bar.Top) * float64(s.Sites))
+	best.size = best.size.AtMost(float64(n.Bar.Top) * float64(s.sites))
 	best = s.exchange(best, step, nil, "SELECT * FROM input"+first)
 	worst := s.top(totals.pick([]*rel.Column{total}), step, " ORDER BY "+total.Name, 1)
 	f, rows := merge(best, worst)

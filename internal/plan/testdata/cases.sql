@@ -59,7 +59,11 @@ SELECT id, (SELECT id FROM t2 WHERE t2.k = t1.k) FROM t1;
 SELECT (SELECT id FROM t2);
 SELECT (SELECT count(*) FROM t1), (SELECT max(s) FROM t2), EXISTS (FROM t3);
 SELECT k, (SELECT count(*) + 1 FROM t2 WHERE t2.k = t1.k) FROM t1 GROUP BY k HAVING count(*) > (SELECT min(j) FROM t3);
-SELECT id FROM t1 WHERE (k, j) IN (SELECT k, j FROM t2); -- whole
+SELECT id FROM t1 WHERE (k, s) IN (SELECT k, s FROM t2);
+SELECT id FROM t1 WHERE s IN (SELECT DISTINCT s FROM t2 WHERE t2.j = t1.j);
+SELECT id FROM t1 WHERE (k, j) NOT IN (SELECT k, j FROM t2); -- whole
+SELECT id FROM t1 WHERE EXISTS (SELECT 1 FROM t2 WHERE t2.k = t1.k AND t2.id > t1.id LIMIT 1);
+SELECT id, (SELECT s FROM t2 WHERE t2.j = t1.j ORDER BY d DESC, id LIMIT 1) FROM t1;
 SELECT id, n FROM t1, LATERAL (SELECT count(*) AS n FROM t2 WHERE t2.id < t1.id) WHERE k > 0; -- whole
 SELECT id, unnest([k, j]), unnest(range(j % 3)) FROM t1;
 SELECT part, count(*) FROM t1, unnest(string_split(s, '')) u(part) WHERE part <> 'a' GROUP BY part;
