@@ -30,7 +30,7 @@ func TestRandomQueries(t *testing.T) {
 					g := &generator{Rand: rand.New(rand.NewPCG(seed, i+1))}
 					query, ordered := g.job()
 					r := w.newRun(t, seed<<16+i, one(g, int64(1), 1e3, 1e4, 1e5, 1e6, 1e8))
-					if r.verify(t, query, ordered) {
+					if r.forgiving = true; r.verify(t, query, ordered) {
 						answered++
 					}
 					if t.Failed() {

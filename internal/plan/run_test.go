@@ -28,6 +28,9 @@ type run struct {
 	scale int64
 	// groups is the most groups that a stage is cut into.
 	groups int
+	// forgiving accepts DuckDB's answer without its optimizer too. Random queries
+	// find faults in that about once in two thousand.
+	forgiving bool
 
 	dir    string
 	query  plan.Query
@@ -71,14 +74,19 @@ func (r *run) verify(t testing.TB, query string, ordered bool) (answered bool) {
 	t.Helper()
 	want, wantErr := r.rows(query)
 	got, err := r.answer(query)
-	problem := ""
-	switch {
-	case wantErr != nil && strings.Contains(wantErr.Error(), "did not return a BoundFunctionExpression"):
-		return false // a fault in DuckDB's optimizer, so there is nothing to compare with
-	case (err == nil) != (wantErr == nil):
-		problem = fmt.Sprintf("got error %v, want error %v", err, wantErr)
-	case err == nil:
-		problem = differ(got, want, r.plan.Columns, ordered)
+	against := func(want [][]string, wantErr error) string {
+		switch {
+		case (err == nil) != (wantErr == nil):
+			return fmt.Sprintf("got error %v, want error %v", err, wantErr)
+		case err == nil:
+			return differ(got, want, r.plan.Columns, ordered)
+		}
+		return ""
+	}
+	problem := against(want, wantErr)
+	if problem != "" && err == nil && r.forgiving && against(r.unoptimized(query)) == "" {
+		t.Logf("DuckDB's optimizer changes its own answer (%s), and braid gives the unoptimized one:\n%s", problem, query)
+		return true
 	}
 	if problem == "" && r.plan != nil && strings.Contains(fmt.Sprint(r.plan.Warnings), "could not take apart") {
 		problem = "the planner made a plan that DuckDB refused"

@@ -142,6 +142,13 @@ func (w *world) rows(query string) (all [][]string, err error) {
 	return all, rows.Err()
 }
 
+// unoptimized is rows without DuckDB's optimizer. Nothing else may use the world meanwhile.
+func (w *world) unoptimized(query string) ([][]string, error) {
+	must(w.db.Exec("SET disabled_optimizers = '" + must(w.rows("SELECT string_agg(name, ',') FROM duckdb_optimizers()"))[0][0] + "'"))
+	defer func() { must(w.db.Exec("RESET disabled_optimizers")) }()
+	return w.rows(query)
+}
+
 // differ says how two answers differ, or gives "". Only floats may be inexact.
 func differ(got, want [][]string, columns []piece.Column, ordered bool) string {
 	if len(got) != len(want) {
