@@ -71,6 +71,23 @@ times the old rate (the commit "Try probing a known link with one short train").
 others, and on unchanged links its estimates ran from 74 to 102%, against 92 to 106%. Placement would act on such errors, so it was
 taken out. Idle links are instead probed less often the faster they are: every 5 to 20 s.
 
+## Ledger writes on full links: the target is not met yet
+
+`BenchmarkLedger` fills all 42 links of seven sites and times writes at each, against that site's idle median. The target is 2 at the
+99th percentile. No quiet machine was to be had: these ran at a load of 95 to 150 on 32 cores, where idle writes alone gave 1.2 to 1.3.
+
+| Links | Median | 99th percentile |
+|---|---|---|
+| three random draws | 1.5 to 1.7 | 2.7 to 3.0 |
+| seed 1, four runs (`16b9908`) | 1.7 to 2.3 | 2.6 to 4.8 |
+
+Load is not the whole cause. A full link added 20 to 30 ms to a round trip at 6 Mbps and above, but 48 ms at 2 Mbps and 80 ms at 1 Mbps,
+where a batch of two packets alone takes 24 ms. Seed 1 has 1 Mbps links of 35 to 77 ms, and an idle write there takes only 70 to 220 ms.
+
+Two changes ran beside it on seed 1 (not kept). A target of 5 ms and 500 bytes changed nothing: 3.4 against 3.4. With batches of one
+packet as well it gave 2.3, and goodput fell from 90.3 to 88.6%; but that run's idle writes were slower too, which flatters the ratio.
+One-packet batches are the thing to try again on a quiet machine.
+
 ## Limits
 
 - The trip is over twice idle where the round trip is short and the link slow (4 Mbps at 30 ms), since two packets each way
