@@ -84,7 +84,9 @@ type entry struct {
 	// claimed is the epoch that this office took it at.
 	claimed  int64
 	claiming bool
-	attempt  *attempt
+	// claimAgain keeps two leads of one site from taking a job from each other without pause.
+	claimAgain time.Duration
+	attempt    *attempt
 }
 
 // NewOffice offers the office's services on the node's port.
@@ -198,6 +200,7 @@ func (t *term) takeUp(ticked bool) {
 		case e.attempt != nil, e.claiming:
 		case mine && !e.inherited:
 			e.attempt = t.begin(e.record, e.claimed == e.record.Epoch && e.claimed != 0)
+		case t.now() < e.claimAgain:
 		case mine, ticked && t.isHeir(e.record, heard):
 			t.claim(e)
 		}
@@ -222,13 +225,12 @@ func (t *term) isHeir(j ledger.Job, heard []piece.Site) bool {
 // claim fences the job's present driver, and makes this site the next.
 func (t *term) claim(e *entry) {
 	from := e.record
-	e.claiming = true
+	e.claiming, e.claimAgain = true, t.now()+2*time.Second
 	t.work.Go(func() {
 		ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
 		defer cancel()
 		j, err := t.Ledger.Claim(ctx, from.ID, from.Epoch, t.self)
 		if err != nil {
-			pause(t.ctx, time.Second)
 			t.with(func() { e.claiming = false })
 			return
 		}

@@ -135,7 +135,11 @@ func (d *Driver) network() *network {
 	var known []float64
 	for _, s := range d.sites {
 		b := d.Atlas.bulletin(s.name)
-		n.sites = append(n.sites, place.Site{Up: s.live, Compute: float64(max(b.Slots, 1)) * slotRate, Out: b.Out, In: b.In})
+		site := place.Site{Up: s.live}
+		if !b.Full {
+			site.Compute = float64(max(b.Slots, 1)) * slotRate
+		}
+		n.sites = append(n.sites, site)
 		n.links = append(n.links, make([]place.Link, len(d.sites)))
 		for _, link := range b.Links {
 			if link.Rate > 0 {
@@ -151,7 +155,7 @@ func (d *Driver) network() *network {
 		b := d.Atlas.bulletin(from.name)
 		for j, to := range d.sites {
 			link := b.Links[to.name]
-			if i == j || link.Down || !from.live || !to.live {
+			if i == j || link.Down || !from.live || !to.live || d.Atlas.bulletin(to.name).Full {
 				continue
 			}
 			n.links[i][j].Rate, n.links[i][j].Delay = float64(link.Rate), link.RTT/2

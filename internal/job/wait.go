@@ -26,7 +26,7 @@ func (d *Driver) giveUp() {
 	case why == "" || d.out.Fail != "" || d.publishing.manifest != nil:
 	case hopeless:
 		d.out.Fail = why + "; load it again, then retry the job"
-	case d.Deadline != 0 && d.now >= d.Deadline:
+	case d.Deadline != 0 && d.now >= max(d.Deadline, d.began+darkAfter): // a new driver has yet to hear of the pieces
 		d.out.Fail = "the deadline passed while " + why
 	}
 }
@@ -48,6 +48,11 @@ func (d *Driver) holdUp(st *stage) (why string, hopeless bool) {
 				return why, d.now-sh.missing > goneAfter
 			}
 			return fmt.Sprintf("%s, or on nodes that are down: %v", why, m.Absent), d.Deadline == 0 && d.now-sh.missing > absentFor
+		}
+	}
+	for _, sh := range st.shares {
+		if s := d.sites[sh.site]; s.live && d.Atlas.bulletin(s.name).Full && !st.isFinal() && (st.layout == nil && !sh.mapped() || d.lacksPieces(st)) {
+			return fmt.Sprintf("every disk at site %s is full; drop outputs or partitions there, or add space", s.name), false
 		}
 	}
 	if dark := d.darkShares(st); len(dark) > 0 {

@@ -223,6 +223,7 @@ func (l *Lead) startWork(a *attempt, w work, t *tries, n *node) {
 		task.Stage = w.stage.feed.Stage
 	}
 	w.fill(&task)
+	task.Again = l.links.repeats(&task) || task.Again
 	t.started++
 	t.runs = append(t.runs, l.start(n, task, a, func(r *run, o Outcome) {
 		t.runs = slices.DeleteFunc(t.runs, func(s *run) bool { return s == r })
@@ -283,8 +284,7 @@ func (l *Lead) finish(r *run, o Outcome) {
 		r.node.busy--
 	}
 	if o.Fault == Full {
-		r.node.fullUntil = l.now + fullFor
-		l.touchAll()
+		l.spare(r.node)
 	}
 	if r.attempt != nil {
 		r.attempt.dirty = true

@@ -88,7 +88,7 @@ func New(c Config) *Lead {
 		catalog: newCatalog(),
 		runs:    map[uint64]*run{},
 		repairs: repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
-		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
+		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}, delivered: map[piece.Site][]piece.Hash{}},
 	}
 }
 
@@ -126,6 +126,9 @@ func (l *Lead) Heard(name piece.Node, news News) {
 		if r := l.runs[o.Task]; r != nil && r.node == n {
 			l.finish(r, o)
 		}
+	}
+	if news.Full {
+		l.spare(n)
 	}
 	l.links.hear(n, news.Links)
 }

@@ -138,6 +138,7 @@ type Outcome struct {
 // everything that the node holds.
 type News struct {
 	Slots    int                       `cbor:",omitempty"`
+	Full     bool                      `cbor:",omitempty"` // its disk is, just now
 	Gained   []Hold                    `cbor:",omitempty"`
 	Dropped  []Hold                    `cbor:",omitempty"`
 	Products []Product                 `cbor:",omitempty"`

@@ -3,6 +3,7 @@ package node_test
 import (
 	"crypto/rand"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,7 +13,9 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
+	"braid/internal/lab/scenario"
 	"braid/internal/piece"
 )
 
@@ -148,6 +151,18 @@ func TestAJobFailsAndNamesASplitWhoseEveryCopyIsGone(t *testing.T) {
 	}
 	c.Fault("corrupt: c/0")
 	wantFailure(t, c.Wait(c.Submit("a", rollup)), split, "table t at c")
+}
+
+func TestASiteWithFullDisksIsGivenNoWork(t *testing.T) {
+	t.Parallel()
+	sites := append(labtest.Sites(2, 1), scenario.Site{Name: "strong", Nodes: 1, Cores: 8})
+	if os.Geteuid() != 0 {
+		t.Skip("giving a node a disk of its own takes root")
+	}
+	c := labtest.StartWith(t, cluster.Config{Sites: sites, MemoryDisks: true})
+	loadRows(c, "t", "a", "b")
+	c.Must(c.Nodes("strong")[0].Fill())
+	c.Check(c.Submit("strong", rollup))
 }
 
 func TestAJobWaitsForLateLogs(t *testing.T) {

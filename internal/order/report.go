@@ -79,8 +79,8 @@ type Confirmed struct {
 type Bulletin struct {
 	Slots int
 	Links map[piece.Site]Link // outgoing
-	// Out and In are the bytes a second that its links share, if they seem to.
-	Out, In float64 `cbor:",omitempty"`
+	// Full says that no node has room for another file.
+	Full bool `cbor:",omitempty"`
 	// Loads is the traffic that the jobs driven from there still plan.
 	Loads []Load `cbor:",omitempty"`
 }

@@ -117,6 +117,9 @@ func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.
 // tell sends news as it comes, until this node has another lead.
 func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Directive]) {
 	defer stream.Close()
+	// A node that only receives has no task to fail, and so to show that it is full.
+	disk := time.NewTicker(2 * time.Second)
+	defer disk.Stop()
 	for {
 		changed := s.mesh.Changed()
 		if to, _ := s.mesh.Lead(s.mesh.Self().Site()); to != stream.Peer() {
@@ -124,7 +127,7 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 		}
 		news := s.takeNews()
 		news.Links = s.links.changes()
-		if news.Slots+len(news.Gained)+len(news.Dropped)+len(news.Products)+len(news.Outcomes)+len(news.Links) > 0 {
+		if news.Full || news.Slots+len(news.Gained)+len(news.Dropped)+len(news.Products)+len(news.Outcomes)+len(news.Links) > 0 {
 			stream.Send(news)
 		}
 		select {
@@ -133,6 +136,8 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 		case <-changed:
 		case <-s.kick:
 		case <-s.links.due():
+		case <-disk.C:
+			s.note(func(news *lead.News) { news.Full = s.store.Free() <= 0 })
 		}
 	}
 }
