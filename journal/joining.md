@@ -28,5 +28,5 @@ running jobs keep the old copy.
 - Two nodes of a new site that both join before either starts would each lead it for ever. A join now returns the site's
   other new nodes.
 - A job that began when there was one site could never publish once there were two. Drivers now start over when a lone site
-  is joined or a site leaves.
+  is joined or a site leaves. Only the second case has a test.
 - A node that is locked out at once never hears why. Its open connections now last one second more.
