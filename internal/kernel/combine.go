@@ -43,7 +43,7 @@ func (e *engine) combineSide(t *Task, blocks []lane.Extent, out *pieceWriter) er
 		rows = "(" + shaped(side.Columns, side.Combine) + ")"
 	}
 	out.pending = withoutKeys(k.block)
-	sorted := &sorter{rows: k.block, path: out.files[0].Path + ".runs"}
+	sorted := &sorter{rows: k.block, expected: int(s.sources[0].Rows), runBytes: runBytes(e.memory), path: out.files[0].Path + ".runs"}
 	if err := s.stream(fmt.Sprintf("SELECT *, %s FROM %s", k.key, rows), k.types, k.block, sorted.spillIfFull); err != nil {
 		return err
 	}

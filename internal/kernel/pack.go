@@ -45,7 +45,7 @@ func (e *engine) pack(t *Task) (Result, error) {
 	var diff *lane.Diff
 	var label []byte
 	if len(t.Inputs) > 1 {
-		if err := e.db.Stream(fmt.Sprint(query, " LIMIT ", trialRows), nil, types, block, func() error { return nil }); err != nil {
+		if err := e.db.Stream(fmt.Sprint(query, " LIMIT ", duck.ChunkRows), nil, types, block, func() error { return nil }); err != nil {
 			return Result{}, err
 		}
 		if diff, label, err = e.bestDiff(t, block.Columns(widths)); err != nil {

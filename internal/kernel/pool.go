@@ -6,7 +6,8 @@
 // child and nothing else. Children start on demand, end when idle, and die with
 // their parent. A program that uses a Pool must call RunChildIfAsked first.
 //
-// The same task over the same inputs, in the same order, writes the same bytes.
+// The same task over the same inputs, in the same order and with the same memory,
+// writes the same bytes.
 // Every error from a child has a Class.
 package kernel
 

@@ -14,7 +14,7 @@ const (
 	minMarks, maxMarks = 32, 1024
 	bytesPerMark       = 16 << 10
 	// trialRows are coded tightly, to estimate the size of all.
-	trialRows = 2048
+	trialRows = 1024
 	// maxCounters take 24 MiB. Beyond them, keys seen once so far are forgotten,
 	// which costs a hot key a few rows of its count.
 	maxCounters = 1 << 21
@@ -29,16 +29,19 @@ type sampler struct {
 	counts []uint32
 	used   int
 	// A key is kept once its priority reaches the bar, which rises.
-	kept map[uint64]piece.Key
-	bar  float64
+	kept   map[uint64]piece.Key
+	bar    float64
+	wanted int // marks, at most
 	// trial is the first block's size, a row, and the keys that it was taken over.
 	trialBytes float64
 	trialKeys  int
 }
 
 func newSampler(side int) *sampler {
-	return &sampler{side: side, kept: map[uint64]piece.Key{}}
+	return &sampler{side: side, wanted: maxMarks, kept: map[uint64]piece.Key{}}
 }
+
+func marksFor(tight float64) int { return int(min(max(tight/bytesPerMark, minMarks), maxMarks)) }
 
 func lotOf(hash uint64) uint32 { return uint32(hash >> 32) }
 
@@ -58,7 +61,9 @@ func (s *sampler) add(b *lane.Block) {
 	if s.rows == 0 {
 		s.try(b)
 	}
-	s.rows += int64(b.Rows)
+	if s.rows += int64(b.Rows); s.rows == int64(b.Rows) && !isFull(b) { // the only block
+		s.wanted = marksFor(s.trialBytes * float64(b.Rows))
+	}
 	s.makeRoom(b.Rows)
 	keys := keysOf(b)
 	hashes := make([]uint64, b.Rows)
@@ -73,8 +78,8 @@ func (s *sampler) add(b *lane.Block) {
 		}
 		s.counts[i]++
 		if float64(s.counts[i]) >= s.bar*(float64(lotOf(hash))+1) && s.kept[hash] == nil {
-			if s.kept[hash] = bytes.Clone(keys.At(row)); len(s.kept) >= 2*maxMarks {
-				s.trim(maxMarks)
+			if s.kept[hash] = bytes.Clone(keys.At(row)); len(s.kept) >= 2*s.wanted {
+				s.trim(s.wanted)
 			}
 		}
 	}
@@ -111,7 +116,7 @@ func (s *sampler) trim(n int) []piece.Mark {
 		marks = append(marks, piece.Mark{Key: key, Side: s.side, Lot: lotOf(hash), Rows: int64(s.counts[s.slot(hash)])})
 	}
 	slices.SortFunc(marks, func(a, b piece.Mark) int {
-		if order := cmp.Compare(priority(b), priority(a)); order != 0 {
+		if order := cmp.Compare(uint64(b.Rows)*(uint64(a.Lot)+1), uint64(a.Rows)*(uint64(b.Lot)+1)); order != 0 {
 			return order
 		}
 		return bytes.Compare(a.Key, b.Key)
@@ -146,5 +151,5 @@ func (s *sampler) finish() (marks []piece.Mark, tight int64) {
 	// Each doubling of the keys halves the gaps between them, and saves a bit a key.
 	saved := math.Log2(max(float64(s.used)/float64(s.trialKeys), 1)) / 8 * float64(s.used) / float64(s.rows)
 	tight = int64(math.Ceil(max(s.trialBytes-saved, s.trialBytes/2) * float64(s.rows)))
-	return s.trim(int(min(max(tight/bytesPerMark, minMarks), maxMarks))), tight
+	return s.trim(min(marksFor(float64(tight)), s.wanted)), tight
 }

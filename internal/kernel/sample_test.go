@@ -13,11 +13,11 @@ import (
 func TestSampleHasTheKeysOfGreatestPriority(t *testing.T) {
 	s, counts := newSampler(3), map[string]int64{}
 	b := lane.NewBlock([]lane.Kind{lane.Flag, lane.Bytes})
-	for i := range uint32(200000) {
+	for i := range uint32(3 * blockRows) {
 		key := binary.BigEndian.AppendUint32(nil, i%(1+i%7*9000))
 		counts[string(key)]++
 		keysOf(b).Add(key)
-		if b.Rows++; b.Rows == 10000 {
+		if b.Rows++; b.Rows == blockRows {
 			s.add(b)
 			b.Reset()
 		}

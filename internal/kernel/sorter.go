@@ -6,30 +6,35 @@ import (
 	"slices"
 	"sort"
 
+	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 )
 
 const (
-	// runBytes of rows are sorted at once. It is the same on every node, so that
-	// their pieces are too.
-	runBytes = 32 << 20
 	// A merge holds a stretch of each run.
 	stretchRows, stretchBytes = 4096, 256 << 10
 )
 
 // A sorter orders keyed rows, in runs on disk if they are many.
 type sorter struct {
-	rows  *lane.Block // the caller appends here
-	order lane.Sorter
-	path  string
-	file  *lane.Writer
-	runs  int
+	rows     *lane.Block // the caller appends here
+	expected int         // rows, at most
+	runBytes int         // are sorted at once
+	order    lane.Sorter
+	path     string
+	file     *lane.Writer
+	runs     int
 }
 
 // spillIfFull is called after each append.
 func (s *sorter) spillIfFull() error {
 	const perRow = 36 // in lane.Sorter
-	if s.rows.Size()+perRow*s.rows.Rows < runBytes {
+	size := s.rows.Size() + perRow*s.rows.Rows
+	if s.expected > 0 && s.rows.Rows >= duck.ChunkRows { // a result of less than a chunk is whole
+		s.rows.Expect(min(s.expected, s.runBytes/(size/s.rows.Rows)+duck.ChunkRows))
+		s.expected = 0
+	}
+	if size < s.runBytes {
 		return nil
 	}
 	return s.spill()

@@ -208,7 +208,7 @@ func (m *model) putInts(values []int64) {
 	r, size := m.search(values)
 	m.out = append(m.out, guessed+sortedFlag*bit(sorted))
 	m.putGuessed(values, r)
-	if !m.plain && listBits(sampleOf(values))+1 < size && m.tryList(values, start) {
+	if !m.plain && suitsList(sampleOf(values), size) && m.tryList(values, start) {
 		return
 	}
 	m.remember(values, sorted)
@@ -233,21 +233,24 @@ func (m *model) putGuessed(values []int64, r recipe) {
 	m.putResidues(residues[1])
 }
 
-// listBits estimates the bits a row if repeated values were listed once.
-func listBits(sample []int64) float64 {
+// suitsList guesses whether listing repeated values once would beat so many bits
+// a row. Small values that repeat do not count, as they have a bin each anyway.
+func suitsList(sample []int64, size float64) bool {
 	slices.Sort(sample)
-	step, size := commonStep(sample, sample[0]), 0.0
+	step, rows := commonStep(sample, sample[0]), float64(len(sample))
+	var plain, listed float64
 	for lo, hi := 0, 1; lo < len(sample); lo, hi = hi, hi+1 {
 		for hi < len(sample) && sample[hi] == sample[lo] {
 			hi++
 		}
-		if n := hi - lo; n > 1 {
-			size += float64(n)*mass(len(sample))/float64(len(sample)) - mass(n)
-		} else {
-			size += float64(bits.Len64(uint64(sample[lo]-sample[0])/uint64(step)) + 1)
+		n := hi - lo
+		width := float64(n * (bits.Len64(uint64(sample[lo]-sample[0])/uint64(step)) + 1))
+		if plain += width; n > 1 {
+			width = float64(n)*mass(len(sample))/rows - mass(n)
 		}
+		listed += width
 	}
-	return size / float64(len(sample))
+	return listed/rows+1 < min(size, plain/rows)
 }
 
 // tryList codes the values again as a list and places in it. That replaces

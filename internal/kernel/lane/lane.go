@@ -119,6 +119,15 @@ func (b *Block) Size() (size int) {
 	return size
 }
 
+// Expect makes room for so many rows in all, like those that the block has.
+func (b *Block) Expect(rows int) {
+	for i := 0; i < len(b.Lanes) && rows > b.Rows && b.Rows > 0; i++ {
+		l, more := &b.Lanes[i], rows-b.Rows
+		l.Ints = grow(l.Ints, len(l.Ints)/b.Rows*more)
+		l.Reserve(len(l.Ends)/b.Rows*more, (len(l.Data)+b.Rows-1)/b.Rows*more)
+	}
+}
+
 // Append copies the rows from lo up to hi of src, whose first lanes are like b's.
 func (b *Block) Append(src *Block, lo, hi int) {
 	for i := range b.Lanes {

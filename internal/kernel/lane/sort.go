@@ -29,7 +29,7 @@ type Sorter struct {
 }
 
 // Sort lists the block's rows in the order of their keys, which are its last
-// lane. Rows of one key are ordered by some other lanes, which makes them
+// lane and all end in the same byte. Rows of one key are ordered by some other lanes, which makes them
 // cheaper to code. The list is good until the next call.
 func (s *Sorter) Sort(b *Block) []int32 {
 	s.items, s.spare = slices.Grow(s.items[:0], b.Rows)[:b.Rows], slices.Grow(s.spare[:0], b.Rows)[:b.Rows]
@@ -42,12 +42,23 @@ func (s *Sorter) Sort(b *Block) []int32 {
 			s.ties = append(s.ties, l)
 		}
 	}
-	s.byKey(s.items, 0)
+	s.byKey(s.items, s.keys.commonPrefix())
 	s.order = s.order[:0]
 	for _, it := range s.items {
 		s.order = append(s.order, it.row)
 	}
 	return s.order
+}
+
+func (l *Lane) commonPrefix() int {
+	if len(l.Ends) == 0 {
+		return 0
+	}
+	common := l.At(0)
+	for row := 1; row < len(l.Ends) && len(common) > 0; row++ {
+		common = common[:sharedPrefix(common, l.At(row))]
+	}
+	return len(common)
 }
 
 // Prefix is a string's first eight bytes, as a number in the same order.
@@ -63,7 +74,8 @@ func Prefix(s []byte) uint64 {
 }
 
 // byKey sorts rows whose keys agree before the offset. No key is the start of
-// another, so the zeros after a key's end decide nothing.
+// another, and all end alike, so neither a key's last byte nor the zeros after
+// it decide anything.
 func (s *Sorter) byKey(items []item, offset int) {
 	for ; len(items) > 1; offset += 8 {
 		var longest int
@@ -73,7 +85,7 @@ func (s *Sorter) byKey(items []item, offset int) {
 			items[i].word, longest = Prefix(key[min(offset, len(key)):]), max(longest, len(key))
 			differing |= items[i].word ^ items[0].word
 		}
-		more := longest > offset+8
+		more := longest-1 > offset+8
 		if differing == 0 && more {
 			continue
 		}
