@@ -13,3 +13,7 @@
 - [Site leads](site-leads.md): heartbeats to a sticky lead, chosen inside the site; one question at a time, or overload feeds itself
 - [Paths](paths.md): leads watch the links and every node breaks its own stuck connections; TCP's timers killed slow readers
 - [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair
+- [Pieces as lanes](lanes.md): braid's own codec in place of Parquet, which keeps every type and is 3 to 70% smaller
+- [Packed parts](packed-parts.md): the second copy is coded against the receiver's piece, and rebuilt to the same hash
+- [The kernel's CPU and memory](kernel-cpu.md): one locked DuckDB a child, Parquet v2 splits, half a slot for DuckDB
+- [Confining programs](confinement.md): namespaces that braid sets up itself, and input from a file
