@@ -27,6 +27,7 @@ func Query(t *rel.Typist, q *rel.Query) {
 			shared.Node = p.push(shared.Node, rel.Conjuncts(rel.Or(wanted...)))
 		}
 	}
+	q.Shared = rel.Keep(q.Shared, func(shared *rel.Shared) bool { return len(p.wanted[shared]) > 0 }) // those that are read
 
 	q.Walk(func(n *rel.Node) {
 		if n.Op == rel.Join {

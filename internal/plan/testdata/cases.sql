@@ -88,3 +88,23 @@ SELECT count(*) FROM t1 USING SAMPLE 4 ROWS; -- whole
 SELECT count(*) FROM t1 POSITIONAL JOIN t2; -- whole
 SELECT id FROM t1 WHERE CASE WHEN id > 1000 THEN error('too large') ELSE b END;
 SELECT s::INT FROM t1;
+SELECT sum(s::INT) FILTER (WHERE s IN ('9', '10')) FROM t1;
+SELECT n FROM (SELECT s::INT AS n FROM t1 WHERE s IN ('9', '10')) WHERE n > 9;
+SELECT s::INT FROM t1 SEMI JOIN (VALUES ('9'), ('10')) v(s) USING (s);
+SELECT id FROM t1 JOIN (SELECT s::INT AS n FROM t2 WHERE s IN ('9', '10')) ON n = id;
+SELECT CASE WHEN b THEN sum(id) ELSE count() END, b FROM t1 GROUP BY b ORDER BY max(id) DESC, b; -- ordered
+SELECT k, j FROM t1 GROUP BY ALL ORDER BY j DESC NULLS FIRST, k LIMIT 4 OFFSET 1; -- ordered
+SELECT "select", "a ""b" FROM (SELECT id AS "select", s || '?$1' AS "a ""b" FROM t1) "the table" WHERE "a ""b" <> 'side0?$1';
+WITH input AS (FROM t1), side0 AS (SELECT k, count(*) AS n FROM input GROUP BY k) SELECT * FROM side0 a JOIN side0 b USING (n);
+SELECT "count_star()" FROM (SELECT count(*) FROM t1); -- whole
+SELECT a_1 FROM (SELECT id AS a, k AS a FROM t1);
+SELECT x.* FROM (SELECT {a: id} AS x FROM t1); -- whole
+SELECT id::VARIANT AS v, (id, s) AS pair, union_value(n := id), id::BIGNUM, s::ENUM ('a', 'A'), d::TIMESTAMP_NS FROM t1 WHERE s IN ('a', 'A') ORDER BY 5, id; -- ordered
+SELECT (SELECT max(t1.id + t2.id) FROM t2) FROM t1; -- whole
+SELECT (SELECT sum(t1.id)) FROM t1; -- whole
+SELECT (SELECT sum(t1.id) FROM t2 WHERE t2.id = 12 AND t2.k IS NOT DISTINCT FROM t2.k) FROM t1; -- whole
+SELECT id FROM t1 WHERE k IN (SELECT k FROM t2 UNION SELECT t1.j); -- whole
+SELECT id FROM t1 WHERE EXISTS (FROM t2 WHERE t2.k = t1.k AND EXISTS (FROM t3 WHERE t3.j = t1.j)); -- whole
+SELECT id, (SELECT count(*) FROM t2 WHERE t1.b) FROM t1;
+VALUES (1, 'a'), (2, NULL) ORDER BY 1 DESC; -- ordered
+SELECT * FROM generate_series(1, 3), (SELECT max(id) FROM t1);
