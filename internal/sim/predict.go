@@ -91,9 +91,27 @@ func (w *world) build(s *scenario.Scenario, sizes map[string]Size, placement str
 		})]
 		return l.Mbps * 1e6 / 8 * goodput, seconds(l.RTTms / 1000)
 	})
+	if w.trace != nil {
+		w.chart(map[*link]float64{})
+	}
 	for _, e := range s.Events {
 		w.after(zero+e.At, func() { w.happen(s, e) })
 	}
+}
+
+// chart traces each second how full each link was, in tenths, by sender.
+func (w *world) chart(carried map[*link]float64) {
+	var line []byte
+	w.eachLink(func(l *link) {
+		if l.to.number == 0 || l.from.number == 0 && l.to.number == 1 {
+			line = fmt.Appendf(line, " %.3s ", l.from.name)
+		}
+		l.serve()
+		line = append(line, ".123456789#"[min(10, int((l.carried-carried[l])/l.rate*10+0.5))])
+		carried[l] = l.carried
+	})
+	w.say("use:%s", line)
+	w.after(time.Second, func() { w.chart(carried) })
 }
 
 func (w *world) happen(s *scenario.Scenario, e scenario.Event) {

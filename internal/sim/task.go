@@ -181,12 +181,27 @@ func (r *run) repack() lead.Fault {
 			product.Recipe = append(product.Recipe, in.File)
 		}
 		part := r.files[r.Inputs[0].File.Hash]
-		file = r.write(part.rows, 0.6*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
+		file = r.write(part.rows, r.packedShare()*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
 	}
 	product.File = file.File
 	r.hold(r.Owner, file, r.Durable)
 	r.announce(product)
 	return lead.None
+}
+
+// packedShare is what packing leaves of a part. The codec alone saves an eighth,
+// and bases save in proportion to their share of the group's rows.
+func (r *run) packedShare() float64 {
+	label := r.Outputs[0]
+	layout := r.audit.layouts[label.Of]
+	var known, all float64
+	for share := range layout.Runs {
+		rows := float64(len(within(r.share(layout, share), layout.Bounds.Range(label.Group))))
+		if all += rows; len(r.Inputs) > 1 && label.Cover.Contains(piece.Share(share)) {
+			known += rows
+		}
+	}
+	return 0.875 * (1 - 0.95*known/max(all, 1))
 }
 
 // compute stands for the kernel. It sees files and bounds, and no labels.
