@@ -21,7 +21,7 @@ func (w *world) model(name string, size Size) *query {
 		splits += splitsFor(size.Rows[s.name])
 	}
 	// A sample needs a few marks in each file, and a cut a few in each group.
-	rowBytes := max(total, 1) / float64(max(16*splits, 60*int64(sample.Groups(int64(total)))))
+	rowBytes := max(total, 1) / float64(max(16*splits, 120*int64(sample.Groups(int64(total)))))
 	s := &step{sides: []side{{table: name}}, rowBytes: rowBytes, partBytes: rowBytes * float64(size.Out) / max(total, 1)}
 	universe := 0.0
 	if out := float64(size.Out); out > 0.9*largest && out < 0.98*total {
