@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"braid/internal/place"
+	"braid/internal/sample"
 )
 
 // This file binds groups to routes as late as it can. All uncommitted groups are
@@ -14,7 +15,8 @@ import (
 // busy for the horizon.
 const (
 	// horizon must cover a group's whole way (hops, merges, reduce and copy), or
-	// links would run dry waiting for one another.
+	// links would run dry waiting for one another. A long exchange has slow links,
+	// where that way is long too, so it commits up to three times as far.
 	horizon    = 4 * time.Second
 	placeEvery = time.Second
 	// slowed is the share of its rate below which a link's hops are thought over.
@@ -27,6 +29,24 @@ const (
 	// fewGroups are committed before their pieces exist, to save a round trip.
 	fewGroups = 4
 )
+
+// groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
+// slow link keeps the later hops of its group waiting, and processors are to spare.
+func (d *Driver) groupsFor(st *stage, total int64) int {
+	const aSecond = 12 // groups
+	net, seconds := d.network(), 0.0
+	for _, sh := range st.shares {
+		var rate float64
+		for _, link := range net.links[sh.site] {
+			rate += link.Rate
+		}
+		if rate > 0 {
+			seconds = max(seconds, float64(sh.sample.Bytes())/rate)
+		}
+	}
+	usual := sample.Groups(total)
+	return max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), 2000))
+}
 
 func (g *group) uncommitted() bool { return g.route == nil && g.holders == 0 }
 
@@ -48,7 +68,7 @@ func (d *Driver) commit(st *stage, view func() *network) {
 			return false
 		}
 		if gate == nil {
-			gate = place.NewGate(place.Problem{Sites: view().sites, Links: d.behindOwed(view(), false)}, horizon)
+			gate = place.NewGate(place.Problem{Sites: view().sites, Links: d.behindOwed(view(), false)}, min(max(horizon, st.left/7), 3*horizon))
 		}
 		due := len(st.groups) <= fewGroups || gate.Admit(g.offer.group, g.offer.Route)
 		return due && d.bind(st, g, view())

@@ -264,7 +264,7 @@ func (d *Driver) lay(st *stage) {
 	if d.planning || d.replan {
 		return
 	}
-	groups := sample.Groups(total)
+	groups := d.groupsFor(st, total)
 	if st.spec.Single {
 		groups = 1
 	}

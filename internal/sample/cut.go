@@ -21,15 +21,15 @@ func (s Share) Bytes() (n int64) {
 	return n
 }
 
+// Smallest is the bytes of a group below which a task's fixed cost outweighs its work.
+const Smallest = 384 << 10
+
 // Groups says how many groups so many bytes should make. More groups use more
 // paths at once and end with a shorter tail; each costs a few tasks.
 func Groups(size int64) int {
-	const (
-		smallest = 384 << 10 // below this a task's fixed cost outweighs its work
-		largest  = 64 << 20  // above this a reduce strains a small node's memory
-	)
+	const largest = 64 << 20 // above this a reduce strains a small node's memory
 	balanced := int64(math.Sqrt(float64(size) / (8 << 10)))
-	return int(max(1, min(size/smallest, balanced), size/largest))
+	return int(max(1, min(size/Smallest, balanced), size/largest))
 }
 
 // Cut returns the bounds of at most n groups, and the bytes that each share is
