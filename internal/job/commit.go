@@ -159,11 +159,8 @@ func (d *Driver) bind(st *stage, g *group, net *network) bool {
 	if g.reducer >= 0 && g.reducer != o.Reducer {
 		g.moves = append(g.moves, Move{d.now - d.began, d.sites[g.reducer].name, d.sites[o.Reducer].name, g.why})
 	}
-	if g.seq == 0 {
-		d.committed++
-		g.seq = d.committed
-	}
-	g.committed = d.now
+	d.committed++
+	g.seq, g.committed = d.committed, d.now
 	g.route, g.spread, g.reducer, g.why, g.offer = &route{hops}, copying, o.Reducer, o.Why, nil
 	d.owe(g, all)
 	st.touch(g)
@@ -216,15 +213,18 @@ func (d *Driver) review(st *stage, view func() *network) {
 	}
 }
 
-// usualEnd is the seconds until a typical byte's link has carried all that is
-// planned for it. Unlike the placement's time, one swamped link does not set it.
+// usualEnd is the seconds until the links that the placement still chooses are
+// done, or else a typical byte's link. A swamped link sets neither.
 func (d *Driver) usualEnd(st *stage, net *network) float64 {
-	var weighed, total float64
+	var weighed, total, chosen float64
 	for from, links := range net.links {
 		for to, link := range links {
 			size := d.owed[from][to]
 			if st.planned != nil {
 				size += max(0, st.planned[from][to])
+			}
+			if link.Rate > 0 && size > d.owed[from][to] {
+				chosen = max(chosen, float64(size)/link.Rate)
 			}
 			if link.Rate > 0 {
 				weighed += float64(size) * float64(size) / link.Rate
@@ -232,5 +232,5 @@ func (d *Driver) usualEnd(st *stage, net *network) float64 {
 			}
 		}
 	}
-	return weighed / max(total, 1)
+	return max(chosen, weighed/max(total, 1))
 }
