@@ -73,6 +73,11 @@ func (l *link) enqueue(r *run) {
 			return
 		}
 	}
+	for _, earlier := range l.queue {
+		if earlier.Owner == r.Owner {
+			earlier.Rank = r.Rank
+		}
+	}
 	l.queue = append(l.queue, r)
 	l.serve()
 }

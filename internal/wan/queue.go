@@ -69,9 +69,28 @@ func newQueue() *queue {
 func (q *queue) add(now stamp, t *transfer) {
 	q.lastID++
 	t.id, t.since = q.lastID, now
+	q.rerank(t.Owner, t.Rank.Work)
 	q.all[t.id] = t
 	q.unsent += t.Size
 	q.begin(t)
+}
+
+// rerank gives an owner's parcels its latest work left. That falls as a job nears
+// its end, and its later parcels would otherwise overtake its earlier ones.
+func (q *queue) rerank(owner piece.Owner, work int) {
+	changed := false
+	for _, t := range q.all {
+		if t.Owner == owner && t.Rank.Work != work {
+			t.Rank.Work, changed = work, true
+		}
+	}
+	if changed {
+		slices.SortFunc(q.ready, compareTransfers)
+	}
+}
+
+func compareTransfers(a, b *transfer) int {
+	return cmp.Or(a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
 }
 
 func (q *queue) begin(t *transfer) {
@@ -85,9 +104,7 @@ func (q *queue) begin(t *transfer) {
 
 func (q *queue) makeReady(t *transfer, phase phase) {
 	t.phase = phase
-	at, _ := slices.BinarySearchFunc(q.ready, t, func(a, b *transfer) int {
-		return cmp.Or(a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
-	})
+	at, _ := slices.BinarySearchFunc(q.ready, t, compareTransfers)
 	q.ready = slices.Insert(q.ready, at, t)
 }
 

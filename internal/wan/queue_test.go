@@ -30,6 +30,18 @@ func TestSmallParcelsShareABatchInOrderOfRankThenSeq(t *testing.T) {
 	}
 }
 
+func TestAJobsParcelsKeepTheirOrderAsItsRankRises(t *testing.T) {
+	q := newQueue()
+	for seq, text := range []string{"a", "b", "c"} {
+		file := piece.File{Hash: sha256.Sum256([]byte(text)), Size: 1}
+		p := Parcel{Hold: store.Hold{Owner: "job", File: file}, Rank: piece.Rank{Work: 30 - seq}, Seq: int64(seq)}
+		q.add(0, newTransfer(p, bytes.NewReader([]byte(text))))
+	}
+	if got := q.next(0, 1000); string(got.bytes) != "abc" {
+		t.Errorf("the batch holds %q", got.bytes)
+	}
+}
+
 func TestALowRankIsSlowedButNotStarved(t *testing.T) {
 	q := newQueue()
 	low := enqueue(q, string(make([]byte, 20_000)), 0, 0)

@@ -37,7 +37,8 @@ var (
 type Parcel struct {
 	store.Hold
 	To piece.Site
-	// A link sends its parcels in the order of Rank, then Seq.
+	// A link sends its parcels in the order of Rank, then Seq. An owner's latest
+	// Rank.Work holds for all its parcels.
 	Rank piece.Rank
 	Seq  int64
 	// Label is passed to the receiver as it is.
