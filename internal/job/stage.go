@@ -297,24 +297,6 @@ func (d *Driver) layAgain(st *stage) {
 	d.setLayout(st, &layout, held)
 }
 
-// bands divides a share's groups among combine tasks. Each task makes many
-// groups, or a site would handle a file for every batch and every group.
-func bands(sh *share, slots int, held [][]int64, i int) (edges []int) {
-	const usual, least = 12 << 20, 1536 << 10 // bytes for one task
-	n := max(1, sh.Bytes/usual, min(int64(slots), sh.Bytes/least))
-	var total, filled int64
-	for _, h := range held {
-		total += h[i] + 1
-	}
-	for g, h := range held {
-		if filled*n >= total*int64(len(edges)+1) {
-			edges = append(edges, g)
-		}
-		filled += h[i] + 1
-	}
-	return edges
-}
-
 // setLayout takes the bytes that each share is expected to hold of each group.
 func (d *Driver) setLayout(st *stage, layout *order.Layout, held [][]int64) {
 	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands)

@@ -1,0 +1,32 @@
+package job
+
+const (
+	usualBand = 12 << 20   // bytes for one combine task
+	leastBand = 1536 << 10 // below this, more tasks only cost more
+)
+
+// bands divides a share's groups among combine tasks, and returns the first group
+// of each but the first. Each task makes many groups, or a site would handle a
+// file for every batch and every group.
+//
+// No link has anything to carry until the first tasks end, so the first on each
+// slot is small, and they grow from there.
+func bands(sh *share, slots int, held [][]int64, i int) (edges []int) {
+	var total int64
+	for _, h := range held {
+		total += h[i] + 1
+	}
+	slots = max(slots, 1)
+	size := func(band int) float64 {
+		return float64(min(usualBand, leastBand<<min(2*(band/slots), 4)))
+	}
+	var filled, left float64 = 0, float64(sh.Bytes)
+	for g, h := range held {
+		if filled >= size(len(edges)) && left >= leastBand/2 {
+			edges, filled = append(edges, g), 0
+		}
+		mapped := float64(sh.Bytes) * float64(h[i]+1) / float64(total)
+		filled, left = filled+mapped, left-mapped
+	}
+	return edges
+}
