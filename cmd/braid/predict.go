@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -30,7 +31,7 @@ bench/sizes.py writes them. Each job is modelled as one stage.`,
 			if traced {
 				trace = cmd.ErrOrStderr()
 			}
-			p, err := predict(args[0], placement, trace)
+			p, err := predict(cmd.Context(), args[0], placement, trace)
 			if err != nil {
 				return err
 			}
@@ -45,7 +46,7 @@ bench/sizes.py writes them. Each job is modelled as one stage.`,
 	return cmd
 }
 
-func predict(dir, placement string, trace io.Writer) (sim.Prediction, error) {
+func predict(ctx context.Context, dir, placement string, trace io.Writer) (sim.Prediction, error) {
 	s, err := scenario.Read(dir)
 	if err != nil {
 		return sim.Prediction{}, err
@@ -61,5 +62,5 @@ func predict(dir, placement string, trace io.Writer) (sim.Prediction, error) {
 	if err != nil {
 		return sim.Prediction{}, fmt.Errorf("read the jobs' sizes, which bench/sizes.py writes: %w", err)
 	}
-	return sim.Predict(s, sizes, placement, trace)
+	return sim.Predict(ctx, s, sizes, placement, trace)
 }

@@ -17,8 +17,11 @@ func bands(sh *share, slots int, held [][]int64, i int) (edges []int) {
 		total += h[i] + 1
 	}
 	slots = max(slots, 1)
+	// Every batch makes a slice for every band, so many batches take larger bands.
+	const slice, largest = 32 << 10, 256 << 20
+	least := min(sh.Batches*slice, largest)
 	size := func(band int) float64 {
-		return float64(min(usualBand, leastBand<<min(2*(band/slots), 4)))
+		return float64(max(least, min(usualBand, leastBand<<min(2*(band/slots), 4))))
 	}
 	var filled, left float64 = 0, float64(sh.Bytes)
 	for g, h := range held {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -38,7 +39,7 @@ const (
 )
 
 // Predict plays a scenario's night with jobs of the given sizes, and without data.
-func Predict(s *scenario.Scenario, sizes map[string]Size, placement string, trace io.Writer) (Prediction, error) {
+func Predict(ctx context.Context, s *scenario.Scenario, sizes map[string]Size, placement string, trace io.Writer) (Prediction, error) {
 	for _, j := range s.Jobs {
 		if _, known := sizes[j.Name]; !known {
 			return Prediction{}, fmt.Errorf("job %s has no size; write the sizes with bench/sizes.py", j.Name)
@@ -51,10 +52,13 @@ func Predict(s *scenario.Scenario, sizes map[string]Size, placement string, trac
 	const warmUp = 3 * time.Second // for leads to settle, before time 0
 	result := w.play(func() {
 		w.build(s, sizes, placement, warmUp)
-		if !w.runUntil(longestNight, func() bool { return len(w.queries) == len(s.Jobs) && w.allEnded() }) {
+		if !w.runUntil(longestNight, func() bool { return ctx.Err() != nil || len(w.queries) == len(s.Jobs) && w.allEnded() }) {
 			w.violate("jobs do not end: %s", w.stuck())
 		}
 	})
+	if ctx.Err() != nil {
+		return Prediction{}, ctx.Err()
+	}
 	if result.Violation != "" {
 		return Prediction{}, errors.New("simulate the night: " + result.Violation)
 	}

@@ -21,7 +21,7 @@ func triangle() (*scenario.Scenario, map[string]Size) {
 
 func mustPredict(t *testing.T, s *scenario.Scenario, sizes map[string]Size, placement string) Prediction {
 	t.Helper()
-	p, err := Predict(s, sizes, placement, nil)
+	p, err := Predict(t.Context(), s, sizes, placement, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
