@@ -157,6 +157,9 @@ func (d *Driver) Reported(from piece.Site, r order.Report) {
 
 // Decide returns what to do now. Time is counted as for the Atlas.
 func (d *Driver) Decide(now time.Duration) Decisions {
+	if now-d.now > asleepAfter && d.publishing.manifest != nil {
+		d.Unpublished()
+	}
 	d.now = now
 	review := d.watchSites() || now >= d.reviewAt
 	if review {

@@ -7,6 +7,10 @@ import (
 	"braid/internal/piece"
 )
 
+// asleepAfter is a gap between decisions that shows the driver was paused. What
+// sites confirmed before it may no longer be true.
+const asleepAfter = 5 * time.Second
+
 // publishing is rule 5: a manifest is drawn up, its sites confirm it from their
 // disks, and only then is it written.
 type publishing struct {
@@ -66,5 +70,6 @@ func (d *Driver) confirmed(site int, c *order.Confirmed) {
 // Unpublished says that the manifest may not be in the ledger. Its sites are
 // asked again before the next try, since a confirmation goes stale.
 func (d *Driver) Unpublished() {
+	d.out.Publish = nil
 	d.publishing = publishing{round: d.publishing.round, notBefore: d.now + 500*time.Millisecond}
 }
