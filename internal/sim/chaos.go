@@ -13,8 +13,9 @@ import (
 
 const (
 	// endWithin is far longer than any job that Chaos draws needs on healed links.
-	// It allows for the five minutes that a job waits for a dead node's splits.
-	endWithin  = 7 * time.Minute
+	endWithin = 4 * time.Minute
+	// mourning is how long a job waits for a dead node that may hold a lost split.
+	mourning   = 5 * time.Minute
 	tidyWithin = 30 * time.Second
 )
 
@@ -32,7 +33,13 @@ func (w *world) chaos() {
 		w.after(w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
 	}
 	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
-	if !w.runUntil(w.now+endWithin, w.allEnded) {
+	limit := w.now + endWithin
+	for c := range w.audit.lost {
+		if c.owner == loads {
+			limit = w.now + endWithin + mourning
+		}
+	}
+	if !w.runUntil(limit, w.allEnded) {
 		w.violate("jobs do not end: %s", w.stuck())
 	}
 	for _, s := range w.sites {

@@ -82,7 +82,11 @@ type content struct {
 func (w *world) write(rows []row, rowBytes float64, salt uint64) *content {
 	const header = 300
 	file := piece.File{Size: header + int64(float64(len(rows))*rowBytes)}
-	binary.BigEndian.PutUint64(file.Hash[:], mix(uint64(fingerprint(rows)), salt, uint64(file.Size), digest(rows).coins.tails))
+	sum := mix(salt, uint64(file.Size))
+	for _, r := range rows {
+		sum = mix(sum, uint64(r.key), uint64(r.side), r.value, r.coins.heads, r.coins.tails)
+	}
+	binary.BigEndian.PutUint64(file.Hash[:], sum)
 	if w.files[file.Hash] == nil {
 		w.files[file.Hash] = &content{file, rows}
 	}
