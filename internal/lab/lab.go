@@ -43,10 +43,8 @@ type Options struct {
 // Run starts the scenario's cluster, loads its data, plays its night and fetches
 // the outputs. A job that fails is no error of the lab's: the report has it.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Report, error) {
-	for _, name := range []string{"results", "logs", reportFile} {
-		if err := os.RemoveAll(filepath.Join(o.Out, name)); err != nil {
-			return nil, err
-		}
+	if err := emptyOut(o.Out); err != nil {
+		return nil, err
 	}
 	report := new(Report)
 	c, err := start(ctx, s, cluster.Config{Sites: s.Sites, Links: s.Links, Program: o.Program, Logs: filepath.Join(o.Out, "logs")}, report)
@@ -64,6 +62,14 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Report, error) 
 	fetched := n.fetch(ctx)
 	report.countCrashes(c)
 	return report, errors.Join(report.write(o.Out), fetched)
+}
+
+// emptyOut removes what an earlier run left.
+func emptyOut(out string) (err error) {
+	for _, name := range []string{"results", "logs", reportFile} {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(out, name)))
+	}
+	return err
 }
 
 // start brings a cluster up with the scenario's data loaded.

@@ -188,9 +188,10 @@ type faults struct {
 	pending []func() error // ends those whose time had not come when the night was over
 }
 
+func ofLinks(e scenario.Event) bool { return e.Link != nil || e.Cut != "" }
+
 func (n *night) startFaults(ctx context.Context) *faults {
 	f := new(faults)
-	ofLinks := func(e scenario.Event) bool { return e.Link != nil || e.Cut != "" }
 	ofNodes := func(e scenario.Event) bool { return !ofLinks(e) && e.Cancel == "" && e.Retry == "" }
 	// Work on a disk takes a while, and must not make a link's change late.
 	for _, events := range [][]scenario.Event{n.events(ofLinks), n.events(ofNodes)} {
