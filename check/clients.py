@@ -1,0 +1,181 @@
+"""The clients that run during the faults. They judge nothing; the history has all that they saw."""
+
+import math
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from answers import STEADY, sql_of
+
+ENDED = ("finished", "failed", "cancelled")
+SHARED_NAMES = ["nightly", "hourly"]
+
+
+class Shift:
+    """What all clients share: whether to start more work, when to give up, and which sites to call."""
+
+    def __init__(self, sites):
+        self.open, self.give_up, self.sites = True, math.inf, list(sites)
+
+
+class Client:
+    def __init__(self, lab, shift, name):
+        self.lab, self.shift, self.world = lab, shift, lab.world
+        self.draw = random.Random(f"client {name} {lab.world.seed}")
+
+    def work(self, *tasks):
+        while self.shift.open:
+            self.draw.choice(tasks)(self)
+
+    def site(self):
+        return self.draw.choice(self.shift.sites)
+
+    def insist(self, call, settled=lambda reply: reply["exit"] in (0, 3)):
+        """Repeats a call until its answer is definite, or the shift's patience is over."""
+        began = self.lab.now()
+        while not settled(reply := call()):
+            if self.lab.now() > self.shift.give_up:
+                self.lab.record("gave up", began, error=f"{reply['what']}: {reply.get('error')}")
+                break
+            time.sleep(0.3)
+        return reply
+
+    def ask(self, *args, site=None, **notes):
+        return self.insist(lambda: self.lab.call(site or self.site(), *args, **notes))
+
+    def at_once(self, *calls):
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda args: self.lab.call(self.site(), *args[:-1], **args[-1]), calls))
+
+    def salted(self, query):
+        # A salt of 1 comes often, so that some outputs have the same bytes.
+        return {"query": query, "salt": self.draw.choice([1, self.draw.randint(2, 999)])}
+
+    def submit(self, ask, *flags, name=None, site=None):
+        request = f"r{next(self.lab.serial)}"
+        placement = self.draw.choice(["priced", "priced", "matching", "single", "hash"])
+        args = ["submit", sql_of(ask), "--request-id", request, "--name", name or request, "--placement", placement]
+        notes = {"ask": ask, "request": request}
+        if self.draw.random() < 0.15:
+            self.at_once([*args, *flags, notes], [*args, *flags, notes])
+        reply = self.ask(*args, *flags, site=site, **notes)
+        return reply["got"][0] if reply["exit"] == 0 else None
+
+    def wait(self, job):
+        """Returns whether the job finished. If so, it looks at once for the output's copies on the disks."""
+        reply = self.insist(
+            lambda: self.lab.call(self.site(), "wait", job["id"], "--timeout", "6s"),
+            lambda reply: reply["exit"] == 3 or any(seen["state"] in ENDED for seen in reply["got"]),
+        )
+        if reply["exit"] == 0:
+            disks = self.lab.census(self.world.nodes(), "kept/" + reply["got"][0]["attempt"])
+            self.lab.record("disks", reply["ended"], when="success", job=job["id"], disks=disks)
+        return reply["exit"] == 0
+
+    def get(self, job):
+        return self.insist(lambda: self.lab.get(self.site(), job))
+
+    def collect(self, job):
+        if not job:
+            return
+        self.wait(job)
+        self.get(job["id"])
+        if job["name"] not in SHARED_NAMES and self.draw.random() < 0.8:
+            self.ask("drop", job["id"])
+            self.lab.get(self.site(), self.draw.choice([job["id"], job["name"]]))
+
+    def load(self, table, partition, site, interrupt=False):
+        lot = next(self.lab.serial)
+        args = ["load", table, self.world.write_lot(table, partition, lot)]
+        notes = {"lot": lot, "partition": partition}
+        if interrupt:
+            self.lab.call(site, *args, kill_after=self.draw.uniform(0.1, 0.7), **notes)
+            if self.draw.random() < 0.5:
+                return
+        for _ in range(self.draw.choice([1, 1, 2])):
+            self.ask(*args, site=site, **notes)
+
+    def prepare_tables(self):
+        self.load("feed", "batch=0", self.world.holders[0])
+        self.load("days", "day=0", self.world.holders[0])
+        self.ask("declare", "days", "--sites", ",".join(self.world.holders), "--seal-by", "day")
+
+    # The tasks.
+
+    def plain_job(self):
+        self.collect(self.submit(self.salted(self.draw.choice(list(STEADY)))))
+
+    def replace_output(self):
+        ask = self.salted(self.draw.choice(["rollup", "sort", "join"]))
+        self.collect(self.submit(ask, name=self.draw.choice(SHARED_NAMES)))
+
+    def read_name(self):
+        self.lab.get(self.site(), self.draw.choice(SHARED_NAMES))
+        time.sleep(self.draw.uniform(0.3, 1.5))
+
+    def meddle(self):
+        """Cancels and retries a job at random instants, often twice at once."""
+        name = self.draw.choice([None, None, *SHARED_NAMES])
+        if not (job := self.submit(self.salted(self.draw.choice(list(STEADY))), name=name)):
+            return
+        for _ in range(self.draw.randint(1, 3)):
+            time.sleep(self.draw.uniform(0, 2))
+            verbs = self.draw.choices(["cancel", "retry"], k=self.draw.randint(1, 2))
+            self.at_once(*([verb, job["id"], {}] for verb in verbs))
+            self.lab.get(self.site(), job["id"])
+        if self.draw.random() < 0.5:
+            self.ask("retry", job["id"])
+        self.collect(job)
+
+    def chain(self):
+        """One job reads another's output, which is dropped while it does."""
+        ask = self.salted("rollup")
+        if not (parent := self.submit(ask)):
+            return
+        reader = self.submit(ask | {"query": "reader", "parent": parent["name"]})
+        if reader and self.wait(parent):
+            self.get(parent["id"])
+            if any(seen["job"]["state"] != "waiting" for seen in self.ask("status", reader["id"])["got"]):
+                self.ask("drop", parent["id"])
+        self.collect(reader)
+
+    def feed(self):
+        """Loads a partition of a table that jobs are reading, and may drop it again."""
+        partition = f"batch={next(self.lab.serial)}"
+        self.load("feed", partition, self.draw.choice(self.world.holders), interrupt=self.draw.random() < 0.3)
+        time.sleep(self.draw.uniform(0, 2))
+        if self.draw.random() < 0.4:
+            self.ask("drop", "--table", "feed", "--partition", partition, partition=partition)
+
+    def read_feed(self):
+        self.collect(self.submit({"query": "feed"}))
+
+    def late_logs(self):
+        """Submits a day's jobs before its logs. One of them is due before the last site seals."""
+        day = next(self.lab.serial)
+        ask, partition = {"query": "day", "day": day}, f"day={day}"
+        job = self.submit(ask)
+        sites = self.draw.sample(self.world.holders, len(self.world.holders))
+        for site in sites:
+            for _ in range(self.draw.choice([0, 1, 1, 2]) if site != sites[-1] else 1):
+                self.load("days", partition, site)
+            if site == sites[-1]:
+                self.collect(self.submit(ask | {"deadline": True}, "--deadline", "1s"))
+                self.load("days", partition, site)
+            self.ask("seal", "days", partition, site=site, partition=partition)
+        self.load("days", partition, sites[0])
+        self.collect(job)
+
+
+# Each row is one client, and the tasks that it draws from.
+CREW = [
+    [Client.plain_job],
+    [Client.plain_job, Client.chain],
+    [Client.meddle],
+    [Client.meddle, Client.replace_output],
+    [Client.replace_output, Client.read_feed],
+    [Client.read_feed, Client.plain_job, Client.chain],
+    [Client.read_name],
+    [Client.feed],
+    [Client.late_logs],
+]

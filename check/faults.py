@@ -1,0 +1,206 @@
+"""Draws faults, injects them with `braid lab event`, and records the proof that each landed."""
+
+import contextlib
+import itertools
+import math
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from probe import Wires, all_reach, member_parents
+
+WEIGHTS = {
+    "kill node": 5, "pause node": 4, "wipe node": 5, "rewind node": 5, "corrupt node": 2,
+    "kill site": 2, "pause site": 2, "cut site": 3, "wipe site": 3, "rewind site": 3, "corrupt site": 1,
+    "cut link": 2, "cut one way": 3, "slow link": 3, "kill all": 0.5,
+}  # fmt: skip
+DESTRUCTIVE = ("wipe", "rewind", "corrupt")
+
+
+@dataclass
+class Fault:
+    kind: str
+    targets: list  # As `lab event` names them: nodes or sites, or a link's two ends.
+    nodes: list
+    links: list  # Directed.
+    seconds: float | None
+
+    @property
+    def verb(self):
+        return self.kind.split()[0]
+
+
+class Nemesis:
+    def __init__(self, lab):
+        self.lab, self.world = lab, lab.world
+        self.draw = random.Random(f"faults {lab.world.seed}")
+        listed = lab.call(self.world.holders[0], "nodes")["got"]
+        self.full_seats = sum("voter" in node["duties"] for node in listed)
+        self.survey()
+        self.wires = Wires(
+            {node.split("/")[0]: pid for node, pid in lab.pids(self.world.nodes()).items()},
+            {node["name"].split("/")[0]: node["address"].split(":")[0] for node in listed},
+        )
+        self.landed = 0
+        self.last_harm = 0  # When data was last destroyed, by the clock of the files.
+
+    def make(self, kind, seconds, target=None):
+        sites = list(self.world.sites)
+        if kind == "kill all":
+            return Fault(kind, sites, self.world.nodes(), [], seconds)
+        if kind.endswith("node"):
+            node = target or self.draw.choice(self.world.nodes() + self.leads)
+            return Fault(kind, [node], [node], [], seconds)
+        site = target or self.draw.choice(sites)
+        if kind == "cut site":
+            links = [link for link in itertools.permutations(sites, 2) if site in link]
+            return Fault(kind, [site], [], links, seconds)
+        if kind.endswith("site"):
+            return Fault(kind, [site], self.world.nodes(site), [], seconds)
+        ends = self.draw.sample(sites, 2)
+        return Fault(kind, ends, [], [tuple(ends), tuple(reversed(ends))], seconds)
+
+    def events(self, fault):
+        lasting = f", for: {fault.seconds}s" if fault.seconds else ""
+        if fault.verb == "corrupt":
+            return [f"corrupt: {node}" for node in fault.nodes]
+        rate = {"cut link": "0", "cut one way": "0, one_way: true", "slow link": "1"}.get(fault.kind)
+        if rate:
+            return [f"link: [{', '.join(fault.targets)}], mbps: {rate}{lasting}"]
+        return [f"{fault.verb}: {target}{lasting}" for target in fault.targets]
+
+    def send(self, fault):
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda event: self.lab.command("event", event), self.events(fault)))
+
+    def inject(self, fault, **notes):
+        began = self.lab.now()
+        strike = self.strike_links if fault.links else self.corrupt if fault.verb == "corrupt" else self.strike_nodes
+        landed, proof = strike(fault)
+        self.landed += landed
+        if fault.verb in DESTRUCTIVE:
+            self.last_harm = time.time()
+        self.lab.record(
+            "fault", began, kind=fault.kind, sent=self.events(fault), nodes=fault.nodes, landed=landed, proof=proof,
+            **notes,
+        )  # fmt: skip
+
+    def strike_nodes(self, fault):
+        pids = self.lab.pids(fault.nodes)
+        markers = [self.lab.data(node) / "marker" for node in fault.nodes if fault.verb in DESTRUCTIVE]
+        for marker in markers:
+            marker.touch()
+        self.send(fault)
+        proof = {"pids": pids, "stopped or gone": all_reach(pids.values(), "T" if fault.verb == "pause" else "X")}
+        landed = len(pids) == len(fault.nodes) and proof["stopped or gone"]
+        if markers:
+            proof["new file is gone"] = not any(marker.exists() for marker in markers)
+            proof["old store is there"] = any((marker.parent / "store").exists() for marker in markers)
+            landed &= proof["new file is gone"] and proof["old store is there"] == (fault.verb == "rewind")
+        return landed, proof
+
+    def corrupt(self, fault):
+        before = {node: self.lab.soundness(node) for node in fault.nodes}
+        self.send(fault)
+        spoilt = sum(
+            before[node].get(name, False) and not sound
+            for node in fault.nodes
+            for name, sound in self.lab.soundness(node).items()
+        )
+        return spoilt > 0, {"files that no longer match their hash": spoilt}
+
+    def strike_links(self, fault):
+        if fault.verb == "slow":
+            before = self.wires.mbps(*fault.targets)
+            self.send(fault)
+            after = self.wires.mbps(*fault.targets)
+            return after is not None and after < 1.5, {"mbps before": before, "mbps after": after}
+        before = self.wires.passing(fault.links)
+        self.send(fault)
+        after = self.wires.passing(fault.links)
+        spared = fault.links[1:] if fault.kind == "cut one way" else []
+        return before == fault.links and after == spared, {"passed before": before, "passed after": after}
+
+    def survey(self):
+        """Finds the leads, and the voters that work. `braid nodes` also lists a voter that has lost its disk."""
+        reply = self.lab.call(self.draw.choice(list(self.world.sites)), "nodes", kill_after=2)
+        self.leads = [node["name"] for node in reply["got"] if "lead" in node["duties"]]
+        listed = [node["name"] for node in reply["got"] if "voter" in node["duties"]]
+        members = member_parents()
+        self.voters = {node for node, pid in self.lab.pids(listed).items() if pid in members}
+        self.seats = max(self.full_seats, len(listed))
+
+    def ledger_outlives(self, nodes):
+        return 2 * len(self.voters - set(nodes)) > self.seats
+
+    def ledger_is_whole(self):
+        self.survey()
+        sites = [self.world.nodes(site) for site in self.world.sites]
+        return len(self.voters) == self.full_seats and all(map(self.ledger_outlives, sites))
+
+    def is_survivable(self, fault):
+        """Whether braid promises to survive the loss of these disks, after the losses so far.
+
+        Most voters must keep theirs. Input needs a sound copy on another node. So does output from before the last
+        loss, which may have taken its other copy. Newer output gets no such mercy: it must be on two sites.
+        """
+        others = [node for node in self.world.nodes() if node not in fault.nodes]
+        if any(not set(self.world.nodes(site)) & set(others) for site in self.world.holders):
+            return False
+        if fault.verb != "corrupt" and not self.ledger_outlives(fault.nodes):
+            return False
+        sound = {node: {name for name, ok in self.lab.soundness(node).items() if ok} for node in others}
+        files = [(node.split("/")[0], path) for node in fault.nodes for path in self.lab.stored(node)]
+        for site, path in files:
+            is_input = path.parent.name.startswith("load")
+            heirs = [node for node in others if not is_input or node.startswith(site)]
+            with contextlib.suppress(FileNotFoundError):
+                needs_heir = is_input or path.stat().st_mtime <= self.last_harm
+                if needs_heir and not any(path.name in sound[node] for node in heirs):
+                    return False
+        return bool(files) or fault.verb != "corrupt"
+
+    def draw_round(self):
+        """Two to four faults on different nodes and links. At most one destroys data, and it comes first."""
+        faults, size = [], self.draw.randint(2, 4)
+        for tries in range(60):
+            wanted = not faults and tries < 6
+            kinds = [kind for kind in WEIGHTS if kind.startswith(DESTRUCTIVE) == wanted]
+            (kind,) = self.draw.choices(kinds, [WEIGHTS[kind] for kind in kinds])
+            # Some outlast the five seconds after which braid replaces a member of the ledger.
+            seconds = self.draw.uniform(6, 9) if self.draw.random() < 0.1 else self.draw.uniform(1.5, 3.5)
+            fault = self.make(kind, round(seconds, 1))
+            taken = {thing for other in faults for thing in other.nodes + other.links}
+            if taken.isdisjoint(fault.nodes + fault.links) and (not wanted or self.is_survivable(fault)):
+                faults.append(fault)
+            if len(faults) == size:
+                break
+        return faults
+
+    def rounds(self, count):
+        def play(fault, delay):
+            time.sleep(delay)
+            self.inject(fault)
+            time.sleep(0 if fault.verb == "corrupt" else fault.seconds - 0.3)
+
+        goal = self.landed + count
+        for _ in range(math.ceil(count / 2) + 5):
+            if self.landed >= goal:
+                return
+            time.sleep(self.draw.uniform(1, 2.5))
+            self.survey()
+            faults = self.draw_round()
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(play, faults, [0, *(self.draw.uniform(0, 1) for _ in faults)]))
+
+    def siege(self):
+        """Draws a fault that must stop no job, and the query that can run while it lasts."""
+        choices = [(kind, None, "join") for kind in ("cut link", "cut one way")]
+        spare = [node for node in self.leads if self.world.sites[node.split("/")[0]] > 1]
+        if spare:
+            choices += [(kind, self.draw.choice(spare), "join") for kind in ("kill node", "pause node")]
+        site = self.draw.choice([site for site in self.world.sites if site != self.world.toll_site])
+        choices += [(kind, site, "tolls") for kind in ("kill site", "pause site", "cut site")]
+        kind, target, query = self.draw.choice(choices)
+        return self.make(kind, 3, target), query

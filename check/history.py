@@ -1,0 +1,108 @@
+"""Reads a history: what is certain, and what is only possible, at each instant.
+
+A call takes effect between its `began` and `ended`. One without a definite answer may take effect at any later time.
+"""
+
+import json
+import math
+from collections import defaultdict
+from dataclasses import dataclass, field
+
+
+def settled(call):
+    """The time after which a call can do nothing more."""
+    return call["ended"] if call["exit"] in (0, 3) else math.inf
+
+
+def earliest(calls, edge):
+    return min((call[edge] for call in calls), default=math.inf)
+
+
+@dataclass
+class Job:
+    id: str
+    name: str
+    ask: dict
+    submitted: float  # Not before this.
+    sightings: list = field(default_factory=list)  # The job as each reply gave it, with that call's times.
+    parts: list | None = None
+
+    def seen(self, *states):
+        return [sighting for sighting in self.sightings if sighting["state"] in states]
+
+    @property
+    def finished_by(self):
+        return earliest(self.seen("finished"), "ended")
+
+    @property
+    def unfinished_at(self):
+        return max([self.submitted, *(s["began"] for s in self.sightings if s["state"] != "finished")])
+
+
+class History:
+    def __init__(self, entries):
+        self.entries, self.by_kind, self.jobs = entries, defaultdict(list), {}
+        for entry in entries:
+            self.by_kind[entry["what"]].append(entry)
+        (self.start,) = self.all("start")
+        for entry in entries:
+            for reply in entry.get("got", []):
+                if "attempt" in (job := reply.get("job", reply)):
+                    self.sight(job, entry)
+                if "parts" in reply:
+                    self.jobs[job["id"]].parts = [part["file"]["hash"] for part in reply["parts"]]
+
+    @classmethod
+    def read(cls, folder):
+        return cls([json.loads(line) for line in (folder / "history.jsonl").read_text().splitlines()])
+
+    def sight(self, job, call):
+        if job["id"] not in self.jobs:
+            submits = self.all("submit", request=job["request_id"])
+            self.jobs[job["id"]] = Job(job["id"], job["name"], submits[0]["ask"], earliest(submits, "began"))
+        self.jobs[job["id"]].sightings.append(job | {"began": call["began"], "ended": call["ended"]})
+
+    def all(self, what, **fields):
+        return [entry for entry in self.by_kind[what] if all(entry.get(key) == fields[key] for key in fields)]
+
+    def calls_on(self, what, job):
+        return [call for call in self.all(what) if call["sent"][1] == job.id]
+
+    def named(self, name):
+        return [job for job in self.jobs.values() if job.name == name]
+
+    def finished(self):
+        return [job for job in self.jobs.values() if job.seen("finished")]
+
+    def safe_until(self, job):
+        """Until then, nothing can have dropped the job's output or let it expire."""
+        heirs = [
+            other for other in self.named(job.name)
+            if other is not job and other.seen("finished") and other.finished_by >= job.unfinished_at
+        ]  # fmt: skip
+        expiry = min((max(heir.unfinished_at, job.unfinished_at) for heir in heirs), default=math.inf)
+        return min(earliest(self.calls_on("drop", job), "began"), expiry + self.start["policy"]["replaced"])
+
+    def kept(self):
+        return [job for job in self.finished() if self.safe_until(job) == math.inf]
+
+    def harm_between(self, began, ended):
+        """The faults that may have destroyed files in that time."""
+        return [
+            fault for fault in self.all("fault")
+            if fault["kind"].startswith(("wipe", "rewind", "corrupt"))
+            and fault["ended"] >= began and fault["began"] <= ended
+        ]  # fmt: skip
+
+    def is_doomed(self, job):
+        """Whether one site's copy of a part was corrupt when the other site was lost: two faults, not one."""
+        for loss in self.all("fault", last=True):
+            spoilt = {name for node, names in loss["spoilt"].items() if node not in loss["nodes"] for name in names}
+            for healed in self.all("disks", when="healed"):
+                sound = {
+                    name for node, files in healed["disks"].items() if node not in loss["nodes"]
+                    for name in {file.split("/")[1] for file in files} - set(loss["spoilt"][node])
+                }  # fmt: skip
+                if (spoilt - sound) & set(job.parts or []):
+                    return True
+        return False

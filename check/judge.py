@@ -1,0 +1,212 @@
+"""Judges a history against the promises. Each check yields a sentence for each violation that it can prove.
+
+docs/promises.md says which check covers which promise. `python judge.py FOLDER` judges a kept run again.
+"""
+
+import sys
+from collections import defaultdict
+from pathlib import Path
+
+import disks
+from answers import Oracle
+from history import History, earliest, settled
+
+
+def downloads(history):
+    for get in history.all("get", exit=0):
+        yield get, history.jobs[get["got"][0]["job"]["id"]]
+
+
+def outputs(history):
+    return {(job.id, tuple(get["files"])): (job, get["files"]) for get, job in downloads(history)}.values()
+
+
+def right_answers(history, oracle):
+    for job, files in outputs(history):
+        lots = ()
+        if job.ask["query"] == "feed":
+            lots = oracle.lots_in(files)  # pinned_input says whether these are the right ones.
+        if job.ask["query"] == "day":
+            lots = {load["lot"] for load in history.all("load", partition=f"day={job.ask['day']}", exit=0)}
+        for wrong in oracle.wrongs(job.ask, files, lots):
+            yield f"job {job.id} ({job.ask}) has {wrong}"
+
+
+def pinned_input(history, oracle):
+    lots = defaultdict(list)
+    for load in history.all("load"):
+        if load["sent"][1] == "feed":
+            lots[load["lot"]].append(load)
+    for job, files in outputs(history):
+        if job.ask["query"] != "feed":
+            continue
+        seen = oracle.lots_in(files)
+        for lot, loads in lots.items():
+            drops = history.all("drop", partition=loads[0]["partition"])
+            loaded = earliest([load for load in loads if load["exit"] == 0], "ended")
+            dropped = earliest([d for d in drops if d["exit"] == 0 and d["began"] > max(map(settled, loads))], "ended")
+            if lot not in seen and loaded < job.submitted and earliest(drops, "began") > job.finished_by:
+                yield f"job {job.id} lacks lot {lot}, which was loaded at {loaded}, before it"
+            if lot in seen and (dropped < job.submitted or earliest(loads, "began") > job.finished_by):
+                yield f"job {job.id} has lot {lot}, which was dropped before it or loaded after it"
+
+
+def seals(history, _):
+    sites = history.all("declare")[0]["sent"][3].split(",") if history.all("declare") else []
+    for job in history.finished():
+        for site in sites if job.ask["query"] == "day" else []:
+            if earliest(history.all("seal", site=site, partition=f"day={job.ask['day']}"), "began") > job.finished_by:
+                yield f"job {job.id} finished before {site} sealed its day"
+    for load in history.all("load", exit=0):
+        sealed = history.all("seal", site=load["site"], partition=load["partition"], exit=0)
+        if earliest(sealed, "ended") < earliest(history.all("load", lot=load["lot"]), "began"):
+            yield f"{load['site']} loaded lot {load['lot']} into {load['partition']} after sealing it"
+
+
+def failures_have_cause(history, _):
+    for job in history.jobs.values():
+        for reason, ended in {seen["reason"]: seen["ended"] for seen in job.seen("failed")}.items():
+            if "lost" in job.ask:
+                excused = job.ask["lost"] in reason
+            elif "parent" in job.ask:  # docs/analysts.md: a reader whose copy is lost needs a retry.
+                excused = history.harm_between(job.submitted, ended)
+            else:
+                excused = job.ask.get("deadline")
+            if not reason or not excused:
+                yield f"job {job.id} ({job.ask}) failed: {reason!r}"
+        if job.seen("cancelled") and not history.calls_on("cancel", job):
+            yield f"job {job.id} is cancelled, but nobody asked"
+    for submit in history.all("submit", exit=3):
+        if "lost" not in submit["ask"]:
+            yield f"submission {submit['request']} was refused: {submit['error']}"
+
+
+def finished_is_final(history, _):
+    for job in history.finished():
+        if len(forms := {(seen["attempt"], seen["rows"], seen["bytes"]) for seen in job.seen("finished")}) > 1:
+            yield f"job {job.id} finished in several ways: {forms}"
+        for seen in job.sightings:
+            if seen["state"] != "finished" and seen["began"] > job.finished_by:
+                yield f"job {job.id} was finished by {job.finished_by}, and {seen['state']} at {seen['began']}"
+        if len({tuple(get["files"]) for get, of in downloads(history) if of is job}) > 1:
+            yield f"job {job.id} gave different files to two downloads"
+
+
+def cancel_hides_output(history, _):
+    for job in history.finished():
+        attempt = job.seen("finished")[0]["attempt"]
+        for seen in job.seen("cancelled", "failed"):
+            retried = any(settled(retry) > job.submitted for retry in history.calls_on("retry", job))
+            if seen["attempt"] == attempt or not retried:
+                yield f"attempt {seen['attempt']} was {seen['state']} at {seen['ended']}, yet the job finished"
+        for cancel in history.calls_on("cancel", job):
+            if cancel["exit"] == 0 and all(settled(r) < cancel["began"] for r in history.calls_on("retry", job)):
+                yield f"job {job.id} finished, though the cancel at {cancel['began']} succeeded and no retry followed"
+
+
+def whole_downloads(history, _):
+    for get in history.all("get"):
+        if get["exit"] not in (0, None) and get["files"]:
+            yield f"the failed download at {get['began']} left {len(get['files'])} files"
+    for get, job in downloads(history):
+        (reply,) = get["got"]
+        if reply["job"]["state"] != "finished" or get["sent"][1] not in (job.id, job.name):
+            yield f"`get {get['sent'][1]}` at {get['began']} gave job {job.id}, which is {reply['job']['state']}"
+        if reply["parts"] and get["files"] != [part["file"]["hash"] for part in reply["parts"]]:
+            yield f"the files of job {job.id} at {get['began']} are not those of its manifest"
+
+
+def names_and_drops(history, _):
+    for get, job in downloads(history):
+        if earliest([drop for drop in history.calls_on("drop", job) if drop["exit"] == 0], "ended") < get["began"]:
+            yield f"job {job.id} was read at {get['began']}, after it was dropped"
+        for newer in history.named(get["sent"][1]):
+            if job.finished_by < newer.unfinished_at and newer.finished_by < get["began"]:
+                yield f"{job.name} gave job {job.id} at {get['began']}, after {newer.id} had replaced it"
+
+
+def nothing_is_forgotten(history, _):
+    for get in history.all("get", exit=3):
+        for job in history.finished():
+            if get["sent"][1] not in (job.id, job.name) or history.is_doomed(job):
+                continue
+            if job.finished_by < get["began"] and get["ended"] < history.safe_until(job):
+                yield f"job {job.id} is kept, but its download at {get['began']} was refused: {get['error']}"
+    for listing in history.all("jobs", exit=0):
+        listed = {job["id"] for job in listing["got"]}
+        for job in history.jobs.values():
+            if job.id not in listed and earliest(job.sightings, "ended") < listing["began"]:
+                yield f"job {job.id} is not in the list at {listing['began']}"
+
+
+def one_job_a_request(history, _):
+    jobs = defaultdict(list)
+    for job in history.jobs.values():
+        jobs[job.sightings[0]["request_id"]].append(job.id)
+    yield from (f"request {request} made the jobs {ids}" for request, ids in jobs.items() if len(ids) > 1)
+
+
+def two_sites_at_success(history, _):
+    for get, job in downloads(history):
+        if any(len(set(part["sites"])) < 2 for part in get["got"][0]["parts"]):
+            yield f"the manifest of job {job.id} has a part at fewer than two sites"
+    for look in history.all("disks", when="success"):
+        job = history.jobs[look["job"]]
+        if look["ended"] > history.safe_until(job):
+            continue
+        # A copy may be destroyed just after its site confirmed it.
+        harmed = {node.split("/")[0] for f in history.harm_between(job.submitted, look["ended"]) for node in f["nodes"]}
+        for part in job.parts or []:
+            if len((sites := disks.sites_with(look["disks"], part)) | harmed) < 2:
+                yield f"job {job.id} was reported finished with part {part[:12]} only at {sorted(sites)}"
+
+
+def survives_a_site(history, _):
+    for loss in history.all("fault", last=True):
+        read = {job.id for get, job in downloads(history) if get["began"] > loss["ended"]}
+        for job in history.finished():
+            drop = earliest(history.calls_on("drop", job), "began")
+            was_kept = history.safe_until(job) == drop and drop > loss["ended"]
+            if was_kept and job.id not in read and not history.is_doomed(job):
+                errors = [get["error"] for get in history.calls_on("get", job)]
+                yield f"job {job.id} could not be read after {loss['sent']}: {errors[-1:]}"
+
+
+def work_goes_on(history, _):
+    for siege in history.all("siege", finished=False):
+        yield f"no job finished from {siege['began']} to {siege['ended']} under one fault: {siege['kind']}"
+    for job in history.jobs.values():
+        if (last := max(job.sightings, key=lambda seen: seen["began"]))["state"] in ("waiting", "running"):
+            yield f"job {job.id} ({job.ask}) is still {last['state']} at {last['began']}"
+    yield from (f"patience ran out at {end['ended']}: {end['error']}" for end in history.all("gave up"))
+    yield from (f"{crash['node']} crashed: {crash['error']}" for crash in history.all("crash"))
+
+
+def repair_and_cleanup(history, _):
+    rules = {
+        "healed": disks.short_of_copies,
+        "site lost": disks.outputs_short_of_copies,
+        "all dropped": disks.leftovers,
+    }
+    for when, complaints in rules.items():
+        for look in history.all("disks", when=when):
+            then = History([entry for entry in history.entries if entry["ended"] <= look["ended"]])
+            yield from (f"{when}: {complaint}" for complaint in complaints(then, look["disks"]))
+
+
+CHECKS = [
+    right_answers, pinned_input, seals, failures_have_cause, finished_is_final, cancel_hides_output, whole_downloads,
+    names_and_drops, nothing_is_forgotten, one_job_a_request, two_sites_at_success, survives_a_site, work_goes_on,
+    repair_and_cleanup,
+]  # fmt: skip
+
+
+def judge(history, oracle):
+    return list(dict.fromkeys((check.__name__, text) for check in CHECKS for text in check(history, oracle)))
+
+
+if __name__ == "__main__":
+    folder = Path(sys.argv[1])
+    violations = judge(History.read(folder), Oracle(folder))
+    print("\n".join(f"{check}: {text}" for check, text in violations) or "no violation")
+    sys.exit(bool(violations))

@@ -1,0 +1,117 @@
+"""One lab, used only through the braid command, and the history of all that was asked of it."""
+
+import contextlib
+import hashlib
+import itertools
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+from probe import processes
+
+# Short, so that expiry and repair happen within a run. In seconds.
+POLICY = {"replaced": 5, "dark-site": 8, "idle-load": 12}
+
+
+def sha256(path):
+    return hashlib.sha256(path.read_bytes()).hexdigest()
+
+
+class Lab:
+    def __init__(self, braid, world, folder):
+        self.braid, self.world, self.folder = str(braid), world, folder
+        self.scratch = Path(tempfile.mkdtemp(prefix="chk"))  # A short path: sockets lie deep below it.
+        self.env = os.environ | {"TMPDIR": str(self.scratch), "BRAID_LAB": self.scratch.name}
+        self.zero, self.entries, self.lock = time.monotonic(), [], threading.Lock()
+        self.serial = itertools.count(1)
+        (folder / "received").mkdir()
+
+    def __enter__(self):
+        try:
+            self.command("up", self.world.folder)
+        except RuntimeError:
+            shutil.rmtree(self.scratch, ignore_errors=True)
+            raise
+        (self.root,) = self.scratch.glob("braid-lab-*")
+        self.record("start", self.now(), sites=self.world.sites, policy=POLICY, unix_time=time.time() - self.now())
+        return self
+
+    def __exit__(self, *_):
+        try:
+            shutil.copytree(self.root / "logs", self.folder / "logs")
+        finally:
+            self.command("down")
+            shutil.rmtree(self.scratch, ignore_errors=True)
+
+    def command(self, *args):
+        done = subprocess.run([self.braid, "lab", *args], env=self.env, capture_output=True, text=True, check=False)
+        if done.returncode:
+            raise RuntimeError(f"braid lab {args}: {done.stderr[-2000:]}")
+
+    def now(self):
+        return round(time.monotonic() - self.zero, 3)
+
+    def record(self, what, began, **fields):
+        entry = {"what": what, "began": began, "ended": self.now(), **fields}
+        with self.lock, open(self.folder / "history.jsonl", "a") as history:
+            history.write(json.dumps(entry) + "\n")
+            self.entries.append(entry)
+        return entry
+
+    def client(self, site, args, kill_after):
+        """Runs the client at a site. `exit` is None if it was killed, which leaves the outcome unknown."""
+        args = [str(arg) for arg in args]
+        line = [self.braid, "lab", "exec", site, "--", self.braid, *args, "--json", "--patience", "4s"]
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "stdin": subprocess.DEVNULL}
+        with subprocess.Popen(line, env=self.env, text=True, start_new_session=True, **pipes) as process:
+            try:
+                out, error = process.communicate(timeout=kill_after)
+            except subprocess.TimeoutExpired:
+                os.killpg(process.pid, signal.SIGKILL)
+                return {"site": site, "sent": args, "exit": None, "got": [], "error": "the check killed the client"}
+        got = [json.loads(line) for line in out.splitlines()]
+        return {"site": site, "sent": args, "exit": process.returncode, "got": got, "error": error.strip()}
+
+    def call(self, site, *args, kill_after=30, **notes):
+        began = self.now()
+        return self.record(args[0], began, **self.client(site, args, kill_after), **notes)
+
+    def get(self, site, job):
+        """Downloads an output, and moves whatever appeared to received/."""
+        began, target = self.now(), self.folder / f"download-{next(self.serial)}"
+        reply, files = self.client(site, ["get", job, target], 30), []
+        for path in sorted(target.glob("*")):
+            files.append(sha256(path))
+            path.rename(self.folder / "received" / files[-1])
+        shutil.rmtree(target, ignore_errors=True)
+        return self.record("get", began, **reply, files=files)
+
+    def data(self, node):
+        return self.root / "nodes" / node / "data"
+
+    def stored(self, node, under="kept/*"):
+        """A node's stored files. They are named by their hash, and kept in a folder for each load or attempt."""
+        while True:
+            with contextlib.suppress(FileNotFoundError):  # A folder went during the walk.
+                return [path for path in self.data(node).glob(f"store/{under}/*") if len(path.name) == 64]
+
+    def census(self, nodes, under="kept/*"):
+        return {node: [f"{path.parent.name}/{path.name}" for path in self.stored(node, under)] for node in nodes}
+
+    def soundness(self, node):
+        """For each of a node's files, whether its bytes match its name."""
+        sound = {}
+        for path in self.stored(node):
+            with contextlib.suppress(FileNotFoundError):
+                sound[path.name] = sha256(path) == path.name
+        return sound
+
+    def pids(self, nodes):
+        configs = {str(self.root / "nodes" / node / "node.yaml"): node for node in nodes}
+        return {configs[arg]: pid for pid, args in processes() for arg in args if arg in configs}

@@ -1,0 +1,83 @@
+"""Plays seeds against a braid binary, judges each history, and prints the totals."""
+
+import argparse
+import math
+import shutil
+import sys
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, as_completed
+from pathlib import Path
+
+from answers import Oracle
+from history import History
+from judge import judge, outputs
+from play import play
+
+
+def tally(history):
+    counts = Counter(("faults that landed", fault["kind"]) for fault in history.all("fault", landed=True))
+    counts.update(("faults without proof, not counted", fault["kind"]) for fault in history.all("fault", landed=False))
+    counts.update(("calls", entry["what"]) for entry in history.entries if "exit" in entry)
+    counts.update(("jobs", job.sightings[-1]["state"]) for job in history.jobs.values())
+    counts.update(("outputs compared with DuckDB", job.ask["query"]) for job, _ in outputs(history))
+    return counts
+
+
+def one_seed(seed, options):
+    """Returns the seed's counts and its problems. The folder is kept if there are any."""
+    if time.time() > options.last_start:
+        return None
+    folder, began = options.out / str(seed), time.time()
+    folder.mkdir()
+    try:
+        play(options.out / "braid", seed, folder, options.faults)
+        history = History.read(folder)
+        counts, problems = tally(history), judge(history, Oracle(folder))
+        if (landed := len(history.all("fault", landed=True))) < options.faults:
+            problems.append(("incomplete", f"only {landed} faults landed"))
+    except Exception:  # noqa: BLE001 One broken run must not hide the others.
+        counts, problems = Counter(), [("incomplete", traceback.format_exc())]
+    lines = [f"  {check}: {text}" for check, text in problems]
+    verdict = f"FAILED, see {folder}" if problems else "ok"
+    print("\n".join([f"seed {seed}: {verdict} ({time.time() - began:.0f} s)", *lines[:8]]), flush=True)
+    if not problems and not options.keep:
+        shutil.rmtree(folder)
+    return seed, counts, problems
+
+
+def summarise(results):
+    total = sum((counts for _, counts, _ in results), Counter())
+    total.update(("problems", check) for _, _, problems in results for check, _ in problems)
+    for heading in dict.fromkeys(heading for heading, _ in total):
+        counts = {name: count for (under, name), count in sorted(total.items()) if under == heading}
+        print(f"\n{sum(counts.values())} {heading}: " + ", ".join(f"{name} {n}" for name, n in counts.items()))
+    failed = sorted(seed for seed, _, problems in results if problems)
+    print(f"\n{len(results)} seeds, {len(failed)} failed {failed or ''}")
+    return bool(failed)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--braid", type=Path, default="bin/braid", help="the binary; it is copied first")
+    parser.add_argument("--out", type=Path, required=True, help="a new folder, for the runs that fail")
+    parser.add_argument("--first", type=int, default=1, help="the first seed")
+    parser.add_argument("--seeds", type=int, default=50, help="how many seeds")
+    parser.add_argument("--jobs", type=int, default=5, help="how many labs at once")
+    parser.add_argument("--faults", type=int, default=21, help="how many faults must land in each")
+    parser.add_argument("--minutes", type=float, default=math.inf, help="start no seed after this long")
+    parser.add_argument("--keep", action="store_true", help="keep the runs that pass, too")
+    options = parser.parse_args()
+    options.out, options.last_start = options.out.resolve(), time.time() + 60 * options.minutes
+    options.out.mkdir(parents=True)
+    shutil.copy(options.braid, options.out / "braid")
+    with ProcessPoolExecutor(options.jobs) as pool:
+        runs = [pool.submit(one_seed, options.first + i, options) for i in range(options.seeds)]
+        results = [result for run in as_completed(runs) if (result := run.result())]
+    (options.out / "braid").unlink()
+    return summarise(results)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
