@@ -31,6 +31,10 @@ class Job:
         return [sighting for sighting in self.sightings if sighting["state"] in states]
 
     @property
+    def submitted_by(self):
+        return earliest(self.sightings, "ended")
+
+    @property
     def finished_by(self):
         return earliest(self.seen("finished"), "ended")
 
@@ -78,7 +82,8 @@ class History:
         """Until then, nothing can have dropped the job's output or let it expire."""
         heirs = [
             other for other in self.named(job.name)
-            if other is not job and other.seen("finished") and other.finished_by >= job.unfinished_at
+            if other is not job and other.seen("finished")
+            and (other.finished_by >= job.unfinished_at or other.submitted_by >= job.submitted)
         ]  # fmt: skip
         expiry = min((max(heir.unfinished_at, job.unfinished_at) for heir in heirs), default=math.inf)
         return min(earliest(self.calls_on("drop", job), "began"), expiry + self.start["policy"]["replaced"])

@@ -132,10 +132,16 @@ def nothing_is_forgotten(history, _):
                 continue
             if job.finished_by < get["began"] and get["ended"] < history.safe_until(job):
                 yield f"job {job.id} is kept, but its download at {get['began']} was refused: {get['error']}"
+        # Whichever job holds a name, the name has an output. Only a slow download can see that one expire.
+        named = history.named(get["sent"][1])
+        dropped = earliest([drop for job in named for drop in history.calls_on("drop", job)], "began")
+        in_time = get["ended"] < min(dropped, get["began"] + history.start["policy"]["replaced"])
+        if in_time and any(job.finished_by < get["began"] for job in named):
+            yield f"the name {get['sent'][1]} had no output at {get['began']}: {get['error']}"
     for listing in history.all("jobs", exit=0):
         listed = {job["id"] for job in listing["got"]}
         for job in history.jobs.values():
-            if job.id not in listed and earliest(job.sightings, "ended") < listing["began"]:
+            if job.id not in listed and job.submitted_by < listing["began"]:
                 yield f"job {job.id} is not in the list at {listing['began']}"
 
 
@@ -179,7 +185,7 @@ def work_goes_on(history, _):
         if (last := max(job.sightings, key=lambda seen: seen["began"]))["state"] in ("waiting", "running"):
             yield f"job {job.id} ({job.ask}) is still {last['state']} at {last['began']}"
     yield from (f"patience ran out at {end['ended']}: {end['error']}" for end in history.all("gave up"))
-    yield from (f"{crash['node']} crashed: {crash['error']}" for crash in history.all("crash"))
+    yield from (f"a crash in {crash['log']}: {crash['error']}" for crash in history.all("crash"))
 
 
 def repair_and_cleanup(history, _):

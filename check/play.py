@@ -12,6 +12,7 @@ from lab import POLICY, Lab
 from world import World
 
 PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
+CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died).*", re.MULTILINE)
 
 
 def play(braid, seed, folder, faults):
@@ -26,9 +27,9 @@ def play(braid, seed, folder, faults):
                     step()
         finally:
             run.nemesis.wires.close()
-        for log in lab.root.glob("logs/*/*.log"):
-            for line in re.findall(r"^(?:panic|fatal error): .*", log.read_text(errors="replace"), re.MULTILINE):
-                lab.record("crash", lab.now(), node=f"{log.parent.name}/{log.stem}", error=line)
+        for log in lab.root.glob("logs/**/*.log"):
+            for line in CRASH.findall(log.read_text(errors="replace")):
+                lab.record("crash", lab.now(), log=str(log.relative_to(lab.root)), error=line)
 
 
 class Run:
