@@ -30,6 +30,10 @@ var queries = []query{
 	{sql: "SELECT card, sum(amount) AS spent FROM payments GROUP BY card ORDER BY spent DESC, card", order: oracle.InOrder},
 	{sql: "SELECT route % 50 AS corridor, count(DISTINCT card) AS cards, median(grams) AS grams FROM payments JOIN shipments USING (shipment) GROUP BY ALL"},
 	{sql: "SELECT moves, count(*) AS skus FROM (SELECT sku, count(*) AS moves FROM stock GROUP BY sku) GROUP BY moves"},
+	// Two runs of these may pick different rows on the way. Only mixing them changes the answer.
+	{sql: "SELECT count(*) AS n, count(DISTINCT shipment) AS once FROM (SELECT shipment FROM shipments LIMIT 90000)"},
+	{sql: `SELECT count(*) AS n, count(DISTINCT shipment) AS once, count(DISTINCT (route, place)) AS places
+		FROM (SELECT shipment, route, row_number() OVER (PARTITION BY route ORDER BY grams // 30000) AS place FROM shipments)`},
 	{sql: arrivalsSQL},
 	{sql: arrivalsSQL},
 }
