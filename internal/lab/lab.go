@@ -98,7 +98,7 @@ func start(ctx context.Context, s *scenario.Scenario, config cluster.Config, rep
 // rewound lists the nodes whose disks the night will turn back.
 func rewound(c *cluster.Cluster, s *scenario.Scenario) []*cluster.Node {
 	return slices.DeleteFunc(c.Nodes(""), func(n *cluster.Node) bool {
-		return !slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return slices.Contains(s.Nodes(e.Rewind), n.Name) })
+		return !slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return n.Is(e.Rewind) })
 	})
 }
 

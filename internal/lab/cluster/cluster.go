@@ -147,9 +147,7 @@ func (c *Cluster) environment(more ...string) []string {
 // Nodes returns the node that is named "site/N", or all those of a site, or
 // with "" the whole cluster's.
 func (c *Cluster) Nodes(target string) []*Node {
-	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool {
-		return target != "" && target != string(n.Name) && target != string(n.Name.Site())
-	})
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return target != "" && !n.Is(target) })
 }
 
 // Each acts on many nodes at once.

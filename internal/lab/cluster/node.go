@@ -50,6 +50,11 @@ type Crash struct {
 	How string
 }
 
+// Is reports whether an event's target is this node or its site.
+func (n *Node) Is(target string) bool {
+	return target == string(n.Name) || target == string(n.Name.Site())
+}
+
 // Kill sends SIGKILL, and returns when the process is gone.
 func (n *Node) Kill() error { return n.change(&n.kills, 1) }
 
