@@ -25,7 +25,7 @@ func getVerb() *cobra.Command {
 		Use:   "get JOB [FOLDER | FILE | -]",
 		Short: "Fetch a finished job's output",
 		Long: `Fetch a finished job's output. JOB is an id, or a name, which means the output
-that was last published under it.
+of the last job to be submitted under it, of those that have finished.
 
 A folder gets Parquet files whose name order is their row order; the default is
 a new folder named JOB. A path that ends in .parquet, .csv or .jsonl gets one

@@ -24,6 +24,7 @@ const aboutSubmit = `Start a job: one SELECT in DuckDB's dialect. It outlives th
 
 The job's output takes its name, which for a file defaults to the file's. Using
 a name again makes a new job, whose output replaces the old one when it finishes.
+An older job that finishes later does not take the name back.
 A scheduler that may run this command twice should pass --request-id.
 
 A query may read another job's output as a table, by that job's name. It waits

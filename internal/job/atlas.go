@@ -15,7 +15,7 @@ const (
 	// from it. A change of lead takes less.
 	darkAfter = 4 * time.Second
 	// slotRate is about the bytes of pieces that one task slot reduces in a second.
-	slotRate = 20 << 20
+	slotRate = 12 << 20
 	// guessedRate stands for every link until one has been measured.
 	guessedRate = 10e6 / 8
 )

@@ -107,7 +107,7 @@ func (d *Driver) place(st *stage, net *network) {
 		}
 		want := place.Group{Held: make([]int64, len(d.sites)), Out: st.sizes.part(g), Was: g.reducer}
 		if problem.Copy && !d.Unpacked && want.Out > packAbove {
-			want.Out, problem.Rebate = st.sizes.packed.of(want.Out), st.rebate()
+			want.Out, problem.Packed, problem.Rebate = st.sizes.packed.of(want.Out), true, st.rebate()
 		}
 		if g.offer != nil && g.reducer < 0 {
 			want.Was = g.offer.Reducer

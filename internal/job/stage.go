@@ -273,6 +273,7 @@ func (d *Driver) lay(st *stage) {
 	layout.Overlaps = sample.Overlaps(st.spec, samples)
 	for i, sh := range st.shares {
 		layout.Bands = append(layout.Bands, bands(sh, d.Atlas.bulletin(st.feed.Sites[i]).Slots, held, i))
+		layout.First = append(layout.First, sparse(layout.Bands[i], held, i))
 	}
 	d.setLayout(st, layout, held)
 }

@@ -34,6 +34,7 @@ type stage struct {
 
 	resolved bool
 	batches  []*batch
+	bands    []int // in the order to make them
 	// made has the bands that were whole once. They are made again only if a
 	// step needs them, so that a lost node costs only what is still wanted.
 	made    []bool
@@ -165,6 +166,12 @@ func (st *stage) lay(layout *order.Layout) {
 	clear(st.steps)
 	if st.share >= 0 {
 		st.made = make([]bool, len(layout.Bands[st.share])+1)
+		st.bands = slices.Clone(layout.First[st.share])
+		for band := range st.made {
+			if _, first := slices.BinarySearch(layout.First[st.share], band); !first {
+				st.bands = append(st.bands, band)
+			}
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ func (p planner) planShare(needed []bool) {
 		return
 	}
 	uncut := make([]bool, len(st.batches))
-	for band := range st.made {
+	for _, band := range st.bands {
 		if (needed[band] || !st.made[band] && !st.resting) && !p.bandIsMade(band) {
 			p.planBand(band, uncut)
 		}

@@ -14,7 +14,7 @@ import (
 type Node struct {
 	mesh.Member
 	Standing mesh.Standing
-	// Duties are any of lead, gateway, voter, learner and signer.
+	// Duties are any of lead, gateway, voter, lost-voter, learner and signer.
 	Duties []string
 }
 
@@ -58,7 +58,9 @@ func (d *Desk) duties(node piece.Node, seats []voter.Standing, signers []piece.N
 	seat := slices.IndexFunc(seats, func(s voter.Standing) bool { return s.Node == node })
 	add("lead", node == lead)
 	add("gateway", slices.Contains(d.Mesh.Gateways(node.Site()), node))
-	add("voter", seat >= 0 && !seats[seat].Learner)
+	votes := seat >= 0 && !seats[seat].Learner
+	add("voter", votes && seats[seat].Phase == voter.Serving)
+	add("lost-voter", votes && seats[seat].Phase != voter.Serving)
 	add("learner", seat >= 0 && seats[seat].Learner)
 	add("signer", slices.Contains(signers, node))
 	return duties

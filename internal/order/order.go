@@ -89,7 +89,9 @@ type Layout struct {
 	Bounds piece.Bounds
 	Runs   []piece.Fingerprint // by share, of all that its map wrote
 	// Bands has, for each share, the first group of each combine task but the first.
-	Bands    [][]int
+	Bands [][]int
+	// First has, for each share, the bands to combine before the others.
+	First    [][]int
 	Overlaps []sample.Overlap `cbor:",omitempty"`
 }
 

@@ -36,6 +36,8 @@ type Problem struct {
 	Overlap []Presence
 	// Copy says that each part must also reach a second site.
 	Copy bool
+	// Packed says that a copy takes compute at both ends, as much as reducing it would.
+	Packed bool
 	// Rebate is how much of a copy need not be sent to a site whose pieces went
 	// straight into the reduce, in proportion to their share of all that was held.
 	Rebate float64

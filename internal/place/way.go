@@ -124,12 +124,19 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 			take(net.compute(s), d.held[s]+streams[s].received)
 		}
 	}
-	take(net.compute(w.root), d.held[w.root]+streams[w.root].received)
+	work := d.held[w.root] + streams[w.root].received
+	if net.Packed && w.copy >= 0 {
+		work += d.out
+	}
+	take(net.compute(w.root), work)
 	if w.copy >= 0 {
 		size := net.copySize(d, w.tree, w.copy)
 		take(net.link(w.root, w.copy), size)
 		take(net.out(w.root), size)
 		streams[w.copy].received += size
+		if net.Packed {
+			take(net.compute(w.copy), d.out)
+		}
 	}
 	for s := range streams {
 		take(net.in(s), streams[s].received)
