@@ -63,6 +63,10 @@ const (
 	BraidSealProcedure = "/braid.v1.Braid/Seal"
 	// BraidDropProcedure is the fully-qualified name of the Braid's Drop RPC.
 	BraidDropProcedure = "/braid.v1.Braid/Drop"
+	// BraidAttachProcedure is the fully-qualified name of the Braid's Attach RPC.
+	BraidAttachProcedure = "/braid.v1.Braid/Attach"
+	// BraidDetachProcedure is the fully-qualified name of the Braid's Detach RPC.
+	BraidDetachProcedure = "/braid.v1.Braid/Detach"
 	// BraidBeginLoadProcedure is the fully-qualified name of the Braid's BeginLoad RPC.
 	BraidBeginLoadProcedure = "/braid.v1.Braid/BeginLoad"
 	// BraidPutSplitProcedure is the fully-qualified name of the Braid's PutSplit RPC.
@@ -123,6 +127,11 @@ type BraidClient interface {
 	Seal(context.Context, *SealRequest) (*Done, error)
 	// Drop removes an output, a table or a table's partition.
 	Drop(context.Context, *DropRequest) (*Done, error)
+	// Attach makes the files in a store or folder of the caller's site part of a
+	// table. Repeat it with each answer's ticket, until one has none.
+	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
+	// Detach takes the files that a site has attached out of a table.
+	Detach(context.Context, *DetachRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
@@ -248,6 +257,18 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Drop")),
 			connect.WithClientOptions(opts...),
 		),
+		attach: connect.NewClient[AttachRequest, AttachResponse](
+			httpClient,
+			baseURL+BraidAttachProcedure,
+			connect.WithSchema(braidMethods.ByName("Attach")),
+			connect.WithClientOptions(opts...),
+		),
+		detach: connect.NewClient[DetachRequest, Done](
+			httpClient,
+			baseURL+BraidDetachProcedure,
+			connect.WithSchema(braidMethods.ByName("Detach")),
+			connect.WithClientOptions(opts...),
+		),
 		beginLoad: connect.NewClient[BeginLoadRequest, BeginLoadResponse](
 			httpClient,
 			baseURL+BraidBeginLoadProcedure,
@@ -351,6 +372,8 @@ type braidClient struct {
 	declare    *connect.Client[DeclareRequest, Done]
 	seal       *connect.Client[SealRequest, Done]
 	drop       *connect.Client[DropRequest, Done]
+	attach     *connect.Client[AttachRequest, AttachResponse]
+	detach     *connect.Client[DetachRequest, Done]
 	beginLoad  *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit   *connect.Client[PutSplitRequest, PutSplitResponse]
 	commitLoad *connect.Client[CommitLoadRequest, Done]
@@ -475,6 +498,24 @@ func (c *braidClient) Seal(ctx context.Context, req *SealRequest) (*Done, error)
 // Drop calls braid.v1.Braid.Drop.
 func (c *braidClient) Drop(ctx context.Context, req *DropRequest) (*Done, error) {
 	response, err := c.drop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Attach calls braid.v1.Braid.Attach.
+func (c *braidClient) Attach(ctx context.Context, req *AttachRequest) (*AttachResponse, error) {
+	response, err := c.attach.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Detach calls braid.v1.Braid.Detach.
+func (c *braidClient) Detach(ctx context.Context, req *DetachRequest) (*Done, error) {
+	response, err := c.detach.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -629,6 +670,11 @@ type BraidHandler interface {
 	Seal(context.Context, *SealRequest) (*Done, error)
 	// Drop removes an output, a table or a table's partition.
 	Drop(context.Context, *DropRequest) (*Done, error)
+	// Attach makes the files in a store or folder of the caller's site part of a
+	// table. Repeat it with each answer's ticket, until one has none.
+	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
+	// Detach takes the files that a site has attached out of a table.
+	Detach(context.Context, *DetachRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
@@ -750,6 +796,18 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("Drop")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidAttachHandler := connect.NewUnaryHandlerSimple(
+		BraidAttachProcedure,
+		svc.Attach,
+		connect.WithSchema(braidMethods.ByName("Attach")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidDetachHandler := connect.NewUnaryHandlerSimple(
+		BraidDetachProcedure,
+		svc.Detach,
+		connect.WithSchema(braidMethods.ByName("Detach")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidBeginLoadHandler := connect.NewUnaryHandlerSimple(
 		BraidBeginLoadProcedure,
 		svc.BeginLoad,
@@ -864,6 +922,10 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidSealHandler.ServeHTTP(w, r)
 		case BraidDropProcedure:
 			braidDropHandler.ServeHTTP(w, r)
+		case BraidAttachProcedure:
+			braidAttachHandler.ServeHTTP(w, r)
+		case BraidDetachProcedure:
+			braidDetachHandler.ServeHTTP(w, r)
 		case BraidBeginLoadProcedure:
 			braidBeginLoadHandler.ServeHTTP(w, r)
 		case BraidPutSplitProcedure:
@@ -955,6 +1017,14 @@ func (UnimplementedBraidHandler) Seal(context.Context, *SealRequest) (*Done, err
 
 func (UnimplementedBraidHandler) Drop(context.Context, *DropRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Drop is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Attach(context.Context, *AttachRequest) (*AttachResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Attach is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Detach(context.Context, *DetachRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Detach is not implemented"))
 }
 
 func (UnimplementedBraidHandler) BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error) {

@@ -2308,12 +2308,14 @@ func (x *Table) GetVersion() int64 {
 }
 
 type TableSite struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Rows          int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Bytes         int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	Partitions    []string               `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Sealed        []string               `protobuf:"bytes,5,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Site       string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	Rows       int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes      int64                  `protobuf:"varint,3,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Partitions []string               `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Sealed     []string               `protobuf:"bytes,5,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	// The location that the site has attached. Its figures are as last listed.
+	Attached      string `protobuf:"bytes,6,opt,name=attached,proto3" json:"attached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2383,6 +2385,222 @@ func (x *TableSite) GetSealed() []string {
 	return nil
 }
 
+func (x *TableSite) GetAttached() string {
+	if x != nil {
+		return x.Attached
+	}
+	return ""
+}
+
+type AttachRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The site that the caller means. A node at another site refuses.
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Such as "s3://logs/scans" or "/mnt/shared/scans".
+	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	// In place of those that would be inferred, by column.
+	Types         map[string]string `protobuf:"bytes,4,rep,name=types,proto3" json:"types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Ticket        int64             `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachRequest) Reset() {
+	*x = AttachRequest{}
+	mi := &file_braid_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachRequest) ProtoMessage() {}
+
+func (x *AttachRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
+func (*AttachRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *AttachRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *AttachRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *AttachRequest) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *AttachRequest) GetTypes() map[string]string {
+	if x != nil {
+		return x.Types
+	}
+	return nil
+}
+
+func (x *AttachRequest) GetTicket() int64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+type AttachResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// While there is a ticket, doing says how it is going.
+	Ticket        int64  `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Doing         string `protobuf:"bytes,2,opt,name=doing,proto3" json:"doing,omitempty"`
+	Location      string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	Files         int64  `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttachResponse) Reset() {
+	*x = AttachResponse{}
+	mi := &file_braid_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttachResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttachResponse) ProtoMessage() {}
+
+func (x *AttachResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
+func (*AttachResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *AttachResponse) GetTicket() int64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *AttachResponse) GetDoing() string {
+	if x != nil {
+		return x.Doing
+	}
+	return ""
+}
+
+func (x *AttachResponse) GetLocation() string {
+	if x != nil {
+		return x.Location
+	}
+	return ""
+}
+
+func (x *AttachResponse) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+type DetachRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// The table's version as the caller saw it. A later attachment stays.
+	Version       int64 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DetachRequest) Reset() {
+	*x = DetachRequest{}
+	mi := &file_braid_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DetachRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DetachRequest) ProtoMessage() {}
+
+func (x *DetachRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
+func (*DetachRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *DetachRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *DetachRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *DetachRequest) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 type DeclareRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -2395,7 +2613,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2407,7 +2625,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2420,7 +2638,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -2457,7 +2675,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2687,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2700,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -2524,7 +2742,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2754,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2767,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -2619,7 +2837,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2631,7 +2849,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2644,7 +2862,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Source) GetId() []byte {
@@ -2673,7 +2891,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2685,7 +2903,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2698,7 +2916,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -2738,7 +2956,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2750,7 +2968,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2763,7 +2981,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -2805,7 +3023,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2817,7 +3035,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2830,7 +3048,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Load) GetId() string {
@@ -2868,7 +3086,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +3098,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +3111,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -2934,7 +3152,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3164,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3177,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -2982,7 +3200,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2994,7 +3212,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3007,7 +3225,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -3047,7 +3265,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3059,7 +3277,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3072,7 +3290,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -3094,7 +3312,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3106,7 +3324,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3119,7 +3337,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Split) GetFile() *File {
@@ -3164,7 +3382,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3176,7 +3394,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3189,7 +3407,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -3245,7 +3463,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3257,7 +3475,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3270,7 +3488,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *User) GetName() string {
@@ -3295,7 +3513,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3525,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3538,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 type UsersResponse struct {
@@ -3332,7 +3550,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3562,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3575,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -3378,7 +3596,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3608,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3621,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -3429,7 +3647,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3441,7 +3659,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3454,7 +3672,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -3480,7 +3698,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3710,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3723,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Node) GetName() string {
@@ -3558,7 +3776,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3570,7 +3788,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3583,7 +3801,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 type NodesResponse struct {
@@ -3597,7 +3815,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3609,7 +3827,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3622,7 +3840,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -3650,7 +3868,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3662,7 +3880,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3675,7 +3893,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -3704,7 +3922,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3716,7 +3934,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3729,7 +3947,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Invitation) GetToken() string {
@@ -3767,7 +3985,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3779,7 +3997,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3792,7 +4010,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -3826,7 +4044,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +4056,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +4069,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -3873,7 +4091,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +4103,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +4116,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -3935,7 +4153,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3947,7 +4165,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3960,7 +4178,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -4013,7 +4231,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4025,7 +4243,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4038,7 +4256,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -4217,7 +4435,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x05sites\x18\x03 \x03(\v2\x13.braid.v1.TableSiteR\x05sites\x12%\n" +
 	"\x0edeclared_sites\x18\x04 \x03(\tR\rdeclaredSites\x12\x17\n" +
 	"\aseal_by\x18\x05 \x03(\tR\x06sealBy\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x03R\aversion\"\x81\x01\n" +
+	"\aversion\x18\x06 \x01(\x03R\aversion\"\x9d\x01\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -4225,7 +4443,27 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x04 \x03(\tR\n" +
 	"partitions\x12\x16\n" +
-	"\x06sealed\x18\x05 \x03(\tR\x06sealed\"U\n" +
+	"\x06sealed\x18\x05 \x03(\tR\x06sealed\x12\x1a\n" +
+	"\battached\x18\x06 \x01(\tR\battached\"\xe1\x01\n" +
+	"\rAttachRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\x128\n" +
+	"\x05types\x18\x04 \x03(\v2\".braid.v1.AttachRequest.TypesEntryR\x05types\x12\x16\n" +
+	"\x06ticket\x18\x05 \x01(\x03R\x06ticket\x1a8\n" +
+	"\n" +
+	"TypesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\x0eAttachResponse\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x03R\x06ticket\x12\x14\n" +
+	"\x05doing\x18\x02 \x01(\tR\x05doing\x12\x1a\n" +
+	"\blocation\x18\x03 \x01(\tR\blocation\x12\x14\n" +
+	"\x05files\x18\x04 \x01(\x03R\x05files\"S\n" +
+	"\rDetachRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\x03R\aversion\"U\n" +
 	"\x0eDeclareRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x17\n" +
@@ -4338,7 +4576,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\x81\f\n" +
+	"\tCANCELLED\x10\x052\xf1\f\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -4353,7 +4591,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x123\n" +
 	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Seal\x12\x15.braid.v1.SealRequest\x1a\x0e.braid.v1.Done\x12-\n" +
-	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x12D\n" +
+	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x12;\n" +
+	"\x06Attach\x12\x17.braid.v1.AttachRequest\x1a\x18.braid.v1.AttachResponse\x121\n" +
+	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x129\n" +
 	"\n" +
@@ -4384,7 +4624,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -4420,52 +4660,56 @@ var file_braid_proto_goTypes = []any{
 	(*TablesResponse)(nil),        // 31: braid.v1.TablesResponse
 	(*Table)(nil),                 // 32: braid.v1.Table
 	(*TableSite)(nil),             // 33: braid.v1.TableSite
-	(*DeclareRequest)(nil),        // 34: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 35: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 36: braid.v1.DropRequest
-	(*Source)(nil),                // 37: braid.v1.Source
-	(*BeginLoadRequest)(nil),      // 38: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 39: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 40: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 41: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 42: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 43: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 44: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 45: braid.v1.Split
-	(*ColumnStats)(nil),           // 46: braid.v1.ColumnStats
-	(*User)(nil),                  // 47: braid.v1.User
-	(*UsersRequest)(nil),          // 48: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 49: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 50: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 51: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 52: braid.v1.Node
-	(*NodesRequest)(nil),          // 53: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 54: braid.v1.NodesResponse
-	(*InviteRequest)(nil),         // 55: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 56: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 57: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 58: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 59: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 60: braid.v1.Policy
-	(*BackupRequest)(nil),         // 61: braid.v1.BackupRequest
-	nil,                           // 62: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 63: braid.v1.Program.FilesEntry
-	(*timestamppb.Timestamp)(nil), // 64: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 65: google.protobuf.Duration
+	(*AttachRequest)(nil),         // 34: braid.v1.AttachRequest
+	(*AttachResponse)(nil),        // 35: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 36: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 37: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 38: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 39: braid.v1.DropRequest
+	(*Source)(nil),                // 40: braid.v1.Source
+	(*BeginLoadRequest)(nil),      // 41: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 42: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 43: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 44: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 45: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 46: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 47: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 48: braid.v1.Split
+	(*ColumnStats)(nil),           // 49: braid.v1.ColumnStats
+	(*User)(nil),                  // 50: braid.v1.User
+	(*UsersRequest)(nil),          // 51: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 52: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 53: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 54: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 55: braid.v1.Node
+	(*NodesRequest)(nil),          // 56: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 57: braid.v1.NodesResponse
+	(*InviteRequest)(nil),         // 58: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 59: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 60: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 61: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 62: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 63: braid.v1.Policy
+	(*BackupRequest)(nil),         // 64: braid.v1.BackupRequest
+	nil,                           // 65: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 66: braid.v1.Program.FilesEntry
+	nil,                           // 67: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 68: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 69: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	64, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	64, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	64, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	65, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	62, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	68, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	68, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	68, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	69, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	65, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	4,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	63, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	65, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	66, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	69, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	2,  // 9: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,  // 10: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	65, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	69, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	11, // 12: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
 	16, // 13: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	17, // 14: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
@@ -4474,7 +4718,7 @@ var file_braid_proto_depIdxs = []int32{
 	14, // 17: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	15, // 18: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	18, // 19: braid.v1.Group.moves:type_name -> braid.v1.Move
-	65, // 20: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	69, // 20: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	22, // 21: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	24, // 22: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	10, // 23: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
@@ -4487,91 +4731,96 @@ var file_braid_proto_depIdxs = []int32{
 	32, // 30: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	24, // 31: braid.v1.Table.columns:type_name -> braid.v1.Column
 	33, // 32: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	37, // 33: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	40, // 34: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	37, // 35: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	24, // 36: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	40, // 37: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	26, // 38: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	40, // 39: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	37, // 40: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	24, // 41: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	45, // 42: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	40, // 43: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	26, // 44: braid.v1.Split.file:type_name -> braid.v1.File
-	46, // 45: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	47, // 46: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	47, // 47: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	52, // 48: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	65, // 49: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	64, // 50: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	65, // 51: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	65, // 52: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	65, // 53: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	65, // 54: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	65, // 55: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	65, // 56: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	3,  // 57: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	6,  // 58: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	5,  // 59: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	5,  // 60: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	7,  // 61: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	19, // 62: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	8,  // 63: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	8,  // 64: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	5,  // 65: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	28, // 66: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	30, // 67: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	34, // 68: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	35, // 69: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	36, // 70: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	38, // 71: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	41, // 72: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	43, // 73: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	40, // 74: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	44, // 75: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	60, // 76: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	61, // 77: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	48, // 78: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	50, // 79: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	51, // 80: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	53, // 81: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	55, // 82: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	57, // 83: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	59, // 84: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 85: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 86: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 87: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	10, // 88: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	10, // 89: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	20, // 90: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	9,  // 91: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	9,  // 92: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	25, // 93: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	29, // 94: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	31, // 95: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 96: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 97: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 98: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	39, // 99: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	42, // 100: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 101: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 102: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,  // 103: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	60, // 104: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	29, // 105: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	49, // 106: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 107: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 108: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	54, // 109: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	56, // 110: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	58, // 111: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 112: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	85, // [85:113] is the sub-list for method output_type
-	57, // [57:85] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	67, // 33: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	40, // 34: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	43, // 35: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	40, // 36: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	24, // 37: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	43, // 38: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	26, // 39: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	43, // 40: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	40, // 41: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	24, // 42: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	48, // 43: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	43, // 44: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	26, // 45: braid.v1.Split.file:type_name -> braid.v1.File
+	49, // 46: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	50, // 47: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	50, // 48: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	55, // 49: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	69, // 50: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	68, // 51: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	69, // 52: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	69, // 53: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	69, // 54: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	69, // 55: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	69, // 56: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	69, // 57: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	3,  // 58: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	6,  // 59: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	5,  // 60: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	5,  // 61: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	7,  // 62: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	19, // 63: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	8,  // 64: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	8,  // 65: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	5,  // 66: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	28, // 67: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	30, // 68: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	37, // 69: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	38, // 70: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	39, // 71: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	34, // 72: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	36, // 73: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	41, // 74: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	44, // 75: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	46, // 76: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	43, // 77: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	47, // 78: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	63, // 79: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	64, // 80: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	51, // 81: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	53, // 82: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	54, // 83: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	56, // 84: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	58, // 85: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	60, // 86: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	62, // 87: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 88: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 89: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 90: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	10, // 91: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	10, // 92: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	20, // 93: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	9,  // 94: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	9,  // 95: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	25, // 96: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	29, // 97: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	31, // 98: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 99: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 100: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 101: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	35, // 102: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,  // 103: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	42, // 104: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	45, // 105: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 106: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 107: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,  // 108: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	63, // 109: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	29, // 110: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	52, // 111: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 112: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 113: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	57, // 114: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	59, // 115: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	61, // 116: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 117: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	88, // [88:118] is the sub-list for method output_type
+	58, // [58:88] is the sub-list for method input_type
+	58, // [58:58] is the sub-list for extension type_name
+	58, // [58:58] is the sub-list for extension extendee
+	0,  // [0:58] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -4587,7 +4836,7 @@ func file_braid_proto_init() {
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[35].OneofWrappers = []any{
+	file_braid_proto_msgTypes[38].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -4597,7 +4846,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   63,
+			NumMessages:   67,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

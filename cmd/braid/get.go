@@ -13,6 +13,7 @@ import (
 
 	"braid/api"
 	"braid/internal/kernel"
+	"braid/internal/origin"
 	"braid/internal/piece"
 )
 
@@ -22,7 +23,7 @@ var formats = []kernel.Format{kernel.Parquet, kernel.CSV, kernel.JSONLines}
 
 func getVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "get JOB [FOLDER | FILE | -]",
+		Use:   "get JOB [FOLDER | FILE | s3://BUCKET/KEY | -]",
 		Short: "Fetch a finished job's output",
 		Long: `Fetch a finished job's output. JOB is an id, or a name, which means the output
 of the last job to be submitted under it, of those that have finished.
@@ -30,9 +31,14 @@ of the last job to be submitted under it, of those that have finished.
 A folder gets Parquet files whose name order is their row order; the default is
 a new folder named JOB. A path that ends in .parquet, .csv or .jsonl gets one
 file, and - prints CSV. Every byte is checked against its hash, and nothing
-appears until all of it is there.`,
+appears until all of it is there.
+
+In an S3-compatible store, a prefix is whole once it has the object _SUCCESS.
+The store and your keys are taken from $AWS_ENDPOINT_URL, $AWS_REGION, and
+$AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 		Example: `  braid get rollup
   braid get rollup rollup.csv
+  braid get rollup s3://reports/rollup/2027-01-04
   braid get rollup - --format jsonl`,
 		Args: cobra.RangeArgs(1, 2),
 	}
@@ -59,6 +65,9 @@ appears until all of it is there.`,
 }
 
 func (s *session) get(ctx context.Context, job, to string, format kernel.Format, oneFile bool) (*api.Output, error) {
+	if origin.InStore(to) {
+		return s.getToStore(ctx, job, to, format, oneFile)
+	}
 	if !oneFile {
 		return s.Get(ctx, job, to)
 	}
@@ -72,6 +81,27 @@ func (s *session) get(ctx context.Context, job, to string, format kernel.Format,
 	}
 	defer d.close()
 	return d.Output, d.export(ctx, format, to)
+}
+
+// getToStore has the whole output, checked, before it writes any of it.
+func (s *session) getToStore(ctx context.Context, job, to string, format kernel.Format, oneFile bool) (*api.Output, error) {
+	bucket, err := origin.OpenAsUser(to)
+	if err != nil {
+		return nil, usageError("%v", err)
+	}
+	d, err := s.download(ctx, job, "")
+	if err != nil {
+		return nil, err
+	}
+	defer d.close()
+	if !oneFile {
+		return d.Output, bucket.PutFolder(ctx, d.parts)
+	}
+	file := filepath.Join(d.dir, "output."+string(format))
+	if err := d.export(ctx, format, file); err != nil {
+		return nil, err
+	}
+	return d.Output, bucket.PutFile(ctx, file)
 }
 
 // A download is an output whose parts are in a temporary folder.

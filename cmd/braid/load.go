@@ -32,19 +32,31 @@ The table gains columns that it lacks, and a number's type widens as needed.`,
   braid load depots depots.csv --type zip=VARCHAR`,
 		Args: cobra.MinimumNArgs(2),
 	}
-	types := cmd.Flags().StringArray("type", nil, "give a column a type, as COLUMN=TYPE, in place of the one inferred")
+	readTypes := typeFlag(cmd)
 	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		spec := load.Spec{Table: args[0], Paths: args[1:], Types: map[string]string{}}
-		for _, pair := range *types {
+		types, err := readTypes()
+		if err != nil {
+			return err
+		}
+		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types}, *workers)
+	})
+}
+
+// typeFlag adds --type to a verb, and returns what reads it.
+func typeFlag(cmd *cobra.Command) func() (map[string]string, error) {
+	pairs := cmd.Flags().StringArray("type", nil, "give a column a type, as COLUMN=TYPE, in place of the one inferred")
+	return func() (map[string]string, error) {
+		types := map[string]string{}
+		for _, pair := range *pairs {
 			column, spelled, ok := strings.Cut(pair, "=")
 			if !ok {
-				return usageError("write --type %s as COLUMN=TYPE", pair)
+				return nil, usageError("write --type %s as COLUMN=TYPE", pair)
 			}
-			spec.Types[column] = spelled
+			types[column] = spelled
 		}
-		return s.load(ctx, spec, *workers)
-	})
+		return types, nil
+	}
 }
 
 func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {

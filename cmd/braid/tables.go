@@ -41,12 +41,12 @@ func (s *session) showTables(ctx context.Context, named []string) error {
 	return s.say(tables[i], "%s", strings.TrimSpace(describeTable(tables[i])))
 }
 
-var tablesHeader = []string{"TABLE", "SITE", "ROWS", "BYTES", "PARTITIONS", "SEALED"}
+var tablesHeader = []string{"TABLE", "SITE", "ROWS", "BYTES", "PARTITIONS", "SEALED", "ATTACHED"}
 
 func tableRows(table *api.Table) (rows [][]string) {
 	for _, site := range table.Sites {
 		rows = append(rows, []string{table.Name, site.Site, humanize.Comma(site.Rows), size(site.Bytes),
-			fmt.Sprint(len(site.Partitions)), fmt.Sprint(len(site.Sealed))})
+			fmt.Sprint(len(site.Partitions)), fmt.Sprint(len(site.Sealed)), site.Attached})
 	}
 	if len(rows) == 0 {
 		rows = append(rows, []string{table.Name, "-", "0", size(0), "0", "0"})

@@ -18,7 +18,10 @@ const (
 	HalfReleased   Point = "half-released"   // a node has deleted some of an owner's files
 )
 
-// Points lists them all.
+// LotRead is when a node has read some new attached files, and its lead has not heard.
+const LotRead Point = "lot-read"
+
+// Points lists those that loaded tables and their jobs reach.
 var Points = []Point{
 	LoadBegun, FileUnsynced, SplitStored, LoadConfirmed, LoadCommitted, JobSubmitted, JobChanged,
 	PartsConfirmed, BeforePublish, Published, PartHalfRead, Dropped, OwnerJudged, HalfReleased,

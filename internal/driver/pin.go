@@ -20,12 +20,19 @@ const sealsEvery = 500 * time.Millisecond
 // pinned returns the job's input, once all that it waits for is there (rule 1).
 func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
 	j, book := a.record, a.term.Ledger
+	listed := listings{}
 	for from := book.Local(); j.State == ledger.Waiting; {
 		tables, missing, err := a.readInput(ctx, from)
 		if err == nil && missing == "" {
+			missing, err = listed.unlisted(ctx, a.term.Mesh, tables)
+		}
+		if err == nil && missing == "" {
 			missing, err = unsealed(ctx, a.term.Pool, j.Spec, tables)
 		}
-		if err != nil {
+		if errors.Is(err, ledger.ErrChanged) {
+			from = book
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if missing != "" {

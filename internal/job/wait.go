@@ -43,6 +43,9 @@ func (d *Driver) Waiting() (why string) {
 func (d *Driver) holdUp(st *stage) (why string, hopeless bool) {
 	for _, sh := range st.shares {
 		if m, name := sh.Missing, d.sites[sh.site].name; m != nil && d.sites[sh.site].live && d.now-sh.missing > 2*time.Second && !st.isFinal() {
+			if m.Unread != "" {
+				return fmt.Sprintf("site %s cannot read table %s: %s", name, m.Table, m.Unread), false
+			}
 			why = fmt.Sprintf("every copy of split %v of table %s at %s is gone", m.Split, m.Table, name)
 			if len(m.Absent) == 0 {
 				return why, d.now-sh.missing > goneAfter

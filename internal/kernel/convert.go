@@ -35,6 +35,7 @@ type Converted struct {
 	Path  string
 	Rows  int64
 	Stats []piece.Stats
+	Fixed map[string]string // from Survey, for a Plain
 }
 
 // Convert gathers small sources and cuts large ones, keeping the order of rows.

@@ -59,7 +59,7 @@ func (e *engine) mapScope(t *Task, side *piece.Side) (*scope, error) {
 	if side.Scan == nil {
 		return s, s.defineParts("input", t.Inputs)
 	}
-	splits, err := e.admit(t.Inputs)
-	s.define("input", readParquet(splits, side.Scan.Columns))
+	rows, err := e.scan(t, side.Scan.Columns)
+	s.define("input", rows)
 	return s, err
 }

@@ -27,6 +27,7 @@ type request struct {
 	Sniff        []Source
 	Infer        *inference
 	Convert      *Conversion
+	Survey       *Conversion
 	Export, Read *export
 	EndSession   bool
 }
@@ -120,6 +121,8 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		return w.withClerk(func(c clerk) error { rep.Columns, err = c.infer(req.Infer); return err })
 	case req.Convert != nil:
 		return w.withClerk(func(c clerk) error { rep.Splits, err = c.convert(req.Convert); return err })
+	case req.Survey != nil:
+		return w.withClerk(func(c clerk) error { rep.Splits, err = c.survey(req.Survey); return err })
 	case req.Export != nil:
 		return w.withClerk(func(c clerk) error { return c.export(req.Export) })
 	}

@@ -19,7 +19,7 @@ func (c clerk) measureAll(dir string, columns []piece.Column) (splits []Converte
 		return nil, err
 	}
 	for _, path := range paths {
-		split, err := c.measure(path, columns)
+		split, err := c.measure(path, columns, nil)
 		if err != nil {
 			return nil, err
 		}
@@ -46,13 +46,13 @@ func extremes(column piece.Column) string {
 
 var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
 
-func (c clerk) measure(path string, columns []piece.Column) (Converted, error) {
+func (c clerk) measure(path string, columns []piece.Column, fixed map[string]string) (Converted, error) {
 	paths := literally([]string{path})
 	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
 	query, from := "SELECT count(*)", "FROM read_parquet("+duck.List(paths)+")"
 	for _, column := range columns {
 		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s)", extremes(column), duck.Name(column.Name))
-		from = readParquet(paths, columns)
+		from = readFixed(paths, columns, fixed)
 	}
 	rows, err := c.db.Texts(query + " " + from)
 	if err != nil {

@@ -31,6 +31,8 @@ type Task struct {
 	Stage *piece.Stage
 	// Inputs are paths. There may be none, which is the same as no rows.
 	Inputs []string
+	// Plain are more inputs, for a Map that scans a table.
+	Plain []Plain
 	// Wholes are the paths of all parts of each stage that the SQL reads whole.
 	Wholes map[piece.ID][]string
 	// Dir is an empty folder for the outputs and for spilling.

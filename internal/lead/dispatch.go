@@ -256,6 +256,9 @@ func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
 	if o.Fault != None {
 		t.failedOn = r.node
 	}
+	if r.op == Map && o.Fault <= Lost && len(w.stage.batches[w.key.index].inPlace) > 0 {
+		w.stage.batches[w.key.index].unread = o.Error
+	}
 }
 
 func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) *run {

@@ -78,7 +78,7 @@ func sameMissing(a, b *order.Missing) bool {
 	if a == nil || b == nil {
 		return a == b
 	}
-	return a.Split == b.Split && slices.Equal(a.Absent, b.Absent)
+	return a.Split == b.Split && (a.Unread == "") == (b.Unread == "") && slices.Equal(a.Absent, b.Absent)
 }
 
 func (st *stage) sample() sample.Share {

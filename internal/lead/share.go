@@ -16,11 +16,17 @@ import (
 // batchRows is the least work worth a task of its own.
 const batchRows = 300_000
 
+// inPlaceRows is the cost of a request to a store, so that many small files make several tasks.
+const inPlaceRows = batchRows / 64
+
 // A batch is the input of one map task. Every lead divides a share alike.
 type batch struct {
 	side   int
 	splits []piece.File
 	groups []int // of the stage before
+	// inPlace are splits that no node holds, and unread is why the last task could not fetch them.
+	inPlace []piece.Split
+	unread  string
 	// output is the run of this batch that the site goes by. It is given up only
 	// if it is needed, and lost, and a rerun differs.
 	output *Product
@@ -40,7 +46,12 @@ func (st *stage) divide(splits [][]piece.Split) {
 		if side.Scan != nil {
 			for _, split := range splits[s] {
 				b := next(split.Rows)
-				b.splits = append(b.splits, split.File)
+				if split.InPlace() {
+					b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
+					rows += inPlaceRows
+				} else {
+					b.splits = append(b.splits, split.File)
+				}
 			}
 			continue
 		}
@@ -226,7 +237,11 @@ func (p planner) planMap(i int) {
 	if !p.hasWholes(side.Wholes) {
 		return
 	}
+	if b.unread != "" && st.progress.missing == nil {
+		st.progress.missing = &order.Missing{Table: side.Scan.Table, Unread: b.unread}
+	}
 	p.want(workKey{op: Map, of: st.feed.ID, index: i}, inputs, func(t *Task) {
+		t.InPlace = b.inPlace
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
 		t.Outputs = []Label{p.mappedLabel(i)}
 	})

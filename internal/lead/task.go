@@ -80,6 +80,9 @@ type Task struct {
 	// Durable says that outputs, or the file sent, must be synced.
 	Durable bool `cbor:",omitempty"`
 
+	// InPlace are a Map's splits that no node holds. The node fetches them from where they lie.
+	InPlace []piece.Split `cbor:",omitempty"`
+
 	Stage   *piece.Stage `cbor:",omitempty"`
 	Wholes  []Whole      `cbor:",omitempty"`
 	Side    int          `cbor:",omitempty"`

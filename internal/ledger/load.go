@@ -92,12 +92,12 @@ func (l *Ledger) unloaded(ctx context.Context, table Table, site piece.Site, sou
 		if load.Site != site || !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return wanted.has(p.Name) }) {
 			continue
 		}
-		var loaded []Source
-		if err := l.readBlob(ctx, load.ID, load.Sources, &loaded); err != nil {
-			return nil, fmt.Errorf("read the sources of %s: %w", load.ID, err)
+		loaded, err := l.Sources(ctx, load)
+		if err != nil {
+			return nil, err
 		}
 		for _, s := range loaded {
-			have[s] = have[s] || load.has(s.Partition)
+			have[s] = true
 		}
 	}
 	var fresh []Source
@@ -147,17 +147,8 @@ func (h history) accepts(load Load) error {
 // It gives ErrChanged if another load has added any of the sources meanwhile:
 // abandon this one and begin again.
 func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (Load, error) {
-	stats := make([][]piece.Stats, len(splits))
-	for i, s := range splits {
-		stats[i] = s.Stats
-	}
-	load := Load{ID: begun.ID, Site: begun.Site, Partitions: partitionsOf(begun.Sources, splits), Stats: mergeStats(columns, stats)}
-	var last [2]clientv3.Op
-	var err error
-	if load.Splits, last[0], err = l.stage(ctx, load.ID, splits); err != nil {
-		return Load{}, err
-	}
-	if load.Sources, last[1], err = l.stage(ctx, load.ID, begun.Sources); err != nil {
+	load, last, err := l.stageLoad(ctx, begun, columns, splits)
+	if err != nil {
 		return Load{}, err
 	}
 	err = l.update(ctx, func(t *txn) (err error) {
@@ -167,6 +158,29 @@ func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.
 		return err
 	})
 	return load, err
+}
+
+// stageLoad sums up a load and stages its lists. The write that commits it must include last.
+func (l *Ledger) stageLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (load Load, last [2]clientv3.Op, err error) {
+	stats := make([][]piece.Stats, len(splits))
+	for i, s := range splits {
+		stats[i] = s.Stats
+	}
+	load = Load{ID: begun.ID, Site: begun.Site, Partitions: partitionsOf(begun.Sources, splits), Stats: mergeStats(columns, stats)}
+	if load.Splits, last[0], err = l.stage(ctx, load.ID, splits); err == nil {
+		load.Sources, last[1], err = l.stage(ctx, load.ID, begun.Sources)
+	}
+	return load, last, err
+}
+
+// agreed is the head once the table has taken in splits with these columns.
+func (h history) agreed(columns []piece.Column) (head, error) {
+	now := h.latest().Columns
+	agreed, err := Agree(now, columns)
+	if err != nil || slices.Equal(agreed, now) {
+		return h.head, err
+	}
+	return h.reshaped(agreed), nil
 }
 
 func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load, error) {
@@ -192,12 +206,8 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	if len(fresh) != len(begun.Sources) {
 		return load, fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
 	}
-	agreed, err := Agree(now.Columns, columns)
-	if err != nil {
+	if h.head, err = h.agreed(columns); err != nil {
 		return load, err
-	}
-	if !slices.Equal(agreed, now.Columns) {
-		h.head = h.reshaped(agreed)
 	}
 	load.Loader, load.Began, load.Since = open.Loader, open.Began, h.Version+1
 	t.put(loadKey(tableID(h.Name), load.ID), load)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,10 +12,10 @@ import (
 	"braid/internal/piece"
 )
 
-// BeginMove opens an empty load at the heir's site, for which another site's
-// splits can be held. End it with CommitMove or AbandonLoad.
-func (l *Ledger) BeginMove(ctx context.Context, table string, heir piece.Node) (piece.Owner, error) {
-	load := Load{ID: loadID(tableID(table)), Site: heir.Site(), Loader: heir, Began: time.Now().UTC()}
+// BeginEmpty opens a load without sources at the loader's site, for which splits
+// can be held. End it with CommitMove, CommitListing or AbandonLoad.
+func (l *Ledger) BeginEmpty(ctx context.Context, table string, loader piece.Node) (piece.Owner, error) {
+	load := Load{ID: loadID(tableID(table)), Site: loader.Site(), Loader: loader, Began: time.Now().UTC()}
 	return load.ID, l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table))
 		if _, found := h.load(load.ID); err != nil || found {
@@ -23,13 +24,14 @@ func (l *Ledger) BeginMove(ctx context.Context, table string, heir piece.Node) (
 		if err := t.refuseGone(load.ID); err != nil {
 			return err
 		}
+		h.Name = cmp.Or(h.Name, table)
 		t.put(loadKey(tableID(table), load.ID), load)
 		t.advance(h.head)
 		return nil
 	})
 }
 
-// CommitMove gives a load's rows to the one that BeginMove opened, in one write,
+// CommitMove gives a load's rows to the one that BeginEmpty opened, in one write,
 // so every version of the table has each row once. The old load's splits must be
 // safely held for the new. Partitions that were dropped meanwhile stay dropped.
 func (l *Ledger) CommitMove(ctx context.Context, from Load, to piece.Owner) error {
@@ -79,9 +81,13 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 
 // dropLoad takes what is left of a load out of the table's next version.
 func (t *txn) dropLoad(h history, load Load) {
+	t.dropFrom(h, load, func(Partition) bool { return true })
+}
+
+func (t *txn) dropFrom(h history, load Load, chosen func(Partition) bool) {
 	load.Partitions = slices.Clone(load.Partitions)
 	for i, p := range load.Partitions {
-		if p.Until == 0 {
+		if p.Until == 0 && chosen(p) {
 			load.Partitions[i].Until = h.Version + 1
 		}
 	}
@@ -114,9 +120,10 @@ func (t *txn) forgetSite(h history, site piece.Site) {
 			t.dropLoad(h, load)
 		}
 	}
-	if len(t.writes) == 0 && !slices.Contains(h.Sites, site) {
+	if _, attached := attachmentAt(h.Attachments, site); len(t.writes) == 0 && !slices.Contains(h.Sites, site) && !attached {
 		return
 	}
+	h.head = h.without(func(a Attachment) bool { return a.Site == site })
 	if h.Sites = slices.DeleteFunc(slices.Clone(h.Sites), func(s piece.Site) bool { return s == site }); len(h.Sites) == 0 {
 		h.Declaration = Declaration{}
 	}

@@ -11,7 +11,7 @@ func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
 	f := setUp(t)
 	old := f.load("t", "a", file{"x", "day=1"}, file{"y", "day=2"}, file{"z", "day=2"})
 	before := f.submit("r", "", "t")
-	first, second := ok(f.BeginMove(f.ctx, "t", "b/0")), ok(f.BeginMove(f.ctx, "t", "b/0"))
+	first, second := ok(f.BeginEmpty(f.ctx, "t", "b/0")), ok(f.BeginEmpty(f.ctx, "t", "b/0"))
 	ok(f.DropPartitions(f.ctx, "t", "day=1"))
 	f.loseNextAnswer(func() {})
 	f.is(f.CommitMove(f.ctx, old, first), nil)

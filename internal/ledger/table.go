@@ -21,6 +21,8 @@ type Table struct {
 	// Loading are the loads that have begun and not ended.
 	Loading []Load
 	Seals   []Seal
+	// Attachments are the present ones, whatever the version.
+	Attachments []Attachment
 
 	revision int64    // of the head
 	reading  *Reading // if it is a job's output
@@ -52,6 +54,8 @@ type Load struct {
 	Stats      []piece.Stats
 	Splits     Blob
 	Sources    Blob
+	// Attached is the Since of the attachment whose files it lists, or else 0.
+	Attached int64 `cbor:",omitempty"`
 
 	parts []piece.Split // if it stands for a site's share of a job's output
 }
@@ -182,6 +186,7 @@ type head struct {
 	Version int64
 	Shapes  []shape // the oldest first
 	Declaration
+	Attachments []Attachment `cbor:",omitempty"`
 }
 
 // A shape is a table's columns from one version on.
@@ -201,7 +206,7 @@ type history struct {
 func (h history) latest() Table { return h.at(h.Version) }
 
 func (h history) at(version int64) Table {
-	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, revision: h.revision}
+	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, Attachments: h.Attachments, revision: h.revision}
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns

@@ -219,6 +219,9 @@ func (l *Ledger) DropAsOf(ctx context.Context, table, selector string, version i
 		if h.Version < upTo { // this voter is behind, or the caller is wrong
 			return fmt.Errorf("version %d of table %s: %w", upTo, table, ErrNotFound)
 		}
+		if err := h.refuseAttached(selector); err != nil {
+			return err
+		}
 		now := t.drop(h, selector, upTo)
 		switch {
 		case len(t.writes) > 0:
@@ -237,7 +240,7 @@ func (t *txn) drop(h history, selector string, upTo int64) Partition {
 		load.Partitions = slices.Clone(load.Partitions)
 		touched := false
 		for i, p := range load.Partitions {
-			if load.Since != 0 && load.Since <= upTo && p.Until == 0 && selects(selector, p.Name) {
+			if load.Since != 0 && cmp.Or(load.Attached, load.Since) <= upTo && p.Until == 0 && selects(selector, p.Name) {
 				load.Partitions[i].Until, touched = h.Version+1, true
 				dropped.Rows, dropped.Bytes, dropped.Splits = dropped.Rows+p.Rows, dropped.Bytes+p.Bytes, dropped.Splits+p.Splits
 			}
@@ -252,10 +255,12 @@ func (t *txn) drop(h history, selector string, upTo int64) Partition {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}
+	attached := len(h.Attachments)
+	h.head = h.without(func(a Attachment) bool { return selector == "" && a.Since <= upTo })
 	if selector == "" && current && h.latest().exists() {
 		h.Declaration = Declaration{}
 		t.advance(h.reshaped(nil))
-	} else if len(t.writes) > 0 {
+	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
 		t.advance(h.head)
 	}
 	return dropped

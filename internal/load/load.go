@@ -136,7 +136,8 @@ func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err 
 }
 
 func (l *loader) add(ctx context.Context, sources []*source) (err error) {
-	if l.columns, err = l.chooseColumns(ctx, sources); err != nil {
+	target := Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types}
+	if l.columns, err = Columns(ctx, l.pool, target, forKernel(sources)); err != nil {
 		return err
 	}
 	batches := pack(sources, l.open.Nodes)

@@ -24,12 +24,12 @@ type source struct {
 	id        piece.ID
 }
 
-func (s *source) isParquet() bool { return strings.EqualFold(filepath.Ext(s.path), ".parquet") }
+func isParquet(path string) bool { return strings.EqualFold(filepath.Ext(path), ".parquet") }
 
 // weight guesses the size of the source's splits.
 func (s *source) weight() int64 {
 	const textPerSplitByte = 5
-	if ext := strings.ToLower(filepath.Ext(s.path)); s.isParquet() || ext == ".gz" || ext == ".zst" {
+	if ext := strings.ToLower(filepath.Ext(s.path)); isParquet(s.path) || ext == ".gz" || ext == ".zst" {
 		return s.info.Size()
 	}
 	return s.info.Size() / textPerSplitByte
@@ -70,13 +70,24 @@ func find(paths []string) ([]*source, error) {
 // Those further up are not the table's.
 func partitionsAbove(path string) []string {
 	dir := filepath.Dir(path)
-	if name := filepath.Base(dir); isPartition(name) {
+	if name := filepath.Base(dir); IsPartition(name) {
 		return append(partitionsAbove(dir), name)
 	}
 	return nil
 }
 
-func isPartition(name string) bool { return strings.Index(name, "=") > 0 }
+// IsPartition reports whether a folder's name is of the form column=value.
+func IsPartition(name string) bool { return strings.Index(name, "=") > 0 }
+
+// IsHidden reports whether a name is, as in Hadoop, that of a marker or of work in progress.
+func IsHidden(name string) bool {
+	return strings.HasPrefix(name, ".") || strings.HasPrefix(name, "_") && !IsPartition(name)
+}
+
+// Unloadable refuses a file of no known format. Passing over it in silence would lose its rows.
+func Unloadable(path string) error {
+	return fmt.Errorf("%s: its name does not say its format; move it away, or name it .parquet, .csv or .jsonl (the last two also with .gz or .zst)", path)
+}
 
 func (f *finder) add(path string, partitions []string) error {
 	real, err := filepath.EvalSymlinks(path)
@@ -91,16 +102,15 @@ func (f *finder) add(path string, partitions []string) error {
 	if info.IsDir() {
 		return f.addFolder(path, partitions)
 	}
-	// Passing over a file in silence would lose its rows.
 	if !kernel.Loadable(path) {
-		return fmt.Errorf("%s: its name does not say its format; move it away, or name it .parquet, .csv or .jsonl (the last two also with .gz or .zst)", path)
+		return Unloadable(path)
 	}
 	f.sources = append(f.sources, &source{path: path, real: real, partition: strings.Join(partitions, "/"), info: info})
 	return nil
 }
 
 func (f *finder) addFolder(path string, partitions []string) error {
-	if name := filepath.Base(path); isPartition(name) {
+	if name := filepath.Base(path); IsPartition(name) {
 		partitions = append(slices.Clip(partitions), name)
 	}
 	entries, err := os.ReadDir(path)
@@ -108,9 +118,7 @@ func (f *finder) addFolder(path string, partitions []string) error {
 		return err
 	}
 	for _, entry := range entries {
-		// As in Hadoop, these are markers and work in progress.
-		hidden := strings.HasPrefix(entry.Name(), ".") || strings.HasPrefix(entry.Name(), "_") && !isPartition(entry.Name())
-		if !hidden {
+		if !IsHidden(entry.Name()) {
 			if err := f.add(filepath.Join(path, entry.Name()), partitions); err != nil {
 				return err
 			}

@@ -49,7 +49,7 @@ func (d *Desk) moveTables(ctx context.Context, here piece.Site) error {
 	moving.SetLimit(loadsAtOnce)
 	for _, table := range tables {
 		for _, load := range table.Loads {
-			if load.Site == here && d.Mesh.SiteStanding(here) == mesh.Draining {
+			if load.Site == here && load.Attached == 0 && d.Mesh.SiteStanding(here) == mesh.Draining {
 				moving.Go(func() error { return d.move(ctx, table.Name, load, drained.Heir) })
 			}
 		}
@@ -68,7 +68,7 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	if err != nil {
 		return err
 	}
-	owner, err := d.Ledger.BeginMove(ctx, table, heirsLead)
+	owner, err := d.Ledger.BeginEmpty(ctx, table, heirsLead)
 	if err != nil {
 		return err
 	}

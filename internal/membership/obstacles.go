@@ -51,6 +51,10 @@ func (d *Desk) obstacles(ctx context.Context, name Name) ([]string, error) {
 	} else {
 		found.addIf(len(names) > 0, "rows of %v are still to be moved to %s", names, drained.Heir)
 	}
+	for _, table := range tables {
+		_, attached := table.Attachment(name.site())
+		found.addIf(attached, "attached files cannot be moved: attach them elsewhere, then `braid detach %s --site %s`", table.Name, name)
+	}
 	found.addIf(slices.ContainsFunc(tables, func(t ledger.Table) bool {
 		return slices.ContainsFunc(t.Loading, func(l ledger.Load) bool { return l.Site == name.site() })
 	}), "a load there has not ended")

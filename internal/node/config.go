@@ -15,6 +15,7 @@ import (
 	"sigs.k8s.io/yaml"
 
 	"braid/internal/mesh"
+	"braid/internal/origin"
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -49,6 +50,9 @@ type Config struct {
 	Memory Bytes `json:"memory,omitempty"`
 	// Programs lets users run their own commands as jobs, confined. Set it on all nodes or none.
 	Programs bool `json:"programs,omitempty"`
+	// Attach says which stores and shared folders tables may be attached to, and
+	// has the stores' keys. Give all of a site's nodes the same.
+	Attach origin.Config `json:"attach,omitzero"`
 	// LinkCaps bound, by the other site's name, the Mbit/s of job data that this
 	// site sends it. Any gateway may carry any link, so give them all the same.
 	LinkCaps map[piece.Site]float64 `json:"link_caps_mbps,omitempty"`
@@ -150,7 +154,7 @@ func (c *Config) Check() error {
 	for i, peer := range c.Peers {
 		problems = append(problems, peer.check(fmt.Sprintf("peers[%d].", i)))
 	}
-	return errors.Join(problems...)
+	return errors.Join(append(problems, c.Attach.Check(c.Data, c.Identity))...)
 }
 
 // leastMemory, for one slot, catches a size that was written without its unit.

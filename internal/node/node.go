@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"braid/internal/attach"
 	"braid/internal/auth"
 	"braid/internal/driver"
 	"braid/internal/keep"
@@ -21,6 +22,7 @@ import (
 	"braid/internal/ledger/voter"
 	"braid/internal/membership"
 	"braid/internal/mesh"
+	"braid/internal/origin"
 	"braid/internal/pgwire"
 	"braid/internal/service"
 	"braid/internal/site"
@@ -58,8 +60,12 @@ func Run(ctx context.Context, c Config) error {
 	defer seat.Close()
 	book := seat.Ledger()
 
+	places, err := origin.Open(c.Attach)
+	if err != nil {
+		return err
+	}
 	store.Serve(m, files)
-	worker := site.NewWorker(m, files, pool, c.Slots)
+	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	for to, mbps := range c.LinkCaps {
 		worker.Carrier().Cap(to, mbps*1e6/8)
 	}
@@ -73,7 +79,8 @@ func Run(ctx context.Context, c Config) error {
 	}
 	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
 	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
-	service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs, BackUp: seat.Backup, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
+	public := service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs, BackUp: seat.Backup, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
+	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Deal: public.Deal})
 	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}
 
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)

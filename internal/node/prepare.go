@@ -9,6 +9,7 @@ import (
 
 	"braid/client"
 	"braid/internal/ledger/voter"
+	"braid/internal/origin"
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -25,6 +26,7 @@ type Member struct {
 	Slots    int
 	Memory   int64
 	Programs bool
+	Attach   origin.Config
 }
 
 // A Prepared is the folder of a cluster that Prepare wrote.
@@ -96,7 +98,7 @@ func (f founding) peer(m Member) Peer {
 }
 
 func (f founding) writeNode(m Member) error {
-	c := Config{Peer: f.peer(m), Data: f.Data(m.Node), Slots: m.Slots, Memory: Bytes(m.Memory), Programs: m.Programs, AdminTokenHash: client.HashToken(f.token)}
+	c := Config{Peer: f.peer(m), Data: f.Data(m.Node), Slots: m.Slots, Memory: Bytes(m.Memory), Programs: m.Programs, Attach: m.Attach, AdminTokenHash: client.HashToken(f.token)}
 	for site, peers := range f.sites {
 		if site != m.Node.Site() {
 			peers = slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return p.Private })

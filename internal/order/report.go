@@ -38,6 +38,8 @@ type Missing struct {
 	Split piece.Hash
 	// Absent lists the site's nodes that are down, and so might bring it back.
 	Absent []piece.Node
+	// Unread, in place of Split, says why an attached file cannot be fetched just now.
+	Unread string `cbor:",omitempty"`
 }
 
 // A Holding is all that the site has of one group.

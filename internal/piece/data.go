@@ -15,7 +15,20 @@ type Split struct {
 	Rows      int64
 	Partition string  // such as "day=2027-01-04/region=eu", or empty
 	Stats     []Stats // for the columns that have them
+	Origin    *Origin `cbor:",omitempty"` // if it is from an attached file
 }
+
+// An Origin is one version of a file in a site's own store or shared folder.
+type Origin struct {
+	Name, Version string
+	// InPlace says that the split is that very file, and no node holds it.
+	InPlace bool `cbor:",omitempty"`
+	// Fixed then has SQL for the partition's columns, by their names in lower case.
+	Fixed map[string]string `cbor:",omitempty"`
+}
+
+// InPlace reports whether the split is read where it lies.
+func (s Split) InPlace() bool { return s.Origin != nil && s.Origin.InPlace }
 
 // Stats bound one column's values. Min and Max cast to the column's type.
 type Stats struct {

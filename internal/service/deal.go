@@ -52,7 +52,7 @@ func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api
 		return nil, err
 	}
 	hold := store.Hold{Owner: piece.Owner(head.Load.Id), File: file, Durable: true}
-	nodes, err := s.deal(ctx, hold, uint32(head.Index), spool)
+	nodes, err := s.Deal(ctx, hold, uint32(head.Index), spool)
 	crash.SplitStored.Reach()
 	return &api.PutSplitResponse{Nodes: each(nodes, text)}, err
 }
@@ -74,11 +74,11 @@ func receive(stream *connect.ClientStream[api.PutSplitRequest], file piece.File,
 	return stream.Err()
 }
 
-// deal syncs a file on three live nodes, or on all if there are fewer. A node
+// Deal syncs a file on three live nodes, or on all if there are fewer. A node
 // that fails is passed over for the next.
-func (s *Service) deal(ctx context.Context, hold store.Hold, index uint32, file io.ReaderAt) (holders []piece.Node, err error) {
+func (s *Service) Deal(ctx context.Context, hold store.Hold, index uint32, file io.ReaderAt) (holders []piece.Node, err error) {
 	var failures []error
-	for next := s.drainingLast(dealOrder(s.liveNodes(), hold.Owner, index)); len(holders) < splitCopies && len(next) > 0; {
+	for next := s.drainingLast(dealOrder(s.Mesh.Live(), hold.Owner, index)); len(holders) < splitCopies && len(next) > 0; {
 		round := next[:min(splitCopies-len(holders), len(next))]
 		next = next[len(round):]
 		errs := make([]error, len(round))
@@ -96,7 +96,7 @@ func (s *Service) deal(ctx context.Context, hold store.Hold, index uint32, file 
 		}
 	}
 	// A node that is cut off sees only itself alive, and must not trust that.
-	need := max(min(splitCopies, len(s.liveNodes())), min(splitCopies, len(s.Mesh.Roster()))-1)
+	need := max(min(splitCopies, len(s.Mesh.Live())), min(splitCopies, len(s.Mesh.Roster()))-1)
 	if len(holders) >= need {
 		return holders, nil
 	}
@@ -119,7 +119,7 @@ func (s *Service) push(ctx context.Context, to piece.Node, hold store.Hold, file
 	if to == s.Mesh.Self() {
 		return s.Store.Put(hold, file)
 	}
-	ctx, cancel := s.whileAlive(ctx, to)
+	ctx, cancel := s.Mesh.WhileAlive(ctx, to)
 	defer cancel()
 	return store.Push(ctx, s.Mesh, to, hold, file)
 }

@@ -16,6 +16,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 const (
@@ -170,7 +171,7 @@ func (s *Service) parseColumns(ctx context.Context, given []*api.Column) (column
 			if err != nil && kernel.ClassOf(err) != kernel.Query {
 				return err
 			}
-			if strings.Contains(c.Type, ";") || len(rows) != 1 || !slices.Equal(rows[0], []string{c.Type}) {
+			if !sqltext.IsEnclosed(c.Type) || len(rows) != 1 || !slices.Equal(rows[0], []string{c.Type}) {
 				return invalid("column %q: %q is not a type as DuckDB spells it", c.Name, c.Type)
 			}
 			columns = append(columns, piece.Column{Name: c.Name, Type: c.Type})

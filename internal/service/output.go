@@ -145,7 +145,7 @@ func (s *Service) locate(ctx context.Context, site piece.Site, file piece.Hash) 
 }
 
 func (s *Service) copyFrom(ctx context.Context, node piece.Node, file piece.File, offset int64, to io.Writer) (int64, error) {
-	ctx, cancel := s.whileAlive(ctx, node)
+	ctx, cancel := s.Mesh.WhileAlive(ctx, node)
 	defer cancel()
 	from, err := store.Read(ctx, s.Mesh, node, file, offset)
 	if err != nil {
@@ -153,41 +153,6 @@ func (s *Service) copyFrom(ctx context.Context, node piece.Node, file piece.File
 	}
 	defer from.Close()
 	return io.CopyBuffer(to, from, make([]byte, api.ChunkSize))
-}
-
-// whileAlive ends a context when the mesh gives a node up, which is sooner than
-// a transfer's own patience would.
-func (s *Service) whileAlive(ctx context.Context, node piece.Node) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithCancel(ctx)
-	alive := func() bool {
-		if node.Site() == s.site {
-			return slices.Contains(s.liveNodes(), node)
-		}
-		return s.Mesh.Reachable(node.Site())
-	}
-	go func() {
-		defer cancel()
-		for changed := s.Mesh.Changed(); ; {
-			select {
-			case <-ctx.Done():
-				return
-			case <-changed:
-			}
-			if changed = s.Mesh.Changed(); !alive() {
-				return
-			}
-		}
-	}()
-	return ctx, cancel
-}
-
-func (s *Service) liveNodes() (live []piece.Node) {
-	for _, member := range s.Mesh.Roster() {
-		if member.Alive || member.Node == s.Mesh.Self() {
-			live = append(live, member.Node)
-		}
-	}
-	return live
 }
 
 // sleep reports whether the time passed before the context ended.

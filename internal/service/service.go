@@ -2,7 +2,7 @@
 //
 // It keeps no state of its own: a client may send any request, or repeat it, to
 // any node. What must last goes to the ledger, or to the stores of this site's
-// nodes. Only loading and sealing depend on which site is asked.
+// nodes. Only loading, attaching and sealing depend on which site is asked.
 package service
 
 import (
@@ -71,7 +71,7 @@ type Service struct {
 }
 
 // Register serves the API on the node's port.
-func Register(config Config) {
+func Register(config Config) *Service {
 	s := &Service{
 		Config:   config,
 		site:     config.Mesh.Self().Site(),
@@ -91,6 +91,7 @@ func Register(config Config) {
 			connect.WithCompression("gzip", nil, nil)) // parts are compressed already
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))
 	}
+	return s
 }
 
 // roles says who may call what. A procedure that is not here is not served.
@@ -114,6 +115,8 @@ var roles = map[string]auth.Role{
 	api.BraidRenewLoadProcedure:  auth.Load,
 	api.BraidKeepProcedure:       auth.Read, // to change it: Administer
 	api.BraidBackupProcedure:     auth.Administer,
+	api.BraidAttachProcedure:     auth.Load,
+	api.BraidDetachProcedure:     auth.Administer,
 	api.BraidSealProcedure:       auth.Load,
 	api.BraidDeclareProcedure:    auth.Administer,
 	api.BraidNodesProcedure:      auth.Read,

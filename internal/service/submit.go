@@ -49,7 +49,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		return nil, err
 	}
 	spec.Tables, spec.Inputs = query.names, query.inputs
-	j, err := s.Ledger.Submit(ctx, spec, s.driverSite(), query.tables, !slices.ContainsFunc(query.tables, needsSeals))
+	j, err := s.Ledger.Submit(ctx, spec, s.driverSite(), query.tables, !slices.ContainsFunc(query.tables, awaited))
 	crash.JobSubmitted.Reach()
 	return jobOf(j), err
 }
@@ -80,6 +80,9 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 }
 
 func needsSeals(t ledger.Table) bool { return len(t.SealBy) > 0 }
+
+// awaited reports whether a job must wait for the table's seals or listings before it is pinned.
+func awaited(t ledger.Table) bool { return needsSeals(t) || len(t.Attachments) > 0 }
 
 func isRefusal(err error) bool { return errors.As(err, new(*plan.Refusal)) }
 

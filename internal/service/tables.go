@@ -42,6 +42,9 @@ func tableOf(t ledger.Table) *api.Table {
 			}
 		}
 	}
+	for _, a := range t.Attachments {
+		at(a.Site).Attached = a.Location
+	}
 	for _, seal := range t.Seals {
 		site := at(seal.Site)
 		site.Sealed = append(site.Sealed, seal.Partition)

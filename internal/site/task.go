@@ -14,6 +14,7 @@ import (
 	"braid/internal/crash"
 	"braid/internal/kernel"
 	"braid/internal/lead"
+	"braid/internal/origin"
 	"braid/internal/piece"
 	"braid/internal/store"
 	"braid/internal/wan"
@@ -61,7 +62,7 @@ func faultOf(err error) lead.Fault {
 	switch class := kernel.ClassOf(err); {
 	case errors.Is(err, errThere):
 		return lead.Lost
-	case class == kernel.Query, errors.Is(err, errUnlike):
+	case class == kernel.Query, errors.Is(err, errUnlike), errors.Is(err, origin.ErrChanged):
 		return lead.Refused
 	case class == kernel.Disk, errors.Is(err, store.ErrFull):
 		return lead.Full
@@ -113,6 +114,11 @@ func (w *Worker) compute(ctx context.Context, t lead.Task) (err error) {
 		return err
 	}
 	defer os.RemoveAll(task.Dir)
+	if task.Plain, err = w.fetchInPlace(ctx, t.InPlace, task.Dir); errors.Is(err, origin.ErrChanged) {
+		return fmt.Errorf("%w; `braid retry` lists the files again", err)
+	} else if err != nil {
+		return err
+	}
 	result, err := w.pool.Run(ctx, task)
 	if ctx.Err() != nil {
 		return ctx.Err()

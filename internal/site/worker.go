@@ -22,6 +22,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/lead"
 	"braid/internal/mesh"
+	"braid/internal/origin"
 	"braid/internal/piece"
 	"braid/internal/store"
 	"braid/internal/wan"
@@ -37,6 +38,7 @@ type Worker struct {
 	mesh    *mesh.Mesh
 	store   *store.Store
 	pool    *kernel.Pool
+	places  *origin.Places
 	carrier *wan.Carrier
 	slots   int
 	kick    chan struct{}
@@ -55,9 +57,9 @@ type holdKey struct {
 }
 
 // NewWorker makes a worker, which takes in parcels from other sites at once.
-func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, slots int) *Worker {
+func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, places *origin.Places, slots int) *Worker {
 	w := &Worker{
-		mesh: m, store: s, pool: pool, slots: slots, kick: make(chan struct{}, 1),
+		mesh: m, store: s, pool: pool, places: places, slots: slots, kick: make(chan struct{}, 1),
 		holds: map[holdKey]lead.Hold{}, changed: map[holdKey]lead.Hold{}, products: map[piece.Owner][]lead.Product{},
 	}
 	now, _ := s.Watch(w.holdChanged)

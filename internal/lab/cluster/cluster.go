@@ -27,6 +27,7 @@ import (
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/node"
+	"braid/internal/origin"
 	"braid/internal/piece"
 )
 
@@ -46,6 +47,8 @@ type Config struct {
 	Env []string
 	// Programs lets jobs be users' own commands.
 	Programs bool
+	// Attach says what each site may attach.
+	Attach map[piece.Site]origin.Config
 	// MemoryDisks gives each node a file system of its own, which Fill needs. It takes root.
 	MemoryDisks bool
 }
@@ -97,7 +100,7 @@ func (c *Cluster) prepare() (err error) {
 		for n := range site.Nodes {
 			members = append(members, node.Member{
 				Node: site.Node(n), Addr: netip.AddrPortFrom(c.addr(i), uint16(firstPort+n)).String(),
-				Slots: slots, Memory: int64(slots) * slotMemory(c.Sites), Programs: c.Programs,
+				Slots: slots, Memory: int64(slots) * slotMemory(c.Sites), Programs: c.Programs, Attach: c.Attach[site.Name],
 			})
 		}
 	}

@@ -24,17 +24,20 @@ func Program(t testing.TB) string {
 	return program
 }
 
-// build keeps the binary in the tree's .cache, so that only the first of many
-// test processes has to link it.
 var build = sync.OnceValues(func() (string, error) {
-	module, err := exec.Command("go", "env", "GOMOD").Output()
+	info, _ := debug.ReadBuildInfo()
+	return Build(".", "./cmd/braid", fmt.Sprint("-race=", slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})))
+})
+
+// Build builds a command of the module in one of the tree's folders. It keeps the
+// binary in the tree's .cache, so that only the first of many test processes has to link it.
+func Build(module, command string, flags ...string) (string, error) {
+	goMod, err := exec.Command("go", "env", "GOMOD").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the module: %w", err)
 	}
-	root := filepath.Dir(strings.TrimSpace(string(module)))
-	info, _ := debug.ReadBuildInfo()
-	race := fmt.Sprint("-race=", slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}))
-	dir := filepath.Join(root, ".cache", "test"+race)
+	root := filepath.Dir(strings.TrimSpace(string(goMod)))
+	dir := filepath.Join(root, ".cache", "test"+strings.Join(flags, ""))
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -46,9 +49,10 @@ var build = sync.OnceValues(func() (string, error) {
 	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
 		return "", err
 	}
-	program := filepath.Join(dir, "braid")
-	if printed, err := exec.Command("go", "build", "-C", root, "-buildvcs=false", race, "-o", program, "./cmd/braid").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build braid: %w\n%s", err, printed)
+	program := filepath.Join(dir, filepath.Base(command))
+	args := slices.Concat([]string{"build", "-C", filepath.Join(root, module), "-buildvcs=false", "-o", program}, flags, []string{command})
+	if printed, err := exec.Command("go", args...).CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build %s: %w\n%s", command, err, printed)
 	}
 	return program, nil
-})
+}

@@ -1,0 +1,45 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+)
+
+// Attach makes the files in a store or folder of the client's site part of a
+// table, and returns once they have all been read. Types override those that
+// would be inferred, by column. Doing, if set, hears how it is going.
+func (c *Client) Attach(ctx context.Context, table, location string, types map[string]string, doing func(string)) (*api.AttachResponse, error) {
+	req := &api.AttachRequest{Table: table, Site: c.site, Location: location, Types: types}
+	for {
+		res, err := ask(ctx, c, api.BraidClient.Attach, req)
+		if err != nil || res.Ticket == 0 {
+			return res, err
+		}
+		if req.Ticket = res.Ticket; doing != nil {
+			doing(res.Doing)
+		}
+	}
+}
+
+// Detach takes the files that a site has attached out of a table. It first finds
+// what is attached now, so that a repeat of its request removes nothing newer.
+func (c *Client) Detach(ctx context.Context, table, site string) error {
+	tables, err := c.Tables(ctx)
+	if err != nil {
+		return err
+	}
+	for _, t := range tables {
+		for _, at := range t.Sites {
+			if strings.EqualFold(t.Name, table) && at.Site == site && at.Attached != "" {
+				_, err := ask(ctx, c, api.BraidClient.Detach, &api.DetachRequest{Table: table, Site: site, Version: t.Version})
+				return err
+			}
+		}
+	}
+	return connect.NewWireError(connect.CodeNotFound, fmt.Errorf("table %s is not attached at %s; `braid tables` shows what is", table, site))
+}

@@ -1,0 +1,83 @@
+package attach
+
+import (
+	"path"
+	"slices"
+	"strings"
+
+	"braid/internal/ledger"
+	"braid/internal/load"
+	"braid/internal/origin"
+	"braid/internal/piece"
+)
+
+// A file is one that was listed.
+type file struct {
+	origin.File
+	Partition string
+}
+
+func (f file) source() ledger.Source {
+	return ledger.Source{ID: sourceID(f.Name, f.Version), Partition: f.Partition}
+}
+
+func sourceID(name, version string) piece.ID { return piece.Name(name, version) }
+
+// partitionOf gives a file's partition as a load of the location would: the
+// column=value folders below the location, and those that lead straight to it.
+func partitionOf(location, name string) string {
+	for load.IsPartition(path.Base(location)) {
+		location = location[:strings.LastIndex(location, "/")]
+	}
+	folders := strings.Split(strings.TrimPrefix(name, location), "/")
+	return strings.Join(slices.DeleteFunc(folders[:len(folders)-1], func(f string) bool { return !load.IsPartition(f) }), "/")
+}
+
+// A record is what the ledger has of one load of an attachment.
+type record struct {
+	load    piece.Owner
+	sources []ledger.Source
+	splits  []piece.Split
+}
+
+// compare finds what a listing changes, and the files that must be read for it.
+// The ledger drops a load's partitions only whole, so the good files of one that
+// is retired pass to the new load, with the splits that they have. A file whose
+// converted splits have no holder is read again.
+func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node) (change ledger.Listing, unread []file) {
+	present, known := map[piece.ID]bool{}, map[piece.ID]bool{}
+	for _, f := range listed {
+		present[f.source().ID] = true
+	}
+	change.Retired = map[piece.Owner][]string{}
+	for _, r := range records {
+		lost, retired := map[piece.ID]bool{}, map[string]bool{}
+		for _, s := range r.splits {
+			if !s.InPlace() && len(holders[s.Hash]) == 0 {
+				lost[sourceID(s.Origin.Name, s.Origin.Version)] = true
+			}
+		}
+		for _, s := range r.sources {
+			if known[s.ID] = present[s.ID] && !lost[s.ID]; !known[s.ID] && !retired[s.Partition] {
+				retired[s.Partition], change.Retired[r.load] = true, append(change.Retired[r.load], s.Partition)
+			}
+		}
+		for _, s := range r.sources {
+			if retired[s.Partition] && known[s.ID] {
+				change.Sources = append(change.Sources, s)
+			}
+		}
+		for _, s := range r.splits {
+			if retired[s.Partition] && known[sourceID(s.Origin.Name, s.Origin.Version)] {
+				change.Splits = append(change.Splits, s)
+			}
+		}
+	}
+	for _, f := range listed {
+		if s := f.source(); !known[s.ID] {
+			known[s.ID] = true // should a store list a file twice
+			change.Sources, unread = append(change.Sources, s), append(unread, f)
+		}
+	}
+	return change, unread
+}

@@ -1,0 +1,195 @@
+package attach
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/api"
+	"braid/internal/keep"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/load"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/site"
+	"braid/internal/store"
+)
+
+// hashesAtOnce keeps a question about files well within a message.
+const hashesAtOnce = 10_000
+
+// A lister makes one listing.
+type lister struct {
+	*desk
+	tell    func(doing string)
+	holders map[piece.Hash][]piece.Node // of the converted splits
+	ledger.Listing
+}
+
+func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer, error) {
+	table, err := d.Ledger.Table(ctx, q.Table) // before the files, so that a commit proves their order
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return Answer{}, err
+	}
+	at, attached := table.Attachment(d.site)
+	switch {
+	case !attached && q.New == nil:
+		return Answer{}, nil
+	case !attached:
+		at = *q.New
+	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types)):
+		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v; detach it first", table.Name, d.site, at.Location, at.Types)}
+	}
+	l := &lister{desk: d, tell: tell, holders: map[piece.Hash][]piece.Node{}}
+	listed, err := l.files(ctx, at.Location)
+	if err != nil {
+		return Answer{}, err
+	}
+	records, err := l.records(ctx, table)
+	if err != nil {
+		return Answer{}, err
+	}
+	var unread []file
+	if l.Listing, unread = compare(listed, records, l.holders); !attached || len(l.Retired)+len(unread) > 0 {
+		l.Attachment, l.Columns = at, table.Columns
+		at, err = l.record(ctx, q.Table, unread)
+	}
+	return Answer{Since: at.Since, Listings: at.Listings, Files: len(listed)}, err
+}
+
+func (l *lister) files(ctx context.Context, location string) ([]file, error) {
+	l.tell("listing " + location)
+	found, err := l.Places.List(ctx, location, load.IsHidden)
+	listed := make([]file, len(found))
+	for i, f := range found {
+		if !kernel.Loadable(f.Name) {
+			return nil, refusal{load.Unloadable(f.Name)}
+		}
+		listed[i] = file{f, partitionOf(location, f.Name)}
+	}
+	return listed, err
+}
+
+// records reads the last listing, and finds who holds its converted splits.
+func (l *lister) records(ctx context.Context, table ledger.Table) (records []record, err error) {
+	var converted []piece.Hash
+	for _, each := range table.Loads {
+		if each.Site != l.site || each.Attached == 0 {
+			continue
+		}
+		r := record{load: each.ID}
+		if r.sources, err = l.Ledger.Sources(ctx, each); err != nil {
+			return nil, err
+		}
+		if r.splits, err = l.Ledger.Splits(ctx, each); err != nil {
+			return nil, err
+		}
+		for _, split := range r.splits {
+			if !split.InPlace() {
+				converted = append(converted, split.Hash)
+			}
+		}
+		records = append(records, r)
+	}
+	for some := range slices.Chunk(converted, hashesAtOnce) {
+		asking, cancel := context.WithTimeout(ctx, askLimit)
+		holders, err := site.Locate(asking, l.Mesh, l.site, some)
+		if cancel(); err != nil {
+			return nil, err
+		}
+		for i, hash := range some {
+			l.holders[hash] = holders[i]
+		}
+	}
+	return records, nil
+}
+
+// record reads the new files, and writes the listing. Until then, all that it has
+// stored is an open load's, and goes when that is given up.
+func (l *lister) record(ctx context.Context, table string, unread []file) (at ledger.Attachment, err error) {
+	if l.Load, err = l.Ledger.BeginEmpty(ctx, table, l.Mesh.Self()); err != nil {
+		return at, err
+	}
+	renewing, stop := context.WithCancel(ctx)
+	defer stop()
+	go l.renew(renewing)
+	if err = l.carryOver(ctx); err == nil {
+		err = l.readAll(ctx, table, unread)
+	}
+	if err == nil && len(l.Columns) == 0 {
+		err = refusal{fmt.Errorf("there are no files with rows in %s, so the columns of table %s are unknown", l.Location, table)}
+	}
+	if err == nil {
+		l.tell("recording the listing of " + l.Location)
+		at, err = l.Ledger.CommitListing(ctx, l.Listing)
+	}
+	if err != nil {
+		ctx, cancel := context.WithTimeout(ctx, askLimit)
+		defer cancel()
+		_ = l.Ledger.AbandonLoad(ctx, l.Load) // or else it expires
+		return at, err
+	}
+	slog.Info("listed an attached table", "table", table, "location", l.Location, "read", len(unread))
+	return at, nil
+}
+
+func (l *lister) renew(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(api.RenewEvery):
+			_ = keep.Renew(ctx, l.Mesh, l.site, l.Load) // if too many fail, the commit does
+		}
+	}
+}
+
+// carryOver has the holders of converted splits keep them for the new load too. No byte moves.
+func (l *lister) carryOver(ctx context.Context) error {
+	const copies = 3
+	holds := map[piece.Node][]store.Hold{}
+	for _, split := range l.Splits {
+		holders := l.holders[split.Hash]
+		for _, node := range holders[:min(copies, len(holders))] {
+			holds[node] = append(holds[node], store.Hold{Owner: l.Load, File: split.File, Durable: true})
+		}
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	for node, list := range holds {
+		all.Go(func() error {
+			for some := range slices.Chunk(list, hashesAtOnce) {
+				if _, err := call[[]store.Hold, struct{}](ctx, l.Mesh, node, holdMethod, some); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+func (d *desk) hold(ctx context.Context, holds *[]store.Hold) (*struct{}, error) {
+	if mesh.Caller(ctx).Site() != d.site {
+		return nil, errOtherSite
+	}
+	for _, hold := range *holds {
+		if found, err := d.Store.Link(hold); !found || err != nil {
+			return nil, errors.Join(fmt.Errorf("keep split %v: %w", hold.Hash, store.ErrMissing), err)
+		}
+	}
+	return &struct{}{}, nil
+}
+
+// call waits for as long as the node lives.
+func call[Q, A any](ctx context.Context, m *mesh.Mesh, node piece.Node, method string, question Q) (*A, error) {
+	ctx, cancel := m.WhileAlive(ctx, node)
+	defer cancel()
+	return mesh.Call[Q, A](ctx, m, node, method, &question)
+}

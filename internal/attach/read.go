@@ -1,0 +1,244 @@
+package attach
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/crash"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/load"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+const (
+	// A lot's files are on one node's disk together, since their types are inferred together.
+	lotBytes    = 256 << 20
+	filesAtOnce = 4
+)
+
+// A lot is new files for one node to read.
+type lot struct {
+	Table string
+	Load  piece.Owner
+	First int // the place of its first file among all that are read
+	Files []file
+	// Columns are the table's so far.
+	Columns []piece.Column
+	Types   map[string]string
+}
+
+// A yield is what came of a lot.
+type yield struct {
+	Columns []piece.Column
+	Splits  []piece.Split
+	Refused string
+}
+
+func (l *lister) lots(table string, files []file) (lots []lot) {
+	var size int64
+	for i, f := range files {
+		if i == 0 || size+f.Size > lotBytes || len(lots[len(lots)-1].Files) == kernel.FilesAtOnce {
+			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, Types: l.Types}), 0
+		}
+		last := &lots[len(lots)-1]
+		last.Files, size = append(last.Files, f), size+f.Size
+	}
+	return lots
+}
+
+// readAll deals the lots to the site's nodes. Each agrees with the table as a load
+// would. A new table's first lot goes alone, so that the rest have its types.
+func (l *lister) readAll(ctx context.Context, table string, files []file) error {
+	nodes := l.Mesh.Live()
+	idle := make(chan piece.Node, len(nodes))
+	for _, node := range nodes {
+		idle <- node
+	}
+	var done atomic.Int64
+	progress := func(more int) {
+		l.tell(fmt.Sprintf("reading new files in %s: %d of %d done", l.Location, done.Add(int64(more)), len(files)))
+	}
+	progress(0)
+	for lots := l.lots(table, files); len(lots) > 0; {
+		round := lots
+		if len(l.Columns) == 0 {
+			round = lots[:1]
+		}
+		lots = lots[len(round):]
+		yields, err := l.readRound(ctx, round, idle, progress)
+		if err != nil {
+			return err
+		}
+		for _, y := range yields {
+			if l.Columns, err = ledger.Agree(l.Columns, y.Columns); err != nil {
+				return fmt.Errorf("the files in %s differ: %w", l.Location, err)
+			}
+			l.Splits = append(l.Splits, y.Splits...)
+		}
+	}
+	return nil
+}
+
+func (l *lister) readRound(ctx context.Context, lots []lot, idle chan piece.Node, progress func(int)) ([]*yield, error) {
+	yields := make([]*yield, len(lots))
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(cap(idle))
+	for i, next := range lots {
+		all.Go(func() (err error) {
+			node := <-idle
+			defer func() { idle <- node }()
+			next.Columns = l.Columns
+			if yields[i], err = call[lot, yield](ctx, l.Mesh, node, readMethod, next); err != nil {
+				return err
+			}
+			if why := yields[i].Refused; why != "" {
+				return refusal{errors.New(why)}
+			}
+			progress(len(next.Files))
+			return nil
+		})
+	}
+	return yields, all.Wait()
+}
+
+// A reader works through one lot, at the node that was given it.
+type reader struct {
+	*desk
+	*lot
+	sources []kernel.Source // the local copies
+	fetched []piece.File
+}
+
+func (d *desk) read(ctx context.Context, given *lot) (*yield, error) {
+	if mesh.Caller(ctx).Site() != d.site {
+		return nil, errOtherSite
+	}
+	dir, err := d.Store.TempDir()
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	r := reader{desk: d, lot: given, fetched: make([]piece.File, len(given.Files))}
+	var trueNames []string
+	for i, f := range r.Files {
+		local := filepath.Join(dir, fmt.Sprint(i, "-copy", suffix.FindString(f.Name)))
+		r.sources, trueNames = append(r.sources, kernel.Source{Path: local, Partition: f.Partition}), append(trueNames, local, f.Name)
+	}
+	y, err := r.run(ctx)
+	crash.LotRead.Reach()
+	if isRefusal(err) {
+		return &yield{Refused: strings.NewReplacer(trueNames...).Replace(err.Error())}, nil
+	}
+	return &y, err
+}
+
+// suffix is as much of a name as says its format. The rest is not trusted in a path.
+var suffix = regexp.MustCompile(`(\.[A-Za-z]{1,8}){1,3}$`)
+
+func (r reader) run(ctx context.Context) (y yield, err error) {
+	if err := r.each(ctx, func(ctx context.Context, i int) (err error) {
+		r.fetched[i], err = r.Places.Fetch(ctx, r.Files[i].Name, r.Files[i].Version, r.sources[i].Path)
+		return err
+	}); err != nil {
+		return y, err
+	}
+	if y.Columns, err = load.Columns(ctx, r.Pool, load.Target{Table: r.Table, Has: r.Columns, Types: r.Types}, r.sources); err != nil || len(y.Columns) == 0 {
+		return y, err
+	}
+	splits := make([][]piece.Split, len(r.Files))
+	err = r.each(ctx, func(ctx context.Context, i int) error {
+		stays, err := r.canStay(ctx, r.sources[i].Path, y.Columns)
+		if stays {
+			splits[i], err = r.survey(ctx, i, y.Columns)
+		} else if err == nil {
+			splits[i], err = r.convert(ctx, i, y.Columns)
+		}
+		return err
+	})
+	y.Splits = slices.Concat(splits...)
+	return y, err
+}
+
+func (r reader) each(ctx context.Context, do func(context.Context, int) error) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(filesAtOnce)
+	for i := range r.Files {
+		all.Go(func() error { return do(ctx, i) })
+	}
+	return all.Wait()
+}
+
+// canStay reports whether a file can be a split as it is. One that needs more
+// than widening cannot: its values would change with the table's type.
+func (r reader) canStay(ctx context.Context, local string, columns []piece.Column) (bool, error) {
+	if !strings.EqualFold(path.Ext(local), ".parquet") {
+		return false, nil
+	}
+	own, err := r.Pool.Infer(ctx, []kernel.Source{{Path: local}})
+	agreed, differ := ledger.Agree(columns, own)
+	return err == nil && differ == nil && slices.Equal(agreed, columns), err
+}
+
+func (r reader) survey(ctx context.Context, i int, columns []piece.Column) ([]piece.Split, error) {
+	found, err := r.Pool.Survey(ctx, r.sources[i], columns)
+	if err != nil || found.Rows == 0 {
+		return nil, err
+	}
+	split := r.split(i, r.fetched[i], found)
+	split.Origin.InPlace, split.Origin.Fixed = true, found.Fixed
+	return []piece.Split{split}, nil
+}
+
+func (r reader) split(i int, stored piece.File, c kernel.Converted) piece.Split {
+	f := r.Files[i]
+	return piece.Split{File: stored, Rows: c.Rows, Partition: f.Partition, Stats: c.Stats, Origin: &piece.Origin{Name: f.Name, Version: f.Version}}
+}
+
+// convert gives each file splits of its own, so that a change to one touches no other.
+func (r reader) convert(ctx context.Context, i int, columns []piece.Column) (splits []piece.Split, err error) {
+	dir, err := r.Store.TempDir()
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	converted, err := r.Pool.Convert(ctx, kernel.Conversion{Sources: r.sources[i : i+1], Columns: columns, Dir: dir})
+	for n, c := range converted {
+		stored, err := r.keep(ctx, c.Path, r.First+i+n)
+		if err != nil {
+			return nil, fmt.Errorf("store a split of %s: %w", r.Files[i].Name, err)
+		}
+		splits = append(splits, r.split(i, stored, c))
+	}
+	return splits, err
+}
+
+func (r reader) keep(ctx context.Context, local string, index int) (piece.File, error) {
+	split, err := os.Open(local)
+	if err != nil {
+		return piece.File{}, err
+	}
+	defer split.Close()
+	sum := sha256.New()
+	size, err := io.Copy(sum, split)
+	if err != nil {
+		return piece.File{}, err
+	}
+	hold := store.Hold{Owner: r.Load, File: piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: size}, Durable: true}
+	_, err = r.Deal(ctx, hold, uint32(index), split)
+	return hold.File, err
+}

@@ -1,0 +1,154 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// This file records attached tables. A site's listing is the loads that carry its
+// attachment's mark, so a job pins a listing as it pins any version of a table.
+
+// An Attachment says that a site reads a table's files where they lie.
+type Attachment struct {
+	Site     piece.Site
+	Location string
+	// Types override those that would be inferred, by column.
+	Types map[string]string `cbor:",omitempty"`
+	// Since is the table's first version with it, and marks its loads.
+	Since int64
+	// Listings counts those that were recorded. Each was begun after the one before it had been.
+	Listings int64
+}
+
+// Attachment finds a site's attachment.
+func (t Table) Attachment(site piece.Site) (Attachment, bool) {
+	return attachmentAt(t.Attachments, site)
+}
+
+func attachmentAt(all []Attachment, site piece.Site) (Attachment, bool) {
+	if i := slices.IndexFunc(all, func(a Attachment) bool { return a.Site == site }); i >= 0 {
+		return all[i], true
+	}
+	return Attachment{}, false
+}
+
+// without is the head with some attachments taken out.
+func (h head) without(ended func(Attachment) bool) head {
+	h.Attachments = slices.DeleteFunc(slices.Clone(h.Attachments), ended)
+	return h
+}
+
+// Sources lists the input files of a load's partitions.
+func (l *Ledger) Sources(ctx context.Context, load Load) (sources []Source, err error) {
+	if err := l.readBlob(ctx, load.ID, load.Sources, &sources); err != nil {
+		return nil, fmt.Errorf("read the sources of %s: %w", load.ID, err)
+	}
+	return slices.DeleteFunc(sources, func(s Source) bool { return !load.has(s.Partition) }), nil
+}
+
+// A Listing is how a location's files differ from what the ledger has of them.
+type Listing struct {
+	// Attachment is as it was read before the files were listed. If Since is 0, it is new.
+	Attachment
+	// Retired are the partitions, by load, in which a file has changed or gone.
+	Retired map[piece.Owner][]string
+	// Load is from BeginEmpty. It takes the new files, and the good ones of retired partitions.
+	Load    piece.Owner
+	Sources []Source
+	Splits  []piece.Split
+	Columns []piece.Column
+}
+
+// CommitListing applies a listing in one write, so no version of the table has
+// a part of it. It gives ErrChanged if another was recorded since the attachment
+// was read, for that one may be the newer.
+func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Attachment, err error) {
+	load, last, err := l.stageLoad(ctx, Loading{ID: listing.Load, Site: listing.Site, Sources: listing.Sources}, listing.Columns, listing.Splits)
+	if err != nil {
+		return after, err
+	}
+	err = l.update(ctx, func(t *txn) (err error) {
+		after, err = t.commitListing(listing, load, last[:])
+		return err
+	})
+	return after, err
+}
+
+func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op) (Attachment, error) {
+	table, _ := parseLoad(load.ID)
+	h, err := t.history(table)
+	after := listing.Attachment
+	after.Listings++
+	open, found := h.load(load.ID)
+	if err != nil || open.Since != 0 {
+		after.Since = open.Attached
+		return after, err
+	}
+	if now, _ := attachmentAt(h.Attachments, listing.Site); !found || now.Since != listing.Since || now.Listings != listing.Listings {
+		return after, fmt.Errorf("the listing of %s has %w", listing.Location, ErrChanged)
+	}
+	// A seal says that the files are all there, which may be before they are first listed.
+	if err := (history{head: h.head}).accepts(load); err != nil {
+		return after, err
+	}
+	if h.head, err = h.agreed(listing.Columns); err != nil {
+		return after, err
+	}
+	if after.Since == 0 {
+		after.Since = h.Version + 1
+	}
+	for _, old := range h.loads {
+		if retired := listing.Retired[old.ID]; len(retired) > 0 {
+			t.dropFrom(h, old, func(p Partition) bool { return slices.Contains(retired, p.Name) })
+		}
+	}
+	if load.Loader, load.Began, load.Since, load.Attached = open.Loader, open.Began, h.Version+1, after.Since; len(load.Partitions) == 0 {
+		t.bury(h, load.ID)
+	} else {
+		t.put(loadKey(table, load.ID), load)
+		t.writes = append(t.writes, blobs...)
+	}
+	h.Attachments = append(h.without(func(a Attachment) bool { return a.Site == after.Site }).Attachments, after)
+	t.advance(h.head)
+	return after, nil
+}
+
+// Detach ends the attachment that began with the given version, and takes its
+// rows out of the table. Jobs that have pinned them still read them.
+func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		ended := func(a Attachment) bool { return a.Since == since }
+		if err != nil || !slices.ContainsFunc(h.Attachments, ended) {
+			return err
+		}
+		for _, load := range h.loads {
+			if load.Attached == since {
+				t.dropLoad(h, load)
+			}
+		}
+		h.head = h.without(ended)
+		// With no columns, a table that has nothing left is refused, and not taken for empty.
+		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
+			h.head = h.reshaped(nil)
+		}
+		t.advance(h.head)
+		return nil
+	})
+}
+
+// refuseAttached stops the drop of partitions that the next listing would bring back.
+func (h history) refuseAttached(selector string) error {
+	for _, load := range h.latest().Loads {
+		if load.Attached != 0 && selector != "" && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return selects(selector, p.Name) }) {
+			at, _ := attachmentAt(h.Attachments, load.Site)
+			return fmt.Errorf("%w: %s has %s of table %s in %s; remove those files and attach it again first", ErrInvalid, load.Site, selector, h.Name, at.Location)
+		}
+	}
+	return nil
+}

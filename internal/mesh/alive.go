@@ -1,0 +1,44 @@
+package mesh
+
+import (
+	"context"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// WhileAlive ends a context when the mesh gives a node up, which is sooner than
+// a transfer's own patience would.
+func (m *Mesh) WhileAlive(ctx context.Context, node piece.Node) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	alive := func() bool {
+		if node.Site() == m.Self().Site() {
+			return slices.Contains(m.Live(), node)
+		}
+		return m.Reachable(node.Site())
+	}
+	go func() {
+		defer cancel()
+		for changed := m.Changed(); ; {
+			select {
+			case <-ctx.Done():
+				return
+			case <-changed:
+			}
+			if changed = m.Changed(); !alive() {
+				return
+			}
+		}
+	}()
+	return ctx, cancel
+}
+
+// Live lists this site's nodes that are alive, which this one always is.
+func (m *Mesh) Live() (live []piece.Node) {
+	for _, member := range m.Roster() {
+		if member.Alive || member.Node == m.Self() {
+			live = append(live, member.Node)
+		}
+	}
+	return live
+}

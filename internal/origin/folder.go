@@ -1,0 +1,101 @@
+package origin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// A folder is opened as a root each time, so that no link or rename leads out
+// of it, and a new mount is seen.
+type folder string
+
+func (f folder) relative(name string) string {
+	return path.Clean("./" + strings.TrimPrefix(name, string(f)))
+}
+
+func (f folder) list(ctx context.Context, location string, hidden func(string) bool) (files []File, err error) {
+	root, err := os.OpenRoot(string(f))
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	top := f.relative(location)
+	err = fs.WalkDir(root.FS(), top, func(at string, entry fs.DirEntry, err error) error {
+		name := path.Join(string(f), at)
+		switch {
+		case err != nil || ctx.Err() != nil:
+			return errors.Join(err, ctx.Err())
+		case at == top && !entry.IsDir():
+			return fmt.Errorf("%s %w: name its folder", name, ErrRefused)
+		case at != top && hidden(entry.Name()) && entry.IsDir():
+			return fs.SkipDir
+		case entry.IsDir(), hidden(entry.Name()):
+			return nil
+		case !entry.Type().IsRegular():
+			return fmt.Errorf("%s %w: it is a link or a device; move it away", name, ErrRefused)
+		}
+		file, listed, err := openFile(root, at)
+		if err != nil {
+			return err
+		}
+		listed.Name = name
+		files = append(files, listed)
+		return file.Close()
+	})
+	return files, err
+}
+
+// openFile does not hang on a pipe that has taken a file's place.
+func openFile(root *os.Root, name string) (*os.File, File, error) {
+	file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, File{}, err
+	}
+	now, err := stamp(file)
+	if err != nil {
+		file.Close()
+	}
+	return file, now, err
+}
+
+// stamp goes by the time of the last change of any kind, which, unlike the time
+// of writing, a copy cannot keep.
+func stamp(file *os.File) (File, error) {
+	var stat unix.Stat_t
+	err := unix.Fstat(int(file.Fd()), &stat)
+	return File{Version: fmt.Sprintf("%d@%d", stat.Size, stat.Ctim.Nano()), Size: stat.Size}, err
+}
+
+func (f folder) read(_ context.Context, name, version string, to io.Writer) error {
+	root, err := os.OpenRoot(string(f))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	file, before, err := openFile(root, f.relative(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrChanged
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	if before.Version != version {
+		return ErrChanged
+	}
+	if _, err := io.Copy(to, file); err != nil {
+		return err
+	}
+	after, err := stamp(file)
+	if err == nil && after != before {
+		return ErrChanged
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+// Package origin reads files where they already lie: in an S3-compatible store,
+// or in a folder that all of a site's nodes share.
+//
+// It reaches only the places that the node's configuration allows, and gives a
+// file's bytes only in the version that is asked for. A location or a file is
+// named "s3://bucket/key" or by its absolute path. No name or error that it
+// returns holds a credential.
+package origin
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"braid/internal/piece"
+)
+
+var (
+	// ErrChanged means that a file is gone, or is no longer the version asked for.
+	ErrChanged = errors.New("has changed or vanished since it was listed")
+	// ErrRefused marks a name that braid will not read, however often it is asked.
+	ErrRefused = errors.New("cannot be attached")
+)
+
+// stallLimit ends a transfer that has stopped without an error.
+const stallLimit = time.Minute
+
+// Config says what may be attached at a site. All its nodes should have the same.
+type Config struct {
+	Folders []string `json:"folders,omitempty"`
+	Stores  []Store  `json:"stores,omitempty"`
+}
+
+// Check names each wrong field. No folder may overlap one of the node's own.
+func (c Config) Check(own ...string) error {
+	var problems []error
+	for i, folder := range c.Folders {
+		if !filepath.IsAbs(folder) {
+			problems = append(problems, fmt.Errorf("attach.folders[%d]: %q is not an absolute path", i, folder))
+			continue
+		}
+		for _, private := range own {
+			if a, b := resolved(folder), resolved(private); within(a, b) || within(b, a) {
+				problems = append(problems, fmt.Errorf("attach.folders[%d]: %s overlaps the node's own %s: name a folder apart from it", i, folder, private))
+			}
+		}
+	}
+	for i, store := range c.Stores {
+		if _, err := store.Open(); err != nil {
+			problems = append(problems, fmt.Errorf("attach.stores[%d]: %w", i, err))
+		}
+	}
+	return errors.Join(problems...)
+}
+
+// resolved follows the links in as much of a path as exists.
+func resolved(name string) string {
+	name, _ = filepath.Abs(name)
+	if real, err := filepath.EvalSymlinks(name); err == nil || filepath.Dir(name) == name {
+		return real
+	}
+	return filepath.Join(resolved(filepath.Dir(name)), filepath.Base(name))
+}
+
+func within(name, top string) bool {
+	return name == top || strings.HasPrefix(name, strings.TrimSuffix(top, "/")+"/")
+}
+
+// Clean gives a location its one spelling.
+func Clean(location string) (string, error) {
+	if rest, ok := strings.CutPrefix(location, scheme); ok && path.Clean("/"+rest) != "/" {
+		return scheme + path.Clean("/" + rest)[1:], nil
+	}
+	if !path.IsAbs(location) {
+		return "", fmt.Errorf("%q is no location: write s3://BUCKET/PREFIX, or a folder's absolute path", location)
+	}
+	return path.Clean(location), nil
+}
+
+// A File is one version of a file, as listed.
+type File struct {
+	Name    string
+	Version string
+	Size    int64
+}
+
+// A place is one store or folder.
+type place interface {
+	// list leaves out each file or folder whose own name is hidden.
+	list(ctx context.Context, location string, hidden func(string) bool) ([]File, error)
+	read(ctx context.Context, name, version string, to io.Writer) error
+}
+
+// Places are those that one node may read.
+type Places struct {
+	byTop map[string]place
+}
+
+// Open reaches nothing yet, so that a store which is down keeps no node down.
+func Open(c Config) (*Places, error) {
+	p := &Places{map[string]place{}}
+	for _, top := range c.Folders {
+		p.byTop[path.Clean(top)] = folder(path.Clean(top))
+	}
+	for _, store := range c.Stores {
+		bucket, err := store.Open()
+		if err != nil {
+			return nil, err
+		}
+		p.byTop[bucket.top] = bucket
+	}
+	return p, nil
+}
+
+// find takes the narrowest place, which may have credentials of its own.
+func (p *Places) find(name string) (found place, err error) {
+	var narrowest string
+	for top, place := range p.byTop {
+		if within(name, top) && len(top) > len(narrowest) {
+			narrowest, found = top, place
+		}
+	}
+	if found == nil {
+		err = fmt.Errorf("%s is in no store or folder that this node allows; an operator can add it under `attach` in the configuration of the site's nodes", name)
+	}
+	return found, err
+}
+
+// List gives every file below a clean location, but those that are hidden or in a hidden folder.
+func (p *Places) List(ctx context.Context, location string, hidden func(name string) bool) ([]File, error) {
+	place, err := p.find(location)
+	if err != nil {
+		return nil, err
+	}
+	files, err := place.list(ctx, location, hidden)
+	if err != nil {
+		return nil, fmt.Errorf("list %s: %w", location, err)
+	}
+	for _, f := range files {
+		if !utf8.ValidString(f.Name) {
+			return nil, fmt.Errorf("%q %w: its name is not UTF-8; rename it", f.Name, ErrRefused)
+		}
+	}
+	return files, nil
+}
+
+// Fetch copies one version of a file to a new local path, or gives ErrChanged.
+func (p *Places) Fetch(ctx context.Context, name, version, to string) (piece.File, error) {
+	place, err := p.find(name)
+	if err != nil {
+		return piece.File{}, err
+	}
+	file, err := os.Create(to)
+	if err != nil {
+		return piece.File{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	sum, moved := sha256.New(), &meter{ctx: ctx, stall: time.AfterFunc(stallLimit, cancel)}
+	defer moved.stall.Stop()
+	err = errors.Join(place.read(ctx, name, version, io.MultiWriter(moved, file, sum)), file.Close())
+	if errors.Is(err, ErrChanged) {
+		return piece.File{}, fmt.Errorf("%s %w", name, ErrChanged)
+	} else if err != nil {
+		return piece.File{}, fmt.Errorf("read %s: %w", name, err)
+	}
+	return piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: moved.bytes}, nil
+}
+
+// A meter counts a transfer, and stops it when its context ends.
+type meter struct {
+	ctx   context.Context
+	stall *time.Timer
+	bytes int64
+}
+
+func (m *meter) Write(p []byte) (int, error) {
+	m.stall.Reset(stallLimit)
+	m.bytes += int64(len(p))
+	return len(p), m.ctx.Err()
+}

@@ -1,0 +1,175 @@
+package origin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	scheme = "s3://"
+	// Few, so that a job soon hears why it waits. Callers try again.
+	requestTries  = 3
+	uploadsAtOnce = 8
+	cleanUpLimit  = 30 * time.Second
+	// successMarker is how Hadoop, Spark and their schedulers tell that a folder is whole.
+	successMarker = "_SUCCESS"
+)
+
+// InStore reports whether a location is in a store, and not a path.
+func InStore(location string) bool { return strings.HasPrefix(location, scheme) }
+
+// A Store is a bucket, or a part of one, and the way to reach it.
+type Store struct {
+	// Prefix is like s3://logs or s3://logs/depot.
+	Prefix string `json:"prefix"`
+	// Endpoint is like https://s3.example.net:9000.
+	Endpoint string `json:"endpoint"`
+	Region   string `json:"region,omitempty"`
+	// Without keys, requests are anonymous.
+	AccessKey string `json:"access_key,omitempty"`
+	SecretKey string `json:"secret_key,omitempty"`
+}
+
+// A Bucket is an open store.
+type Bucket struct {
+	client *minio.Client
+	top    string
+}
+
+// Open checks the store's fields, and sends no request.
+func (s Store) Open() (*Bucket, error) {
+	return s.open(credentials.NewStaticV4(s.AccessKey, s.SecretKey, ""))
+}
+
+// OpenAsUser reaches a location with the variables and files of Amazon's own tools.
+func OpenAsUser(location string) (*Bucket, error) {
+	s := Store{
+		Prefix:   location,
+		Endpoint: cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"),
+		Region:   cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")),
+	}
+	return s.open(credentials.NewChainCredentials([]credentials.Provider{new(credentials.EnvAWS), new(credentials.FileAWSCredentials)}))
+}
+
+func (s Store) open(keys *credentials.Credentials) (*Bucket, error) {
+	top, err := Clean(s.Prefix)
+	if err != nil || !InStore(top) {
+		return nil, fmt.Errorf("prefix: %q names no bucket: write s3://BUCKET or s3://BUCKET/PREFIX", s.Prefix)
+	}
+	endpoint, err := url.Parse(s.Endpoint)
+	if err != nil || endpoint.Scheme != "https" && endpoint.Scheme != "http" || strings.Trim(endpoint.Path, "/") != "" {
+		return nil, errors.New("endpoint: write it like https://s3.example.net:9000")
+	}
+	client, err := minio.New(endpoint.Host, &minio.Options{Creds: keys, Secure: endpoint.Scheme == "https", Region: s.Region, MaxRetries: requestTries})
+	if err != nil {
+		return nil, fmt.Errorf("endpoint: %w", err)
+	}
+	return &Bucket{client, top}, nil
+}
+
+func bucketAndKey(name string) (bucket, key string) {
+	bucket, key, _ = strings.Cut(strings.TrimPrefix(name, scheme), "/")
+	return bucket, key
+}
+
+func (b *Bucket) list(ctx context.Context, location string, hidden func(string) bool) (files []File, err error) {
+	bucket, prefix := bucketAndKey(location + "/")
+	for object := range b.client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		below := strings.TrimPrefix(object.Key, prefix)
+		switch name := location + "/" + below; {
+		case object.Err != nil:
+			return nil, object.Err
+		case strings.HasSuffix(name, "/"), slices.ContainsFunc(strings.Split(below, "/"), hidden):
+		case object.ETag == "":
+			return nil, fmt.Errorf("%s %w: the store gives it no ETag, so a change could not be seen", name, ErrRefused)
+		default:
+			files = append(files, File{Name: name, Version: object.ETag, Size: object.Size})
+		}
+	}
+	return files, ctx.Err() // a listing that was cut short ends in silence
+}
+
+func (b *Bucket) read(ctx context.Context, name, version string, to io.Writer) error {
+	var options minio.GetObjectOptions
+	if err := options.SetMatchETag(version); err != nil {
+		return err
+	}
+	bucket, key := bucketAndKey(name)
+	body, object, _, err := minio.Core{Client: b.client}.GetObject(ctx, bucket, key, options)
+	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.PreconditionFailed {
+		return ErrChanged
+	} else if err != nil {
+		return err
+	}
+	defer body.Close()
+	if object.ETag != version { // not every store heeds the condition
+		return ErrChanged
+	}
+	_, err = io.Copy(to, body)
+	return err
+}
+
+// PutFile makes a local file the object that the bucket was opened at. A store
+// shows an object only once it is whole.
+func (b *Bucket) PutFile(ctx context.Context, path string) error {
+	bucket, key := bucketAndKey(b.top)
+	if _, err := b.client.FPutObject(ctx, bucket, key, path, minio.PutObjectOptions{SendContentMd5: true}); err != nil {
+		return fmt.Errorf("write %s: %w", b.top, err)
+	}
+	return nil
+}
+
+// PutFolder puts local files below the empty prefix that the bucket was opened
+// at, and the marker last. If it fails, it removes what it can of them.
+func (b *Bucket) PutFolder(ctx context.Context, paths []string) error {
+	bucket, prefix := bucketAndKey(b.top + "/")
+	if there, err := b.list(ctx, b.top, func(string) bool { return false }); err != nil {
+		return fmt.Errorf("list %s: %w", b.top, err)
+	} else if len(there) > 0 {
+		return fmt.Errorf("%s is not empty: remove what is there or choose another prefix, so that two outputs cannot mix", b.top)
+	}
+	written := make([]string, len(paths))
+	uploads, each := errgroup.WithContext(ctx)
+	uploads.SetLimit(uploadsAtOnce)
+	for i, path := range paths {
+		uploads.Go(func() error {
+			options := minio.PutObjectOptions{SendContentMd5: true}
+			options.SetMatchETagExcept("*") // another writer may have found the prefix empty too
+			object, err := b.client.FPutObject(each, bucket, prefix+filepath.Base(path), path, options)
+			written[i] = object.Key
+			return err
+		})
+	}
+	if err := uploads.Wait(); err != nil {
+		b.remove(ctx, bucket, written)
+		return fmt.Errorf("write to %s: %w", b.top, err)
+	}
+	// The parts stay if this fails, since the marker may have been written all the same.
+	if _, err := b.client.PutObject(ctx, bucket, prefix+successMarker, strings.NewReader(""), 0, minio.PutObjectOptions{DisableContentSha256: true}); err != nil {
+		return fmt.Errorf("write %s/%s: %w", b.top, successMarker, err)
+	}
+	return nil
+}
+
+func (b *Bucket) remove(ctx context.Context, bucket string, keys []string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanUpLimit)
+	defer cancel()
+	for _, key := range keys {
+		if key != "" {
+			_ = b.client.RemoveObject(ctx, bucket, key, minio.RemoveObjectOptions{}) // what stays has no marker
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/internal/attach"
+	"braid/internal/auth"
+	"braid/internal/ledger"
+	"braid/internal/origin"
+	"braid/internal/piece"
+	"braid/internal/sqltext"
+)
+
+// Attach has this site list a location as a table's files. Nothing is attached until all are read.
+func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.AttachResponse, error) {
+	if err := cmp.Or(s.checkSite(req.Site), s.checkServing(), checkName("table", req.Table)); err != nil {
+		return nil, err
+	}
+	location, err := origin.Clean(req.Location)
+	if err != nil {
+		return nil, invalid("%v", err)
+	}
+	for column, spelled := range req.Types {
+		if !sqltext.IsEnclosed(spelled) {
+			return nil, invalid("column %q: %q is not a type", column, spelled)
+		}
+	}
+	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types}
+	answer, err := attach.Ask(ctx, s.Mesh, s.site, attach.Question{Table: req.Table, New: wanted, Ticket: req.Ticket})
+	if err != nil || answer.Ticket != 0 {
+		return &api.AttachResponse{Ticket: answer.Ticket, Doing: answer.Why}, err
+	}
+	if answer.Why != "" {
+		err = connect.NewError(connect.CodeFailedPrecondition, errors.New(answer.Why))
+	}
+	auth.Audit(ctx, "attach a table", err, "table", req.Table, "location", location)
+	return &api.AttachResponse{Location: location, Files: int64(answer.Files)}, err
+}
+
+// Detach takes a site's attached files out of a table. It works from any site,
+// since the one that it names may be why jobs wait.
+func (s *Service) Detach(ctx context.Context, req *api.DetachRequest) (_ *api.Done, err error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	defer func() { auth.Audit(ctx, "detach a table", err, "table", req.Table, "site", req.Site) }()
+	table, err := s.Ledger.Table(ctx, req.Table)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return nil, fmt.Errorf("detach: %w", err)
+	}
+	at, attached := table.Attachment(piece.Site(req.Site))
+	if !attached || at.Since > req.Version {
+		return new(api.Done), nil
+	}
+	return new(api.Done), s.Ledger.Detach(ctx, req.Table, at.Since)
+}
