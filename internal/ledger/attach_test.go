@@ -1,0 +1,57 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// list records a listing of table t at site a, in which one file has replaced all others.
+func (f fixture) list(from ledger.Attachment, name string) (ledger.Attachment, error) {
+	from.Site, from.Location = "a", "/shared"
+	listing := ledger.Listing{
+		Attachment: from, Load: ok(f.BeginEmpty(f.ctx, "t", "a/0")), Columns: numbers, Retired: map[piece.Owner][]string{},
+		Sources: []ledger.Source{{ID: piece.Name(name)}}, Splits: []piece.Split{{File: piece.File{Hash: splitOf(name)}, Rows: 1}},
+	}
+	table, _ := f.Table(f.ctx, "t")
+	for _, load := range table.Loads {
+		if load.Attached != 0 {
+			listing.Retired[load.ID] = []string{""}
+		}
+	}
+	f.loseNextAnswer(func() {})
+	return f.CommitListing(f.ctx, listing)
+}
+
+func TestAListingThatWasOvertakenIsNotRecorded(t *testing.T) {
+	f := setUp(t)
+	first := ok(f.list(ledger.Attachment{}, "x"))
+	f.is(errOf(f.list(ledger.Attachment{}, "x")), ledger.ErrChanged)
+	job := f.submit("r", "", "t")
+	second := ok(f.list(first, "y"))
+	f.is(errOf(f.list(first, "z")), ledger.ErrChanged)
+	f.same([]any{f.rows("t"), second.Since, second.Listings}, []any{1, first.Since, 2})
+
+	pinned := ok(f.Pinned(f.ctx, job.Pin...))[0].Loads[0]
+	f.same([]any{ok(f.Splits(f.ctx, pinned))[0].Hash, f.life(pinned.ID)}, []any{splitOf("x"), ledger.Kept})
+	ok(f.Cancel(f.ctx, job.Attempt, ""))
+	f.same(f.life(pinned.ID), ledger.Dead)
+}
+
+func TestAnAttachmentThatHasEndedTakesNoListing(t *testing.T) {
+	f := setUp(t)
+	for _, end := range []func(ledger.Attachment, int64) error{
+		func(at ledger.Attachment, _ int64) error { return f.Detach(f.ctx, "t", at.Since) },
+		func(_ ledger.Attachment, seen int64) error { return errOf(f.DropAsOf(f.ctx, "t", "", seen)) },
+		func(ledger.Attachment, int64) error { return f.ForgetSite(f.ctx, "a") },
+	} {
+		at := ok(f.list(ledger.Attachment{}, "x"))
+		seen := ok(f.Table(f.ctx, "t")).Version
+		at = ok(f.list(at, "y"))
+		f.is(end(at, seen), nil)
+		f.is(errOf(f.list(at, "z")), ledger.ErrChanged)
+		table, _ := f.Table(f.ctx, "t")
+		f.same([]any{len(table.Loads), len(table.Attachments)}, []any{0, 0})
+	}
+}
