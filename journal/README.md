@@ -17,3 +17,6 @@
 - [Packed parts](packed-parts.md): the second copy is coded against the receiver's piece, and rebuilt to the same hash
 - [The kernel's CPU and memory](kernel-cpu.md): one locked DuckDB a child, Parquet v2 splits, half a slot for DuckDB
 - [Confining programs](confinement.md): namespaces that braid sets up itself, and input from a file
+- [The baseline](baseline.md): the first whole version, and its figures
+- [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
+- [Slots during the night](night-order.md): after small jobs, whatever keeps the links full
