@@ -20,3 +20,4 @@
 - [The baseline](baseline.md): the first whole version, and its figures
 - [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
 - [Slots during the night](night-order.md): after small jobs, whatever keeps the links full
+- [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing

@@ -31,7 +31,8 @@ func labVerb() *cobra.Command {
 namespace for each site, and real rates and delays between them. A scenario
 folder says what to run; see docs/scenario.md. Shaping the links takes root.`,
 	}
-	cmd.AddCommand(labRunVerb(), labGuestVerb(), labUpVerb(), labEventVerb(), labExecVerb(), labDownVerb(), labChaosVerb(), labPredictVerb())
+	cmd.AddCommand(labRunVerb(), labGuestVerb(), labUpVerb(), labEventVerb(), labExecVerb(), labDownVerb(), labChaosVerb(), labPredictVerb(),
+		labSpreadVerb(), labPlayVerb())
 	return cmd
 }
 

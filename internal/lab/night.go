@@ -48,12 +48,7 @@ func (n *night) play(ctx context.Context) (err error) {
 	n.zero = time.Now()
 	running, end := context.WithTimeout(ctx, n.Timeout)
 	faults := n.startFaults(running)
-	n.report.Jobs = make([]JobReport, len(n.Jobs))
-	var jobs sync.WaitGroup
-	for i := range n.Jobs {
-		jobs.Go(func() { n.report.Jobs[i] = (&follower{night: n, Job: n.Jobs[i], turn: i}).follow(running) })
-	}
-	jobs.Wait()
+	n.followJobs(running)
 	end()
 	err = errors.Join(meter.stop(n.report), faults.wait(), ctx.Err())
 	if err != nil {
@@ -67,6 +62,16 @@ func (n *night) play(ctx context.Context) (err error) {
 		err = n.cluster.Network.Lift()
 	}
 	return errors.Join(err, faults.endEarly(), meter.usage(n.report))
+}
+
+// followJobs returns when every job has ended, or the context has.
+func (n *night) followJobs(ctx context.Context) {
+	n.report.Jobs = make([]JobReport, len(n.Jobs))
+	var jobs sync.WaitGroup
+	for i := range n.Jobs {
+		jobs.Go(func() { n.report.Jobs[i] = (&follower{night: n, Job: n.Jobs[i], turn: i}).follow(ctx) })
+	}
+	jobs.Wait()
 }
 
 // events lists those that keep accepts, in order of time and then as written.

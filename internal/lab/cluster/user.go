@@ -61,22 +61,30 @@ func (d *desk) answers() bool { return !d.silent.Load() }
 
 // NewUser makes a user of the given sites, or else of all.
 func (c *Cluster) NewUser(sites ...piece.Site) (*User, error) {
-	ctx, stop := context.WithCancel(context.Background())
-	u := &User{stop: stop}
+	var clients []*client.Client
 	for _, site := range c.Sites {
 		if len(sites) > 0 && !slices.Contains(sites, site.Name) {
 			continue
 		}
 		own, err := c.Client(site.Name)
 		if err != nil {
-			u.Close()
 			return nil, err
 		}
+		clients = append(clients, own)
+	}
+	return UserOf(clients), nil
+}
+
+// UserOf makes a user of one client for each site, and takes them over.
+func UserOf(clients []*client.Client) *User {
+	ctx, stop := context.WithCancel(context.Background())
+	u := &User{stop: stop}
+	for _, own := range clients {
 		d := &desk{Client: own}
 		u.desks = append(u.desks, d)
 		u.probes.Go(func() { d.watch(ctx) })
 	}
-	return u, nil
+	return u
 }
 
 // Close ends the user's probes and connections.

@@ -56,6 +56,9 @@ func startProcess(orders childOrders, workDir string, log *slog.Logger) (*proces
 	return p, nil
 }
 
+// tooEarlyToVersion is an error that etcd logs at every new member, and mends by itself.
+const tooEarlyToVersion = "failed to update storage version"
+
 // relay logs the child's errors until it ends.
 func relay(complaints io.Reader, log *slog.Logger) {
 	for lines := bufio.NewReader(complaints); ; {
@@ -66,7 +69,7 @@ func relay(complaints io.Reader, log *slog.Logger) {
 		var entry struct{ Level, Msg, Error string }
 		if json.Unmarshal(line, &entry) != nil {
 			log.Warn("ledger: etcd says", "line", string(line))
-		} else {
+		} else if entry.Msg != tooEarlyToVersion {
 			log.Info("ledger: etcd says", "level", entry.Level, "what", entry.Msg, "err", entry.Error)
 		}
 	}
