@@ -21,3 +21,6 @@
 - [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
 - [Slots during the night](night-order.md): after small jobs, whatever keeps the links full
 - [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
+- [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
+- [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug
+- [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
