@@ -165,6 +165,21 @@ func TestASiteWithFullDisksIsGivenNoWork(t *testing.T) {
 	c.Check(c.Submit("strong", rollup))
 }
 
+func TestNodesRestartOneByOneWithoutFailingAJob(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 2))
+	loadRows(c, "t", "a", "b", "c")
+	var jobs []*api.Job
+	for _, node := range []string{"a/1", "b/0", "c/1", "a/0", "b/1", "c/0"} {
+		jobs = append(jobs, c.Submit(piece.Node(node).Site(), rollup))
+		c.Fault("kill: " + node)()
+		c.Must(c.AwaitReady(c.Context()))
+	}
+	for _, job := range jobs {
+		c.Check(job)
+	}
+}
+
 func TestAJobWaitsForLateLogs(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))

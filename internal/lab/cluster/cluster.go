@@ -8,6 +8,7 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -100,7 +101,7 @@ func (c *Cluster) prepare() (err error) {
 		for n := range site.Nodes {
 			members = append(members, node.Member{
 				Node: site.Node(n), Addr: netip.AddrPortFrom(c.addr(i), uint16(firstPort+n)).String(),
-				Slots: slots, Memory: int64(slots) * slotMemory(c.Sites), Programs: c.Programs, Attach: c.Attach[site.Name],
+				Slots: slots, Memory: cmp.Or(site.MemoryMB<<20, int64(slots)*slotMemory(c.Sites)), Programs: c.Programs, Attach: c.Attach[site.Name],
 			})
 		}
 	}

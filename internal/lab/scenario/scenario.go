@@ -35,6 +35,8 @@ type Site struct {
 	Nodes int        `yaml:"nodes"`
 	// Cores is each node's task slots; zero means one.
 	Cores int `yaml:"cores,omitempty"`
+	// MemoryMB is each node's memory for tasks. The default is a share of the machine's.
+	MemoryMB int64 `yaml:"memory_mb,omitempty"`
 	// UplinkMbps is what all the site's links share, each way; zero means no limit.
 	UplinkMbps float64 `yaml:"uplink_mbps,omitempty"`
 }
