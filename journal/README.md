@@ -1,4 +1,4 @@
-- [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed 2 s ahead
+- [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
 - [Orders and reports](orders-and-reports.md): drivers and leads compare pictures, so a loss needs no recovery path
 - [Sampling](sample-after-map.md): sample all map output, with one lot for each key
 - [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
@@ -24,3 +24,4 @@
 - [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
 - [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
+- [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts

@@ -94,6 +94,9 @@ Against an optimum with foresight:
 | 4 s | 1.10 (2.03) | 1.31 (1.88) |
 | 6 s | 1.48 (2.52) | 1.70 (2.68) |
 
+The driver takes back groups that a slowed link would make late, which this model does not, and so can afford a longer
+horizon: see [the simulator](simulator.md).
+
 ## The switching cost
 
 One link halves and recovers, over and over, under a join (15 meshes; constants edited by hand).
