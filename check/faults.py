@@ -11,9 +11,9 @@ from dataclasses import dataclass
 from probe import Wires, all_reach, member_parents
 
 WEIGHTS = {
-    "kill node": 5, "pause node": 4, "wipe node": 5, "rewind node": 5, "corrupt node": 2,
-    "kill site": 2, "pause site": 2, "cut site": 3, "wipe site": 3, "rewind site": 3, "corrupt site": 1,
-    "cut link": 2, "cut one way": 3, "slow link": 3, "kill all": 0.5,
+    "kill node": 5, "pause node": 4, "wipe node": 5, "rewind node": 5, "corrupt node": 5,
+    "kill site": 2, "pause site": 2, "cut site": 3, "wipe site": 3, "rewind site": 3, "corrupt site": 3,
+    "cut link": 3, "cut one way": 3, "slow link": 3, "kill all": 1,
 }  # fmt: skip
 DESTRUCTIVE = ("wipe", "rewind", "corrupt")
 
