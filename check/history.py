@@ -80,11 +80,8 @@ class History:
 
     def safe_until(self, job):
         """Until then, nothing can have dropped the job's output or let it expire."""
-        heirs = [
-            other for other in self.named(job.name)
-            if other is not job and other.seen("finished")
-            and (other.finished_by >= job.unfinished_at or other.submitted_by >= job.submitted)
-        ]  # fmt: skip
+        others = [other for other in self.named(job.name) if other is not job and other.seen("finished")]
+        heirs = [other for other in others if other.submitted_by >= job.submitted]
         expiry = min((max(heir.unfinished_at, job.unfinished_at) for heir in heirs), default=math.inf)
         return min(earliest(self.calls_on("drop", job), "began"), expiry + self.start["policy"]["replaced"])
 

@@ -120,9 +120,17 @@ def names_and_drops(history, _):
     for get, job in downloads(history):
         if earliest([drop for drop in history.calls_on("drop", job) if drop["exit"] == 0], "ended") < get["began"]:
             yield f"job {job.id} was read at {get['began']}, after it was dropped"
-        for newer in history.named(get["sent"][1]):
-            if job.finished_by < newer.unfinished_at and newer.finished_by < get["began"]:
-                yield f"{job.name} gave job {job.id} at {get['began']}, after {newer.id} had replaced it"
+        for other in history.named(get["sent"][1]):
+            if other.finished_by < get["began"] and is_newer(history, other, job):
+                yield f"{job.name} gave job {job.id} at {get['began']}, after {other.id} had replaced it"
+
+
+def is_newer(history, job, than):
+    """Two submissions that overlap may be in either order, until the name has passed from one to the other."""
+    reads = [get for get, of in downloads(history) if of is job and get["sent"][1] == job.name]
+    return job is not than and (
+        than.submitted_by < job.submitted or any(than.finished_by < get["began"] for get in reads)
+    )
 
 
 def nothing_is_forgotten(history, _):

@@ -170,6 +170,15 @@ class Doctored(unittest.TestCase):
         self.get(id="old", by="n")
         self.expect("names_and_drops")
 
+    def test_name_goes_back_and_forth(self):
+        self.call("submit", exit=5, ask=ROLLUP, request="k")
+        self.submit(id="j")
+        for id in ("j", "k"):
+            self.get(id=id, by="n")
+        self.expect()
+        self.get(id="j", by="n")
+        self.expect("names_and_drops")
+
     def test_output_after_drop(self):
         self.submit()
         self.call("drop", "j")
