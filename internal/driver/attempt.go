@@ -33,6 +33,7 @@ type attempt struct {
 	driver    *job.Driver
 	stirred   bool // something has happened since it last decided
 	heldUp    bool
+	late      int // checks in a row that found it so
 	checkedAt time.Duration
 }
 
@@ -114,6 +115,7 @@ func (a *attempt) decide() {
 		t.work.Go(func() { a.fail(decisions.Fail) })
 	} else if t.now()-a.checkedAt > 2*time.Second {
 		a.checkedAt, a.heldUp = t.now(), a.driver.Waiting() != ""
+		a.watchDeadline()
 	}
 }
 

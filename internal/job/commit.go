@@ -158,6 +158,8 @@ func (d *Driver) bind(st *stage, g *group, net *network) bool {
 	}
 	if g.reducer >= 0 && g.reducer != o.Reducer {
 		g.moves = append(g.moves, Move{d.now - d.began, d.sites[g.reducer].name, d.sites[o.Reducer].name, g.why})
+	} else if g.reducer >= 0 {
+		g.detour = &Detour{d.now - d.began, g.why}
 	}
 	d.committed++
 	g.seq, g.committed = d.committed, d.now

@@ -36,6 +36,7 @@ type group struct {
 	committed time.Duration // when that was
 	why       string
 	moves     []Move
+	detour    *Detour
 }
 
 // A siteSet has a bit for each site.

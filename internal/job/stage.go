@@ -43,6 +43,7 @@ type share struct {
 	site     int
 	order.Progress
 	sample  sample.Share
+	fed     time.Duration
 	missing time.Duration // since when Missing has been as it is
 }
 
@@ -200,7 +201,7 @@ func (d *Driver) source(st, earlier *stage, sites []piece.Site) order.Source {
 func (d *Driver) setFeed(st *stage, feed *order.Feed) {
 	st.feed = feed
 	for _, name := range feed.Sites {
-		st.shares = append(st.shares, &share{site: d.number(name)})
+		st.shares = append(st.shares, &share{site: d.number(name), fed: d.now})
 	}
 	for _, source := range feed.Sources {
 		d.stage(source.Stage).touchAll()

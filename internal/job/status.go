@@ -16,8 +16,9 @@ type Status struct {
 	Sites []piece.Site
 	// Waiting is one sentence on what holds the job up, if anything does.
 	Waiting string
-	// Left is the expected time to the end; zero until there is an estimate.
+	// Left and Pace are the Outlook's. Left is zero until there is an estimate.
 	Left   time.Duration
+	Pace   string `cbor:",omitempty"`
 	Stages []StageStatus
 }
 
@@ -33,6 +34,14 @@ type StageStatus struct {
 	Done   int // groups that are final and, in the last stage, copied
 	// Market is the stage's first matching, if its rule makes one.
 	Market *Market
+	// Key has the terms that the groups' ranges go by, where there are several groups.
+	Key []KeyTerm `cbor:",omitempty"`
+}
+
+// A KeyTerm has a Type if it is a plain column.
+type KeyTerm struct {
+	piece.KeyTerm
+	Type string
 }
 
 // SiteProgress is one site's part in a stage.
@@ -52,6 +61,11 @@ type GroupStatus struct {
 	Why     string
 	Moves   []Move
 	Done    bool
+	Detour  *Detour `cbor:",omitempty"` // the latest
+	// Offered is the reducer in the latest matching, until the group is committed.
+	Offered piece.Site `cbor:",omitempty"`
+	// Rematched is when it was committed, if that was not to its reducer in the first matching.
+	Rematched time.Duration `cbor:",omitempty"`
 }
 
 // A Move is a change of reducer after a group was committed.
@@ -59,6 +73,12 @@ type Move struct {
 	After    time.Duration // since the driver began
 	From, To piece.Site
 	Why      string
+}
+
+// A Detour is a new route to the same reducer.
+type Detour struct {
+	After time.Duration
+	Why   string
 }
 
 // A Market is one matching with all that it went by, so that anyone can check
@@ -85,13 +105,13 @@ func newMarket(p place.Placement) *Market {
 
 // Status describes the job. Without groups it is small, whatever the job's size.
 func (d *Driver) Status(withGroups bool) Status {
-	status := Status{Driver: d.Self, Waiting: d.Waiting()}
+	outlook := d.Outlook()
+	status := Status{Driver: d.Self, Waiting: d.Waiting(), Left: outlook.Left, Pace: outlook.Pace}
 	for _, s := range d.sites {
 		status.Sites = append(status.Sites, s.name)
 	}
 	for _, st := range d.stages {
 		status.Stages = append(status.Stages, d.stageStatus(st, withGroups))
-		status.Left = max(status.Left, st.left)
 	}
 	return status
 }
@@ -105,10 +125,10 @@ func (d *Driver) stageStatus(st *stage, withGroups bool) StageStatus {
 		status.Sites[sh.site].Mapped, status.Sites[sh.site].Batches = sh.Mapped, sh.Batches
 	}
 	if status.Total = len(st.groups); withGroups && len(st.groups) > 1 {
-		status.Market = st.market
+		status.Market, status.Key = st.market, keyOf(st.spec.Sides[0])
 	}
 	for _, g := range st.groups {
-		gs := GroupStatus{Range: st.layout.Bounds.Range(g.number), Held: make([]int64, len(d.sites)), Why: g.why, Moves: g.moves, Done: g.done}
+		gs := GroupStatus{Range: st.layout.Bounds.Range(g.number), Held: make([]int64, len(d.sites)), Why: g.why, Moves: g.moves, Detour: g.detour, Done: g.done}
 		for i, sh := range st.shares {
 			gs.Held[sh.site] = st.sizes.own(g, i)
 			status.Sites[sh.site].Held += gs.Held[sh.site]
@@ -128,8 +148,32 @@ func (d *Driver) stageStatus(st *stage, withGroups bool) StageStatus {
 			}
 		}
 		if withGroups {
+			gs.Offered, gs.Rematched = d.rematching(st, g)
 			status.Groups = append(status.Groups, gs)
 		}
 	}
 	return status
+}
+
+func (d *Driver) rematching(st *stage, g *group) (offered piece.Site, after time.Duration) {
+	switch {
+	case g.uncommitted() && g.offer != nil && g.offer.Reducer >= 0:
+		offered = d.sites[g.offer.Reducer].name
+	case g.reducer >= 0 && st.market != nil && st.market.Reducers[g.number] != g.reducer:
+		after = g.committed - d.began
+	}
+	return offered, after
+}
+
+func keyOf(side piece.Side) (key []KeyTerm) {
+	for _, term := range side.Key {
+		described := KeyTerm{KeyTerm: term}
+		for _, c := range side.Columns {
+			if c.Name == term.Expr {
+				described.Type = c.Type
+			}
+		}
+		key = append(key, described)
+	}
+	return key
 }

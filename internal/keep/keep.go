@@ -93,6 +93,15 @@ func Renew(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner)
 	return err
 }
 
+// Lacks asks a site's lead for the parts of outputs that it should hold, and does not.
+func Lacks(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]piece.Hash, error) {
+	lacks, err := ask[struct{}, []piece.Hash](ctx, m, site, lacksMethod, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	return *lacks, nil
+}
+
 func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string, question Q) (*A, error) {
 	lead, ok := m.Lead(site)
 	if !ok {

@@ -102,6 +102,14 @@ func (j Job) Try() int {
 	return try
 }
 
+// Late says by how much a job that needs so much longer will miss its deadline, or 0.
+func (j Job) Late(now time.Time, left time.Duration) time.Duration {
+	if j.Deadline.IsZero() || j.State.Ended() {
+		return 0
+	}
+	return max(0, now.Add(left).Sub(j.Deadline))
+}
+
 // drivenBy checks that the driver of an attempt and epoch may still write.
 func (j Job) drivenBy(attempt piece.Owner, epoch int64) error {
 	if j.State.Ended() || j.Attempt != attempt || j.Epoch != epoch {

@@ -66,8 +66,8 @@ func (t *txn) job(id JobID) (Job, error) {
 	return j, err
 }
 
-func (t *txn) jobs(prefix string) ([]Job, error) {
-	kvs, err := t.list(prefix)
+func (t *txn) jobs(prefix string, opts ...clientv3.OpOption) ([]Job, error) {
+	kvs, err := t.list(prefix, opts...)
 	if err != nil {
 		return nil, err
 	}
@@ -99,6 +99,20 @@ func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
 // Jobs lists all jobs that have not expired, the oldest first.
 func (l *Ledger) Jobs(ctx context.Context) ([]Job, error) {
 	return view(ctx, l, func(t *txn) ([]Job, error) { return t.jobs(jobPrefix) })
+}
+
+// JobsSince lists the jobs whose records were written after a revision, and
+// gives the revision to ask with next time. Begin with 0.
+func (l *Ledger) JobsSince(ctx context.Context, revision int64) (jobs []Job, next int64, err error) {
+	jobs, err = view(ctx, l, func(t *txn) ([]Job, error) {
+		jobs, err := t.jobs(jobPrefix, clientv3.WithMinModRev(revision+1))
+		next = t.revision
+		return jobs, err
+	})
+	if err != nil {
+		return nil, revision, err
+	}
+	return jobs, max(revision, next), nil
 }
 
 // Output finds the finished job whose output has the name.

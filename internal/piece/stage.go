@@ -90,3 +90,11 @@ type ObservedSide struct {
 	// Hot lists the keys that alone would overfill a group, the heaviest first.
 	Hot []Mark
 }
+
+// A Demand is a guess, from statistics alone, at what a stage must move.
+type Demand struct {
+	Held map[Site]int64 // bytes of pieces
+	Out  int64          // bytes of all parts
+	// Home says that each key lies at one site.
+	Home bool
+}

@@ -57,7 +57,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 	})
 	job := split.Job{Query: q, Columns: b.columns, Rows: rowsBySite(b.Tables), Observed: b.Observed, KeySQL: b.keySQL}
 	made := split.Stages(job)
-	plan.Stages, plan.Warnings, plan.Traffic = made.Stages, made.Warnings, made.Traffic
+	plan.Stages, plan.Warnings, plan.Demands = made.Stages, made.Warnings, made.Demands
 	return plan, b.check(plan.Stages)
 }
 

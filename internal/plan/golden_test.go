@@ -61,8 +61,8 @@ func TestPlans(t *testing.T) {
 		if before != nil && before.Stages[len(before.Stages)-1].ID == last.Stages[len(last.Stages)-1].ID {
 			return "the same stages"
 		}
-		return show(last) + fmt.Sprint("expected: ", rel.Each(last.Traffic, func(t plan.Traffic) string {
-			return fmt.Sprintf("%s>%s %d KB", t.From, t.To, t.Bytes>>10)
+		return show(last) + fmt.Sprint("expected: ", rel.Each(last.Demands, func(d piece.Demand) string {
+			return fmt.Sprintf("(%d KB at site0, home %v)", d.Held["site0"]>>10, d.Home)
 		}))
 	})
 }

@@ -17,7 +17,6 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
-	"braid/internal/plan/split"
 	"braid/internal/plan/syntax"
 )
 
@@ -39,14 +38,11 @@ type Plan struct {
 	Stages   []piece.Stage
 	Columns  []piece.Column
 	Warnings []string
-	// Traffic is a rough guess by link, without relays or the output's second copy.
-	Traffic []Traffic
+	// Demands has a guess for each stage of a query.
+	Demands []piece.Demand
 
 	scans []*rel.Node
 }
-
-// Traffic is the bytes that a job is expected to send over one link.
-type Traffic = split.Traffic
 
 // A Refusal is an error in the user's SQL, in words for that user.
 type Refusal = syntax.Refusal

@@ -55,7 +55,7 @@ type closed struct {
 type Plan struct {
 	Stages   []piece.Stage
 	Warnings []string
-	Traffic  []Traffic
+	Demands  []piece.Demand
 }
 
 // Stages plans a job.
@@ -111,7 +111,7 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		}
 	}
 	visit(last)
-	plan.Traffic = s.traffic(stages)
+	plan.Demands = s.demands(stages)
 	return plan
 }
 

@@ -1,0 +1,102 @@
+package job
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"braid/internal/piece"
+)
+
+// An Outlook says how a job is getting on. It decides nothing.
+type Outlook struct {
+	// Left is the time that the stages under way still need, at the present pace.
+	// Stages that have not begun add nothing, so it errs on the early side.
+	Left time.Duration
+	// Pace is one sentence on the slowest thing that is going on.
+	Pace string
+	// Done is the finished share of the plan, from 0 to 1.
+	Done float64
+	// Unsent is the bytes that are planned for each link, by sender and receiver.
+	Unsent map[[2]piece.Site]int64
+}
+
+// Outlook costs a look at each stage, share and link, and at no group.
+func (d *Driver) Outlook() Outlook {
+	o := Outlook{Unsent: map[[2]piece.Site]int64{}}
+	carrying, link := d.slowestLink(o.Unsent)
+	var mapping, placed time.Duration
+	var mapper, reducers string
+	for _, st := range d.stages {
+		o.Done += st.progress() / float64(len(d.stages))
+		placed = max(placed, st.left)
+		for _, sh := range st.shares {
+			if left := sh.left(d.now); st.needed && !st.isFinal() && !sh.mapped() && left >= mapping {
+				mapping, mapper = left, fmt.Sprintf("it waits for %s to map its input: %d of %d batches are done", d.sites[sh.site].name, sh.Mapped, sh.Batches)
+				if sh.Batches == 0 {
+					mapper = fmt.Sprintf("it waits for %s to begin mapping", d.sites[sh.site].name)
+				}
+			}
+		}
+		if st.needed && st.layout != nil && st.done < len(st.groups) {
+			reducers = fmt.Sprintf("it waits for sites to combine and reduce: %d of %d groups are done", st.done, len(st.groups))
+		}
+	}
+	switch o.Left = max(mapping, carrying, placed); {
+	case len(d.stages) == 0:
+		o.Pace = "it is being planned"
+	case d.publishing.manifest != nil:
+	case mapper != "" && carrying <= max(mapping, time.Second):
+		o.Pace = mapper
+	case carrying > time.Second:
+		o.Pace = link
+	default:
+		o.Pace = reducers
+	}
+	return o
+}
+
+// slowestLink fills in the unsent bytes, and finds the link that needs longest for its own.
+func (d *Driver) slowestLink(unsent map[[2]piece.Site]int64) (longest time.Duration, sentence string) {
+	for from, links := range d.network().links {
+		for to, link := range links {
+			size := d.owed[from][to]
+			for _, st := range d.stages {
+				if st.planned != nil {
+					size += max(0, st.planned[from][to])
+				}
+			}
+			if size == 0 || link.Rate == 0 {
+				continue
+			}
+			a, b := d.sites[from].name, d.sites[to].name
+			unsent[[2]piece.Site{a, b}] = size
+			if need := time.Duration(float64(size) / link.Rate * float64(time.Second)); need > longest {
+				longest, sentence = need, fmt.Sprintf("it waits most for the link from %s to %s, which has %s of it to carry at %s",
+					a, b, humanize.Bytes(uint64(size)), humanize.SIWithDigits(8*link.Rate, 1, "bit/s"))
+			}
+		}
+	}
+	return longest, sentence
+}
+
+// left supposes that mapping goes on as it began. The first few batches say little.
+func (sh *share) left(now time.Duration) time.Duration {
+	if sh.Mapped < max(2, sh.Batches/50) {
+		return 0
+	}
+	return (now - sh.fed) / time.Duration(sh.Mapped) * time.Duration(sh.Batches-sh.Mapped)
+}
+
+// progress counts mapping as a quarter of a stage.
+func (st *stage) progress() float64 {
+	if st.layout != nil {
+		return 0.25 + 0.75*float64(st.done)/float64(len(st.groups))
+	}
+	var mapped, batches int
+	for _, sh := range st.shares {
+		mapped, batches = mapped+sh.Mapped, batches+sh.Batches
+	}
+	return 0.25 * float64(mapped) / float64(max(batches, 1))
+}
