@@ -8,8 +8,9 @@ AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
 build:
 	go build -o bin/braid ./cmd/braid
 
+# STAY=1 leaves it running. LISTEN=HOST:PORT fixes the dashboard's address, as a container needs.
 demo: build
-	bin/braid demo
+	bin/braid demo $(if $(STAY),--stay) $(if $(LISTEN),--listen $(LISTEN))
 
 # -count=1, because the test cache cannot see what goes into the binary that clusters run.
 test: lint

@@ -89,6 +89,8 @@ const (
 	BraidRevokeUserProcedure = "/braid.v1.Braid/RevokeUser"
 	// BraidNodesProcedure is the fully-qualified name of the Braid's Nodes RPC.
 	BraidNodesProcedure = "/braid.v1.Braid/Nodes"
+	// BraidDoctorProcedure is the fully-qualified name of the Braid's Doctor RPC.
+	BraidDoctorProcedure = "/braid.v1.Braid/Doctor"
 	// BraidInviteProcedure is the fully-qualified name of the Braid's Invite RPC.
 	BraidInviteProcedure = "/braid.v1.Braid/Invite"
 	// BraidDrainProcedure is the fully-qualified name of the Braid's Drain RPC.
@@ -154,6 +156,8 @@ type BraidClient interface {
 	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
 	// Nodes lists every node.
 	Nodes(context.Context, *NodesRequest) (*NodesResponse, error)
+	// Doctor checks reachability, clocks, disks, copies, quorum and jobs.
+	Doctor(context.Context, *DoctorRequest) (*DoctorResponse, error)
 	// Invite makes a token with which machines can join.
 	Invite(context.Context, *InviteRequest) (*Invitation, error)
 	// Drain starts to empty a node or a site, and says what is left to do.
@@ -335,6 +339,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Nodes")),
 			connect.WithClientOptions(opts...),
 		),
+		doctor: connect.NewClient[DoctorRequest, DoctorResponse](
+			httpClient,
+			baseURL+BraidDoctorProcedure,
+			connect.WithSchema(braidMethods.ByName("Doctor")),
+			connect.WithClientOptions(opts...),
+		),
 		invite: connect.NewClient[InviteRequest, Invitation](
 			httpClient,
 			baseURL+BraidInviteProcedure,
@@ -385,6 +395,7 @@ type braidClient struct {
 	setUser    *connect.Client[SetUserRequest, Done]
 	revokeUser *connect.Client[RevokeUserRequest, Done]
 	nodes      *connect.Client[NodesRequest, NodesResponse]
+	doctor     *connect.Client[DoctorRequest, DoctorResponse]
 	invite     *connect.Client[InviteRequest, Invitation]
 	drain      *connect.Client[DrainRequest, DrainResponse]
 	remove     *connect.Client[RemoveRequest, Done]
@@ -613,6 +624,15 @@ func (c *braidClient) Nodes(ctx context.Context, req *NodesRequest) (*NodesRespo
 	return nil, err
 }
 
+// Doctor calls braid.v1.Braid.Doctor.
+func (c *braidClient) Doctor(ctx context.Context, req *DoctorRequest) (*DoctorResponse, error) {
+	response, err := c.doctor.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Invite calls braid.v1.Braid.Invite.
 func (c *braidClient) Invite(ctx context.Context, req *InviteRequest) (*Invitation, error) {
 	response, err := c.invite.CallUnary(ctx, connect.NewRequest(req))
@@ -697,6 +717,8 @@ type BraidHandler interface {
 	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
 	// Nodes lists every node.
 	Nodes(context.Context, *NodesRequest) (*NodesResponse, error)
+	// Doctor checks reachability, clocks, disks, copies, quorum and jobs.
+	Doctor(context.Context, *DoctorRequest) (*DoctorResponse, error)
 	// Invite makes a token with which machines can join.
 	Invite(context.Context, *InviteRequest) (*Invitation, error)
 	// Drain starts to empty a node or a site, and says what is left to do.
@@ -874,6 +896,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("Nodes")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidDoctorHandler := connect.NewUnaryHandlerSimple(
+		BraidDoctorProcedure,
+		svc.Doctor,
+		connect.WithSchema(braidMethods.ByName("Doctor")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidInviteHandler := connect.NewUnaryHandlerSimple(
 		BraidInviteProcedure,
 		svc.Invite,
@@ -948,6 +976,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidRevokeUserHandler.ServeHTTP(w, r)
 		case BraidNodesProcedure:
 			braidNodesHandler.ServeHTTP(w, r)
+		case BraidDoctorProcedure:
+			braidDoctorHandler.ServeHTTP(w, r)
 		case BraidInviteProcedure:
 			braidInviteHandler.ServeHTTP(w, r)
 		case BraidDrainProcedure:
@@ -1069,6 +1099,10 @@ func (UnimplementedBraidHandler) RevokeUser(context.Context, *RevokeUserRequest)
 
 func (UnimplementedBraidHandler) Nodes(context.Context, *NodesRequest) (*NodesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Nodes is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Doctor(context.Context, *DoctorRequest) (*DoctorResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Doctor is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Invite(context.Context, *InviteRequest) (*Invitation, error) {

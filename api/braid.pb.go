@@ -758,9 +758,13 @@ type JobStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// One sentence on what holds the job up, if anything does.
-	Waiting       string               `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Left          *durationpb.Duration `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"`
-	Stages        []*StageStatus       `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
+	Waiting string               `protobuf:"bytes,2,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Left    *durationpb.Duration `protobuf:"bytes,3,opt,name=left,proto3" json:"left,omitempty"`
+	Stages  []*StageStatus       `protobuf:"bytes,4,rep,name=stages,proto3" json:"stages,omitempty"`
+	// One sentence on the slowest thing that is going on.
+	Pace string `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
+	// By how much the job is expected to miss its deadline. Unset if it is not.
+	Late          *durationpb.Duration `protobuf:"bytes,6,opt,name=late,proto3" json:"late,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -819,6 +823,20 @@ func (x *JobStatus) GetLeft() *durationpb.Duration {
 func (x *JobStatus) GetStages() []*StageStatus {
 	if x != nil {
 		return x.Stages
+	}
+	return nil
+}
+
+func (x *JobStatus) GetPace() string {
+	if x != nil {
+		return x.Pace
+	}
+	return ""
+}
+
+func (x *JobStatus) GetLate() *durationpb.Duration {
+	if x != nil {
+		return x.Late
 	}
 	return nil
 }
@@ -1487,8 +1505,10 @@ type Explanation struct {
 	Columns  []*Column  `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
 	Warnings []string   `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	Run      *JobStatus `protobuf:"bytes,4,opt,name=run,proto3" json:"run,omitempty"`
-	// A rough guess from statistics, without relays or the output's second copy.
-	Expected      []*ExpectedTraffic `protobuf:"bytes,5,rep,name=expected,proto3" json:"expected,omitempty"`
+	// A guess from statistics, placed on the links as they were last measured.
+	Expected []*ExpectedTraffic `protobuf:"bytes,5,rep,name=expected,proto3" json:"expected,omitempty"`
+	// How long the links would take over that. Unset while any is unmeasured.
+	ExpectedTime  *durationpb.Duration `protobuf:"bytes,6,opt,name=expected_time,json=expectedTime,proto3" json:"expected_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,6 +1574,13 @@ func (x *Explanation) GetRun() *JobStatus {
 func (x *Explanation) GetExpected() []*ExpectedTraffic {
 	if x != nil {
 		return x.Expected
+	}
+	return nil
+}
+
+func (x *Explanation) GetExpectedTime() *durationpb.Duration {
+	if x != nil {
+		return x.ExpectedTime
 	}
 	return nil
 }
@@ -3857,6 +3884,158 @@ func (x *NodesResponse) GetDarkSites() []string {
 	return nil
 }
 
+type DoctorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoctorRequest) Reset() {
+	*x = DoctorRequest{}
+	mi := &file_braid_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoctorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoctorRequest) ProtoMessage() {}
+
+func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
+func (*DoctorRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{57}
+}
+
+type DoctorResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At least one for each check.
+	Findings      []*Finding `protobuf:"bytes,1,rep,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DoctorResponse) Reset() {
+	*x = DoctorResponse{}
+	mi := &file_braid_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DoctorResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DoctorResponse) ProtoMessage() {}
+
+func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
+func (*DoctorResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *DoctorResponse) GetFindings() []*Finding {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
+type Finding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// reach, clocks, disks, copies, quorum, certificates or jobs.
+	Check string `protobuf:"bytes,1,opt,name=check,proto3" json:"check,omitempty"`
+	// ok, warning or failure.
+	Level string `protobuf:"bytes,2,opt,name=level,proto3" json:"level,omitempty"`
+	Text  string `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	// What to do, unless the level is ok.
+	Advice        string `protobuf:"bytes,4,opt,name=advice,proto3" json:"advice,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finding) Reset() {
+	*x = Finding{}
+	mi := &file_braid_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finding) ProtoMessage() {}
+
+func (x *Finding) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finding.ProtoReflect.Descriptor instead.
+func (*Finding) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *Finding) GetCheck() string {
+	if x != nil {
+		return x.Check
+	}
+	return ""
+}
+
+func (x *Finding) GetLevel() string {
+	if x != nil {
+		return x.Level
+	}
+	return ""
+}
+
+func (x *Finding) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+func (x *Finding) GetAdvice() string {
+	if x != nil {
+		return x.Advice
+	}
+	return ""
+}
+
 type InviteRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The only site that the token admits to. Empty for any.
@@ -3868,7 +4047,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3880,7 +4059,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3893,7 +4072,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -3922,7 +4101,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3934,7 +4113,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3947,7 +4126,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Invitation) GetToken() string {
@@ -3985,7 +4164,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3997,7 +4176,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4010,7 +4189,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -4044,7 +4223,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4056,7 +4235,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4069,7 +4248,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -4091,7 +4270,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4103,7 +4282,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4116,7 +4295,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -4153,7 +4332,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4165,7 +4344,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4178,7 +4357,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -4231,7 +4410,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4243,7 +4422,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4256,7 +4435,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -4324,12 +4503,14 @@ const file_braid_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\tR\aattempt\"C\n" +
 	"\x06Change\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
-	"\achanged\x18\x02 \x01(\bR\achanged\"\xa4\x01\n" +
+	"\achanged\x18\x02 \x01(\bR\achanged\"\xe7\x01\n" +
 	"\tJobStatus\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12-\n" +
 	"\x04left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04left\x12-\n" +
-	"\x06stages\x18\x04 \x03(\v2\x15.braid.v1.StageStatusR\x06stages\"\xf6\x01\n" +
+	"\x06stages\x18\x04 \x03(\v2\x15.braid.v1.StageStatusR\x06stages\x12\x12\n" +
+	"\x04pace\x18\x05 \x01(\tR\x04pace\x12-\n" +
+	"\x04late\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04late\"\xf6\x01\n" +
 	"\vStageStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12,\n" +
@@ -4381,13 +4562,14 @@ const file_braid_proto_rawDesc = "" +
 	"\x0eExplainRequest\x12\x12\n" +
 	"\x03job\x18\x01 \x01(\tH\x00R\x03job\x12\x12\n" +
 	"\x03sql\x18\x02 \x01(\tH\x00R\x03sqlB\t\n" +
-	"\asubject\"\xdc\x01\n" +
+	"\asubject\"\x9c\x02\n" +
 	"\vExplanation\x12'\n" +
 	"\x06stages\x18\x01 \x03(\v2\x0f.braid.v1.StageR\x06stages\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12%\n" +
 	"\x03run\x18\x04 \x01(\v2\x13.braid.v1.JobStatusR\x03run\x125\n" +
-	"\bexpected\x18\x05 \x03(\v2\x19.braid.v1.ExpectedTrafficR\bexpected\"K\n" +
+	"\bexpected\x18\x05 \x03(\v2\x19.braid.v1.ExpectedTrafficR\bexpected\x12>\n" +
+	"\rexpected_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fexpectedTime\"K\n" +
 	"\x0fExpectedTraffic\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +
@@ -4543,7 +4725,15 @@ const file_braid_proto_rawDesc = "" +
 	"\rNodesResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.braid.v1.NodeR\x05nodes\x12\x1d\n" +
 	"\n" +
-	"dark_sites\x18\x02 \x03(\tR\tdarkSites\"T\n" +
+	"dark_sites\x18\x02 \x03(\tR\tdarkSites\"\x0f\n" +
+	"\rDoctorRequest\"?\n" +
+	"\x0eDoctorResponse\x12-\n" +
+	"\bfindings\x18\x01 \x03(\v2\x11.braid.v1.FindingR\bfindings\"a\n" +
+	"\aFinding\x12\x14\n" +
+	"\x05check\x18\x01 \x01(\tR\x05check\x12\x14\n" +
+	"\x05level\x18\x02 \x01(\tR\x05level\x12\x12\n" +
+	"\x04text\x18\x03 \x01(\tR\x04text\x12\x16\n" +
+	"\x06advice\x18\x04 \x01(\tR\x06advice\"T\n" +
 	"\rInviteRequest\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12/\n" +
 	"\x05valid\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x05valid\"r\n" +
@@ -4576,7 +4766,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xf1\f\n" +
+	"\tCANCELLED\x10\x052\xae\r\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -4606,7 +4796,8 @@ const file_braid_proto_rawDesc = "" +
 	"\aSetUser\x12\x18.braid.v1.SetUserRequest\x1a\x0e.braid.v1.Done\x129\n" +
 	"\n" +
 	"RevokeUser\x12\x1b.braid.v1.RevokeUserRequest\x1a\x0e.braid.v1.Done\x128\n" +
-	"\x05Nodes\x12\x16.braid.v1.NodesRequest\x1a\x17.braid.v1.NodesResponse\x127\n" +
+	"\x05Nodes\x12\x16.braid.v1.NodesRequest\x1a\x17.braid.v1.NodesResponse\x12;\n" +
+	"\x06Doctor\x12\x17.braid.v1.DoctorRequest\x1a\x18.braid.v1.DoctorResponse\x127\n" +
 	"\x06Invite\x12\x17.braid.v1.InviteRequest\x1a\x14.braid.v1.Invitation\x128\n" +
 	"\x05Drain\x12\x16.braid.v1.DrainRequest\x1a\x17.braid.v1.DrainResponse\x121\n" +
 	"\x06Remove\x12\x17.braid.v1.RemoveRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
@@ -4624,7 +4815,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 67)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -4684,143 +4875,151 @@ var file_braid_proto_goTypes = []any{
 	(*Node)(nil),                  // 55: braid.v1.Node
 	(*NodesRequest)(nil),          // 56: braid.v1.NodesRequest
 	(*NodesResponse)(nil),         // 57: braid.v1.NodesResponse
-	(*InviteRequest)(nil),         // 58: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 59: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 60: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 61: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 62: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 63: braid.v1.Policy
-	(*BackupRequest)(nil),         // 64: braid.v1.BackupRequest
-	nil,                           // 65: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 66: braid.v1.Program.FilesEntry
-	nil,                           // 67: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 68: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 69: google.protobuf.Duration
+	(*DoctorRequest)(nil),         // 58: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 59: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 60: braid.v1.Finding
+	(*InviteRequest)(nil),         // 61: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 62: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 63: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 64: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 65: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 66: braid.v1.Policy
+	(*BackupRequest)(nil),         // 67: braid.v1.BackupRequest
+	nil,                           // 68: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 69: braid.v1.Program.FilesEntry
+	nil,                           // 70: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 71: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 72: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	68, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	68, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	68, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	69, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	65, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	71, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	71, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	71, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	72, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	68, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	4,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	66, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	69, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	69, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	72, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	2,  // 9: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,  // 10: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	69, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	72, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	11, // 12: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	16, // 13: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	17, // 14: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	12, // 15: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	13, // 16: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	14, // 17: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	15, // 18: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	18, // 19: braid.v1.Group.moves:type_name -> braid.v1.Move
-	69, // 20: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	22, // 21: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	24, // 22: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	10, // 23: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	21, // 24: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	23, // 25: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,  // 26: braid.v1.Output.job:type_name -> braid.v1.Job
-	24, // 27: braid.v1.Output.columns:type_name -> braid.v1.Column
-	27, // 28: braid.v1.Output.parts:type_name -> braid.v1.Part
-	26, // 29: braid.v1.Part.file:type_name -> braid.v1.File
-	32, // 30: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	24, // 31: braid.v1.Table.columns:type_name -> braid.v1.Column
-	33, // 32: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	67, // 33: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	40, // 34: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	43, // 35: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	40, // 36: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	24, // 37: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	43, // 38: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	26, // 39: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	43, // 40: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	40, // 41: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	24, // 42: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	48, // 43: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	43, // 44: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	26, // 45: braid.v1.Split.file:type_name -> braid.v1.File
-	49, // 46: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	50, // 47: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	50, // 48: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	55, // 49: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	69, // 50: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	68, // 51: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	69, // 52: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	69, // 53: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	69, // 54: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	69, // 55: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	69, // 56: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	69, // 57: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	3,  // 58: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	6,  // 59: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	5,  // 60: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	5,  // 61: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	7,  // 62: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	19, // 63: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	8,  // 64: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	8,  // 65: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	5,  // 66: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	28, // 67: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	30, // 68: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	37, // 69: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	38, // 70: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	39, // 71: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	34, // 72: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	36, // 73: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	41, // 74: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	44, // 75: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	46, // 76: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	43, // 77: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	47, // 78: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	63, // 79: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	64, // 80: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	51, // 81: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	53, // 82: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	54, // 83: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	56, // 84: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	58, // 85: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	60, // 86: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	62, // 87: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 88: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 89: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 90: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	10, // 91: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	10, // 92: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	20, // 93: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	9,  // 94: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	9,  // 95: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	25, // 96: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	29, // 97: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	31, // 98: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 99: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 100: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 101: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	35, // 102: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,  // 103: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	42, // 104: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	45, // 105: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 106: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 107: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,  // 108: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	63, // 109: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	29, // 110: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	52, // 111: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 112: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 113: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	57, // 114: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	59, // 115: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	61, // 116: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 117: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	88, // [88:118] is the sub-list for method output_type
-	58, // [58:88] is the sub-list for method input_type
-	58, // [58:58] is the sub-list for extension type_name
-	58, // [58:58] is the sub-list for extension extendee
-	0,  // [0:58] is the sub-list for field type_name
+	72, // 13: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	16, // 14: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	17, // 15: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	12, // 16: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	13, // 17: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	14, // 18: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	15, // 19: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	18, // 20: braid.v1.Group.moves:type_name -> braid.v1.Move
+	72, // 21: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	22, // 22: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	24, // 23: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	10, // 24: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	21, // 25: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	72, // 26: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	23, // 27: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,  // 28: braid.v1.Output.job:type_name -> braid.v1.Job
+	24, // 29: braid.v1.Output.columns:type_name -> braid.v1.Column
+	27, // 30: braid.v1.Output.parts:type_name -> braid.v1.Part
+	26, // 31: braid.v1.Part.file:type_name -> braid.v1.File
+	32, // 32: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	24, // 33: braid.v1.Table.columns:type_name -> braid.v1.Column
+	33, // 34: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	70, // 35: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	40, // 36: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	43, // 37: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	40, // 38: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	24, // 39: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	43, // 40: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	26, // 41: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	43, // 42: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	40, // 43: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	24, // 44: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	48, // 45: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	43, // 46: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	26, // 47: braid.v1.Split.file:type_name -> braid.v1.File
+	49, // 48: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	50, // 49: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	50, // 50: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	55, // 51: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	60, // 52: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	72, // 53: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	71, // 54: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	72, // 55: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	72, // 56: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	72, // 57: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	72, // 58: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	72, // 59: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	72, // 60: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	3,  // 61: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	6,  // 62: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	5,  // 63: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	5,  // 64: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	7,  // 65: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	19, // 66: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	8,  // 67: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	8,  // 68: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	5,  // 69: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
+	28, // 70: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	30, // 71: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	37, // 72: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	38, // 73: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	39, // 74: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	34, // 75: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	36, // 76: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	41, // 77: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	44, // 78: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	46, // 79: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	43, // 80: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	47, // 81: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	66, // 82: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	67, // 83: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	51, // 84: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	53, // 85: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	54, // 86: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	56, // 87: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	58, // 88: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	61, // 89: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	63, // 90: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	65, // 91: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 92: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 93: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 94: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	10, // 95: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	10, // 96: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	20, // 97: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	9,  // 98: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	9,  // 99: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	25, // 100: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	29, // 101: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	31, // 102: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 103: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 104: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 105: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	35, // 106: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,  // 107: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	42, // 108: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	45, // 109: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 110: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 111: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,  // 112: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	66, // 113: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	29, // 114: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	52, // 115: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 116: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 117: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	57, // 118: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	59, // 119: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	62, // 120: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	64, // 121: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 122: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	92, // [92:123] is the sub-list for method output_type
+	61, // [61:92] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -4846,7 +5045,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   67,
+			NumMessages:   70,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -49,6 +49,8 @@ type Client struct {
 	site      string
 	patience  time.Duration
 	transport *http.Transport
+	signed    http.RoundTripper
+	addresses []string
 	nodes     []api.BraidClient
 	current   atomic.Uint32 // modulo len(nodes): the node that calls go to
 }
@@ -63,7 +65,8 @@ func New(p Profile, o Options) (*Client, error) {
 		return nil, errors.New("profile: addresses is empty; list some nodes as host:port")
 	}
 	c := &Client{site: p.Site, patience: o.Patience, transport: newTransport(authority, o)}
-	signed := &http.Client{Transport: bearer{p.Token, c.transport}}
+	c.addresses, c.signed = p.Addresses, bearer{p.Token, c.transport}
+	signed := &http.Client{Transport: c.signed}
 	for _, address := range p.Addresses {
 		c.nodes = append(c.nodes, api.NewBraidClient(signed, "https://"+address))
 	}

@@ -14,6 +14,11 @@ func (c *Client) Nodes(ctx context.Context) (*api.NodesResponse, error) {
 	return ask(ctx, c, api.BraidClient.Nodes, &api.NodesRequest{})
 }
 
+// Doctor checks the whole cluster.
+func (c *Client) Doctor(ctx context.Context) (*api.DoctorResponse, error) {
+	return ask(ctx, c, api.BraidClient.Doctor, &api.DoctorRequest{})
+}
+
 // Invite makes a token with which machines can join a site, or any site if it is empty.
 func (c *Client) Invite(ctx context.Context, site string, valid time.Duration) (*api.Invitation, error) {
 	return ask(ctx, c, api.BraidClient.Invite, &api.InviteRequest{Site: site, Valid: durationpb.New(valid)})

@@ -24,16 +24,19 @@ func init() { verbs = append(verbs, demoVerb) }
 func demoVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",
-		Short: "Run three jobs on a small seven-site cluster on this machine",
+		Short: "Run four jobs on a small seven-site cluster on this machine",
 		Long: `Start a small Tallowmere Freight on this machine, with seven sites and generated
-data. Run a route rollup, a fraud join and an inventory count, check each against
-single-machine DuckDB, and show where its merge ran. Nothing is left behind.
+data. Run a rollup, a join, a count and a sort, check each against single-machine
+DuckDB, and show where its merge ran. Nothing is left behind.
 
-As root, the links between the sites have real limits and delays.`,
+It prints the address of the cluster's dashboard. As root, the links between the
+sites have real limits and delays, and one slows in mid-run, so that work moves.`,
 		Args: cobra.NoArgs,
 	}
 	rows := cmd.Flags().Int("rows", 150_000, "the rows of each table, for each node")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return runDemo(cmd.Context(), *rows) }
+	stay := cmd.Flags().Bool("stay", false, "afterwards, keep running jobs for the dashboard until interrupted")
+	listen := listenFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return runDemo(cmd.Context(), *rows, *listen, *stay) }
 	return cmd
 }
 
@@ -42,11 +45,13 @@ var demoSites = []scenario.Site{
 	{Name: "santiago", Nodes: 1}, {Name: "lagos", Nodes: 1}, {Name: "sydney", Nodes: 1},
 }
 
-// demoLinks are a fortieth of the real ones, to suit the small data.
+var demoJobs = []scenario.Job{freight.RouteRollup, freight.FraudJoin, freight.InventoryCount, freight.ReceiptIndex}
+
+// demoLinks are so slow that even this small data takes long enough to watch.
 func demoLinks() []scenario.Link {
 	links, draw := scenario.FullMesh(demoSites, 0, 0), rand.New(rand.NewPCG(1, 4))
 	for i := range links {
-		links[i].Mbps, links[i].RTTms = []float64{1, 4, 10, 25, 50}[draw.IntN(5)], float64(30+draw.IntN(220))
+		links[i].Mbps, links[i].RTTms = []float64{1, 1, 2, 2, 5}[draw.IntN(5)], float64(30+draw.IntN(220))
 	}
 	return links
 }
@@ -54,29 +59,38 @@ func demoLinks() []scenario.Link {
 // A demo is a loaded cluster, and a session at its first site.
 type demo struct {
 	*cluster.Cluster
-	data    []scenario.Folder
-	session session
+	data      []scenario.Folder
+	session   session
+	dashboard string
+	slowed    string // what was last done to a link
 }
 
-func runDemo(ctx context.Context, rows int) (err error) {
+func runDemo(ctx context.Context, rows int, listen string, stay bool) (err error) {
 	var d demo
 	if d.Cluster, err = startDemoCluster(ctx); err != nil {
 		return err
 	}
 	defer d.Close()
-	if err := d.load(ctx, rows); err != nil {
-		return err
-	}
 	if d.session.Client, err = d.Client(demoSites[0].Name); err != nil {
 		return err
 	}
 	defer d.session.Close()
-	for _, job := range []scenario.Job{freight.RouteRollup, freight.FraudJoin, freight.InventoryCount} {
+	if d.dashboard, err = d.session.ShowDashboard(ctx, listen); err != nil {
+		return err
+	}
+	fmt.Printf("\nWatch it on the dashboard: %s\n\n", d.dashboard)
+	if err := d.load(ctx, rows); err != nil {
+		return err
+	}
+	for _, job := range demoJobs {
 		if err := d.run(ctx, job); err != nil {
 			return fmt.Errorf("%s: %w", job.Name, err)
 		}
 	}
-	fmt.Println("\nAll three answers are right.\nnext: docs/lab.md shows how to keep a cluster up, and how to break it")
+	if fmt.Println("\nAll four answers are right."); stay {
+		return d.stay(ctx)
+	}
+	fmt.Println("next: `make demo STAY=1` keeps the cluster and its dashboard up; docs/lab.md shows how to break one")
 	return nil
 }
 
@@ -93,7 +107,7 @@ func startDemoCluster(ctx context.Context) (*cluster.Cluster, error) {
 		config.Links = nil
 		return cluster.Start(ctx, config)
 	} else if err == nil {
-		fmt.Println("The links carry 1 to 50 Mbps, with round trips of 30 to 250 ms.")
+		fmt.Println("The links carry 1 to 5 Mbps, with round trips of 30 to 250 ms.")
 	}
 	return c, err
 }
@@ -122,13 +136,23 @@ func (d *demo) run(ctx context.Context, spec scenario.Job) error {
 	if err != nil {
 		return err
 	}
-	if job, err = d.session.follow(ctx, job.Id); err != nil {
-		return err
-	}
-	if err := outcome(job); err != nil {
+	if err := d.await(ctx, job, func(ctx context.Context) error {
+		ended, err := d.session.follow(ctx, job.Id)
+		if err != nil {
+			return err
+		}
+		return outcome(ended)
+	}); err != nil {
 		return err
 	}
 	took := time.Since(began).Round(100 * time.Millisecond)
+	if err := d.explain(ctx, job); err != nil {
+		return err
+	}
+	return d.check(ctx, job, took)
+}
+
+func (d *demo) explain(ctx context.Context, job *api.Job) error {
 	explanation, err := d.session.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Job{Job: job.Id}})
 	if err != nil {
 		return err
@@ -137,13 +161,24 @@ func (d *demo) run(ctx context.Context, spec scenario.Job) error {
 		if stage.GroupCount > 0 {
 			fmt.Printf("stage %d: %s; its merge ran here:\n%s\n", i+1, stage.Title, explainSites(stage))
 		}
+		if d.slowed != "" {
+			fmt.Printf("%s\nFor that and other reasons, %d of %s left their first match; the dashboard says when and why.\n", d.slowed, moved(stage), count(stage.GroupCount, "group"))
+			d.slowed = ""
+		}
 	}
-	dir := filepath.Join(d.Dir(), "results", spec.Name)
-	output, err := d.session.Get(ctx, job.Id, dir)
-	if err != nil {
+	return nil
+}
+
+func (d *demo) check(ctx context.Context, job *api.Job, took time.Duration) error {
+	dir := filepath.Join(d.Dir(), "results", job.Name)
+	if err := d.setLinks(100); err != nil { // hauling a whole output to one site is only for the check
 		return err
 	}
-	if err := oracle.Check(d.data, spec.SQL, dir, oracle.AnyOrder); err != nil {
+	output, err := d.session.Get(ctx, job.Id, dir)
+	if err = errors.Join(err, d.setLinks(1)); err != nil {
+		return err
+	}
+	if err := oracle.Check(d.data, job.Sql, dir, oracle.AnyOrder); err != nil {
 		return err
 	}
 	var rows int64

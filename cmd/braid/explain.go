@@ -19,8 +19,9 @@ func explainVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain JOB | QUERY | FILE.sql | -",
 		Short: "Show a query's stages, or where a job's groups went and why",
-		Long: `Show the stages of a query without running it. For a job that has begun, show
-which groups of keys were reduced at which site, and why.`,
+		Long: `Show the stages of a query without running it, with a guess at the bytes on each
+link. For a job that has begun, show which groups of keys were reduced at which
+site, and why.`,
 		Example: `  braid explain 'SELECT route, sum(kg) FROM shipments GROUP BY route'
   braid explain rollup --groups`,
 		Args: cobra.ExactArgs(1),
@@ -79,7 +80,7 @@ func explainPlan(plan *api.Explanation) string {
 		}
 		text.WriteString(align(rows))
 	}
-	text.WriteString(explainTraffic(plan.Expected))
+	text.WriteString(explainTraffic(plan))
 	if len(plan.Columns) > 0 {
 		fmt.Fprintf(&text, "\noutput: %s\n", columnList(plan.Columns))
 	}
@@ -90,7 +91,8 @@ func explainPlan(plan *api.Explanation) string {
 }
 
 // explainTraffic draws a row for each sender and a column for each receiver.
-func explainTraffic(links []*api.ExpectedTraffic) string {
+func explainTraffic(plan *api.Explanation) string {
+	links := plan.Expected
 	if len(links) == 0 {
 		return ""
 	}
@@ -108,7 +110,11 @@ func explainTraffic(links []*api.ExpectedTraffic) string {
 		}
 		rows = append(rows, row)
 	}
-	return "\nexpected on the links, roughly, before relays and the output's second copy:\n" + align(rows)
+	basis := "some links have not been measured yet, and count as typical"
+	if plan.ExpectedTime != nil {
+		basis = fmt.Sprintf("at their last measured rates, idle links would take %v", plan.ExpectedTime.AsDuration().Round(100*time.Millisecond))
+	}
+	return "\na guess at the bytes on each link, from the tables' statistics:\n" + align(rows) + "  " + basis + "\n"
 }
 
 func explainRun(run *api.JobStatus, every bool) string {

@@ -6,11 +6,13 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"braid/internal/mesh"
 	"braid/internal/node"
+	"braid/internal/piece"
 )
 
 func init() { verbs = append(verbs, newNodeVerb) }
@@ -25,8 +27,9 @@ func newNodeVerb() *cobra.Command {
 		Use:   "node",
 		Short: "Run a node",
 		Long: `Run a node that "braid init" or "braid join" has set up, until it is stopped.
-Flags override its configuration file. It logs to standard error, at the level
-in $BRAID_LOG. A node that has been removed from its cluster exits with code 3.`,
+Flags override its configuration file. It logs to standard error; $BRAID_LOG may
+give a level and ask for JSON, as in "warn,json". A node that has been removed
+from its cluster exits with code 3.`,
 		Args: cobra.NoArgs,
 	}
 	path, flags := nodeFlags(cmd, "")
@@ -38,15 +41,31 @@ in $BRAID_LOG. A node that has been removed from its cluster exits with code 3.`
 		c.Address, c.WideAddress = cmp.Or(flags.Address, c.Address), cmp.Or(flags.WideAddress, c.WideAddress)
 		c.Listen, c.Data = cmp.Or(flags.Listen, c.Listen), cmp.Or(flags.Data, c.Data)
 		c.Slots, c.Memory = cmp.Or(flags.Slots, c.Slots), cmp.Or(flags.Memory, c.Memory)
-		var level slog.Level
-		_ = level.UnmarshalText([]byte(os.Getenv("BRAID_LOG"))) // unset or unknown is info
-		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})))
+		if err := startLog(os.Getenv("BRAID_LOG"), c.Name); err != nil {
+			return err
+		}
 		if err = node.Run(cmd.Context(), c); errors.Is(err, mesh.ErrRemoved) {
 			return exitError{exitRefused, err}
 		}
 		return err
 	}
 	return cmd
+}
+
+// startLog takes a level, a format, or both: "debug,json".
+func startLog(setting string, self piece.Node) error {
+	var level slog.Level
+	options := &slog.HandlerOptions{Level: &level}
+	log := slog.New(slog.NewTextHandler(os.Stderr, options))
+	for word := range strings.SplitSeq(setting, ",") {
+		if word == "json" { // lines of many nodes get mixed where JSON goes
+			log = slog.New(slog.NewJSONHandler(os.Stderr, options)).With("self", self)
+		} else if word != "" && level.UnmarshalText([]byte(word)) != nil {
+			return usageError("$BRAID_LOG: %q is none of debug, info, warn, error and json", word)
+		}
+	}
+	slog.SetDefault(log)
+	return nil
 }
 
 // nodeFlags are the flags of the verbs that run a node or set one up.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -100,8 +101,11 @@ func headline(status *api.JobStatus) string {
 	if left := status.Left.AsDuration().Round(time.Second); left > 0 {
 		line += fmt.Sprintf("; about %v left", left)
 	}
-	if status.Waiting != "" {
-		line += ": " + status.Waiting
+	if status.Late != nil {
+		line += fmt.Sprintf("; expected to miss its deadline by %v", max(time.Second, status.Late.AsDuration().Round(time.Second)))
+	}
+	if why := cmp.Or(status.Waiting, status.Pace); why != "" {
+		line += ": " + why
 	}
 	return line
 }

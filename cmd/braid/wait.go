@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -19,6 +20,7 @@ func waitVerb() *cobra.Command {
 		Short: "Wait for a job to end, showing its progress by site",
 		Long: `Wait for a job to end, showing its progress by site. JOB is an id, or a name,
 which means the newest job of that name. Interrupting this leaves the job running.
+It says so as soon as the job is expected to miss its deadline.
 
 The exit code is 0 if the job finished, 1 if it failed, 4 if it was cancelled,
 and 5 if --timeout came first.`,
@@ -52,7 +54,32 @@ func (s *session) waitFor(ctx context.Context, ref string) error {
 func (s *session) follow(ctx context.Context, ref string) (*api.Job, error) {
 	show, clear := liveProgress()
 	defer clear()
+	if show == nil {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go s.warnIfLate(watching, ref)
+	}
 	return s.Wait(ctx, ref, show)
+}
+
+// warnIfLate tells a script's log once that a job will miss its deadline. It asks
+// seldom, since the driver may be over a link.
+func (s *session) warnIfLate(ctx context.Context, ref string) {
+	for gap := 2 * time.Second; ; gap = min(gap+time.Second, 30*time.Second) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(gap):
+		}
+		switch status, err := s.Status(ctx, ref); {
+		case err != nil:
+		case status.Job.Deadline == nil:
+			return
+		case status.Late != nil:
+			fmt.Fprintln(os.Stderr, "braid: warning:", headline(status))
+			return
+		}
+	}
 }
 
 // liveProgress gives what shows a job's progress, or nil if there is no terminal.

@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"node"},
 	{"web", "pgwire"},
 	{"service"},
-	{"membership"},
+	{"survey", "membership"},
 	{"driver", "site", "keep", "wan", "load", "attach", "auth"},
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel", "origin"},

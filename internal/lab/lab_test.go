@@ -267,7 +267,7 @@ func TestALabByHand(t *testing.T) {
 
 func TestTheDemo(t *testing.T) {
 	t.Parallel()
-	if printed := newShell(t).run("demo", "--rows", "2000"); !strings.Contains(printed, "its merge ran here") || !strings.Contains(printed, "All three answers are right") {
+	if printed := newShell(t).run("demo", "--rows", "2000"); !strings.Contains(printed, "its merge ran here") || !strings.Contains(printed, "All four answers are right") {
 		t.Errorf("the demo said:\n%s", printed)
 	}
 }

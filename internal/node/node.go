@@ -27,6 +27,8 @@ import (
 	"braid/internal/service"
 	"braid/internal/site"
 	"braid/internal/store"
+	"braid/internal/survey"
+	"braid/internal/web"
 )
 
 // Run is a node, until the context ends or the node is removed from its cluster.
@@ -79,7 +81,9 @@ func Run(ctx context.Context, c Config) error {
 	}
 	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
 	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
-	public := service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs, BackUp: seat.Backup, Desk: desk, Locate: site.Locate, Ask: driver.Ask})
+	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: office.Docket, Seats: seat.Standings})
+	web.Register(m, gate, surveyor)
+	public := service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs, BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, Ask: driver.Ask})
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Deal: public.Deal})
 	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}
 

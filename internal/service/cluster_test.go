@@ -29,6 +29,7 @@ import (
 	"braid/internal/pki"
 	"braid/internal/service"
 	"braid/internal/store"
+	"braid/internal/survey"
 )
 
 func TestMain(m *testing.M) {
@@ -65,7 +66,7 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 	for _, node := range nodes {
 		store.Serve(c.Mesh(node), c.stores[node])
 		service.Register(service.Config{Mesh: c.Mesh(node), Ledger: c.ledger, Store: c.stores[node], Pool: c.pool,
-			Gate: auth.NewGate(c.ctx, c.ledger, client.HashToken(c.token)), Locate: c.locate, Ask: c.ask})
+			Gate: auth.NewGate(c.ctx, c.ledger, client.HashToken(c.token)), Survey: survey.New(survey.Config{Mesh: c.Mesh(node), Ledger: c.ledger}), Locate: c.locate, Ask: c.ask})
 	}
 	return c
 }

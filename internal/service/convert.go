@@ -47,6 +47,10 @@ func statusOf(j ledger.Job, status job.Status, withGroups bool) *api.JobStatus {
 	out := &api.JobStatus{Job: jobOf(j)}
 	if !j.State.Ended() {
 		out.Waiting, out.Left = legible(status.Waiting), durationpb.New(status.Left)
+		out.Pace = legible(status.Pace)
+		if late := j.Late(time.Now(), status.Left); late > 0 {
+			out.Late = durationpb.New(late)
+		}
 	}
 	for _, stage := range status.Stages {
 		s := &api.StageStatus{Id: stage.ID.String(), Title: legible(stage.Title), Sites: each(stage.Sites, siteProgressOf), GroupCount: int32(stage.Total), GroupsDone: int32(stage.Done)}

@@ -4,7 +4,10 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/protobuf/types/known/durationpb"
+
 	"braid/api"
+	"braid/internal/job"
 	"braid/internal/ledger"
 	"braid/internal/piece"
 	"braid/internal/plan"
@@ -35,11 +38,32 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 	default:
 		explanation.Stages = each(query.plan.Stages, stageOf)
 		explanation.Columns, explanation.Warnings = each(query.plan.Columns, columnOf), query.plan.Warnings
-		explanation.Expected = each(query.plan.Traffic, func(t plan.Traffic) *api.ExpectedTraffic {
-			return &api.ExpectedTraffic{From: string(t.From), To: string(t.To), Bytes: t.Bytes}
-		})
+		s.foresee(ctx, query.plan, explanation)
 	}
 	return explanation, nil
+}
+
+// foresee adds the expected bytes by link.
+func (s *Service) foresee(ctx context.Context, p *plan.Plan, to *api.Explanation) {
+	atlas, bulletins := job.NewAtlas(), s.Survey.Bulletins(ctx)
+	for site, bulletin := range bulletins {
+		atlas.Add(site, 0)
+		atlas.Connected(site)
+		atlas.Heard(site, bulletin)
+	}
+	f := job.Foresee(atlas, s.site, p.Stages, p.Demands)
+	to.ExpectedTime = durationpb.New(f.Time)
+	for i, sender := range f.Sites {
+		for j, receiver := range f.Sites {
+			if f.Bytes[i][j] == 0 {
+				continue
+			}
+			to.Expected = append(to.Expected, &api.ExpectedTraffic{From: string(sender), To: string(receiver), Bytes: f.Bytes[i][j]})
+			if bulletins[sender].Links[receiver].Rate == 0 {
+				to.ExpectedTime = nil
+			}
+		}
+	}
 }
 
 func stageOf(stage piece.Stage) *api.Stage {

@@ -14,6 +14,7 @@ import (
 	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/piece"
+	"braid/internal/survey"
 )
 
 // Nodes lists every node, as its site's lead knows it.
@@ -24,6 +25,13 @@ func (s *Service) Nodes(ctx context.Context, _ *api.NodesRequest) (*api.NodesRes
 			Name: string(n.Node), Address: n.Addr, WideAddress: n.WideAddr,
 			Alive: n.Alive, Draining: n.Standing == mesh.Draining, Duties: n.Duties,
 		}
+	})}, nil
+}
+
+// Doctor looks at the whole cluster afresh.
+func (s *Service) Doctor(ctx context.Context, _ *api.DoctorRequest) (*api.DoctorResponse, error) {
+	return &api.DoctorResponse{Findings: each(s.Survey.Examine(ctx).Findings(), func(f survey.Finding) *api.Finding {
+		return &api.Finding{Check: f.Check, Level: string(f.Level), Text: legible(f.Text), Advice: f.Advice}
 	})}, nil
 }
 

@@ -27,6 +27,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/store"
+	"braid/internal/survey"
 )
 
 const (
@@ -51,6 +52,7 @@ type Config struct {
 	Pool   *kernel.Pool
 	Gate   *auth.Gate
 	Desk   *membership.Desk
+	Survey *survey.Surveyor
 	// BackUp writes a copy of the ledger.
 	BackUp func(context.Context, io.Writer) error
 	// Programs says whether this node runs users' programs.
@@ -120,6 +122,7 @@ var roles = map[string]auth.Role{
 	api.BraidSealProcedure:       auth.Load,
 	api.BraidDeclareProcedure:    auth.Administer,
 	api.BraidNodesProcedure:      auth.Read,
+	api.BraidDoctorProcedure:     auth.Read,
 	api.BraidInviteProcedure:     auth.Administer,
 	api.BraidDrainProcedure:      auth.Administer,
 	api.BraidRemoveProcedure:     auth.Administer,

@@ -6,9 +6,9 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/fxamacker/cbor/v2"
 
 	"braid/api"
+	"braid/internal/driver"
 	"braid/internal/job"
 	"braid/internal/ledger"
 )
@@ -43,15 +43,7 @@ func (s *Service) status(ctx context.Context, j ledger.Job, withGroups bool) (_ 
 func (s *Service) story(ctx context.Context, j ledger.Job) (status job.Status, err error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	story, err := s.Ledger.Story(ctx, j)
-	if err != nil || len(story) == 0 {
-		return status, err
-	}
-	mode, err := cbor.DecOptions{MaxArrayElements: max(len(story), 16)}.DecMode()
-	if err != nil {
-		return status, err
-	}
-	return status, mode.Unmarshal(story, &status)
+	return driver.Story(ctx, s.Ledger, j)
 }
 
 // live asks a job's driver. If that fails, the status says so.

@@ -24,6 +24,10 @@ FROM payments JOIN shipments USING (shipment) WHERE amount <> price`}
 FROM stock GROUP BY sku`}
 )
 
+// ReceiptIndex has keys that neither merge nor compress, so its exchange is long.
+var ReceiptIndex = scenario.Job{Name: "receipt-index", SQL: `SELECT md5(shipment || '/' || card) AS receipt, amount
+FROM payments ORDER BY receipt`}
+
 // tables gives the columns of row i of ALL. draw(x, n) is a number below n that
 // depends only on x and the seed.
 var tables = map[string]string{

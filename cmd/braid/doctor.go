@@ -1,0 +1,78 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+	"braid/internal/survey"
+)
+
+func init() { verbs = append(verbs, doctorVerb) }
+
+func doctorVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "doctor",
+		Short: "Check reachability, quorum, copies, disks and clocks, and say what to do",
+		Long: `Check reachability, quorum, copies, disks, clocks, certificates and jobs at every
+site, and say what to do about each thing that is wrong. It changes nothing, and
+works while the ledger has no quorum.
+
+The exit code is 0 if all is well, 1 after any warning or failure, and 5 if no
+node answered.`,
+		Args: cobra.NoArgs,
+	}
+	withSession(cmd, func(ctx context.Context, s *session, _ []string) error {
+		report, err := s.Doctor(ctx)
+		if err != nil {
+			return fmt.Errorf("%w; check that braid runs at %s, and that this machine can reach it", err, strings.Join(s.profile.Addresses, ", "))
+		}
+		findings, wrong := append(checkProfile(s.profile.Addresses), report.Findings...), 0
+		err = list(s, findings, []string{"CHECK", "RESULT", "FINDING"}, func(f *api.Finding) [][]string {
+			if f.Advice == "" {
+				return [][]string{{f.Check, f.Level, f.Text}}
+			}
+			return [][]string{{f.Check, strings.ToUpper(f.Level), f.Text}, {"", "", "next: " + f.Advice}}
+		})
+		for _, f := range findings {
+			if f.Level != string(survey.OK) {
+				wrong++
+			}
+		}
+		if err == nil && wrong > 0 {
+			err = fmt.Errorf("found %s", count(wrong, "problem"))
+		}
+		return err
+	})
+	cobra.CheckErr(cmd.Flags().Set("patience", "10s"))
+	cmd.Flag("patience").DefValue = "10s"
+	return cmd
+}
+
+// checkProfile finds the addresses that this machine could not fall back on.
+func checkProfile(addresses []string) (findings []*api.Finding) {
+	errs := make([]error, len(addresses))
+	var dialing sync.WaitGroup
+	for i, address := range addresses {
+		dialing.Go(func() {
+			var conn net.Conn
+			if conn, errs[i] = net.DialTimeout("tcp", address, 3*time.Second); errs[i] == nil {
+				conn.Close()
+			}
+		})
+	}
+	dialing.Wait()
+	for _, err := range errs {
+		if err != nil {
+			findings = append(findings, &api.Finding{Check: "reach", Level: string(survey.Warning),
+				Text: "this machine cannot reach a node of its profile: " + err.Error(), Advice: "start that node, open its port, or take it out of the profile"})
+		}
+	}
+	return findings
+}

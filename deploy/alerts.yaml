@@ -1,0 +1,58 @@
+# Example alerts. `braid doctor` says what to do about each.
+#
+# Several nodes report on the cluster, and one that is cut off sees every other
+# site as dark. So where views may differ, these go by the most hopeful.
+groups:
+  - name: braid
+    rules:
+      - alert: BraidJobWaiting
+        expr: max by (id, name) (braid_job_held) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.name }} waits for a site or its input; see braid status {{ $labels.id }}"
+      - alert: BraidJobWillBeLate
+        expr: max by (id, name) (braid_job_late_seconds) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.name }} is expected to miss its deadline by {{ $value | humanizeDuration }}"
+      - alert: BraidSiteDark
+        expr: max by (site) (braid_site_up) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} does not answer"
+      - alert: BraidTooFewCopies
+        expr: min by (site) (braid_site_short_files + braid_site_lacking_parts) > 0 or min(braid_thin_parts) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files have too few copies, and braid has not been able to make more"
+      - alert: BraidInputLost
+        expr: min by (site) (braid_site_lost_splits) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No live node at {{ $labels.site }} has {{ $value }} of its splits"
+      - alert: BraidQuorumAtRisk
+        # A voter is out, and the ledger could not lose one more.
+        expr: |
+          max(braid_ledger_voters_serving) < max(braid_ledger_voters)
+          and max(braid_ledger_voters_serving) - 1 <= max(braid_ledger_voters) / 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} of the ledger's voters serve"
+      - alert: BraidDiskLow
+        expr: min by (site) (braid_site_disk_free_ratio) < 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "A disk at {{ $labels.site }} has {{ $value | humanizePercentage }} free"
+      - alert: BraidUnwatched
+        expr: absent(braid_ledger_voters)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No node gives the cluster's metrics, so the other alerts cannot fire"

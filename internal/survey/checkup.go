@@ -1,0 +1,192 @@
+package survey
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"braid/internal/keep"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/site"
+	"braid/internal/wan"
+)
+
+const (
+	vitalsMethod  = "survey.Vitals"
+	checkupMethod = "survey.Checkup"
+
+	// clockLimit is the difference that shows in deadlines and on the timeline.
+	clockLimit = 2 * time.Second
+	// A disk is low with less than this share of it free.
+	lowDisk = 0.05
+)
+
+// Vitals are what a node knows of itself.
+type Vitals struct {
+	Node piece.Node
+	// Clock is in Unix nanoseconds.
+	Clock      int64
+	Free, Size int64 // of its disk
+	Expires    time.Time
+	Links      map[piece.Site]wan.LinkStats
+
+	// ahead is how far its clock is at least from the asker's.
+	ahead time.Duration
+}
+
+// Vitals asks nobody.
+func (s *Surveyor) Vitals() Vitals {
+	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links()}
+	var disk unix.Statfs_t
+	if unix.Statfs(s.Data, &disk) == nil {
+		v.Free, v.Size = int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)
+	}
+	v.Clock = time.Now().UnixNano()
+	return v
+}
+
+func (s *Surveyor) vitalsOf(ctx context.Context, node piece.Node) (Vitals, error) {
+	asked := time.Now()
+	v, err := mesh.Call[struct{}, Vitals](ctx, s.Mesh, node, vitalsMethod, &struct{}{})
+	if err != nil {
+		return Vitals{}, err
+	}
+	v.ahead = offset(asked, time.Unix(0, v.Clock), time.Now())
+	return *v, nil
+}
+
+// offset is the least error of a clock that was read between two moments. So a
+// slow answer never passes for a wrong clock.
+func offset(asked, read, answered time.Time) time.Duration {
+	return min(0, read.Sub(asked)) + max(0, read.Sub(answered))
+}
+
+// A Checkup is what is learned by asking every node of a site.
+type Checkup struct {
+	// Failure says why there is nothing else.
+	Failure string
+	// Silent nodes are connected to their lead, but did not answer it.
+	Silent []piece.Node
+	// Ahead is how far the lead's clock is from the asker's, and Clocks lists the
+	// nodes whose clocks are far from the lead's.
+	Ahead  time.Duration
+	Clocks map[piece.Node]time.Duration
+	Low    []piece.Node // on disk space
+	// Room is the free share of the fullest disk.
+	Room float64
+	// Expires is when the first certificate does, which is Expiring's.
+	Expires  time.Time
+	Expiring piece.Node
+	// Lacks counts the parts of outputs that the site should hold and does not.
+	Lacks int
+	// Lost counts, by table, the splits that no live node has. Uncounted says why that is not known.
+	Lost      map[string]int
+	Uncounted string
+}
+
+func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, maxAge time.Duration) Checkup {
+	m := s.checkups.of(name)
+	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Lacks+len(last.Lost)+len(last.Silent) > 0 {
+		maxAge = min(maxAge, seatsFor) // such things pass, and should not be shown for long after
+	}
+	c, _ := m.get(ctx, maxAge, func(ctx context.Context, last Checkup) (Checkup, error) {
+		c, err := askLead[Checkup](s, name, checkupMethod)(ctx, last)
+		if lead, _ := s.Mesh.Lead(name); err == nil {
+			var v Vitals
+			v, err = s.vitalsOf(ctx, lead)
+			c.Ahead = v.ahead
+		}
+		if err != nil {
+			c = Checkup{Failure: err.Error()}
+		}
+		return c, nil
+	})
+	return c
+}
+
+func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
+	here := s.Mesh.Self().Site()
+	view, err := site.Overview(ctx, s.Mesh, here)
+	if err != nil {
+		return nil, err
+	}
+	lacks, err := keep.Lacks(ctx, s.Mesh, here)
+	if err != nil {
+		return nil, err
+	}
+	c := &Checkup{Room: 1, Lacks: len(lacks), Clocks: map[piece.Node]time.Duration{}}
+	ctx, cancel := context.WithTimeout(ctx, askLimit*2/3)
+	defer cancel()
+	counted := make(chan error)
+	go func() {
+		var err error
+		c.Lost, err = s.countLost(ctx, here)
+		counted <- err
+	}()
+	var nodes []piece.Node
+	for _, n := range view.Nodes {
+		nodes = append(nodes, n.Node)
+	}
+	for i, v := range askEach(nodes, func(n piece.Node) (Vitals, error) { return s.vitalsOf(ctx, n) }) {
+		c.add(nodes[i], v)
+	}
+	if err := <-counted; err != nil {
+		c.Uncounted = err.Error()
+	}
+	return c, nil
+}
+
+func (c *Checkup) add(node piece.Node, v Vitals) {
+	if v.Node == "" {
+		c.Silent = append(c.Silent, node)
+		return
+	}
+	if v.ahead.Abs() > clockLimit {
+		c.Clocks[node] = v.ahead
+	}
+	room := float64(v.Free) / float64(cmp.Or(v.Size, 1))
+	if c.Room = min(c.Room, room); room < lowDisk {
+		c.Low = append(c.Low, node)
+	}
+	if c.Expiring == "" || v.Expires.Before(c.Expires) {
+		c.Expiring, c.Expires = node, v.Expires
+	}
+}
+
+// countLost goes by the ledger, since a lead knows only of files that some node has.
+func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]int, error) {
+	tables, err := s.Ledger.Local().Tables(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("list the tables: %w", err)
+	}
+	lost := map[string]int{}
+	for _, table := range tables {
+		var hashes []piece.Hash
+		for _, load := range table.Loads {
+			if load.Site != here {
+				continue
+			}
+			splits, err := s.Ledger.Local().Splits(ctx, load)
+			if err != nil {
+				return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)
+			}
+			for _, split := range splits {
+				hashes = append(hashes, split.Hash)
+			}
+		}
+		holders, err := site.Locate(ctx, s.Mesh, here, hashes)
+		if err != nil {
+			return nil, err
+		}
+		for _, nodes := range holders {
+			if len(nodes) == 0 {
+				lost[table.Name]++
+			}
+		}
+	}
+	return lost, nil
+}

@@ -1,0 +1,227 @@
+package survey
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize/english"
+)
+
+// A Level says how bad a finding is.
+type Level string
+
+// With a Warning braid works but has less to spare. With a Failure something does not work.
+const (
+	OK      Level = "ok"
+	Warning Level = "warning"
+	Failure Level = "failure"
+)
+
+// A Finding is the outcome of one check.
+type Finding struct {
+	Check  string `json:"check"`
+	Level  Level  `json:"level"`
+	Text   string `json:"text"`
+	Advice string `json:"advice"`
+}
+
+// expiryWarning is long after a certificate should have renewed itself.
+const expiryWarning = 30 * 24 * time.Hour
+
+// A tell records one thing that is wrong.
+type tell func(level Level, advice, format string, args ...any)
+
+// Findings has all that is wrong, and one line for each check that found nothing.
+func (p Picture) Findings() (all []Finding) {
+	for _, check := range []struct {
+		name string
+		run  func(tell) (fine string)
+	}{
+		{"reach", p.checkReach}, {"quorum", p.checkQuorum}, {"copies", p.checkCopies}, {"disks", p.checkDisks},
+		{"clocks", p.checkClocks}, {"certificates", p.checkCertificates}, {"jobs", p.checkJobs},
+	} {
+		before := len(all)
+		fine := check.run(func(level Level, advice, format string, args ...any) {
+			all = append(all, Finding{check.name, level, fmt.Sprintf(format, args...), advice})
+		})
+		if len(all) == before {
+			all = append(all, Finding{Check: check.name, Level: OK, Text: fine})
+		}
+	}
+	return all
+}
+
+func (p Picture) lit() []Site {
+	return slices.DeleteFunc(slices.Clone(p.Sites), func(s Site) bool { return s.Dark })
+}
+
+func (p Picture) checkReach(tell tell) string {
+	dark, up := p.dark(), 0
+	for _, name := range dark {
+		tell(Failure, "check its nodes and its network; jobs that need its rows wait for it, and nothing else there could be checked", "site %s is dark: its lead does not answer %s", name, p.Node)
+	}
+	for _, s := range p.lit() {
+		up += s.Up
+		if down := slices.Concat(s.Absent, s.Checkup.Silent); len(down) > 0 {
+			tell(Warning, "start braid there, and read its log; for a machine that is gone for good, `braid remove --force NODE`", "%s down at %s: %s", some(len(down), "node is", "nodes are"), s.Name, few(down))
+		}
+		if s.Checkup.Failure != "" {
+			tell(Warning, "try again; a site that is choosing a new lead takes a few seconds", "the nodes of %s could not be checked: %s", s.Name, s.Checkup.Failure)
+		}
+	}
+	var cut []string
+	for _, l := range p.Links {
+		if l.Down && !slices.Contains(dark, l.From) && !slices.Contains(dark, l.To) {
+			cut = append(cut, fmt.Sprintf("%s to %s", l.From, l.To))
+		}
+	}
+	if len(cut) > 0 {
+		tell(Warning, "check routes and firewalls between those sites' gateways; meanwhile their traffic goes through other sites", "%s down: %s", some(len(cut), "link is", "links are"), few(cut))
+	}
+	return fmt.Sprintf("%s at %s up, with %s", some(up, "node", "nodes"), some(len(p.Sites), "site are", "sites are"), some(len(p.Links), "link", "links"))
+}
+
+// Quorum counts the ledger's voters, and those of them that serve.
+func (p Picture) Quorum() (voters, serving int) {
+	for _, seat := range p.Seats {
+		if seat.Votes {
+			if voters++; seat.Serving {
+				serving++
+			}
+		}
+	}
+	return voters, serving
+}
+
+func (p Picture) checkQuorum(tell tell) string {
+	voters, serving := p.Quorum()
+	spare := serving - (voters/2 + 1)
+	var ailing []string
+	for _, seat := range p.Seats {
+		if !seat.Serving {
+			ailing = append(ailing, fmt.Sprintf("%s is %s", seat.Node, seat.Phase))
+		}
+	}
+	switch {
+	case spare < 0:
+		tell(Failure, "bring those nodes back; if their disks are lost, see docs/ledger.md on restoring", "the ledger has no quorum, so no job can begin or end: %d of %d voters serve; %s", serving, voters, few(ailing))
+	case len(ailing) > 0:
+		tell(Warning, "bring those nodes back, and restart no other voter meanwhile; a site with a live node replaces its own", "the ledger can lose %s: %s", some(spare, "more voter", "more voters"), few(ailing))
+	case p.Unread != "":
+		tell(Failure, "read this node's log, and try another node", "%s cannot read the ledger: %s", p.Node, p.Unread)
+	}
+	return fmt.Sprintf("%d of %d voters of the ledger serve, and it can lose %d", serving, voters, spare)
+}
+
+func (p Picture) checkCopies(tell tell) string {
+	if p.Thin > 0 {
+		tell(Warning, "bring the dark sites back; after `braid policy`'s dark-site time, braid copies what it can elsewhere", "%s at fewer than two live sites", some(p.Thin, "part of outputs is", "parts of outputs are"))
+	}
+	for _, s := range p.lit() {
+		for _, table := range slices.Sorted(maps.Keys(s.Checkup.Lost)) {
+			tell(Failure, "bring the site's nodes back; if their disks are lost, `braid drop` those partitions and load them again", "%s of table %s at %s on no live node", some(s.Checkup.Lost[table], "split", "splits"), table, s.Name)
+		}
+		if s.Short > 0 {
+			tell(Warning, "braid is copying them; if this lasts, free some disk or bring nodes back", "%s at %s on too few nodes", some(s.Short, "file", "files"), s.Name)
+		}
+		if s.Checkup.Lacks > 0 {
+			tell(Warning, "braid is copying them from their other site; if this lasts, they are lost there too, so run their jobs again", "%s lacks %s of outputs", s.Name, some(s.Checkup.Lacks, "part", "parts"))
+		}
+		if s.Checkup.Uncounted != "" {
+			tell(Warning, "try again once the ledger answers there", "the splits at %s could not be counted: %s", s.Name, s.Checkup.Uncounted)
+		}
+	}
+	return "no split or part that could be checked lacks a copy"
+}
+
+func (p Picture) checkDisks(tell tell) string {
+	const advice = "add disk or nodes, `braid drop` old partitions, or keep outputs for less long with `braid policy`"
+	room := 1.0
+	for _, s := range p.lit() {
+		if len(s.Full) > 0 {
+			tell(Failure, advice, "the disk is full at %s", few(s.Full))
+		} else if len(s.Checkup.Low) > 0 {
+			tell(Warning, advice, "under %.0f%% of the disk is free at %s", 100*lowDisk, few(s.Checkup.Low))
+		}
+		if s.Checkup.Failure == "" {
+			room = min(room, s.Checkup.Room)
+		}
+	}
+	return fmt.Sprintf("the fullest disk has %.0f%% free", 100*room)
+}
+
+func (p Picture) checkClocks(tell tell) string {
+	const advice = "run NTP there; answers stay right, but deadlines and expiry go by these clocks"
+	for _, s := range p.lit() {
+		if s.Checkup.Ahead.Abs() > clockLimit {
+			tell(Warning, advice, "the clock of %s is %s that of %s", s.Lead, apart(s.Checkup.Ahead), p.Node)
+		}
+		var wrong []string
+		for _, node := range slices.Sorted(maps.Keys(s.Checkup.Clocks)) {
+			wrong = append(wrong, fmt.Sprintf("%s is %s it", node, apart(s.Checkup.Clocks[node])))
+		}
+		if len(wrong) > 0 {
+			tell(Warning, advice, "clocks differ from that of %s: %s", s.Lead, few(wrong))
+		}
+	}
+	return fmt.Sprintf("no clock is more than %v from its lead's, nor a lead's from this node's", clockLimit)
+}
+
+func (p Picture) checkCertificates(tell tell) string {
+	for _, s := range p.lit() {
+		if c := s.Checkup; c.Expiring != "" && c.Expires.Sub(p.Now) < expiryWarning {
+			tell(Warning, "it should have renewed itself; check with `braid nodes` that a signer is up", "the certificate of %s expires on %s", c.Expiring, c.Expires.Format(time.DateOnly))
+		}
+	}
+	return "none expires within 30 days"
+}
+
+func (p Picture) checkJobs(tell tell) string {
+	var held, late []string
+	open := 0
+	for _, j := range p.Jobs {
+		name := cmp.Or(j.Name, string(j.ID))
+		switch {
+		case j.State.Ended():
+			continue
+		case j.Held:
+			held = append(held, fmt.Sprintf("%s (%s)", name, j.Note))
+		case j.Late > 0:
+			late = append(late, name)
+		}
+		open++
+	}
+	if len(held) > 0 {
+		tell(Warning, "provide what is missing, or `braid cancel JOB`", "%s held up: %s", some(len(held), "job is", "jobs are"), few(held))
+	}
+	if len(late) > 0 {
+		tell(Warning, "`braid status JOB` names what is slowest; cancelling other jobs frees links", "%s: %s", some(len(late), "job is expected to miss its deadline", "jobs are expected to miss their deadlines"), few(late))
+	}
+	return some(open, "job is", "jobs are") + " open, and none is held up or late"
+}
+
+func some(n int, one, many string) string { return english.Plural(n, one, many) }
+
+// few keeps a list to one line.
+func few[T ~string](all []T) string {
+	const shown = 4
+	var words []string
+	for _, one := range all[:min(shown, len(all))] {
+		words = append(words, string(one))
+	}
+	if len(all) > shown {
+		words = append(words, fmt.Sprintf("and %d more", len(all)-shown))
+	}
+	return strings.Join(words, ", ")
+}
+
+func apart(d time.Duration) string {
+	if d < 0 {
+		return fmt.Sprint((-d).Round(time.Second), " behind")
+	}
+	return fmt.Sprint(d.Round(time.Second), " ahead of")
+}

@@ -1,0 +1,283 @@
+// Package survey finds out how the cluster is, for the dashboard, the metrics
+// and the doctor. It changes nothing.
+//
+// Any node can take a Picture. It puts one question to each site's lead, which
+// asks its own nodes and sums up, so what crosses a link grows with the jobs
+// that run and the nodes in trouble, and not with the cluster. Nothing is asked
+// until someone looks, and all who look at one node share the answers.
+package survey
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"braid/internal/driver"
+	"braid/internal/ledger"
+	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
+	"braid/internal/order"
+	"braid/internal/piece"
+	"braid/internal/site"
+	"braid/internal/wan"
+)
+
+// How old an answer may be before it is asked for again.
+const (
+	liveFor    = 1500 * time.Millisecond
+	seatsFor   = 10 * time.Second
+	checkupFor = time.Minute // every node is asked
+)
+
+// night is for how long a job that has ended stays in the picture.
+const night = 24 * time.Hour
+
+// Config is what a node lends to its surveyor.
+type Config struct {
+	Mesh   *mesh.Mesh
+	Ledger *ledger.Ledger
+	// Data is a folder on the disk that the node fills.
+	Data   string
+	Links  func() map[piece.Site]wan.LinkStats
+	Docket func() map[ledger.JobID]driver.Brief
+	Seats  func(context.Context) []voter.Standing
+}
+
+// A Surveyor is safe for concurrent use.
+type Surveyor struct {
+	Config
+	history  memo[history]
+	seats    memo[[]voter.Standing]
+	thin     memo[int]
+	reports  memos[piece.Site, report]
+	checkups memos[piece.Site, Checkup]
+	runs     memos[runKey, Run]
+}
+
+// New answers other nodes' surveyors from now on.
+func New(c Config) *Surveyor {
+	s := &Surveyor{Config: c}
+	mesh.Serve(c.Mesh, vitalsMethod, func(context.Context, *struct{}) (*Vitals, error) { return new(s.Vitals()), nil })
+	mesh.Serve(c.Mesh, reportMethod, s.report)
+	mesh.Serve(c.Mesh, checkupMethod, s.checkup)
+	mesh.Serve(c.Mesh, runMethod, s.answerRun)
+	return s
+}
+
+// A Picture is the cluster as one node sees it.
+type Picture struct {
+	Node  piece.Node `json:"node"`
+	Now   time.Time  `json:"now"`
+	Sites []Site     `json:"sites"`
+	Links []Link     `json:"links"`
+	// Jobs are those that are open or ended in the last day, the oldest first.
+	Jobs  []Job  `json:"jobs"`
+	Seats []Seat `json:"seats"`
+	// Unread says why the list of jobs may be out of date.
+	Unread string `json:"unread"`
+	// Thin counts the parts of outputs that dark sites leave with one live site or none.
+	Thin int `json:"thin"`
+}
+
+// A Site that is Dark did not answer, and is shown as it last did.
+type Site struct {
+	Name piece.Site `json:"name"`
+	Dark bool       `json:"dark"`
+	Census
+	Checkup Checkup `json:"-"`
+}
+
+// A Link is one direction between two sites. Rates are in bytes a second.
+type Link struct {
+	From piece.Site `json:"from"`
+	To   piece.Site `json:"to"`
+	Rate int64      `json:"rate"` // what it gives when it is full; 0 until that is known
+	Flow int64      `json:"flow"` // what it carries now
+	// Backlog is the bytes that are queued for it, or that jobs plan for it.
+	Backlog int64   `json:"backlog"`
+	RTT     float64 `json:"rtt"` // in seconds
+	Down    bool    `json:"down"`
+}
+
+// A Job is one line of the night.
+type Job struct {
+	ID        ledger.JobID `json:"id"`
+	Name      string       `json:"name"`
+	User      string       `json:"user"`
+	State     ledger.State `json:"state"`
+	Driver    piece.Site   `json:"driver"`
+	Submitted time.Time    `json:"submitted"`
+	Deadline  time.Time    `json:"deadline,omitzero"`
+	Ended     time.Time    `json:"ended,omitzero"`
+	Expected  time.Time    `json:"expected,omitzero"`
+	Done      float64      `json:"done"`
+	// Late is the seconds by which an open job is expected to miss its deadline.
+	Late float64 `json:"late"`
+	// Held says that it cannot go on until what the Note names is back.
+	Held bool `json:"held"`
+	// Note is one sentence on what it waits for, or on why it failed.
+	Note string `json:"note"`
+}
+
+// A Seat is one member of the ledger.
+type Seat struct {
+	Node    piece.Node `json:"node"`
+	Votes   bool       `json:"votes"`
+	Serving bool       `json:"serving"`
+	Phase   string     `json:"phase"`
+}
+
+// Look is for those who look again and again. It goes by recent answers, and
+// does not wait for a slow one if it has the one before.
+func (s *Surveyor) Look(ctx context.Context) Picture { return s.picture(ctx, 1) }
+
+// Examine asks everything afresh, and waits.
+func (s *Surveyor) Examine(ctx context.Context) Picture { return s.picture(ctx, 0) }
+
+// picture takes answers up to a multiple of their usual age.
+func (s *Surveyor) picture(ctx context.Context, ages time.Duration) Picture {
+	names := s.Mesh.Sites()
+	p := Picture{Node: s.Mesh.Self(), Sites: make([]Site, len(names))}
+	reports := make([]report, len(names))
+	var asking sync.WaitGroup
+	for i, name := range names {
+		asking.Go(func() {
+			var err error
+			reports[i], err = s.reports.of(name).get(ctx, ages*liveFor, askLead[report](s, name, reportMethod))
+			p.Sites[i].Name, p.Sites[i].Dark, p.Sites[i].Census = name, err != nil, reports[i].Census
+			if err == nil {
+				p.Sites[i].Checkup = s.checkupOf(ctx, name, ages*checkupFor)
+			}
+		})
+	}
+	asking.Go(func() { p.Seats = s.listSeats(ctx, ages*seatsFor) })
+	past, err := s.history.get(ctx, ages*liveFor, s.readHistory)
+	if asking.Wait(); err != nil {
+		p.Unread = err.Error()
+	}
+	if dark := p.dark(); len(dark) > 0 {
+		p.Thin, _ = s.thin.get(ctx, ages*seatsFor, func(ctx context.Context, _ int) (int, error) { return s.countThin(ctx, past, dark) })
+	}
+	p.Now = time.Now()
+	p.addLinks(reports)
+	p.addJobs(past, reports)
+	return p
+}
+
+func (p Picture) dark() (names []piece.Site) {
+	for _, site := range p.Sites {
+		if site.Dark {
+			names = append(names, site.Name)
+		}
+	}
+	return names
+}
+
+func (p *Picture) addLinks(reports []report) {
+	planned := map[[2]piece.Site]int64{}
+	for i, r := range reports {
+		for _, unsent := range r.Unsent {
+			if !p.Sites[i].Dark {
+				planned[unsent.Link] += unsent.Bytes
+			}
+		}
+	}
+	for i, from := range p.Sites {
+		for _, to := range p.Sites {
+			if from.Name == to.Name {
+				continue
+			}
+			told := reports[i].Links[to.Name]
+			link := Link{From: from.Name, To: to.Name, Rate: told.Rate, RTT: told.RTT.Seconds(), Down: told.Down || from.Dark || to.Dark}
+			if !link.Down {
+				link.Flow, link.Backlog = told.Flow, max(told.Queued, planned[[2]piece.Site{from.Name, to.Name}])
+			}
+			p.Links = append(p.Links, link)
+		}
+	}
+}
+
+func (p *Picture) addJobs(past history, reports []report) {
+	records := slices.SortedFunc(maps.Values(past.jobs), func(a, b ledger.Job) int { return cmp.Compare(a.Seq, b.Seq) })
+	for _, r := range records {
+		if r.State.Ended() && p.Now.Sub(r.Ended) > night {
+			continue
+		}
+		j := Job{ID: r.ID, Name: r.Name, User: r.User, State: r.State, Driver: r.Driver, Submitted: r.Now, Deadline: r.Deadline, Ended: r.Ended, Note: r.Reason}
+		if !r.State.Ended() {
+			b := brief{Held: true, Note: "its driver's site " + string(r.Driver) + " is dark, and another has yet to take over"}
+			if i := slices.IndexFunc(p.Sites, func(s Site) bool { return s.Name == r.Driver && !s.Dark }); i >= 0 {
+				b = reports[i].Jobs[r.ID]
+			}
+			j.Done, j.Held, j.Note, j.Late = float64(b.Percent)/100, b.Held, b.Note, r.Late(p.Now, b.Left).Seconds()
+			if b.Left > 0 && !b.Held {
+				j.Expected = p.Now.Add(b.Left)
+			}
+		}
+		p.Jobs = append(p.Jobs, j)
+	}
+}
+
+// A history is the ledger's jobs up to a revision. It is never changed.
+type history struct {
+	jobs     map[ledger.JobID]ledger.Job
+	revision int64
+}
+
+// readHistory reads only what is new, since the nearest voter may be over a link.
+func (s *Surveyor) readHistory(ctx context.Context, old history) (history, error) {
+	changed, revision, err := s.Ledger.Local().JobsSince(ctx, old.revision)
+	if err != nil || len(changed) == 0 {
+		return old, err
+	}
+	now := history{map[ledger.JobID]ledger.Job{}, revision}
+	maps.Copy(now.jobs, old.jobs)
+	for _, j := range changed {
+		now.jobs[j.ID] = j
+	}
+	maps.DeleteFunc(now.jobs, func(_ ledger.JobID, j ledger.Job) bool {
+		return j.Life(j.Attempt) == ledger.Dead && time.Since(j.Ended) > night
+	})
+	return now, nil
+}
+
+func (s *Surveyor) listSeats(ctx context.Context, maxAge time.Duration) (seats []Seat) {
+	standings, _ := s.seats.get(ctx, maxAge, func(ctx context.Context, _ []voter.Standing) ([]voter.Standing, error) { return s.Seats(ctx), nil })
+	for _, m := range standings {
+		seats = append(seats, Seat{m.Node, !m.Learner, m.Phase == voter.Serving, m.Phase.String()})
+	}
+	return seats
+}
+
+func (s *Surveyor) countThin(ctx context.Context, past history, dark []piece.Site) (thin int, err error) {
+	isDark := func(site piece.Site) bool { return slices.Contains(dark, site) }
+	for _, j := range past.jobs {
+		if j.Life(j.Attempt) != ledger.Kept || !slices.ContainsFunc(j.Output.Sites, isDark) {
+			continue
+		}
+		manifest, err := s.Ledger.Local().Manifest(ctx, j)
+		if err != nil {
+			return thin, err
+		}
+		for _, part := range manifest.Parts {
+			if len(slices.DeleteFunc(part.Sites, isDark)) < 2 {
+				thin++
+			}
+		}
+	}
+	return thin, nil
+}
+
+// Bulletins describes each site as drivers hear of it. One that does not answer has an empty one.
+func (s *Surveyor) Bulletins(ctx context.Context) map[piece.Site]order.Bulletin {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	names, bulletins := s.Mesh.Sites(), map[piece.Site]order.Bulletin{}
+	for i, view := range askEach(names, func(name piece.Site) (site.View, error) { return site.Overview(ctx, s.Mesh, name) }) {
+		bulletins[names[i]] = order.Bulletin{Slots: censusOf(view).Slots, Links: view.Links}
+	}
+	return bulletins
+}
