@@ -175,7 +175,9 @@ func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]i
 				return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)
 			}
 			for _, split := range splits {
-				hashes = append(hashes, split.Hash)
+				if split.Origin == nil || !split.Origin.InPlace {
+					hashes = append(hashes, split.Hash)
+				}
 			}
 		}
 		holders, err := site.Locate(ctx, s.Mesh, here, hashes)

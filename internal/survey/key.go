@@ -3,25 +3,14 @@ package survey
 import (
 	"bytes"
 	"fmt"
-	"regexp"
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"braid/internal/job"
 	"braid/internal/piece"
 )
-
-// numbered matches what the planner adds to keep columns apart.
-var numbered = regexp.MustCompile(`_\d+$`)
-
-func keyName(terms []job.KeyTerm) string {
-	var names []string
-	for _, term := range terms {
-		names = append(names, numbered.ReplaceAllString(term.Expr, ""))
-	}
-	return strings.Join(names, ", ")
-}
 
 // widths are those of the types that DuckDB's sort keys hold as one integer.
 var widths = map[string]int{
@@ -62,7 +51,10 @@ func readValue(raw []byte, kind string) (value string, size int) {
 		for i := range text {
 			text[i]-- // which leaves 0 free to end it
 		}
-		return fmt.Sprintf("%.32q", text), len(text) + 1
+		if value = fmt.Sprintf("%.16q", text); utf8.RuneCount(text) > 16 {
+			value += "…"
+		}
+		return value, len(text) + 1
 	}
 	if size = widths[kind]; size == 0 || size > len(raw) {
 		return "", 0

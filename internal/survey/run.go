@@ -34,7 +34,6 @@ type Run struct {
 // A Stage sums up all of its groups, and shows some of them.
 type Stage struct {
 	Title  string `json:"title"`
-	Key    string `json:"key"`
 	Groups int    `json:"groups"`
 	Done   int    `json:"done"`
 	// Largest and Median are groups' bytes.
@@ -146,7 +145,7 @@ func runOf(status job.Status) Run {
 }
 
 func stageOf(status job.StageStatus, sites []piece.Site) Stage {
-	st := Stage{Title: status.Title, Key: keyName(status.Key), Groups: status.Total, Done: status.Done, Stride: (len(status.Groups) + mostBars - 1) / mostBars}
+	st := Stage{Title: status.Title, Groups: status.Total, Done: status.Done, Stride: (len(status.Groups) + mostBars - 1) / mostBars}
 	for _, p := range status.Sites {
 		st.Shares = append(st.Shares, Share{Mapped: p.Mapped, Batches: p.Batches, Holds: p.Held})
 	}

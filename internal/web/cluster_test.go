@@ -127,7 +127,7 @@ func TestADarkSiteShowsEverywhere(t *testing.T) {
 		b.shows(".range", `^Keys (from|below) \d+ .* were reduced at [abc], since .* The second copy is at [abc]`)
 	})
 
-	n.Must(n.Nodes("c/0")[0].Wipe())
+	n.Fault("wipe: c/0")()
 	n.revive()
 	n.doctorSays(t, "reach +ok", "copies +FAILURE +1 split of table t at c on no live node")
 	n.Do("a", "cancel", waiting.Id)

@@ -58,7 +58,7 @@ func (hardNight) Look(context.Context) survey.Picture {
 
 func (hardNight) Run(_ context.Context, id ledger.JobID) (survey.Run, error) {
 	draw := rand.New(rand.NewPCG(3, 4))
-	stage := survey.Stage{Title: "join of " + string(id), Key: "shipment", Groups: 24_000, Stride: 100, Median: 40e6, Largest: 400e6, Shares: make([]survey.Share, len(sites)),
+	stage := survey.Stage{Title: "join of " + string(id), Groups: 24_000, Stride: 100, Median: 40e6, Largest: 400e6, Shares: make([]survey.Share, len(sites)),
 		Whys: []survey.Why{{Text: "it is the cheapest site for the group", Groups: 16_000}}, Moved: 9,
 		Moves: []survey.Move{{After: 700, From: "osaka", To: "mumbai", Why: "a link would have made it late", Groups: 9}}}
 	for i := range 240 {
@@ -85,7 +85,7 @@ func TestAHardNightShowsItsTroubleFirst(t *testing.T) {
 
 	b.shows(".verdict", "^It waits most for the link from osaka to sydney.$")
 	b.has(240, ".strip span")
-	b.shows(".notes", "12 min in: osaka → mumbai, 9 ranges.*10.0 times")
+	b.shows(".notes", "After 12 min: osaka → mumbai, 9 groups.*10.0 times")
 	b.shows(".range", "^Keys from 100 up to 101 .400 MB. are being reduced at")
 	b.photograph("hard-night")
 	b.do(chromedp.Click(`[data-bar="3"]`))

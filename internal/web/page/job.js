@@ -40,7 +40,7 @@ function strip(stage, number, sites, colour, pointed) {
     h('i', {class: bar.done ? 'done' : bar.bound ? 'bound' : 'offered', style: `height:${Math.max(4, 100 * bar.bytes / stage.largest)}%;--site:${colour(bar.reducer)}`}),
     h('u', {style: bar.first >= 0 && bar.reducer >= 0 && bar.first !== bar.reducer && `background:${colour(bar.first)}`}));
   return h('div', {},
-    h('h4', {}, `Where each range of keys${stage.key && ` (${stage.key})`} is reduced`, stage.stride > 1 && ` (the largest of every ${stage.stride})`),
+    h('h4', {}, 'Where each group (a range of keys) is reduced', stage.stride > 1 && `: the largest of every ${stage.stride}`),
     h('div', {class: bars.length > 100 ? 'strip dense' : 'strip'}, bars.map(column)),
     h('p', {class: 'legend'}, h('span', {}, h('i', {class: 'done'}), 'reduced'), h('span', {}, h('i', {class: 'bound'}), 'under way'),
       h('span', {}, h('i', {class: 'offered'}), 'may still move'), h('span', {}, h('i', {class: 'first'}), 'moved from that site'),
@@ -52,19 +52,19 @@ function skew(stage, sites) {
   const all = sum(stage.shares, share => share.reduces), most = Math.max(...stage.shares.map(share => share.reduces));
   const times = stage.largest / Math.max(1, stage.median), busiest = sites[stage.shares.findIndex(share => share.reduces === most)];
   return h('div', {}, h('h4', {}, 'Skew'), h('p', {class: times > 4 && 'bad'},
-    `The largest range has ${times.toFixed(1)} times the bytes of the median`,
+    `The largest group has ${times.toFixed(1)} times the bytes of the median`,
     all > 0 ? `, and the busiest site, ${busiest}, reduces ${percent(most / all)}.` : '.'));
 }
 
 function reasons(stage) {
   const whys = (stage.whys ?? []).toSorted((a, b) => b.groups - a.groups);
-  return whys.length > 0 && h('div', {}, h('h4', {}, 'Why that site'), whys.map(why => h('p', {}, `${count(why.groups, 'range')}: ${why.text}`)));
+  return whys.length > 0 && h('div', {}, h('h4', {}, 'Why that site'), whys.map(why => h('p', {}, `${count(why.groups, 'group')}: ${why.text}`)));
 }
 
 function moves(stage) {
-  return h('div', {}, h('h4', {}, 'What moved, and when', stage.moved > 0 && ` (${count(stage.moved, 'range')} to another site)`),
+  return h('div', {}, h('h4', {}, 'What moved, and when', stage.moved > 0 && ` (${count(stage.moved, 'group')} to another site)`),
     stage.moves ?
-      h('div', {class: 'moves'}, stage.moves.map(m => h('p', {}, h('b', {}, `${span(m.after).replace('.0', '')} in: ${m.from === m.to ? `a new route to ${m.to}` : `${m.from} → ${m.to}`}`), `, ${count(m.groups, 'range')}: ${m.why}`))) :
+      h('div', {class: 'moves'}, stage.moves.map(m => h('p', {}, h('b', {}, `After ${span(m.after).replace('.0', '')}: ${m.from === m.to ? `a new route to ${m.to}` : `${m.from} → ${m.to}`}`), `, ${count(m.groups, 'group')}: ${m.why}`))) :
       h('p', {class: 'quiet'}, stage.moved ? 'None of them has been sent yet.' : 'Nothing has left its first match.'));
 }
 
@@ -80,14 +80,14 @@ function shares(stage, sites, colour) {
 
 function stageView(stage, number, sites, colour, pointed) {
   const begun = stage.groups > 0 || stage.shares.some(share => share.batches > 0), lone = stage.groups === 1;
-  const progress = stage.groups ? `${stage.done} of ${count(stage.groups, 'range')} done` : begun ? 'mapping' : 'not begun';
+  const progress = stage.groups ? `${stage.done} of ${count(stage.groups, 'group')} done` : begun ? 'mapping' : 'not begun';
   return h('article', {},
     h('h3', {}, `Stage ${number + 1}: ${stage.title}`, h('span', {class: 'quiet'}, progress)),
     lone && h('p', {}, describeBar(stage, stage.bars[0], sites)),
     begun && !lone && h('div', {class: 'stage'}, h('div', {}, shares(stage, sites, colour)),
       stage.groups ?
         [strip(stage, number, sites, colour, pointed), h('div', {class: 'notes'}, moves(stage), reasons(stage), skew(stage, sites))] :
-        h('p', {class: 'quiet'}, 'Keys are cut into ranges once every site has mapped.')));
+        h('p', {class: 'quiet'}, 'Keys are cut into groups once every site has mapped.')));
 }
 
 export function jobView(night, job, run, pointed) {

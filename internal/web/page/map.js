@@ -3,7 +3,7 @@
 import {h, legend, meter, svg, table} from './dom.js';
 import {bytes, colourOf, count, percent, rate, span, sum} from './words.js';
 
-const width = 560, height = 360;
+const width = 600, height = 360;
 
 const use = link => (link.rate ? Math.min(1, link.flow / link.rate) : 0);
 
@@ -13,7 +13,7 @@ const wait = link => (link.rate ? link.backlog / link.rate : 0);
 function positions(sites) {
   return new Map(sites.map((site, i) => {
     const angle = 2 * Math.PI * i / sites.length - Math.PI / 2;
-    return [site.name, {x: width / 2 + 205 * Math.cos(angle), y: height / 2 + 2 + 132 * Math.sin(angle)}];
+    return [site.name, {x: width / 2 + 165 * Math.cos(angle), y: height / 2 + 6 + 138 * Math.sin(angle)}];
   }));
 }
 
@@ -39,19 +39,22 @@ function arc(link, places, fastest, kind) {
   return svg('g', {class: `link ${kind}`}, svg('title', {}, describe(link)),
     svg('path', {class: 'pipe', d, 'stroke-width': kind === 'down' ? 1 : thick}),
     (kind === 'flowing' || kind === 'slowest') &&
-      svg('path', {class: 'flow', d, 'stroke-width': kind === 'slowest' ? Math.max(3, thick) : thick, 'stroke-opacity': kind === 'slowest' ? 1 : 0.25 + 0.65 * use(link)}));
+      svg('path', {class: 'flow', d, 'stroke-width': kind === 'slowest' ? Math.max(4, thick) : thick, 'stroke-opacity': kind === 'slowest' ? 1 : 0.15 + 0.5 * use(link)}));
 }
 
 function siteMark(night, site, {x, y}) {
-  const down = site.absent ?? [], r = 12, above = y < height / 2, busy = site.dark ? 0 : site.busy / site.slots || 0;
+  const down = site.absent ?? [], r = 12, busy = site.dark ? 0 : site.busy / site.slots || 0;
   const note = site.dark ? 'dark' : down.length ? `${down.length} of ${site.up + down.length} down` : `${count(site.up, 'node')}, ${percent(busy)} busy`;
+  // Labels lie outside the ring, clear of the links.
+  const side = Math.abs(x - width / 2) > 90 ? Math.sign(x - width / 2) : 0;
+  const label = {x: side * (r + 6), 'text-anchor': ['end', 'middle', 'start'][side + 1]}, top = side ? -2 : y < height / 2 ? -r - 19 : r + 15;
   return svg('g', {class: site.dark ? 'site dark' : 'site', transform: `translate(${x} ${y})`},
     svg('title', {}, site.dark ? `${site.name} does not answer` :
       `${site.name}: led by ${site.lead}; ${site.busy} of ${site.slots} slots busy${down.length ? `; down: ${down.join(', ')}` : ''}`),
     svg('circle', {r, fill: colourOf(night, site.name)}),
-    site.dark && svg('text', {class: 'cross', y: 4}, '✕'),
-    svg('text', {class: 'name', y: above ? -r - 19 : r + 15}, site.name),
-    svg('text', {class: site.dark || down.length ? 'bad' : 'note', y: above ? -r - 6 : r + 28}, note));
+    site.dark && svg('text', {class: 'cross', y: 4, 'text-anchor': 'middle'}, '✕'),
+    svg('text', {class: 'name', ...label, y: top}, site.name),
+    svg('text', {class: site.dark || down.length ? 'bad' : 'note', ...label, y: top + 14}, note));
 }
 
 function busiest(links) {
