@@ -157,6 +157,7 @@ func (m *Mesh) answerHello(s *socket, hello *tls.ClientHelloInfo) *tls.Config {
 	if len(hello.SupportedProtos) == 0 || !strings.HasPrefix(hello.SupportedProtos[0], anyVersion) {
 		config := m.config.Identity.PublicTLS()
 		config.NextProtos = []string{"h2", "http/1.1"}
+		config.SessionTicketsDisabled = true // browsers and curl ask for one, and the listener has no keys for it
 		return config
 	}
 	protocol := hello.SupportedProtos[0]

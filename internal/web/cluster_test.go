@@ -27,7 +27,9 @@ func get(t *testing.T, p client.Profile, address, token string) (int, string) {
 	t.Helper()
 	authority := x509.NewCertPool()
 	authority.AppendCertsFromPEM([]byte(p.Authority))
-	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: authority, ServerName: pki.ServerName}, DisableKeepAlives: true}
+	// With a cache it asks for a session ticket, as browsers and curl do.
+	config := &tls.Config{RootCAs: authority, ServerName: pki.ServerName, ClientSessionCache: tls.NewLRUClientSessionCache(1)}
+	transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}
 	if strings.HasPrefix(address, "/") {
 		address = "https://" + p.Addresses[0] + address
 	}
