@@ -2,6 +2,7 @@
 rule_files: [alerts.yaml]
 tests:
   - name: one node is cut off, and the other sees a sound cluster
+    interval: 1m
     input_series:
       - {series: 'braid_site_up{instance="cut", site="b"}', values: 0x20}
       - {series: 'braid_site_up{instance="sound", site="b"}', values: 1x20}
@@ -13,6 +14,7 @@ tests:
     promql_expr_test:
       - {expr: ALERTS, eval_time: 20m, exp_samples: []}
   - name: a site is dark, a job waits for it, and two of five voters are out
+    interval: 1m
     input_series:
       - {series: 'braid_site_up{site="b"}', values: 0x20}
       - {series: 'braid_job_held{id="1", name="rollup"}', values: 1x20}
