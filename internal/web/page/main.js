@@ -65,6 +65,8 @@ function summary(night) {
   ];
 }
 
+const withCode = text => text.split('`').map((part, i) => (i % 2 ? h('code', {}, part) : part));
+
 // findings leaves jobs to the timeline, and folds all but the worst away.
 function findings(night) {
   const all = (night?.findings ?? []).filter(f => f.level !== 'ok' && f.check !== 'jobs');
@@ -72,7 +74,7 @@ function findings(night) {
     all.unshift({level: 'failure', text: `no answer from the node, so what is shown is old (${state.lost})`, advice: 'any other node serves this page too'});
   }
   const lines = all.sort((a, b) => a.level.localeCompare(b.level))
-    .map(f => h('p', {class: f.level}, h('b', {}, sentence(f.text)), ` ${sentence(f.advice)}`));
+    .map(f => h('p', {class: f.level}, h('b', {}, sentence(f.text)), ' ', withCode(sentence(f.advice))));
   return [lines.slice(0, 3), lines.length > 3 && h('details', {}, h('summary', {}, count(lines.length - 3, 'more finding')), lines.slice(3))];
 }
 
