@@ -56,7 +56,7 @@ def enter(site):
 
 def settings():
     lines = Path(__file__).with_name("spark.conf").read_text().splitlines()
-    pairs = [line.split() for line in lines if line and not line.startswith("#")]
+    pairs = [line.split(maxsplit=1) for line in lines if line and not line.startswith("#")]
     return dict(pairs + [pair.split("=", 1) for pair in os.environ.get("SPARK_SETTINGS", "").split()])
 
 
