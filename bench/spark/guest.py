@@ -19,7 +19,7 @@ import yaml
 from pyspark.sql import SparkSession
 
 CLONE_NEWNET = 0x40000000
-GIB_PER_SLOT = 1
+MIB_PER_EXECUTOR, MIB_PER_SLOT = 512, 1024
 START_LIMIT_S = 600
 
 # The benchmark's SQL in Spark's dialect. The hints name the small side of two joins, which braid must find by itself.
@@ -72,11 +72,11 @@ def configure(night):
     os.chdir(scratch)
 
 
-def start_daemon(night, site, role, *arguments):
+def start_daemon(night, site, role, *arguments, **variables):
     enter(site)
     with open(Path(night["out"], "logs", f"{site['name']}-{role}.log"), "w") as log:
         subprocess.Popen([f"{pyspark.__path__[0]}/bin/spark-class", f"org.apache.spark.deploy.{role}.{role.title()}",
-                          "--host", site["addr"], *arguments], stdout=log, stderr=log)
+                          "--host", site["addr"], *arguments], env=os.environ | variables, stdout=log, stderr=log)
 
 
 def start_cluster(night):
@@ -84,11 +84,11 @@ def start_cluster(night):
     master = f"spark://{head['addr']}:7077"
     start_daemon(night, head, "master")
     for site in night["sites"]:
-        # All executors have heaps of one size, so it is the largest site's.
-        heap = f"{GIB_PER_SLOT * max(site['slots'] for site in night['sites'])}g"
-        start_daemon(night, site, "worker", "--cores", str(site["slots"]), "--memory", heap, "--work-dir", site["name"], master)
+        # Spark has one heap size for all executors. This variable overrules it, and they inherit it from their workers.
+        heap = {"_JAVA_OPTIONS": f"-Xmx{MIB_PER_EXECUTOR + MIB_PER_SLOT * site['slots']}m"}
+        start_daemon(night, site, "worker", "--cores", str(site["slots"]), "--work-dir", site["name"], master, **heap)
     enter(head)
-    spark = SparkSession.builder.master(master).config("spark.executor.memory", heap).getOrCreate()
+    spark = SparkSession.builder.master(master).getOrCreate()
     limit = time.monotonic() + START_LIMIT_S
     while spark.sparkContext.defaultParallelism < sum(site["slots"] for site in night["sites"]):
         if time.monotonic() > limit:
