@@ -45,7 +45,7 @@ func (s *screen) answer(pattern, keys string) {
 }
 
 func TestThePromptEditsRemembersAndCancels(t *testing.T) {
-	const ctrlC, ctrlD, up, backspace = "\x03", "\x04", "\x1b[A", "\x7f"
+	const ctrlC, ctrlD, ctrlE, up, down, backspace = "\x03", "\x04", "\x05", "\x1b[A", "\x1b[B", "\x7f"
 	c, home := labtest.Start(t, labtest.Sites(1, 1)), t.TempDir()
 	c.Do("a", "declare", "late", "--sites", "a", "--seal-by", "day")
 
@@ -65,7 +65,8 @@ func TestThePromptEditsRemembersAndCancels(t *testing.T) {
 
 	s = onTerminal(t, c, home, "sql")
 	s.answer("braid> ", up+up+up+backspace+backspace+"9;\r")
-	s.answer("│ ; +│ +54 │.*braid> ", ".tables\r")
+	s.answer("│ ; +│ +54 │.*braid> ", "SELECT 'größe', 10\r+ 5"+up+ctrlE+"0"+down+ctrlE+";\r")
+	s.answer("│ größe +│ +105 │.*braid> ", ".tables\r")
 	s.answer("late +a +0.*braid> ", ".quit\r")
 	c.Must(s.cmd.Wait())
 }
