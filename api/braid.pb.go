@@ -2501,10 +2501,12 @@ func (x *AttachRequest) GetTicket() int64 {
 type AttachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// While there is a ticket, doing says how it is going.
-	Ticket        int64  `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Doing         string `protobuf:"bytes,2,opt,name=doing,proto3" json:"doing,omitempty"`
-	Location      string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
-	Files         int64  `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	Ticket   int64  `protobuf:"varint,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Doing    string `protobuf:"bytes,2,opt,name=doing,proto3" json:"doing,omitempty"`
+	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
+	Files    int64  `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
+	// Why this try failed, if another may not: a node died, or a file changed.
+	Trouble       string `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2565,6 +2567,13 @@ func (x *AttachResponse) GetFiles() int64 {
 		return x.Files
 	}
 	return 0
+}
+
+func (x *AttachResponse) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
 }
 
 type DetachRequest struct {
@@ -4636,12 +4645,13 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"p\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
 	"\x0eAttachResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x03R\x06ticket\x12\x14\n" +
 	"\x05doing\x18\x02 \x01(\tR\x05doing\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\tR\blocation\x12\x14\n" +
-	"\x05files\x18\x04 \x01(\x03R\x05files\"S\n" +
+	"\x05files\x18\x04 \x01(\x03R\x05files\x12\x18\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\"S\n" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -15,13 +18,23 @@ import (
 // would be inferred, by column. Doing, if set, hears how it is going.
 func (c *Client) Attach(ctx context.Context, table, location string, types map[string]string, doing func(string)) (*api.AttachResponse, error) {
 	req := &api.AttachRequest{Table: table, Site: c.site, Location: location, Types: types}
-	for {
+	for troubledSince := (time.Time{}); ; {
 		res, err := ask(ctx, c, api.BraidClient.Attach, req)
-		if err != nil || res.Ticket == 0 {
+		if err != nil || res.Ticket == 0 && res.Trouble == "" {
 			return res, err
 		}
 		if req.Ticket = res.Ticket; doing != nil {
-			doing(res.Doing)
+			doing(cmp.Or(res.Trouble, res.Doing))
+		}
+		if res.Trouble == "" {
+			continue
+		}
+		if troubledSince = cmp.Or(troubledSince, time.Now()); c.patience > 0 && time.Since(troubledSince) > c.patience {
+			return nil, connect.NewError(connect.CodeUnavailable, errors.New(res.Trouble))
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(longestPause):
 		}
 	}
 }

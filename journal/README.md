@@ -25,3 +25,4 @@
 - [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
 - [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
+- [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once

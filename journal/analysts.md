@@ -34,5 +34,11 @@ as CSV 1.0 s; the job and all its rows through psql 6.1 s.
 
 ## The prompt
 
-It uses `x/term`, which edits one line at a time. A query may span lines, and comes back from the history as one. An editor
-that moves between lines (`go-multiline-ny`) could not be fetched, so it was not tried.
+The first used `x/term`, which edits one line at a time. An editor that moves between lines (`go-multiline-ny`) could not be
+fetched. Two others were driven by the same keys, through a terminal emulator of 14 rows:
+
+- `reeflective/readline` needed a third of the code. But it asks the terminal for the cursor's place at every key, and by its
+  own notes waits for ever if that does not answer. With the question off, a query of several lines at the foot of the screen overwrote the
+  last result. It also swallowed tabs. It was not committed.
+- **Bubble Tea's text area** drew every step rightly. History and the meaning of Enter are braid's own. It turns a tab into four
+  spaces, and drops keys that come in one burst with the Enter before them.

@@ -50,13 +50,13 @@ func TestThePromptEditsRemembersAndCancels(t *testing.T) {
 	c.Do("a", "declare", "late", "--sites", "a", "--seal-by", "day")
 
 	s := onTerminal(t, c, home, "sql")
-	s.answer("braid> ", "never mind"+ctrlC)
-	s.answer("braid> ", "SELECT ';' AS text, -- a note\r")
-	s.answer(`\.\.\.> `, "6 * 7;\r")
-	s.answer("│ ; +│ +42 │.*braid> ", "SELEC;\r")
-	s.answer("Parser Error.*braid> ", "FROM late;\r")
+	s.answer("braid>", "never mind"+ctrlC)
+	s.answer("never mind\r\n.*braid>", "SELECT ';' AS text, -- a note\r")
+	s.answer(`\.\.\.>`, "6 * 7;\r")
+	s.answer("│ ; +│ +42 │.*braid>", "SELEC;\r")
+	s.answer("Parser Error.*braid>", "FROM late;\r")
 	s.answer("is waiting.*no site has loaded table late", ctrlC)
-	s.answer("cancelled.*braid> ", ctrlD)
+	s.answer("cancelled.*braid>", ctrlD)
 	c.Must(s.cmd.Wait())
 	jobs, err := c.At("a").Jobs(c.Context(), &api.JobsRequest{})
 	if c.Must(err); len(jobs) != 2 || jobs[1].State != api.State_CANCELLED {
@@ -64,9 +64,9 @@ func TestThePromptEditsRemembersAndCancels(t *testing.T) {
 	}
 
 	s = onTerminal(t, c, home, "sql")
-	s.answer("braid> ", up+up+up+backspace+backspace+"9;\r")
-	s.answer("│ ; +│ +54 │.*braid> ", "SELECT 'größe', 10\r+ 5"+up+ctrlE+"0"+down+ctrlE+";\r")
-	s.answer("│ größe +│ +105 │.*braid> ", ".tables\r")
-	s.answer("late +a +0.*braid> ", ".quit\r")
+	s.answer("braid>", up+up+up+backspace+backspace+"9;\r")
+	s.answer("│ ; +│ +54 │.*braid>", "SELECT 'größe', 10\r+ 5"+up+ctrlE+"0"+down+ctrlE+";\r")
+	s.answer("│ größe +│ +105 │.*braid>", ".tables\r")
+	s.answer("late +a +0.*braid>", ".quit\r")
 	c.Must(s.cmd.Wait())
 }

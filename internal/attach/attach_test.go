@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/kernel"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
@@ -195,6 +196,21 @@ func (w *world) keepsItsSecret() {
 	}
 }
 
+func TestManyFilesAreReadInLotsThatAgree(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	w.put("t/0.parquet", "SELECT 1::INTEGER AS v")
+	for i := range kernel.FilesAtOnce {
+		key := fmt.Sprintf("t/copy%d.parquet", i)
+		w.Must(os.Link(filepath.Join(w.twins, "t/0.parquet"), filepath.Join(w.twins, key)))
+		w.s3.Put(t, key, filepath.Join(w.twins, key))
+	}
+	w.put("t/wide.parquet", "SELECT 5000000000 AS v, 'late' AS note")
+	w.Do("a", "attach", "t", "s3://logs/t")
+	w.check("t", "SELECT v, note, count(*) FROM t GROUP BY ALL")
+	w.awaitSplits(0)
+}
+
 func TestWhatCannotBeAttachedIsRefusedByName(t *testing.T) {
 	t.Parallel()
 	w := start(t)
@@ -248,6 +264,7 @@ func TestAJobWaitsForItsStoreAndForSeals(t *testing.T) {
 	w.put("scans/day=2027-01-05/b.csv", rows(2))
 	deny(func(key string) bool { return strings.HasSuffix(key, ".parquet") })
 	w.waits(job, "site a cannot read table scans: read s3://logs/scans/day=2027-01-04/a.parquet: Access Denied")
+	w.refused("a", "a.parquet: Access Denied", "attach", "again", "s3://logs/scans", "--patience", "1s")
 	w.s3.Intercept(nil)
 	w.expect("scans")
 	w.Check(job)

@@ -49,7 +49,9 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	}
 	l := &lister{desk: d, tell: tell, holders: map[piece.Hash][]piece.Node{}}
 	listed, err := l.files(ctx, at.Location)
-	if err != nil {
+	if err != nil && q.New != nil {
+		return Answer{}, refusal{err} // a job would wait, but this is most likely a wrong name
+	} else if err != nil {
 		return Answer{}, err
 	}
 	records, err := l.records(ctx, table)

@@ -36,7 +36,10 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 	if err != nil || answer.Ticket != 0 {
 		return &api.AttachResponse{Ticket: answer.Ticket, Doing: answer.Why}, err
 	}
-	if answer.Why != "" {
+	if answer.Why != "" && !answer.Refused {
+		return &api.AttachResponse{Trouble: answer.Why}, nil
+	}
+	if answer.Refused {
 		err = connect.NewError(connect.CodeFailedPrecondition, errors.New(answer.Why))
 	}
 	auth.Audit(ctx, "attach a table", err, "table", req.Table, "location", location)

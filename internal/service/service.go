@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"regexp"
 	"time"
+	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -137,10 +138,11 @@ func patiently(ctx context.Context) (context.Context, context.CancelFunc) {
 }
 
 // validName fits a file name and a command line, and has no other meaning in either.
-var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.=+@-]{0,127}$`)
+// A count in the pattern would cost every process 5 MB to compile.
+var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.=+@-]*$`)
 
 func checkName(what, name string) error {
-	if !validName.MatchString(name) {
+	if !validName.MatchString(name) || utf8.RuneCountInString(name) > 128 {
 		return invalid("%q cannot name a %s: use up to 128 letters, digits and _ . = + @ -", name, what)
 	}
 	return nil
