@@ -123,13 +123,13 @@ class Nemesis:
         return before == fault.links and after == spared, {"passed before": before, "passed after": after}
 
     def survey(self):
-        """Finds the leads, and the voters that work. `braid nodes` also lists a voter that has lost its disk."""
+        """Finds the leads, and the voters that are beyond doubt: listed, running, and voters by their own disk."""
         reply = self.lab.call(self.draw.choice(list(self.world.sites)), "nodes", kill_after=2)
         self.leads = [node["name"] for node in reply["got"] if "lead" in node["duties"]]
         listed = [node["name"] for node in reply["got"] if "voter" in node["duties"]]
         members = member_parents()
-        self.voters = {node for node, pid in self.lab.pids(listed).items() if pid in members}
-        self.seats = max(self.full_seats, len(listed))
+        self.voters = {node for node, pid in self.lab.pids(listed).items() if pid in members and self.lab.votes(node)}
+        self.seats = max(self.full_seats, len(listed) + sum("lost-voter" in node["duties"] for node in reply["got"]))
 
     def ledger_outlives(self, nodes):
         return 2 * len(self.voters - set(nodes)) > self.seats

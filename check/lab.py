@@ -112,6 +112,13 @@ class Lab:
                 sound[path.name] = sha256(path) == path.name
         return sound
 
+    def votes(self, node):
+        try:
+            own = json.loads((self.data(node) / "ledger" / "seat.json").read_text())
+        except FileNotFoundError:
+            return False
+        return any(seat["Seat"] == own["Seat"] and not seat["Learner"] for seat in own["Roll"]["Members"] or [])
+
     def pids(self, nodes):
         configs = {str(self.root / "nodes" / node / "node.yaml"): node for node in nodes}
         return {configs[arg]: pid for pid, args in processes() for arg in args if arg in configs}
