@@ -14,9 +14,10 @@ import (
 const (
 	// endWithin is far longer than any job that Chaos draws needs on healed links.
 	endWithin = 4 * time.Minute
-	// mourning is how long a job waits for a dead node that may hold a lost split.
-	mourning   = 5 * time.Minute
-	tidyWithin = 30 * time.Second
+	// mournWithin is only for a job that fails for a lost split, since it first
+	// waits five minutes for any dead node that may hold it.
+	mournWithin = 7 * time.Minute
+	tidyWithin  = 30 * time.Second
 )
 
 // Chaos draws a small cluster, a few jobs and a storm of faults from the seed,
@@ -33,14 +34,16 @@ func (w *world) chaos() {
 		w.after(w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
 	}
 	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
-	limit := w.now + endWithin
-	for c := range w.audit.lost {
-		if c.owner == loads {
-			limit = w.now + endWithin + mourning
-		}
-	}
-	if !w.runUntil(limit, w.allEnded) {
+	healed := w.now
+	w.runUntil(healed+endWithin, w.allEnded)
+	late := slices.DeleteFunc(slices.Clone(w.queries), func(q *query) bool { return q.State.Ended() })
+	if !w.runUntil(healed+mournWithin, w.allEnded) {
 		w.violate("jobs do not end: %s", w.stuck())
+	}
+	for _, q := range late {
+		if !w.namesLostSplit(q.Reason) {
+			w.violate("jobs do not end in time: %s was %s only after %v, and not for a lost split", q.Name, q.State, endWithin)
+		}
 	}
 	for _, s := range w.sites {
 		for _, n := range s.nodes {

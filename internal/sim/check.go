@@ -187,14 +187,18 @@ func (w *world) checkFailure(a *attempt, reason string) {
 		cause = "a bad row"
 	case strings.HasPrefix(reason, "the deadline passed") && !a.record.Deadline.IsZero() && !epoch.Add(w.now).Before(a.record.Deadline):
 		cause = "its deadline"
-	case slices.ContainsFunc(slices.Collect(maps.Keys(w.audit.lost)), func(c copyAt) bool {
-		return c.owner == loads && strings.Contains(reason, fmt.Sprint("split ", c.hash))
-	}):
+	case w.namesLostSplit(reason):
 		cause = "a lost split"
 	default:
 		w.violate("%s failed without cause: %s", q.Name, reason)
 	}
 	w.reach("a job failed for " + cause)
+}
+
+func (w *world) namesLostSplit(reason string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(w.audit.lost)), func(c copyAt) bool {
+		return c.owner == loads && strings.Contains(reason, fmt.Sprint("split ", c.hash))
+	})
 }
 
 // untidy says what is left to do on the disks once every job has ended.
