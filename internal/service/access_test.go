@@ -90,8 +90,12 @@ func TestOnlyTheOwnerOrAnAdministratorChangesAJob(t *testing.T) {
 	}
 	drop := &api.DropRequest{Subject: &api.DropRequest_Output{Output: "rollup"}}
 
+	c.submit(c.admin("a"), "nightly")
+	_, err := bob.Submit(c.ctx, &api.SubmitRequest{Name: "nightly", Sql: "SELECT 2"})
+	refused("replace an administrator's running job", err)
+
 	c.submit(ada, "rollup")
-	_, err := bob.Cancel(c.ctx, "rollup")
+	_, err = bob.Cancel(c.ctx, "rollup")
 	refused("cancel", err)
 	refused("replace a running job", replace())
 	if change := must(c.admin("a").Cancel(c.ctx, "rollup")); !change.Changed {

@@ -167,12 +167,16 @@ func (s *Service) parseColumns(ctx context.Context, given []*api.Column) (column
 			if c.Name == "" || slices.ContainsFunc(columns, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) }) {
 				return invalid("the column name %q is empty or is used twice", c.Name)
 			}
+			misspelled := invalid("column %q: %q is not a type as DuckDB spells it", c.Name, c.Type)
+			if !sqltext.IsEnclosed(c.Type) { // first, or it would run as SQL
+				return misspelled
+			}
 			rows, err := session.Query(ctx, "SELECT typeof(CAST(NULL AS "+c.Type+"))")
 			if err != nil && kernel.ClassOf(err) != kernel.Query {
 				return err
 			}
-			if !sqltext.IsEnclosed(c.Type) || len(rows) != 1 || !slices.Equal(rows[0], []string{c.Type}) {
-				return invalid("column %q: %q is not a type as DuckDB spells it", c.Name, c.Type)
+			if len(rows) != 1 || !slices.Equal(rows[0], []string{c.Type}) {
+				return misspelled
 			}
 			columns = append(columns, piece.Column{Name: c.Name, Type: c.Type})
 		}

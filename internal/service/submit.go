@@ -87,28 +87,53 @@ func awaited(t ledger.Table) bool { return needsSeals(t) || len(t.Attachments) >
 func isRefusal(err error) bool { return errors.As(err, new(*plan.Refusal)) }
 
 // claimName keeps a user from replacing another's output. A name is its
-// output's owner's or, until it has an output, its first user's.
+// output's owner's or, until it has an output, its first user's. An administrator
+// may take any, on the record, and so spends no write on a claim.
 func (s *Service) claimName(ctx context.Context, name string) error {
-	user := auth.From(ctx)
-	if name == "" || user.May(auth.Administer) {
+	if name == "" {
 		return nil
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
+	user := auth.From(ctx)
 	output, err := s.Ledger.Local().Output(ctx, name)
 	owner := output.User
 	if errors.Is(err, ledger.ErrNotFound) {
-		err = s.claims().Update(ctx, name, func(first *string) (*string, error) {
-			if owner = user.Name; first != nil {
-				owner = *first
-			}
-			return &owner, nil
-		})
+		if user.May(auth.Administer) {
+			return nil
+		}
+		owner, err = s.firstUser(ctx, name, user.Name)
 	}
-	if err == nil && owner != user.Name {
-		return fmt.Errorf("%w: the name %s is %s's; choose another", auth.ErrForbidden, name, owner)
+	if err != nil || owner == user.Name {
+		return err
 	}
+	if !user.May(auth.Administer) {
+		err = fmt.Errorf("%w: the name %s is %s's; choose another", auth.ErrForbidden, name, owner)
+	}
+	auth.Audit(ctx, "take another user's name", err, "name", name, "owner", owner)
 	return err
+}
+
+// firstUser says whose a name without an output is, and claims it if it is
+// free. SQL ignores case, so a job of the name in any case holds it.
+func (s *Service) firstUser(ctx context.Context, name, user string) (owner string, err error) {
+	jobs, err := s.Ledger.Jobs(ctx)
+	if err != nil {
+		return "", err
+	}
+	name = syntax.Fold(name)
+	for _, j := range jobs {
+		if j.User != user && syntax.Fold(j.Name) == name && j.Life(j.Attempt) != ledger.Dead {
+			return j.User, nil
+		}
+	}
+	err = s.claims().Update(ctx, name, func(first *string) (*string, error) {
+		if owner = user; first != nil {
+			owner = *first
+		}
+		return &owner, nil
+	})
+	return owner, err
 }
 
 func (s *Service) claims() ledger.Shelf[string] { return ledger.NewShelf[string](s.Ledger, "claim") }

@@ -11,6 +11,7 @@ import (
 	"braid/internal/crash"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/plan/syntax"
 )
 
 // Tables lists the tables, with their rows and bytes by site.
@@ -124,7 +125,7 @@ func (s *Service) dropOutput(ctx context.Context, ref string) error {
 	if _, err := s.Ledger.DropOutput(ctx, j.ID, "by "+auth.From(ctx).Name); err != nil || j.Name == "" {
 		return err
 	}
-	return s.claims().Update(ctx, j.Name, func(first *string) (*string, error) {
+	return s.claims().Update(ctx, syntax.Fold(j.Name), func(first *string) (*string, error) {
 		if first != nil && *first != j.User {
 			return first, nil
 		}
