@@ -52,6 +52,10 @@ func ClassOf(err error) Class {
 	return Other
 }
 
+// maxErrorText matters because SQL can raise an error of any size, and this
+// crosses streams that all jobs share.
+const maxErrorText = 16 << 10
+
 // classify gives a class to an error in the child, before it goes to the parent.
 func classify(err error) *Error {
 	if err == nil {
@@ -70,7 +74,11 @@ func classify(err error) *Error {
 	default:
 		class = Disk
 	}
-	return &Error{class, err.Error()}
+	text := err.Error()
+	if len(text) > maxErrorText {
+		text = strings.ToValidUTF8(text[:maxErrorText], "") + "..."
+	}
+	return &Error{class, text}
 }
 
 // classifyMessage goes by how the message begins, as the rest may quote a row.

@@ -145,3 +145,18 @@ func TestChildDiesWithItsParent(t *testing.T) {
 	_ = parent.Wait()
 	eventually(t, "the child removes its folder and exits", func() bool { return len(matches(dir+"/*")) == 0 })
 }
+
+// What a task reports crosses streams that all jobs share, and a message that is too long breaks them.
+func TestSQLCannotMakeATasksReportHuge(t *testing.T) {
+	r := newRig(t, Config{})
+	wide := r.literal("SELECT range || repeat('x', 100_000) AS k FROM range(5)", piece.KeyTerm{Expr: "k"})
+	marks := r.run(Task{Op: Map, Stage: wide}).Sample
+	equal(t, len(marks), 5)
+	for _, mark := range marks {
+		equal(t, len(mark.Key), maxMarkKey)
+	}
+	_, err := r.try(Task{Op: Map, Stage: r.withMap("SELECT error(repeat('é', 100_000))")})
+	if ClassOf(err) != Query || len(err.Error()) > 2*maxErrorText {
+		t.Errorf("the error has %d bytes: %.50v", len(err.Error()), err)
+	}
+}

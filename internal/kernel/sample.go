@@ -13,6 +13,9 @@ import (
 const (
 	minMarks, maxMarks = 32, 1024
 	bytesPerMark       = 16 << 10
+	// maxMarkKey keeps samples, and the bounds that are drawn from them, far below
+	// a message's limit. Keys that agree in so many bytes stay in one group.
+	maxMarkKey = 1 << 10
 	// trialRows are coded tightly, to estimate the size of all.
 	trialRows = 1024
 	// maxCounters take 24 MiB. Beyond them, keys seen once so far are forgotten,
@@ -151,5 +154,9 @@ func (s *sampler) finish() (marks []piece.Mark, tight int64) {
 	// Each doubling of the keys halves the gaps between them, and saves a bit a key.
 	saved := math.Log2(max(float64(s.used)/float64(s.trialKeys), 1)) / 8 * float64(s.used) / float64(s.rows)
 	tight = int64(math.Ceil(max(s.trialBytes-saved, s.trialBytes/2) * float64(s.rows)))
-	return s.trim(min(marksFor(float64(tight)), s.wanted)), tight
+	marks = s.trim(min(marksFor(float64(tight)), s.wanted))
+	for i, m := range marks {
+		marks[i].Key = m.Key[:min(len(m.Key), maxMarkKey)]
+	}
+	return marks, tight
 }
