@@ -61,6 +61,9 @@ func (l *Ledger) readBlob(ctx context.Context, owner piece.Owner, blob Blob, int
 	if value, ok := l.blobs.Get(blob.Hash); ok {
 		return decode(value, into)
 	}
+	if blob.Size < 0 || blob.Size > maxDecoded {
+		return fmt.Errorf("blob %x of %s: %w", blob.Hash[:4], owner, errCorrupt)
+	}
 	value := make([]byte, blob.Size)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)
