@@ -65,7 +65,7 @@ func (d *Driver) adopt() {
 				g.part = &order.HeldPart{Sum: source.Sums[i]}
 			}
 		}
-		if at = slices.IndexFunc(r.Layouts, func(l *order.Layout) bool { return l.Feed == feed.ID }); at >= 0 {
+		if at = slices.IndexFunc(r.Layouts, func(l *order.Layout) bool { return l.Cuts(feed) }); at >= 0 {
 			d.setLayout(st, new(*r.Layouts[at]), evenly(r.Layouts[at]))
 			st.placeAt = d.now + placeEvery // sites are about to say what they hold
 		}
@@ -78,9 +78,15 @@ func (d *Driver) fits(st *stage, feed *order.Feed) bool {
 	if feed.Stage.ID != st.spec.ID || feed.Publish != st.last || slices.ContainsFunc(feed.Sites, func(s piece.Site) bool { return d.number(s) < 0 }) {
 		return false
 	}
+	for _, earlier := range d.stages {
+		source := feed.Source(earlier.spec.ID)
+		if asSide, whole := st.reads(earlier.spec.ID); (asSide || whole) && source == nil || asSide && len(source.Homes) == 0 {
+			return false
+		}
+	}
 	for _, source := range feed.Sources {
 		earlier := d.stage(source.Stage)
-		if earlier == nil || earlier.layout == nil || earlier.layout.ID != source.Layout {
+		if earlier == nil || earlier.layout == nil || earlier.layout.ID != source.Layout || len(earlier.groups) != len(source.Sums) {
 			return false
 		}
 		for i, g := range earlier.groups {

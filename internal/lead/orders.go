@@ -70,7 +70,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 		l.feed(a, feed)
 	}
 	for _, layout := range o.Layouts {
-		if st := a.stage(layout.Stage); st != nil && st.feed.ID == layout.Feed {
+		if st := a.stage(layout.Stage); st != nil && layout.Cuts(st.feed) {
 			st.lay(layout)
 		}
 	}

@@ -110,7 +110,8 @@ func (s *Stream[Out, In]) Send(message Out) {
 }
 
 // Recv waits for the next message. After an error the stream is useless; the
-// error is io.EOF if the peer closed it or died.
+// error is io.EOF if the peer closed it or died. A message that fails its own
+// Check method, if it has one, is an error too.
 func (s *Stream[Out, In]) Recv() (In, error) {
 	var message In
 	var body []byte
@@ -123,7 +124,11 @@ func (s *Stream[Out, In]) Recv() (In, error) {
 			return message, context.Cause(s.ended)
 		}
 	}
-	if err := decoding.Unmarshal(body, &message); err != nil {
+	err := decoding.Unmarshal(body, &message)
+	if checked, ok := any(&message).(interface{ Check() error }); ok && err == nil {
+		err = checked.Check()
+	}
+	if err != nil {
 		err = fmt.Errorf("decode a %T from %s: %w", message, s.Peer(), err)
 		s.fail(err)
 		return message, err

@@ -181,6 +181,14 @@ func (e *end) send(message func()) {
 	})
 }
 
+// receive demands that a message passes the check that a real stream makes.
+func (w *world) receive(message interface{ Check() error }) {
+	w.tamper(message)
+	if err := message.Check(); err != nil {
+		w.violate("a decider's own message is refused: %v", err)
+	}
+}
+
 func (e *end) drain() {
 	for len(e.inbox) > 0 && !e.closed && e.runs() && joined(e.node, e.peer.node) {
 		message := e.inbox[0]

@@ -79,6 +79,7 @@ func (o *office) connect() {
 
 func (l *line) hear(u order.Update) {
 	o, from := l.office, l.lead.site.name
+	o.receive(&u)
 	if !l.connected {
 		l.connected = true
 		o.atlas.Connected(from)
@@ -91,7 +92,7 @@ func (l *line) hear(u order.Update) {
 		return
 	}
 	for _, e := range o.cases {
-		if a := e.attempt; a != nil && a.record.Attempt == u.Report.Attempt {
+		if a := e.attempt; a != nil && u.Report != nil && a.record.Attempt == u.Report.Attempt {
 			o.noteReport(a, from, u.Report)
 			a.tell(func(d *job.Driver) { d.Reported(from, *u.Report) })
 		}
@@ -267,6 +268,7 @@ func (a *attempt) decide() {
 		l := a.lines[a.byName[orders.To].number]
 		a.noteOrders(a, orders)
 		l.send(func() {
+			a.receive(&orders.Orders)
 			l.lead.decider.Ordered(a.site.name, orders.Orders)
 			l.lead.kick()
 		})

@@ -122,6 +122,7 @@ func (t *term) decide() {
 	t.tamper(&decisions)
 	for _, d := range decisions.Directives {
 		s := t.workers[d.Node]
+		t.receive(&d)
 		s.peer.send(func() { s.obey(d) })
 	}
 	for _, r := range decisions.Reports {
@@ -180,6 +181,7 @@ func (t *term) acceptNode(e *end, s *shift) {
 }
 
 func (t *term) hear(s *shift, news lead.News) {
+	t.receive(&news)
 	t.decider.Heard(s.name, news)
 	t.kick()
 }

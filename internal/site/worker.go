@@ -10,6 +10,7 @@
 package site
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -219,11 +220,9 @@ func (w *Worker) arrived(p wan.Parcel) {
 	if len(p.Label) == 0 {
 		return
 	}
-	if err := cbor.Unmarshal(p.Label, &product); err != nil {
+	err := cbor.Unmarshal(p.Label, &product)
+	if err = cmp.Or(err, product.Check()); err != nil {
 		slog.Warn("read a parcel's label", "file", p.Hash, "err", err)
-		return
-	}
-	if product.Label.Kind == lead.Packed && len(product.Recipe) == 0 {
 		return
 	}
 	product.File, product.Label.Attempt = p.File, p.Owner

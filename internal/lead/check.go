@@ -1,0 +1,49 @@
+package lead
+
+import (
+	"errors"
+	"fmt"
+)
+
+// As in package order, these checks refuse only what a reader could not follow.
+
+// Check says why a lead cannot take the news.
+func (n News) Check() error {
+	for _, p := range n.Products {
+		if err := p.Check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Check says why the product cannot be announced.
+func (p Product) Check() error {
+	if p.Label.Kind == Packed && len(p.Recipe) == 0 {
+		return errors.New("a packed part does not name the part that it gives")
+	}
+	return nil
+}
+
+// Check says why a node cannot follow the directive.
+func (d Directive) Check() error {
+	for _, t := range d.Start {
+		if !t.sound() {
+			return fmt.Errorf("task %d lacks what its operation, number %d, needs", t.ID, t.Op)
+		}
+	}
+	return nil
+}
+
+func (t Task) sound() bool {
+	computable := t.Stage != nil && len(t.Outputs) > 0
+	switch t.Op {
+	case Map, Cut, Combine, Reduce:
+		return computable
+	case Pack, Unpack:
+		return computable && t.Product != nil && (t.Op == Pack || len(t.Product.Recipe) > 0)
+	case Send, Copy:
+		return len(t.Inputs) > 0
+	}
+	return t.Op == Confirm
+}

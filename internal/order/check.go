@@ -1,0 +1,94 @@
+package order
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// The checks here refuse what no driver or lead would say, and what its reader
+// could not follow. They do not ask whether a message is true.
+
+// Check says why a lead cannot follow the orders.
+func (o Orders) Check() error { return o.Memo.check() }
+
+// Check says why a driver cannot take the update.
+func (u Update) Check() error {
+	if u.Bulletin != nil {
+		for _, load := range u.Bulletin.Loads {
+			n := len(load.Sites)
+			if len(load.KiB) != n || slices.ContainsFunc(load.KiB, func(row []int64) bool { return len(row) != n }) {
+				return fmt.Errorf("the load of %s does not match its %d sites", load.Attempt, n)
+			}
+		}
+	}
+	if u.Report != nil && u.Report.Recalled != nil {
+		return u.Report.Recalled.check()
+	}
+	return nil
+}
+
+func (m Memo) check() error {
+	for _, f := range m.Feeds {
+		if f == nil || f.Stage == nil {
+			return errors.New("a feed has no stage")
+		}
+		if !f.sound() {
+			return fmt.Errorf("feed %v does not have the input that its stage reads", f.ID)
+		}
+	}
+	for _, l := range m.Layouts {
+		if l == nil || !l.sound() {
+			return errors.New("a layout does not match its shares and groups")
+		}
+	}
+	return nil
+}
+
+func (f *Feed) sound() bool {
+	read := slices.Clone(f.Stage.Wholes)
+	for _, side := range f.Stage.Sides {
+		if read = append(read, side.Wholes...); side.Scan == nil {
+			read = append(read, side.From)
+		}
+	}
+	for _, s := range f.Sources {
+		if len(s.Homes) > 0 && (len(s.Homes) != len(s.Sums) || slices.Min(s.Homes) < 0 || slices.Max(s.Homes) >= len(f.Sites)) {
+			return false
+		}
+	}
+	return len(f.Sites) <= piece.MaxShares && !slices.ContainsFunc(read, func(id piece.ID) bool { return f.Source(id) == nil })
+}
+
+func (l *Layout) sound() bool {
+	if len(l.Runs) > piece.MaxShares || len(l.Bands) != len(l.Runs) || len(l.First) != len(l.Runs) {
+		return false
+	}
+	for share, edges := range l.Bands {
+		if !rises(edges, 1, l.Groups()) || !rises(l.First[share], 0, len(edges)+1) {
+			return false
+		}
+	}
+	for _, o := range l.Overlaps {
+		if !l.Whole().Contains(o.Cover) {
+			return false
+		}
+	}
+	return true
+}
+
+// rises reports whether the numbers rise strictly, from least and before end.
+func rises(numbers []int, least, end int) bool {
+	for _, n := range numbers {
+		if n < least || n >= end {
+			return false
+		}
+		least = n + 1
+	}
+	return true
+}
+
+// Cuts reports whether the layout is one of this feed.
+func (l *Layout) Cuts(f *Feed) bool { return l.Feed == f.ID && len(l.Runs) == len(f.Sites) }
