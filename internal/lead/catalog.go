@@ -85,6 +85,8 @@ func (l *Lead) drop(n *node, key holdKey) {
 func (l *Lead) changed(key holdKey, durable bool) {
 	if durable {
 		l.suspect(key)
+	} else if l.catalog.owners[key.owner][key.hash] > 1 {
+		return // it was held and still is; an empty slice is one file with thousands of labels
 	}
 	if known := l.catalog.labels[key.owner]; known != nil {
 		for _, label := range known.byFile[key.hash] {
@@ -119,10 +121,7 @@ func (c *catalog) held(place Label) []*Product {
 		return nil
 	}
 	all := known.byPlace[place]
-	lost := func(p *Product) bool {
-		f := c.files[p.File.Hash]
-		return f == nil || !slices.ContainsFunc(f.holders, func(h holder) bool { return h.owner == place.Attempt })
-	}
+	lost := func(p *Product) bool { return c.owners[place.Attempt][p.File.Hash] == 0 }
 	if !slices.ContainsFunc(all, lost) {
 		return all
 	}
@@ -138,6 +137,19 @@ func (c *catalog) holders(hash piece.Hash) (nodes []*node) {
 			}
 		}
 	}
+	return nodes
+}
+
+// latestHolders lists the last few nodes that got a file, in that order.
+func (c *catalog) latestHolders(hash piece.Hash, most int) (nodes []*node) {
+	if f := c.files[hash]; f != nil {
+		for i := len(f.holders) - 1; i >= 0 && len(nodes) < most; i-- {
+			if !slices.Contains(nodes, f.holders[i].node) {
+				nodes = append(nodes, f.holders[i].node)
+			}
+		}
+	}
+	slices.Reverse(nodes)
 	return nodes
 }
 
@@ -157,8 +169,7 @@ func (c *catalog) inputs(files []piece.File) []Input {
 	const sources = 3 // enough to ride out a failure; a popular file has hundreds
 	inputs := make([]Input, len(files))
 	for i, f := range files {
-		nodes := c.holders(f.Hash)
-		inputs[i] = Input{File: f, From: names(nodes[max(0, len(nodes)-sources):])}
+		inputs[i] = Input{File: f, From: names(c.latestHolders(f.Hash, sources))}
 	}
 	return inputs
 }

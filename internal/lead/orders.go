@@ -39,6 +39,7 @@ type stage struct {
 	// step needs them, so that a lost node costs only what is still wanted.
 	made    []bool
 	resting bool
+	sliced  map[int][]piece.File        // by band, its slices, while all are held
 	plain   map[int]bool                // groups whose part could not be packed or unpacked
 	took    [Unpack + 1][]time.Duration // by finished tasks, the latest few
 
@@ -162,7 +163,7 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 func (st *stage) lay(layout *order.Layout) {
 	st.layout, st.resting = layout, false
 	st.reported, st.unreported, st.unreportedAll = map[int]order.Holding{}, map[int]bool{}, true
-	st.plain = map[int]bool{}
+	st.plain, st.sliced = map[int]bool{}, map[int][]piece.File{}
 	clear(st.steps)
 	if st.share >= 0 {
 		st.made = make([]bool, len(layout.Bands[st.share])+1)
@@ -190,11 +191,13 @@ func (l *Lead) touch(label Label) {
 		return
 	}
 	a.dirty = true
-	if label.Kind >= Piece {
-		for _, st := range a.stages {
-			if st.layout != nil && st.layout.ID == label.Of {
-				st.unreported[label.Group] = true
-			}
+	for _, st := range a.stages {
+		switch {
+		case st.layout == nil || st.layout.ID != label.Of:
+		case label.Kind == Slice:
+			delete(st.sliced, label.Group)
+		case label.Kind >= Piece:
+			st.unreported[label.Group] = true
 		}
 	}
 }

@@ -108,16 +108,17 @@ func (p planner) planShare(needed []bool) {
 		p.mapAll() // the driver is waiting for a sample of one whole run
 		return
 	}
-	uncut := make([]bool, len(st.batches))
+	var uncut []int
 	for _, band := range st.bands {
 		if (needed[band] || !st.made[band] && !st.resting) && !p.bandIsMade(band) {
-			p.planBand(band, uncut)
+			if inputs, whole := p.bandInputs(band, &uncut); whole {
+				p.planBand(band, inputs)
+			}
 		}
 	}
-	for i := range uncut {
-		if uncut[i] {
-			p.planCut(i)
-		}
+	slices.Sort(uncut)
+	for _, i := range slices.Compact(uncut) {
+		p.planCut(i)
 	}
 }
 
@@ -165,28 +166,46 @@ func (p planner) bandIsMade(band int) bool {
 	return true
 }
 
-// planBand wants the band combined, or marks the batches that it waits for.
-func (p planner) planBand(band int, uncut []bool) {
+// bandInputs returns one file of each batch, or adds those that it waits for to uncut.
+//
+// There is a slice for every batch and band, too many to look up at each decision. So a
+// whole list is remembered, and a band is not searched while a known cut would not do.
+func (p planner) bandInputs(band int, uncut *[]int) (inputs []piece.File, whole bool) {
 	st := p.stage
-	var inputs []piece.File
+	if inputs, ok := st.sliced[band]; ok {
+		return inputs, true
+	}
+	if len(*uncut) > 0 && p.bandInput((*uncut)[0], band) == nil {
+		return nil, false
+	}
 	var run piece.Fingerprint
 	for i, b := range st.batches {
-		var input *Product
-		if len(st.made) == 1 {
-			input = p.mapped(i)
-		} else if b.output != nil {
-			input = first(p.catalog.held(p.sliceLabel(i, band)))
+		if input := p.bandInput(i, band); input != nil {
+			inputs, run = append(inputs, input.File), run+b.output.Sum
+		} else {
+			*uncut = append(*uncut, i)
 		}
-		if input == nil {
-			uncut[i] = true
-			continue
-		}
-		inputs, run = append(inputs, input.File), run+b.output.Sum
 	}
 	// Rule 2 inside a site: every batch once. Rule 4: the run that the layout names.
-	if len(inputs) < len(st.batches) || run != st.layout.Runs[st.share] {
-		return
+	whole = len(inputs) == len(st.batches) && run == st.layout.Runs[st.share]
+	if whole && len(st.made) > 1 {
+		st.sliced[band] = inputs
 	}
+	return inputs, whole
+}
+
+func (p planner) bandInput(i, band int) *Product {
+	if len(p.stage.made) == 1 {
+		return p.mapped(i)
+	}
+	if p.stage.batches[i].output == nil {
+		return nil
+	}
+	return first(p.catalog.held(p.sliceLabel(i, band)))
+}
+
+func (p planner) planBand(band int, inputs []piece.File) {
+	st := p.stage
 	lo, hi := st.band(band)
 	p.want(workKey{op: Combine, of: st.layout.ID, index: band}, inputs, func(t *Task) {
 		t.Bounds = st.layout.Bounds[lo : hi-1]
