@@ -22,6 +22,9 @@ import (
 // take their files for lost.
 const settleFor = 1500 * time.Millisecond
 
+// restFactor is how many times as long as a decision took the lead waits before the next.
+const restFactor = 4
+
 // A Head is a node's readiness to lead. It turns callers away unless Lead is running.
 type Head struct {
 	mesh   *mesh.Mesh
@@ -88,7 +91,8 @@ func (h *Head) Lead(ctx context.Context) {
 	defer ticker.Stop()
 	changed := t.members()
 	for {
-		t.decide()
+		// At a large site news never stops, and deciding after each would take a whole core.
+		pause(ctx, min(restFactor*t.decide(), lead.Tick/2))
 		select {
 		case <-ctx.Done():
 			return
@@ -140,9 +144,10 @@ func (t *term) with(tell func(*lead.Lead)) {
 	wake(t.kick)
 }
 
-func (t *term) decide() {
+func (t *term) decide() (took time.Duration) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	began := time.Now()
 	decisions := t.decider.Decide(time.Since(t.began))
 	for _, d := range decisions.Directives {
 		t.nodes[d.Node].Send(d)
@@ -156,6 +161,7 @@ func (t *term) decide() {
 		go t.resolve(r)
 	}
 	t.post()
+	return time.Since(began)
 }
 
 // post sends the bulletin when it has changed, but not so often as to load a link.
