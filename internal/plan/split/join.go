@@ -27,6 +27,14 @@ func (j join) canCopy(input int) bool { return j.Kind == rel.Inner || input == 1
 // dropsUnmatched reports whether an input's rows without a partner are of no use.
 func (j join) dropsUnmatched(input int) bool { return j.canCopy(input) || j.Kind.DropsLeft() }
 
+// bySize lists the inputs, the smaller first.
+func (j join) bySize() []int {
+	if j.in[0].bytes() < j.in[1].bytes() {
+		return []int{0, 1}
+	}
+	return []int{1, 0}
+}
+
 func (j join) step() string {
 	if len(j.Pairs) == 0 {
 		return "join"
@@ -79,8 +87,13 @@ func (s *splitter) chooseJoin(j join) flow {
 	if s.fits(atOnePlace) {
 		return sized(atOnePlace)
 	}
-	s.sift(&j, true)
-	if small, whole, ok := s.chooseCopy(&j); ok {
+	j, _ = s.sift(j, true)
+	s.chooseCopy(&j, 0) // to learn the sizes that earlier plans found out
+	sifted, cost := s.sift(j, false)
+	for i := range j.in {
+		j.in[i].size.Low = max(j.in[i].size.Low, sifted.in[i].size.Low)
+	}
+	if small, whole, ok := s.chooseCopy(&j, cost); ok {
 		return sized(j.beside(small, whole))
 	}
 	if len(j.Pairs) == 0 {
@@ -89,29 +102,21 @@ func (s *splitter) chooseJoin(j join) flow {
 		}
 		return sized(atOnePlace)
 	}
-	size := sized(flow{}).size
-	s.sift(&j, false)
-	s.sumBelow(&j)
-	f, ok := s.narrowFirst(j)
-	if !ok {
-		f = s.shuffle(j)
-		f.size = size
+	s.sumBelow(&sifted)
+	if f, ok := s.narrowFirst(sifted); ok {
+		return f
 	}
-	return f
+	return sized(s.shuffle(sifted))
 }
 
 // chooseCopy finds an input that is cheaper to copy to every site than the
 // join is to exchange. It takes an unknown size to be as small as is plausible:
 // gathering the input then shows its size before any of it is sent, and costs
 // only a map if that was too hopeful.
-func (s *splitter) chooseCopy(j *join) (small int, whole branch, ok bool) {
-	order := []int{1, 0}
-	if j.in[0].bytes() < j.in[1].bytes() {
-		order = []int{0, 1}
-	}
-	for _, small := range rel.Keep(order, j.canCopy) {
+func (s *splitter) chooseCopy(j *join, otherwise float64) (small int, whole branch, ok bool) {
+	for _, small := range rel.Keep(j.bySize(), j.canCopy) {
 		whole, bytes := s.gather(&j.in[small], source(j.in[small]), keys(j.Pairs, small), j.Kind.Tests())
-		if j.Kind == rel.Scalar || s.copyCost(bytes) < s.shuffleCost(*j) {
+		if j.Kind == rel.Scalar || s.copyCost(bytes) < otherwise {
 			return small, whole, true
 		}
 	}

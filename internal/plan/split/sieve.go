@@ -7,68 +7,74 @@ import (
 	"braid/internal/plan/rel"
 )
 
-const (
-	// stageBytes must be saved to make up for one more stage's round trips and scan.
-	stageBytes = 2 << 20
-	// meshes is how many hash values a sieve has for each key, so one row in that
-	// many passes wrongly. Sorted, they cost a link about a byte a key.
-	meshes = 32
-)
+// stageBytes must be saved to make up for one more stage's round trips and scan.
+const stageBytes = 2 << 20
 
 // sift drops, before they are exchanged, rows of one input that can have no
 // partner: it copies the other input's keys, as short hashes, to every site.
-// If below is set the input is an open stage, and its sides are sifted.
-func (s *splitter) sift(j *join, below bool) {
-	order := []int{0, 1}
-	if j.in[0].bytes() < j.in[1].bytes() {
-		order = []int{1, 0}
-	}
-	_, kept := s.align(*j)
-	for _, x := range rel.Keep(order, j.dropsUnmatched) {
+// If below is set the input is an open stage, and its sides are sifted. It gives
+// the join as it is then, and the bytes that exchanging it may come to.
+func (s *splitter) sift(j join, below bool) (sifted join, cost float64) {
+	_, kept := s.align(j)
+	for _, y := range j.bySize() {
+		x := 1 - y
 		f, pairs, bytes := j.in[x], j.Pairs, j.in[x].bytes()
 		if below {
 			pairs = rel.Keep(pairs, func(p rel.Pair) bool { return f.termOf(keys([]rel.Pair{p}, x)[0]) >= 0 })
 			bytes = f.draft.bytes()
 		}
-		if len(pairs) == 0 || !below && kept[x] {
+		if !j.dropsUnmatched(x) || len(pairs) == 0 || !below && kept[x] {
 			continue
 		}
-		if sieve, ok := s.newSieve(*j, 1-x, pairs, bytes, kept[1-x]); ok {
-			j.in[1-x] = s.close(j.in[1-x])
-			j.in[x] = s.settled(s.through(sieve, f, keys(pairs, x), below))
-			return
+		v := s.newSieve(j, y, pairs, bytes)
+		// However the join is done, there are at least as many rows as keys.
+		j.in[y].size = rel.Size{Rows: max(j.in[y].size.Rows, v.keys), Low: max(j.in[y].size.Low, v.keys)}
+		own, passes := s.moved(j.in[y].hopedRows()*rel.Width(j.in[y].columns)), max(v.passes.Low, v.passes.Rows/maxHope)
+		with, without := own+s.moved(bytes)*passes+s.copyCost(v.bytes)+stageBytes, own+s.moved(bytes)
+		if kept[y] { // its rows are together already, and would have to be exchanged again
+			without -= own
+		}
+		// Counts of distinct values are too rough to believe in a smaller gain.
+		if with < without && passes < 0.6 {
+			j.in[y] = s.close(j.in[y])
+			j.in[x] = s.settled(s.through(v, f, keys(pairs, x), below))
+			return j, with
 		}
 	}
+	return j, s.shuffleCost(j)
 }
 
 type sieve struct {
 	branch
 	size   uint64
 	passes rel.Size // the share of rows
+	bytes  float64
+	keys   float64 // once they have been counted
 }
 
 func (v sieve) hash(key []*rel.Column) *rel.Expr {
 	return rel.Cast(rel.SQL(fmt.Sprint("? % ", v.size), rel.Call("hash", rel.Refs(key)...)), "BIGINT")
 }
 
-// newSieve gathers the hashes of an input's keys, if sifting so many bytes of
-// the other would pay for that. Like chooseCopy, it hopes until it has seen.
-func (s *splitter) newSieve(j join, input int, pairs []rel.Pair, bytes float64, kept bool) (v sieve, ok bool) {
+// newSieve gathers the hashes of an input's keys, to sift so many bytes of the other.
+func (s *splitter) newSieve(j join, input int, pairs []rel.Pair, bytes float64) (v sieve) {
 	f, key := s.close(j.in[input]), keys(pairs, input)
 	count := rel.Groups(f.size, key)
-	v.size = 1 << int(math.Ceil(math.Log2(min(max(count.Rows, manyKeys)*meshes, 1<<60))))
-	hash := &rel.Column{Name: "sieve", Type: "BIGINT", Def: v.hash(key), Shape: rel.Shape{Distinct: count.Rows, Width: 1}}
+	// With so many hash values a key, one row in that many passes wrongly. Twice
+	// as many halve those rows, and cost each key one more bit at every site.
+	meshes := min(max(s.moved(bytes)*math.Ln2/s.copyCost(max(count.Rows, 1)/8), 16), 4096)
+	v.size = 1 << int(math.Round(math.Log2(min(max(count.Rows, manyKeys)*meshes, 1<<60))))
+	hash := &rel.Column{Name: "sieve", Type: "BIGINT", Def: v.hash(key)}
+	hash.Distinct, hash.Width = count.Rows, (math.Log2(meshes)+2)/8
 	hashes := f.query([]*rel.Column{hash}, computing([]*rel.Column{hash}, []*rel.Column{hash}), "")
 	hashes.size = count
-	whole, cost := s.gather(&hashes, "the keys of "+source(f), hashes.columns, true)
-	possible := max(1, values(key), values(keys(pairs, 1-input)))
-	v.branch, v.passes = whole, hashes.size.Times(rel.Exactly(1/possible)).Plus(rel.Exactly(1.0/meshes)).AtMost(1)
-	saved := s.moved(bytes) * (1 - max(v.passes.Low, v.passes.Rows/maxHope))
-	if kept { // its rows were together already, and now must be exchanged again
-		saved -= s.moved(f.bytes())
+	v.branch, v.bytes = s.gather(&hashes, "the keys of "+source(f), hashes.columns, true)
+	if hashes.size != count {
+		v.keys = hashes.size.Rows
 	}
-	// Counts of distinct values are too rough to believe in a smaller gain.
-	return v, v.passes.Low < 0.6 && saved > s.copyCost(cost)+stageBytes
+	possible := max(1, values(key), values(keys(pairs, 1-input)))
+	v.passes = hashes.size.Times(rel.Exactly(1 / possible)).Plus(rel.Exactly(1 / meshes)).AtMost(1)
+	return v
 }
 
 // values guesses how many values a key has before any filter.

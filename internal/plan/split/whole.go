@@ -34,7 +34,7 @@ func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool
 		gathered = s.exchange(*f, "gather "+what, rel.Merge(key), "")
 	}
 	id := s.close(gathered).branches[0].from
-	rows := max(gathered.size.Low, gathered.size.Rows/maxHope)
+	rows := gathered.hopedRows()
 	bytes = rows * rel.Width(f.columns)
 	switch seen := s.Observed[id]; {
 	case fresh && len(seen.Sides) > 0: // and it stays that, so that no choice changes later
