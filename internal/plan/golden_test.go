@@ -40,7 +40,7 @@ var freight = []plan.Table{
 }
 
 // TestPlans keeps plans as transcripts. "plan" plans a query, and "mapped"
-// plans it again after a stage's first side has been seen to have so many rows.
+// plans it again after one side of a stage has been seen to have so many rows.
 // Refresh them with -rewrite.
 func TestPlans(t *testing.T) {
 	var q plan.Query
@@ -49,11 +49,15 @@ func TestPlans(t *testing.T) {
 		if d.Cmd == "plan" {
 			q = plan.Query{SQL: d.Input, Now: now, Tables: freight, Observed: map[piece.ID]piece.Observed{}}
 		} else {
-			var stage, rows int
+			var stage, side, rows int
+			d.MaybeScanArgs(t, "side", &side)
 			d.ScanArgs(t, "stage", &stage)
 			d.ScanArgs(t, "rows", &rows)
 			sides := make([]piece.ObservedSide, len(last.Stages[stage-1].Sides))
-			sides[0] = piece.ObservedSide{Rows: int64(rows), Bytes: 6 * int64(rows)}
+			for i := range sides {
+				sides[i] = piece.ObservedSide{Rows: 12e6, Bytes: 72e6}
+			}
+			sides[side] = piece.ObservedSide{Rows: int64(rows), Bytes: 2 * int64(rows)}
 			q.Observed[last.Stages[stage-1].ID] = piece.Observed{Sides: sides}
 		}
 		before := last

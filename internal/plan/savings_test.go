@@ -28,7 +28,7 @@ func TestSavings(t *testing.T) {
 		name, sql, step string
 		kilobytes       int64
 	}{
-		{"copy a filtered input", "SELECT max(note), max(receipt) FROM orders JOIN bills USING (id) WHERE amount % 500 = 1", "gather bills", 10},
+		{"copy a filtered input", "SELECT max(note), max(receipt) FROM orders o LEFT JOIN bills b ON o.id = b.id AND amount::VARCHAR LIKE '77%'", "gather bills", 30},
 		{"sieve", "SELECT max(note), count(*) FROM orders o RIGHT JOIN (FROM bills WHERE batch = 3) b ON o.id = b.id AND note < receipt", "the keys of bills", 150},
 		{"sieve below a group", `SELECT name, last FROM customers c LEFT JOIN (SELECT agent, max(note) AS last FROM orders GROUP BY ALL) ON agent = c.customer
 			WHERE credit < 100`, "the keys of customers", 20},

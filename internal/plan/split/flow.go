@@ -40,13 +40,11 @@ func (f flow) bytes() float64 { return f.size.Rows * rel.Width(f.columns) }
 
 // likelyBytes lies between the guess and the hope, as the truth mostly does.
 func (f flow) likelyBytes() float64 {
-	return math.Sqrt(f.size.Rows*f.hopedRows()) * rel.Width(f.columns)
+	return math.Sqrt(f.size.Rows*max(f.size.Low, f.size.Rows/maxHope)) * rel.Width(f.columns)
 }
 
 // maxHope bounds how much smaller than the guess a flow is hoped to be.
 const maxHope = 100
-
-func (f flow) hopedRows() float64 { return max(f.size.Low, f.size.Rows/maxHope) }
 
 // then runs more SQL on every branch.
 func (f flow) then(columns []*rel.Column, sql func(rows string) string) flow {

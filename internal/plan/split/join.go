@@ -13,6 +13,7 @@ type join struct {
 	in      [2]flow
 	combine [2]string // for an input that has been condensed
 	above   *rel.Node // the Group that reads the join, if one does
+	shrunk  bool      // see shrink
 }
 
 // keys lists one input's columns of the pairs.
@@ -73,54 +74,76 @@ func (s *splitter) join(n, above *rel.Node) flow {
 
 // chooseJoin picks the way to join that sends the fewest bytes.
 func (s *splitter) chooseJoin(j join) flow {
-	sized := func(f flow) flow {
-		f.size = j.SizeFrom(j.in[0].size, j.in[1].size)
-		return f
-	}
 	for _, small := range []int{1, 0} {
 		if j.in[small].isInline() && j.canCopy(small) {
-			return sized(j.beside(small, j.in[small].branches[0]))
+			return j.sized(j.beside(small, j.in[small].branches[0]))
 		}
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
-	atOnePlace = atOnePlace.reading(j.Out, "("+j.sql(rows[0], rows[1])+")")
+	atOnePlace = j.sized(atOnePlace.reading(j.Out, "("+j.sql(rows[0], rows[1])+")"))
 	if s.fits(atOnePlace) {
-		return sized(atOnePlace)
+		return atOnePlace
 	}
 	j, _ = s.sift(j, true)
-	s.chooseCopy(&j, 0) // to learn the sizes that earlier plans found out
-	sifted, cost := s.sift(j, false)
-	for i := range j.in {
-		j.in[i].size.Low = max(j.in[i].size.Low, sifted.in[i].size.Low)
+	if f, ok := s.copyOrShuffle(j); ok {
+		return f
 	}
-	if small, whole, ok := s.chooseCopy(&j, cost); ok {
-		return sized(j.beside(small, whole))
+	if j.in[0].bytes()+j.in[1].bytes() <= smallBytes {
+		return atOnePlace
+	}
+	return atOnePlace.warn("a join without an equality, or of types that differ in kind")
+}
+
+func (j join) sized(f flow) flow {
+	f.size = j.SizeFrom(j.in[0].size, j.in[1].size)
+	return f
+}
+
+// copyOrShuffle fails only for a join without a key whose inputs are both large.
+func (s *splitter) copyOrShuffle(j join) (flow, bool) {
+	var wholes [2]branch
+	var bytes [2]float64
+	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
+		wholes[i], bytes[i] = s.gather(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.Kind.Tests())
+	}
+	sifted, cost := s.sift(j, false)
+	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
+		if j.Kind == rel.Scalar || s.copyCost(bytes[i]) < cost {
+			return j.sized(j.beside(i, wholes[i])), true
+		}
 	}
 	if len(j.Pairs) == 0 {
-		if j.in[0].bytes()+j.in[1].bytes() > smallBytes {
-			atOnePlace = atOnePlace.warn("a join without an equality, or of types that differ in kind")
-		}
-		return sized(atOnePlace)
+		return flow{}, false
+	}
+	if cost == s.shuffleCost(j) && s.shrink(&j) {
+		return s.copyOrShuffle(j)
 	}
 	s.sumBelow(&sifted)
 	if f, ok := s.narrowFirst(sifted); ok {
-		return f
+		return f, true
 	}
-	return sized(s.shuffle(sifted))
+	return j.sized(s.shuffle(sifted)), true
 }
 
-// chooseCopy finds an input that is cheaper to copy to every site than the
-// join is to exchange. It takes an unknown size to be as small as is plausible:
-// gathering the input then shows its size before any of it is sent, and costs
-// only a map if that was too hopeful.
-func (s *splitter) chooseCopy(j *join, otherwise float64) (small int, whole branch, ok bool) {
-	for _, small := range rel.Keep(j.bySize(), j.canCopy) {
-		whole, bytes := s.gather(&j.in[small], source(j.in[small]), keys(j.Pairs, small), j.Kind.Tests())
-		if j.Kind == rel.Scalar || s.copyCost(bytes) < otherwise {
-			return small, whole, true
+// shrink corrects the size of an input that mapping for a plain exchange has
+// shown to be far smaller than was guessed. It does so once for a join.
+func (s *splitter) shrink(j *join) (shrunk bool) {
+	pairs, kept := s.align(*j)
+	for i, f := range j.in {
+		if kept[i] || j.shrunk {
+			continue
+		}
+		rows, all := 0.0, true
+		for _, side := range s.joinSide(*j, i, pairs).draft.sides {
+			seen, known := s.seen[side.name()]
+			rows, all = rows+float64(seen.Rows), all && known
+		}
+		if all && rows*slack < f.size.Rows {
+			j.in[i].size, shrunk = rel.Exactly(rows), true
 		}
 	}
-	return 0, branch{}, false
+	j.shrunk = true
+	return shrunk
 }
 
 func (s *splitter) shuffleCost(j join) (bytes float64) {

@@ -27,9 +27,8 @@ func (s *splitter) sift(j join, below bool) (sifted join, cost float64) {
 			continue
 		}
 		v := s.newSieve(j, y, pairs, bytes)
-		// However the join is done, there are at least as many rows as keys.
-		j.in[y].size = rel.Size{Rows: max(j.in[y].size.Rows, v.keys), Low: max(j.in[y].size.Low, v.keys)}
-		own, passes := s.moved(j.in[y].hopedRows()*rel.Width(j.in[y].columns)), max(v.passes.Low, v.passes.Rows/maxHope)
+		// Hope that few pass. The sieve's own map will tell, and is all that is lost if not.
+		own, passes := s.moved(j.in[y].bytes()), max(v.passes.Low, v.passes.Rows/maxHope)
 		with, without := own+s.moved(bytes)*passes+s.copyCost(v.bytes)+stageBytes, own+s.moved(bytes)
 		if kept[y] { // its rows are together already, and would have to be exchanged again
 			without -= own
@@ -49,7 +48,6 @@ type sieve struct {
 	size   uint64
 	passes rel.Size // the share of rows
 	bytes  float64
-	keys   float64 // once they have been counted
 }
 
 func (v sieve) hash(key []*rel.Column) *rel.Expr {
@@ -69,9 +67,6 @@ func (s *splitter) newSieve(j join, input int, pairs []rel.Pair, bytes float64) 
 	hashes := f.query([]*rel.Column{hash}, computing([]*rel.Column{hash}, []*rel.Column{hash}), "")
 	hashes.size = count
 	v.branch, v.bytes = s.gather(&hashes, "the keys of "+source(f), hashes.columns, true)
-	if hashes.size != count {
-		v.keys = hashes.size.Rows
-	}
 	possible := max(1, values(key), values(keys(pairs, 1-input)))
 	v.passes = hashes.size.Times(rel.Exactly(1 / possible)).Plus(rel.Exactly(1 / meshes)).AtMost(1)
 	return v

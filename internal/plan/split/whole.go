@@ -21,7 +21,7 @@ func (s *splitter) copyCost(bytes float64) float64 { return bytes * float64(s.si
 func (s *splitter) moved(bytes float64) float64 { return bytes * float64(s.sites-1) / float64(s.sites) }
 
 // gather makes a flow the output of a stage, for SQL to read as a whole. It
-// gives the fewest bytes that the whole may have, or infinity if it is too
+// gives the whole's bytes, or infinity if it is too
 // large for one. It corrects the flow's size by what that stage has shown.
 func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool) (whole branch, bytes float64) {
 	gathered := *f
@@ -34,7 +34,7 @@ func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool
 		gathered = s.exchange(*f, "gather "+what, rel.Merge(key), "")
 	}
 	id := s.close(gathered).branches[0].from
-	rows := gathered.hopedRows()
+	rows := gathered.size.Rows
 	bytes = rows * rel.Width(f.columns)
 	switch seen := s.Observed[id]; {
 	case fresh && len(seen.Sides) > 0: // and it stays that, so that no choice changes later
