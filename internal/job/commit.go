@@ -28,6 +28,8 @@ const (
 	settle   = 2 * time.Second
 	// fewGroups are committed before their pieces exist, to save a round trip.
 	fewGroups = 4
+	// A longQueue is not gone through for every report, and the longer the less often.
+	longQueue = 500
 )
 
 // groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
@@ -58,6 +60,10 @@ func (d *Driver) commit(st *stage, view func() *network) {
 	if d.now >= st.placeAt {
 		d.place(st, view())
 	}
+	if d.now < st.commitAt {
+		return
+	}
+	st.commitAt = d.now + time.Duration(len(st.queue)/longQueue)*Tick/4
 	var gate *place.Gate
 	st.queue = slices.DeleteFunc(st.queue, func(g *group) bool {
 		if !g.uncommitted() {

@@ -30,11 +30,12 @@ type stage struct {
 	done   int // groups whose part is everywhere that it is wanted
 	sizes  sizes
 
-	queue   []*group // uncommitted, in the order of the last placement
-	planned matrix   // their bytes
-	placeAt time.Duration
-	left    time.Duration // as the last placement expected
-	market  *Market       // of the first placement
+	queue    []*group // uncommitted, in the order of the last placement
+	planned  matrix   // their bytes
+	placeAt  time.Duration
+	commitAt time.Duration
+	left     time.Duration // as the last placement expected
+	market   *Market       // of the first placement
 }
 
 // A share is one site's input to a stage.

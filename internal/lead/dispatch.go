@@ -64,6 +64,24 @@ type run struct {
 	ended     func(*run, Outcome)
 }
 
+// times has how long the latest few tasks of one sort took.
+type times struct {
+	latest []time.Duration
+	median time.Duration
+}
+
+func (t *times) add(took time.Duration) {
+	t.latest = append(t.latest[max(0, len(t.latest)-14):], took)
+	t.median = slices.Sorted(slices.Values(t.latest))[len(t.latest)/2]
+}
+
+func (t *times) usual() time.Duration {
+	if len(t.latest) == 0 {
+		return 3 * time.Second
+	}
+	return t.median
+}
+
 func compareRuns(a, b *run) int { return cmp.Compare(a.id, b.id) }
 
 func (l *Lead) sortedRuns(match func(*run) bool) (runs []*run) {
@@ -178,10 +196,7 @@ func (l *Lead) rival(w work, t *tries, free []*node) *node {
 	if len(t.runs) == 0 || len(t.runs) > 2 {
 		return nil
 	}
-	usual := 3 * time.Second
-	if took := w.stage.took[w.key.op]; len(took) > 0 {
-		usual = slices.Sorted(slices.Values(took))[len(took)/2]
-	}
+	usual := w.stage.took[w.key.op].usual()
 	if l.now-t.runs[len(t.runs)-1].started < time.Duration(len(t.runs))*(1500*time.Millisecond+3*usual) {
 		return nil
 	}
@@ -206,10 +221,7 @@ func (l *Lead) idlest(nodes []*node, but *node) (best *node) {
 }
 
 func (l *Lead) startSends(a *attempt) {
-	for _, w := range a.wanted {
-		if w.key.op != Send {
-			continue
-		}
+	for _, w := range a.sends {
 		t, carrier := l.triesOf(a, w), l.links.carriers[w.key.to]
 		if len(t.runs) == 0 && l.now >= t.notBefore && carrier != nil {
 			l.startWork(a, w, t, carrier)
@@ -241,8 +253,7 @@ func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
 	case o.Fault == None && r.op == Send:
 		t.notBefore = l.now + resendAfter
 	case o.Fault == None:
-		took := &w.stage.took[r.op]
-		*took = append((*took)[max(0, len(*took)-14):], l.now-r.started)
+		w.stage.took[r.op].add(l.now - r.started)
 	case (r.op == Pack || r.op == Unpack) && o.Fault >= Crashed:
 		w.stage.goPlain(w.key.index)
 	case o.Fault == Refused:
@@ -255,6 +266,7 @@ func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
 	}
 	if o.Fault != None {
 		t.failedOn = r.node
+		clear(w.stage.plans) // they may rest on a file that only another job held
 	}
 	if r.op == Map && o.Fault <= Lost && len(w.stage.batches[w.key.index].inPlace) > 0 {
 		w.stage.batches[w.key.index].unread = o.Error

@@ -21,6 +21,7 @@ type attempt struct {
 	dirty  bool
 	wake   time.Duration // when to look again, though nothing has changed
 	wanted []work        // the most pressing first
+	sends  []work        // those of them that take no slot
 	tries  map[workKey]*tries
 	report order.Report // not yet sent
 }
@@ -31,6 +32,7 @@ type stage struct {
 	share  int // -1 if none of the input lies here
 	layout *order.Layout
 	steps  map[int]order.Steps
+	plans  map[int]groupPlan
 
 	resolved bool
 	batches  []*batch
@@ -39,9 +41,9 @@ type stage struct {
 	// step needs them, so that a lost node costs only what is still wanted.
 	made    []bool
 	resting bool
-	sliced  map[int][]piece.File        // by band, its slices, while all are held
-	plain   map[int]bool                // groups whose part could not be packed or unpacked
-	took    [Unpack + 1][]time.Duration // by finished tasks, the latest few
+	sliced  map[int][]piece.File // by band, its slices, while all are held
+	plain   map[int]bool         // groups whose part could not be packed or unpacked
+	took    [Unpack + 1]times
 
 	progress      progress
 	unreported    map[int]bool // groups whose holdings may have changed
@@ -164,6 +166,7 @@ func (st *stage) lay(layout *order.Layout) {
 	st.layout, st.resting = layout, false
 	st.reported, st.unreported, st.unreportedAll = map[int]order.Holding{}, map[int]bool{}, true
 	st.plain, st.sliced = map[int]bool{}, map[int][]piece.File{}
+	st.plans = map[int]groupPlan{}
 	clear(st.steps)
 	if st.share >= 0 {
 		st.made = make([]bool, len(layout.Bands[st.share])+1)
@@ -177,6 +180,7 @@ func (st *stage) lay(layout *order.Layout) {
 }
 
 func (st *stage) step(steps order.Steps) {
+	delete(st.plans, steps.Group)
 	if steps.Idle() || st.layout == nil || steps.Group < 0 || steps.Group >= st.layout.Groups() {
 		delete(st.steps, steps.Group)
 	} else {

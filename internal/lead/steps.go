@@ -29,8 +29,11 @@ func (l *Lead) reconcile(a *attempt) {
 		}
 	}
 	wanted := make(map[workKey]bool, len(a.wanted))
+	a.sends = a.sends[:0]
 	for _, w := range a.wanted {
-		wanted[w.key] = true
+		if wanted[w.key] = true; w.key.op == Send {
+			a.sends = append(a.sends, w)
+		}
 	}
 	var unwanted []*run
 	for key, t := range a.tries {
@@ -55,7 +58,7 @@ func (p planner) plan() {
 	bySeq := func(a, b order.Steps) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Group, b.Group)) }
 	if st.layout != nil {
 		for _, steps := range slices.SortedFunc(maps.Values(st.steps), bySeq) {
-			if lacksOwn := p.planSteps(steps); lacksOwn {
+			if lacksOwn := p.planGroup(steps); lacksOwn {
 				needed[st.bandOf(steps.Group)] = true
 			}
 		}
@@ -67,6 +70,27 @@ func (p planner) plan() {
 
 func (p planner) label(kind Kind, group int) Label {
 	return Label{Attempt: p.attempt.owner, Kind: kind, Of: p.stage.layout.ID, Group: group}
+}
+
+// A groupPlan is what planSteps last gave for a group.
+type groupPlan struct {
+	work     []work
+	lacksOwn bool
+}
+
+// planGroup is planSteps, but plans afresh only if the group has changed. Hundreds
+// are under way at a large site, and each piece of news is about one.
+func (p planner) planGroup(steps order.Steps) (lacksOwn bool) {
+	st, a := p.stage, p.attempt
+	last, known := st.plans[steps.Group]
+	if known && !st.unreported[steps.Group] && !st.unreportedAll && len(st.feed.Stage.Wholes) == 0 {
+		a.wanted = append(a.wanted, last.work...)
+		return last.lacksOwn
+	}
+	from := len(a.wanted)
+	lacksOwn = p.planSteps(steps)
+	st.plans[steps.Group] = groupPlan{slices.Clone(a.wanted[from:]), lacksOwn}
+	return lacksOwn
 }
 
 // planSteps reports whether a step is waiting for the site's own piece.
