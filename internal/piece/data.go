@@ -62,6 +62,9 @@ func (m Manifest) Check(sites int) error {
 	if len(m.Parts) == 0 {
 		return fmt.Errorf("manifest has no parts")
 	}
+	if m.Shares < 0 || m.Shares > MaxShares {
+		return fmt.Errorf("manifest has %d shares", m.Shares)
+	}
 	var edge Key
 	for i, p := range m.Parts {
 		last := i == len(m.Parts)-1
