@@ -58,6 +58,7 @@ func become(control *os.File, asNobody bool) error {
 		{"enter its root", enterRoot},
 		{"drop privileges", func() error { return dropPrivileges(asNobody) }},
 		{"set limits", b.setLimits},
+		{"filter its system calls", filterCalls},
 	} {
 		if err := step.do(); err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestMain(m *testing.M) {
@@ -78,6 +80,25 @@ func TestBadCommandIsStoppedWithItsReason(t *testing.T) {
 		_, err := run(t, b)
 		if _, own := errors.AsType[*Failure](err); !own || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %.200v, want %s", b.Command, err, want)
+		}
+	}
+}
+
+// The first two held four times a command's memory unseen, before there was a filter.
+func TestCallsThatGetRoundTheBoxAreAbsent(t *testing.T) {
+	if _, err := run(t, Box{Command: "perl -e 1"}); err != nil {
+		t.Skip("it takes perl to make a bare system call:", err)
+	}
+	for call, absent := range map[string]bool{
+		fmt.Sprint(unix.SYS_MEMFD_CREATE, ", $name, 0"):           true,
+		fmt.Sprint(unix.SYS_SHMGET, ", 0, 4096, 0600"):            true,
+		fmt.Sprint(unix.SYS_KEYCTL, ", 0, -3, 0"):                 true,
+		fmt.Sprint(unix.SYS_SOCKET, ",", unix.AF_VSOCK, ", 1, 0"): true,
+		fmt.Sprint(unix.SYS_SOCKET, ",", unix.AF_UNIX, ", 1, 0"):  false,
+	} {
+		out, err := run(t, Box{Command: `perl -e '$name = "x"; print syscall(` + call + `) < 0 ? $! + 0 : 0'`})
+		if err != nil || (out == fmt.Sprint(int(unix.ENOSYS))) != absent {
+			t.Errorf("call %s gives the error number %s, %v", call, out, err)
 		}
 	}
 }
