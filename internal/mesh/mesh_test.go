@@ -84,3 +84,33 @@ func TestStreamsKeepOrderAndDeliverAllBeforeClosing(t *testing.T) {
 		}
 	}
 }
+
+type positive int
+
+func (p positive) Check() error {
+	if p <= 0 {
+		return errors.New("it is not positive")
+	}
+	return nil
+}
+
+func TestAMessageThatFailsItsCheckBreaksTheStream(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "a/1")
+	mesh.AcceptStreams(c.Mesh("a/0"), "test.count", func(s *mesh.Stream[int, int]) {
+		s.Send(1)
+		s.Send(0)
+		<-s.Done()
+	})
+	s, err := mesh.OpenStream[int, positive](t.Context(), c.Mesh("a/1"), "a/0", "test.count")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	if n, err := s.Recv(); n != 1 || err != nil {
+		t.Fatalf("a sound message gave %v, %v", n, err)
+	}
+	if _, err := s.Recv(); err == nil || !strings.Contains(err.Error(), "not positive") {
+		t.Errorf("an unsound one gave %v", err)
+	}
+}

@@ -95,6 +95,7 @@ func (s siege) audited(words ...string) {
 }
 
 func (s siege) knock() {
+	_, reading := s.user("reader", "read")
 	_, revoked := s.user("gone", "administer")
 	s.must(s.At("a").RevokeUser(s.ctx(), "gone"))
 	s.audited("revoke a user", "gone", "admin")
@@ -123,7 +124,15 @@ func (s siege) knock() {
 	s.must(err)
 	split := "/store/v1/" + filepath.Base(stored[0]) + "?offset=0"
 	forNodes := []string{"GET " + split, "PUT " + split, "POST /call/site.Overview", "POST /call/driver.Ask", "POST /v3/kv/range", "GET /members", "GET /raft/probing"}
-	for _, door := range append(forNodes, "GET /", "GET /metrics", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET /debug/vars", "GET /healthz/../metrics", "POST /braid.v1.Braid/Backup") {
+	for door, isAdmins := range map[string]bool{
+		"GET /": false, "GET /dashboard/": false, "GET /dashboard/night.json": false, "GET /healthz/../metrics": false, "GET /metrics/cluster": false,
+		"GET /debug/pprof/": true, "GET /debug/pprof/heap": true, "GET /debug/pprof/profile": true, "GET /debug/pprof/trace": true,
+	} {
+		if stranger, gone, reader := status(door, ""), status(door, revoked), status(door, reading); stranger != http.StatusUnauthorized || gone != stranger || (reader == http.StatusForbidden) != isAdmins {
+			s.Errorf("%s gives a stranger %d, a revoked token %d and a reader %d", door, stranger, gone, reader)
+		}
+	}
+	for _, door := range append(forNodes, "GET /debug/vars", "GET /debug/requests", "GET /healthz/%2e%2e/metrics") {
 		if code := status(door, ""); code != http.StatusUnauthorized && code != http.StatusNotFound && code != http.StatusMethodNotAllowed {
 			s.Errorf("%s gives a stranger %d", door, code)
 		}
@@ -133,10 +142,11 @@ func (s siege) knock() {
 			s.Errorf("%s gives an administrator's token %d", door, code)
 		}
 	}
-	s.knockInPlainText(revoked)
+	s.logIn(revoked)
 }
 
-func (s siege) knockInPlainText(revoked string) {
+// logIn tries Postgres, and then HTTP without TLS.
+func (s siege) logIn(revoked string) {
 	for login, admitted := range map[string]bool{
 		"require password=" + s.profile().Token: true, "disable password=" + s.profile().Token: false,
 		"require password=" + revoked: false, "require password=" + client.HashToken(s.profile().Token): false,
