@@ -26,3 +26,4 @@
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
 - [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
+- [Attacking the claims](attacks.md): eight holes closed; messages are checked as they arrive, and only for what a reader cannot follow

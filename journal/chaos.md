@@ -66,3 +66,9 @@ builds from `07f72f9` on, at a load of 100 to 250, so differences under 5 s mean
 
 The 47 s misses the target of 20 s added, and sent 131 MB where the others sent about 99. A second run, with full logs, took 14.7 s,
 so I do not know the cause. The ledger's leader was not singled out, and no clock was wrong: Go's cannot be shifted from outside.
+
+## Review of the changed policy, by someone who did not change it
+
+**Accepted** (`07f72f9`). The test was wrong: it gave a deletion 60 s that the policy forbids for the first 60. The change is one
+command, and no check, limit or seed moved. A deletion that never comes still fails the run, and deletions now race the faults and
+the readers, which is harder. Chaos no longer tries the default minute; `keep`'s own test of expiry does.

@@ -120,3 +120,14 @@ Only unsent groups move, so a move wastes no bytes. We took the cheap cost and n
   optimum after one round, 1.08 (1.17) after 4 and 1.03 (1.09) after 12. On one five-site mesh they were still at 1.14
   after 12 rounds and 1.10 after 30: two jobs must trade links, and a steep strain allows only small steps. The power 32
   got that mesh to 1.05 in 30 rounds, but cost 1 to 2% on most others. Drivers that answer at the same instant were not measured.
+
+## Review of two loosened tests, by someone who did not loosen them
+
+**Not accepted as equally strict.** The first limits were never committed, so they cannot be compared or put back. The present ones
+were fitted to what the code does: they catch a regression, and prove no promise. Over seeds 0 to 9:
+
+- **Flapping.** A flap moved 0.4% to 8.5% of the unsent groups, for as long as it went on, and 12% to 52% with no switching cost. The
+  test allows a mean of 6% over four seeds, which hides the one at 8.5%. "A flapping link does not make groups bounce" is thus
+  **missed**: fewer bounce. The setting that nearly stops it costs time under drift (above), and we did not take it.
+- **Settling.** Eight seeds were within 1.01 of the joint optimum, one at 1.05 and one at 1.14. The test allows 1.2 at worst. That
+  seed is a weakness of the system and not of the test, and is not fixed.

@@ -1,0 +1,52 @@
+# Attacking the claims
+
+**Problem.** The tests of [security.md](../docs/security.md) were written with the code that they test. Someone who wrote none of it
+read it and attacked it: `go test ./internal/node -run Attacks`.
+
+## What broke
+
+| Attack | What happened | Now |
+|---|---|---|
+| `SELECT error(repeat('é', 35e6))` | The job had not ended after 2 minutes. The error is longer than a message may be, on a stream that all jobs share | Errors are cut to 16 KiB |
+| Keys of megabytes | By reading only: samples carry whole keys over the same streams | A sampled key is cut to 1 KiB. Keys that agree so far stay in one group, and a longer hot key goes unseen |
+| A job named `REVENUE`, where another user has `revenue` | Accepted, though SQL ignores case and reads the newest | Refused |
+| The name of an administrator's unfinished job | By reading only: no claim was made for it | Refused. The second user looks, so an administrator's submit still costs one write |
+| An administrator replaces another's output | No audit line | Logged |
+| SQL as a column's type, in a load | It ran in a planning session before it was refused. The test's endless query never came back | The text is checked first |
+| A program keeps memory in `memfd_create` or `shmget` | 256 MiB under a limit of 64 | A seccomp filter hides the calls |
+| A program opens an `AF_VSOCK` socket | It got one, and network namespaces do not cover these. No connection was tried | Hidden too, with key rings and io_uring |
+
+Nothing came of 44 queries that reach for files or settings, quotes in names, values and partitions, links out of an attachable
+folder, or any path without credentials. We expected queries that double at each step to exhaust the node's own memory. Of seven
+kinds, the worst allocated 72 MB there, and then its child process ran out.
+
+## Malformed messages
+
+Leads and drivers indexed by whatever a peer said. `FuzzPeers` changes fields of the real messages in simulated runs, since random
+bytes would hardly ever name a live feed.
+
+| | Runs | Places in `lead` and `job` that panicked |
+|---|---|---|
+| Without the checks | 1,799 | 15 |
+| With them | 3,519 | 0 |
+
+We did not recover from panics, which would leave a decider half changed. The checks refuse only what a reader cannot follow: a sound
+message that is refused would break its stream for ever. For that reason every message in the simulator must pass them. A message
+that is well formed and false can still spoil a job. The model itself stumbles on some garbled runs, which ends them early.
+
+## Decoders
+
+All 18 targets ran for 15 s on two busy cores, which is little. `FuzzBlobs` found a manifest with a negative number of shares, on
+which `Check` panicked.
+
+| Reads | Fuzzed by |
+|---|---|
+| Streams, gossip, the peers file | `mesh`: `FuzzStreamBytes`, `FuzzNews`, `FuzzPeersFile` |
+| Orders, reports, bulletins, news | `sim`: `FuzzPeers` |
+| Parcels | `wan`: `FuzzBatches`, `FuzzReplies` |
+| Files of rows, lists, packed parts | `lane`: `FuzzIndex`, `FuzzDecode`, `FuzzUnpack`, `FuzzPatch` |
+| Ledger records, blobs, seats | `ledger`: `FuzzDecode`, `FuzzBlobs`; `voter`: `FuzzMarks` |
+| Postgres, SQL values, join tokens, configuration | `FuzzNoSessionBeginsWithoutTLS`, `FuzzAParameterStaysOneValue`, `FuzzAValueStaysInItsLiteral`, `FuzzToken`, `FuzzConfig` |
+
+**Not fuzzed:** directives to a node (only checked); the API's, joins' and nodes' single calls and a job's story, whose handlers
+`net/http` recovers; backups, profiles and the data folder's label; the pipe to the kernel; Parquet, CSV and JSON, which DuckDB reads in a child.
