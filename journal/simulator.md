@@ -49,7 +49,7 @@ the same seeds, found bug 7 below and one mistake of the simulator's own.
 | for good: a full disk | 5,715 |  |  |
 
 Most of the takeovers are one waste that is not fixed: while a site has two leads, they claim each other's jobs as fast
-as the ledger answers.
+as the ledger answers. (A real driver now waits 2 s between claims of a job; the simulator's still does not.)
 
 ## Bugs that it found
 
