@@ -69,7 +69,7 @@ A pause between the driver's last decision and its write can still make a confir
 
 - Twice, two jobs' files had equal values but other tosses, got one hash, and raised a false alarm. A file's hash now covers all that it holds.
 - It gave jobs 4 minutes to end, but a job rightly waits 5 for a dead node that may hold a lost split. The limit was 7
-  minutes for all runs for a while. Now it is 4, and 9 only in a run that destroyed a split's last copy.
+  minutes for all runs for a while, and then 9 in a run that destroyed a split's last copy. See the review below.
 - Its storms hardly tested rule 4. A planted bug that mixes two runs of a reduce was first caught at seed 2,726. A quarter of
   the storms now draw long plans with second readers, and strike as a part is read; the bug was then caught at seed 6.
 
@@ -114,3 +114,13 @@ for 15 simulated seconds. With slices of at least 128 KiB it took 24 s (two thir
 since fewer slots combine; with 32 KiB, which was kept (d4d3c21), 78 s and 17 s. At 5 TB the largest site would have 240,000
 batches and thousands of bands. That needs batches that grow with the share, a second level of cutting, and a lead that
 looks only at what changed.
+
+## Review of its two changes, by someone who did not make them
+
+- **The toy file's hash: accepted.** The test was wrong: two different files had one name, which no real hash allows, so the model
+  served one job another's rows. The new hash covers all that the old one did, and no check changed. It also depends on the order of
+  rows, as a real one does.
+- **The 9 minutes: the test was wrong, but its replacement was too loose.** A job waits 5 minutes by design, so 4 could not hold. But
+  any lost split gave *every* job of the run 9 minutes, even one that never read it, and 7 had been enough. Now every job has 4 minutes
+  unless it ends by failing for a split that really was lost, and then 7. Seeds 0 to 999 and 100,000 to 105,999 pass; the rest of the
+  100,000 were not run again.
