@@ -60,12 +60,14 @@ func Cut(shares []Share, n int) (bounds piece.Bounds, held [][]int64) {
 			size += all[same].Bytes
 		}
 		if filled > 0 && filled+size/2 > target && len(held) < n {
+			// With few marks to a group most may come out short, and the last would get all the rest.
+			target = max(target, left/int64(n-len(held)))
 			bounds, held, filled = append(bounds, all[0].Key), append(held, make([]int64, len(shares))), 0
 		}
 		for _, e := range all[:same] {
 			held[len(held)-1][e.share] += e.Bytes
 		}
-		all, filled = all[same:], filled+size
+		all, filled, left = all[same:], filled+size, left-size
 	}
 	return bounds, held
 }

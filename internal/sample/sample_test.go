@@ -66,6 +66,19 @@ func TestANarrowHotRangeBecomesManyGroups(t *testing.T) {
 	}
 }
 
+func TestFewMarksToAGroupDoNotSwellTheLast(t *testing.T) {
+	var side sample.Side
+	for k := range uint64(1400) {
+		side.Marks = append(side.Marks, sample.Mark{Key: key(k), Rows: 1, Bytes: 100})
+	}
+	_, held := sample.Cut([]sample.Share{{side}}, 1000)
+	for g, h := range held {
+		if h[0] > 200 {
+			t.Errorf("group %d of %d has %d bytes, where the mean is 140", g, len(held), h[0])
+		}
+	}
+}
+
 func TestOverlapsShowWhichSharesHaveKeysInCommon(t *testing.T) {
 	stage := &piece.Stage{Sides: []piece.Side{{Combine: "some"}}}
 	shares := []sample.Share{{sample.Merge([]sample.File{span(0, 150_000)}, true)}, {sample.Merge([]sample.File{span(100_000, 200_000)}, true)}}

@@ -138,7 +138,7 @@ func (o *office) recorded(j ledger.Job, before bool) {
 func (o *office) stir() {
 	if !o.stirred {
 		o.stirred = true
-		o.after(o.costs.step, func() {
+		o.after(time.Millisecond, func() {
 			o.stirred = false
 			o.decide(false)
 		})

@@ -28,7 +28,7 @@ type Prediction struct {
 }
 
 // measured are the costs that journal/simulator.md derives from real runs.
-var measured = costs{tick: 50 * time.Millisecond, step: time.Millisecond, task: 30 * time.Millisecond, scan: 10e6, cut: 33e6, combine: 8e6, reduce: 22e6}
+var measured = costs{tick: 50 * time.Millisecond, task: 30 * time.Millisecond, scan: 10e6, cut: 33e6, combine: 8e6, reduce: 22e6}
 
 const (
 	// goodput is the share of a link's rate that is left for files.

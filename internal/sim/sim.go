@@ -61,8 +61,6 @@ type world struct {
 type costs struct {
 	// tick spaces out the deciders' idle calls.
 	tick time.Duration
-	// step is how long a decider lets news gather before it decides.
-	step time.Duration
 	// task is every kernel task's fixed time.
 	task time.Duration
 	// scan, cut, combine and reduce are one slot's bytes of input a second.

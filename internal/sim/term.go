@@ -107,7 +107,7 @@ func (t *term) keepUp() {
 func (t *term) kick() {
 	if !t.kicked {
 		t.kicked = true
-		t.after(t.costs.step, func() {
+		t.after(time.Millisecond, func() {
 			t.kicked = false
 			t.decide()
 		})
