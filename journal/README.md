@@ -27,3 +27,5 @@
 - [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
 - [Attacking the claims](attacks.md): eight holes closed; messages are checked as they arrive, and only for what a reader cannot follow
+- [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
+- [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy

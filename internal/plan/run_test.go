@@ -29,7 +29,7 @@ type run struct {
 	// groups is the most groups that a stage is cut into.
 	groups int
 	// forgiving accepts DuckDB's answer without its optimizer too. Random queries
-	// find faults in that about once in two thousand.
+	// find a fault in that about once in five thousand.
 	forgiving bool
 
 	dir    string

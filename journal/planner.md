@@ -1,0 +1,55 @@
+# The planner: bind to an algebra, and give up in small pieces
+
+**Problem.** DuckDB hands out a query's syntax tree, but unbound: `*`, aliases, GROUP BY ALL and macros are still to be
+resolved. Braid must split almost any query, never change an answer, and plan several times in a job that should end in 2 s.
+
+**Options.**
+
+1. *Match patterns on the syntax tree and edit it.* Quick for a rollup. But every saving (a sieve, a sum below a join, one
+   exchange for two steps) needs to know which column is which, and each pattern would work that out again.
+2. *DuckDB's bound plan* (`json_serialize_plan`). Names and types come free. But nothing turns it back into SQL, and
+   the unoptimized form that I tried had already made a correlated subquery into nested materialized CTEs with positional references.
+3. *Braid's own binder,* from the tree to a small algebra in which every column has a unique name. DuckDB is asked for
+   every type. Expressions are carried as text with holes, so the planner needs to understand only a few operators.
+
+**Chosen: 3,** by reasoning; the others were not built. Its risk is to read a query otherwise than DuckDB does. Three
+things contain that:
+
+- The binder gives up on whatever it is not sure of, and only on the smallest query that can stand alone. That one runs
+  unchanged at one reducer, and what is above and below it is still split.
+- DuckDB binds the user's text first, which gives the output's names and types, and then every stage's SQL. If the types
+  differ or a stage does not bind, the whole query runs at one reducer. The tests fail if that ever happens.
+- Sizes steer choices and never answers, so the tests lie about sizes by factors up to 10^8 to reach every strategy with
+  90-row tables.
+
+**Planning again.** A stage is named by its SQL, so a later plan finds what an earlier one observed only by making the same
+stage. `split.Stages` therefore retraces the job: it plans, learns what that plan's stages showed, and plans again until
+there is nothing new. No state passes between plans but `Observed`. DuckDB's answers are memoized, since none can change.
+`BenchmarkMake` (a join and a rollup; 1ce5128, on a machine at load 170): 33 ms for a new query, 0.7 ms to plan it again.
+
+**A key is bound late.** An open stage's key can be shortened or reordered until it closes, because rows that were together
+stay together. That one rule makes a join, a GROUP BY, a window and an ORDER BY on the same column one stage, with no
+wishes passed down the tree.
+
+**Averages.** `sum / count` in DOUBLE can differ from DuckDB's `avg` of integers, which divides in more precision. So the
+sum and the count travel as plain columns, and the last step rebuilds DuckDB's own state from them and lets it divide.
+
+## Checks
+
+| What | Result |
+|---|---|
+| TPC-H and TPC-DS, scale factor 1, three sites with 60, 30 and 10% of every table, through the kernel (ed808db) | all 121 equal DuckDB row for row; none warns of one reducer |
+| the same as lab scenarios on 6 nodes, by the judge (1ce5128) | `bad=0` for both: 22 jobs in 9.4 s, 99 in 55 s |
+| random queries, data and placements: 12,650 at 3ebf438 and 900 at ed808db. The goal of 20,000 was not reached, for want of CPU | 0 differences, apart from 1 in which DuckDB's optimizer failed (see below) |
+
+## What went wrong
+
+- Random queries found faults in DuckDB's optimizer, not in braid: two kinds of internal error, and a query with DISTINCT and QUALIFY
+  over a LEFT JOIN that gives 13 rows optimized and 10 unoptimized (`-seed 140`, query 42). Braid gave 10. So the random test,
+  and only it, asks DuckDB again without its optimizer when they differ, and logs each time that settles it. Such a fault could
+  equally strike a stage's SQL.
+- TPC-H 20 exchanged a sifted rollup, and then a later plan merged it into a join and exchanged it again. A stage that has
+  started is now never given more work, after sifting as before it. At scale factor 1, 5 reduced stages in the 121 queries are
+  still left out of the final plan. A trial join is meant to be; I did not look into the others.
+- Warnings were given for joins of one-row totals (TPC-DS 61 and 88). They now need the rows to be many.
+- A few lines of WITH can ask for 2^n copies of a table. Binding now stops after 3,000 steps and runs the query unsplit.
