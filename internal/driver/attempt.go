@@ -28,6 +28,7 @@ type attempt struct {
 
 	// The term's lock guards the rest.
 	waiting   string
+	inTurn    bool // what it waits for is another job, which is no trouble, any more than a queue
 	query     plan.Query
 	config    *job.Config // once pinned
 	driver    *job.Driver

@@ -33,7 +33,7 @@ func (o *Office) Docket() map[ledger.JobID]Brief {
 		switch {
 		case a.driver != nil:
 			brief = Brief{a.driver.Outlook(), a.driver.Waiting()}
-		case a.config != nil: // a queue is no trouble
+		case a.config != nil, a.inTurn:
 			brief = Brief{Outlook: job.Outlook{Pace: a.waiting}}
 		}
 		docket[a.record.ID] = brief

@@ -23,6 +23,7 @@ func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
 	listed := listings{}
 	for from := book.Local(); j.State == ledger.Waiting; {
 		tables, missing, err := a.readInput(ctx, from)
+		inTurn := missing != "" // after another job
 		if err == nil && missing == "" {
 			missing, err = listed.unlisted(ctx, a.term.Mesh, tables)
 		}
@@ -39,7 +40,7 @@ func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
 			if !j.Deadline.IsZero() && time.Now().After(j.Deadline) {
 				return nil, refusal{errors.New("the deadline passed while " + missing)}
 			}
-			a.term.with(func() { a.waiting = missing })
+			a.term.with(func() { a.waiting, a.inTurn = missing, inTurn })
 			from = book.Local()
 			pause(ctx, sealsEvery)
 			continue

@@ -116,7 +116,7 @@ func (s *sheet) addJobs(jobs []survey.Job) {
 	counts := map[ledger.State]int{ledger.Waiting: 0, ledger.Running: 0, ledger.Finished: 0, ledger.Failed: 0, ledger.Cancelled: 0}
 	for _, j := range jobs {
 		if counts[j.State]++; j.Held {
-			s.add("job_held", "The job cannot go on without a site, a seal, a split or another job.", 1, "id", string(j.ID), "name", j.Name)
+			s.add("job_held", "The job cannot go on without a site, a seal or a split.", 1, "id", string(j.ID), "name", j.Name)
 		}
 		if j.Late > 0 {
 			s.add("job_late_seconds", "By how much the job is expected to miss its deadline.", j.Late, "id", string(j.ID), "name", j.Name)
