@@ -29,3 +29,4 @@
 - [Attacking the claims](attacks.md): eight holes closed; messages are checked as they arrive, and only for what a reader cannot follow
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
+- [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor

@@ -2,6 +2,7 @@ package job
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -49,6 +50,8 @@ func (d *Driver) Outlook() Outlook {
 	case d.publishing.manifest != nil:
 	case mapper != "" && carrying <= max(mapping, time.Second):
 		o.Pace = mapper
+	case carrying > time.Second && !d.isSending():
+		o.Pace = "it waits for sites to combine their pieces, before the links can carry them"
 	case carrying > time.Second:
 		o.Pace = link
 	default:
@@ -79,6 +82,10 @@ func (d *Driver) slowestLink(unsent map[[2]piece.Site]int64) (longest time.Durat
 		}
 	}
 	return longest, sentence
+}
+
+func (d *Driver) isSending() bool {
+	return slices.ContainsFunc(d.owed, func(row []int64) bool { return slices.Max(row) > 0 })
 }
 
 // left supposes that mapping goes on as it began. The first few batches say little.

@@ -112,14 +112,17 @@ func (l *Lead) copy(key holdKey, urgent bool) {
 	})
 }
 
-// Short counts the synced files that are on fewer nodes than they could be.
-func (l *Lead) Short() (n int) {
+// Short counts the synced files that are on fewer nodes than they could be,
+// and those of them that running jobs made. Every new part is short for a moment.
+func (l *Lead) Short() (n, fresh int) {
 	for key := range l.repairs.due {
 		if len(l.catalog.keepers(key)) > 0 && !l.kept(key) {
-			n++
+			if n++; l.byOwner[key.owner] != nil {
+				fresh++
+			}
 		}
 	}
-	return n
+	return n, fresh
 }
 
 // Ship sends a synced file to another site, behind the traffic of jobs, and calls

@@ -21,8 +21,9 @@ type View struct {
 	Nodes  []lead.NodeView
 	Absent []piece.Node
 	Links  map[piece.Site]order.Link
-	// Short counts the synced files that are on too few nodes.
-	Short int
+	// Short counts the synced files that are on too few nodes, and Fresh those of
+	// them that running jobs made.
+	Short, Fresh int
 }
 
 // Locate asks a site's lead which live nodes hold each file.
@@ -56,7 +57,8 @@ func (h *Head) serveQuestions() {
 		return holders
 	})
 	answer(h, overviewMethod, func(l *lead.Lead, _ struct{}) View {
-		return View{Lead: h.mesh.Self(), Nodes: l.Nodes(), Absent: l.Absent(), Links: l.Bulletin().Links, Short: l.Short()}
+		short, fresh := l.Short()
+		return View{Lead: h.mesh.Self(), Nodes: l.Nodes(), Absent: l.Absent(), Links: l.Bulletin().Links, Short: short, Fresh: fresh}
 	})
 }
 

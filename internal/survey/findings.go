@@ -123,10 +123,10 @@ func (p Picture) checkCopies(tell tell) string {
 	}
 	for _, s := range p.lit() {
 		for _, table := range slices.Sorted(maps.Keys(s.Checkup.Lost)) {
-			tell(Failure, "bring the site's nodes back; if their disks are lost, `braid drop` those partitions and load them again", "%s of table %s at %s on no live node", some(s.Checkup.Lost[table], "split", "splits"), table, s.Name)
+			tell(Failure, "bring the site's nodes back; if their disks are lost, `braid drop` those partitions and load them again", "no live node has %s of table %s at %s", some(s.Checkup.Lost[table], "split", "splits"), table, s.Name)
 		}
 		if s.Short > 0 {
-			tell(Warning, "braid is copying them; if this lasts, free some disk or bring nodes back", "%s at %s on too few nodes", some(s.Short, "file", "files"), s.Name)
+			tell(Warning, "braid is copying them; if this lasts, free some disk or bring nodes back", "too few nodes have %s at %s", some(s.Short, "file", "files"), s.Name)
 		}
 		if s.Checkup.Lacks > 0 {
 			tell(Warning, "braid is copying them from their other site; if this lasts, they are lost there too, so run their jobs again", "%s lacks %s of outputs", s.Name, some(s.Checkup.Lacks, "part", "parts"))

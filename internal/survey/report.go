@@ -36,7 +36,7 @@ type Census struct {
 	Busy   int          `json:"busy"`
 	Absent []piece.Node `json:"absent"`
 	Full   []piece.Node `json:"full"` // whose disks refused a write just now
-	// Short counts the files that are on too few of the nodes.
+	// Short counts the files that are on too few of the nodes, besides running jobs'.
 	Short int `json:"short"`
 }
 
@@ -62,7 +62,7 @@ type unsent struct {
 }
 
 func censusOf(view site.View) Census {
-	c := Census{Lead: view.Lead, Up: len(view.Nodes), Absent: view.Absent, Short: view.Short}
+	c := Census{Lead: view.Lead, Up: len(view.Nodes), Absent: view.Absent, Short: view.Short - view.Fresh}
 	for _, n := range view.Nodes {
 		if c.Slots, c.Busy = c.Slots+n.Slots, c.Busy+n.Busy; n.Full {
 			c.Full = append(c.Full, n.Node)

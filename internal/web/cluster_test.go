@@ -131,7 +131,7 @@ func TestADarkSiteShowsEverywhere(t *testing.T) {
 
 	n.Fault("wipe: c/0")()
 	n.revive()
-	n.doctorSays(t, "reach +ok", "copies +FAILURE +1 split of table t at c on no live node")
+	n.doctorSays(t, "reach +ok", "copies +FAILURE +no live node has 1 split of table t at c")
 	n.Do("a", "cancel", waiting.Id)
 }
 

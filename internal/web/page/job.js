@@ -8,7 +8,7 @@ function verdict(job, run) {
   if (job.state === 'finished') {
     return run?.sql ? `Finished. Its output is ${count(run.rows, 'row')}, or ${bytes(run.bytes)}.` : 'Finished.';
   }
-  return sentence(job.note) || (job.ended ? `It was ${job.state}.` : job.done > 0.9 ? 'Its output is being confirmed and published.' : 'It waits for no site, link or seal just now.');
+  return sentence(job.note) || (job.ended ? `It was ${job.state}.` : job.done > 0.9 ? 'Its output is being confirmed and published.' : 'It is just beginning, or just ending.');
 }
 
 function facts(job) {

@@ -20,8 +20,8 @@ function positions(sites) {
 // kindOf marks as slowest the links that will be the last to finish.
 function kindOf(link, longest) {
   if (link.down) return 'down';
-  if (wait(link) > Math.max(3, 0.9 * longest)) return 'slowest';
-  return use(link) > 0.03 ? 'flowing' : 'idle';
+  if (use(link) <= 0.03) return 'idle';
+  return wait(link) > Math.max(3, 0.9 * longest) ? 'slowest' : 'flowing';
 }
 
 function describe(link) {

@@ -23,7 +23,7 @@ export function standing(job, now) {
   if (ended) return [job.state, job.state];
   if (job.held) return [job.late > 0 ? 'late' : 'held', job.late > 0 ? 'held up, overdue' : 'held up'];
   if (job.late > 0) return ['late', `will be ${span(job.late)} late`];
-  return ['running', job.expected ? `about ${span(Math.max(1, when(job.expected) - now)).replace(/\.\d/, '')} left` : `${percent(job.done)} done`];
+  return ['running', job.expected ? `about ${span(Math.max(1, when(job.expected) - now)).replace(/\.\d/, '')} left` : job.done > 0 ? `${percent(job.done)} done` : job.state];
 }
 
 // scaleOf lets neither far deadlines nor wild estimates squeeze the past away.
