@@ -82,7 +82,7 @@ func (p Picture) checkReach(tell tell) string {
 	if len(cut) > 0 {
 		tell(Warning, "check routes and firewalls between those sites' gateways; meanwhile their traffic goes through other sites", "%s down: %s", some(len(cut), "link is", "links are"), few(cut))
 	}
-	return fmt.Sprintf("%s at %s up, with %s", some(up, "node", "nodes"), some(len(p.Sites), "site are", "sites are"), some(len(p.Links), "link", "links"))
+	return fmt.Sprintf("all up: %s at %s, and %s", some(up, "node", "nodes"), some(len(p.Sites), "site", "sites"), some(len(p.Links), "link", "links"))
 }
 
 // Quorum counts the ledger's voters, and those of them that serve.

@@ -112,7 +112,7 @@ func TestADarkSiteShowsEverywhere(t *testing.T) {
 	}
 	n.finished = n.Submit("b", "SELECT k, max(v) FROM t GROUP BY k")
 	n.Check(n.finished)
-	n.doctorSays(t, "reach +ok +3 nodes at 3 sites", "quorum +ok +3 of 3", "copies +ok", "clocks +ok", "jobs +ok")
+	n.doctorSays(t, "reach +ok +all up: 3 nodes at 3 sites", "quorum +ok +3 of 3", "copies +ok", "clocks +ok", "jobs +ok")
 
 	n.revive = n.Fault("kill: c")
 	waiting := n.Submit("b", "SELECT sum(k) FROM t")
