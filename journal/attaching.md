@@ -56,3 +56,18 @@ because each is measured alone, so that a change to one touches no other. Nothin
 - A folder's versions go by ctime. `cp -p` keeps the size and mtime, and the text converted from the old file would be used for ever.
 - A store cannot rename a prefix, so `braid get` cannot make many parts appear at once. It writes `_SUCCESS` last, as Hadoop does.
   A reader that ignores the marker should be given one file.
+
+## Review of a changed fault test
+
+After a failure, the tests' `expect` was changed to give the oracle a copy of the files. Reviewed by someone who wrote neither:
+**the test was wrong, and it is as strict now.**
+
+The first version was never committed, so the review took the copy out again, at 311857d. Then
+`TestAFileThatChangesUnderAJobNeverMixesItsAnswer` fails where the text file is rewritten after the job has pinned it: for one key
+the job gives 76,470, and the oracle 106,470. The difference is exactly the rewrite, 15 rows of 2,000 more each. The oracle had
+kept the old list of paths but read the new bytes, without the file added beside them: the very mixture that the test forbids.
+
+The copy is made before the job is submitted and before any harm, and the whole output must equal the oracle's over it. So one
+answer is accepted, as before, and a job that read the new text or the added file fails. Where the new files are the right ones
+(after a retry, a seal or an outage of the store), the test takes a new copy first. Whether anything else changed in the same
+edit cannot be seen from the history.
