@@ -30,3 +30,4 @@
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
 - [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor
+- [Against Spark](spark.md): one command plays the benchmark on Spark; 1.2 to 3.6 times faster on an overloaded machine, so five is not yet shown
