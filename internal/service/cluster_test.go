@@ -92,7 +92,7 @@ func (c *cluster) locate(ctx context.Context, _ *mesh.Mesh, site piece.Site, fil
 
 func (c *cluster) holders(file piece.Hash) (nodes []piece.Node) {
 	for _, node := range c.nodes {
-		if _, has := c.stores[node].Path(file); has {
+		if _, has := c.stores[node].Borrow(file); has {
 			nodes = append(nodes, node)
 		}
 	}

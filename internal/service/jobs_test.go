@@ -119,7 +119,8 @@ func TestGetPassesOverADarkSiteADeadNodeAndACorruptCopy(t *testing.T) {
 	manifest := c.publish(c.submit(c.admin("a"), "x"), []piece.Node{"b/0", "c/0", "c/1", "c/2"}, contents...)
 	c.submit(c.admin("a"), "x") // until it finishes, the name means the old output
 	for _, part := range manifest.Parts {
-		path, _ := c.stores["c/1"].Path(part.Hash)
+		loan, _ := c.stores["c/1"].Borrow(part.Hash)
+		path := loan.Path
 		must(0, os.Chmod(path, 0o600))
 		must(0, os.WriteFile(path, make([]byte, part.Size), 0o600))
 	}

@@ -72,27 +72,34 @@ func faultOf(err error) lead.Fault {
 	return lead.Lost
 }
 
-// gather returns the local paths of inputs, and fetches those that are not here.
-func (w *Worker) gather(ctx context.Context, owner piece.Owner, inputs []lead.Input) ([]string, error) {
-	paths := make([]string, len(inputs))
+// gather borrows inputs from the store, and fetches those that are not there.
+func (w *Worker) gather(ctx context.Context, owner piece.Owner, inputs []lead.Input) ([]store.Loan, error) {
+	loans := make([]store.Loan, len(inputs))
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(fetches)
 	for i, in := range inputs {
 		var here bool
-		if paths[i], here = w.store.Path(in.File.Hash); here {
+		if loans[i], here = w.store.Borrow(in.File.Hash); here {
 			continue
 		}
 		all.Go(func() error {
 			if err := w.store.Fetch(ctx, w.mesh, store.Hold{Owner: owner, File: in.File}, in.From); err != nil {
 				return err
 			}
-			if paths[i], here = w.store.Path(in.File.Hash); !here {
+			if loans[i], here = w.store.Borrow(in.File.Hash); !here {
 				return fmt.Errorf("fetch %v: %w", in.File.Hash, store.ErrMissing)
 			}
 			return nil
 		})
 	}
-	return paths, all.Wait()
+	return loans, all.Wait()
+}
+
+func paths(loans []store.Loan) (paths []string) {
+	for _, loan := range loans {
+		paths = append(paths, loan.Path)
+	}
+	return paths
 }
 
 func (w *Worker) compute(ctx context.Context, t lead.Task) (err error) {
@@ -100,15 +107,17 @@ func (w *Worker) compute(ctx context.Context, t lead.Task) (err error) {
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
 		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable,
 	}
-	read := t.Inputs
-	if task.Inputs, err = w.gather(ctx, t.Owner, t.Inputs); err != nil {
+	read, err := w.gather(ctx, t.Owner, t.Inputs)
+	if err != nil {
 		return err
 	}
+	task.Inputs = paths(read)
 	for _, whole := range t.Wholes {
-		if task.Wholes[whole.Stage], err = w.gather(ctx, t.Owner, whole.Parts); err != nil {
+		parts, err := w.gather(ctx, t.Owner, whole.Parts)
+		if err != nil {
 			return err
 		}
-		read = append(read, whole.Parts...)
+		task.Wholes[whole.Stage], read = paths(parts), append(read, parts...)
 	}
 	if task.Dir, err = w.store.TempDir(); err != nil {
 		return err
@@ -125,9 +134,9 @@ func (w *Worker) compute(ctx context.Context, t lead.Task) (err error) {
 	}
 	// Checking after the read leaves no moment at which a file can go bad unseen.
 	// It comes before the kernel's error, which a bad file may have caused.
-	for _, in := range read {
-		if err := w.store.Verify(in.File.Hash); err != nil {
-			return fmt.Errorf("check input %v: %w", in.File.Hash, err)
+	for _, loan := range read {
+		if err := loan.Check(); err != nil {
+			return fmt.Errorf("check an input: %w", err)
 		}
 	}
 	if err != nil {

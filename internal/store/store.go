@@ -100,14 +100,6 @@ func (s *Store) find(hash piece.Hash) *entry {
 	return s.files[hash]
 }
 
-// Path is where a file can be read for as long as anyone holds it. The file is
-// not checked: call Verify before trusting what was made from it.
-func (s *Store) Path(hash piece.Hash) (string, bool) {
-	if s.find(hash) == nil {
-		return "", false
-	}
-	return s.path(hash), true
-}
 
 // Free is the bytes that may still be stored, which leaves out a reserve.
 func (s *Store) Free() int64 { return s.free() }

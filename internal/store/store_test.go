@@ -83,7 +83,8 @@ func TestAFileKeepsItsPathUntilItsLastHoldEnds(t *testing.T) {
 	s := open(t, t.TempDir())
 	first := put(t, s, "first", "rows", true)
 	other := put(t, s, "first", "other rows", true)
-	path, _ := s.Path(first.Hash)
+	loan, _ := s.Borrow(first.Hash)
+	path := loan.Path
 	if found, err := s.Link(holdOf("second", "rows", false)); !found {
 		t.Fatalf("the file was not linked: %v", err)
 	}
