@@ -2,7 +2,6 @@
 
 import contextlib
 import itertools
-import math
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -161,12 +160,14 @@ class Nemesis:
                     return False
         return bool(files) or fault.verb != "corrupt"
 
-    def draw_round(self):
+    def draw_round(self, only):
         """Two to four faults on different nodes and links. At most one destroys data, and it comes first."""
         faults, size = [], self.draw.randint(2, 4)
         for tries in range(60):
             wanted = not faults and tries < 6
-            kinds = [kind for kind in WEIGHTS if kind.startswith(DESTRUCTIVE) == wanted]
+            kinds = [kind for kind in WEIGHTS if kind.startswith(DESTRUCTIVE) == wanted and only in kind]
+            if not kinds:
+                continue
             (kind,) = self.draw.choices(kinds, [WEIGHTS[kind] for kind in kinds])
             # Some outlast the five seconds after which braid replaces a member of the ledger.
             seconds = self.draw.uniform(6, 9) if self.draw.random() < 0.1 else self.draw.uniform(1.5, 3.5)
@@ -178,19 +179,19 @@ class Nemesis:
                 break
         return faults
 
-    def rounds(self, count):
+    def rounds(self, count, only):
         def play(fault, delay):
             time.sleep(delay)
             self.inject(fault)
             time.sleep(0 if fault.verb == "corrupt" else fault.seconds - 0.3)
 
         goal = self.landed + count
-        for _ in range(math.ceil(count / 2) + 5):
+        for _ in range(3 * count):
             if self.landed >= goal:
                 return
-            time.sleep(self.draw.uniform(1, 2.5))
+            time.sleep(self.draw.uniform(1, 2.5) if not only else 0.2)
             self.survey()
-            faults = self.draw_round()
+            faults = self.draw_round(only)
             with ThreadPoolExecutor() as pool:
                 list(pool.map(play, faults, [0, *(self.draw.uniform(0, 1) for _ in faults)]))
 

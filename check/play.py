@@ -15,13 +15,13 @@ PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
 CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died).*", re.MULTILINE)
 
 
-def play(braid, seed, folder, faults):
+def play(braid, seed, folder, faults, only):
     world = World(seed, folder / "world")
     world.write()
     with Lab(braid, world, folder) as lab:
         run = Run(lab)
         try:
-            run.storm(faults)
+            run.storm(faults, only)
             for step in (run.heal, run.lose_site, run.drop_everything):
                 if not run.history().all("gave up"):
                     step()
@@ -45,7 +45,7 @@ class Run:
     def history(self):
         return History(list(self.lab.entries))
 
-    def storm(self, faults):
+    def storm(self, faults, only):
         self.renew_patience()
         self.client.ask("policy", *(f"--{name}={seconds}s" for name, seconds in POLICY.items()))
         self.client.prepare_tables()
@@ -55,7 +55,7 @@ class Run:
             try:
                 time.sleep(self.client.draw.uniform(1, 3))
                 self.siege()
-                self.nemesis.rounds(faults - 2)
+                self.nemesis.rounds(faults - 2, only)
             finally:
                 self.shift.open = False
                 self.renew_patience()

@@ -32,7 +32,7 @@ def one_seed(seed, options):
     folder, began = options.out / str(seed), time.time()
     folder.mkdir()
     try:
-        play(options.out / "braid", seed, folder, options.faults)
+        play(options.out / "braid", seed, folder, options.faults, options.only)
         history = History.read(folder)
         counts, problems = tally(history), judge(history, Oracle(folder))
         if (landed := len(history.all("fault", landed=True))) < options.faults:
@@ -66,6 +66,7 @@ def main():
     parser.add_argument("--seeds", type=int, default=50, help="how many seeds")
     parser.add_argument("--jobs", type=int, default=5, help="how many labs at once")
     parser.add_argument("--faults", type=int, default=21, help="how many faults must land in each")
+    parser.add_argument("--only", default="", help="rounds without rest, of the faults that have this word")
     parser.add_argument("--minutes", type=float, default=math.inf, help="start no seed after this long")
     parser.add_argument("--keep", action="store_true", help="keep the runs that pass, too")
     options = parser.parse_args()
