@@ -46,7 +46,8 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	if err == nil {
 		return lead.Outcome{Task: t.ID}
 	}
-	if ctx.Err() == nil {
+	// A link that is down says so once, and not for each try of each of its parcels.
+	if ctx.Err() == nil && !errors.Is(err, wan.ErrDown) {
 		slog.Warn("task failed", "op", t.Op.String(), "owner", t.Owner, "err", err)
 	}
 	return lead.Outcome{Task: t.ID, Fault: faultOf(err), Error: err.Error()}
