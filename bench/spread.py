@@ -27,7 +27,7 @@ import make
 
 SAMPLE_S = 5
 # One link changes at a time, so that a slow shaper can keep up.
-SWING_GAP_S, SWINGS = 3, 63
+SWING_GAP_S, SWINGS = 3, 42
 
 
 def night(recipe):

@@ -24,6 +24,8 @@ import sql
 
 # Larger outputs are compared by their digests, and not row by row.
 MOST_ROWS = 2_000_000
+# At full size these overflow one machine. They join and group by shipment, so DuckDB takes a quarter of the shipments at a time.
+BY_SHIPMENT, SLICES = ("large-last-seen", "large-disputed-trail"), 4
 
 
 def chosen(root, globs):
@@ -39,17 +41,23 @@ def digest(views, rows, columns):
         return sql.run(f"{views} SELECT count(*), sum({hashed})::VARCHAR {sums} FROM ({rows})", scratch)[0]
 
 
+def sliced_digest(views, rows, columns):
+    slices = [digest(views.replace("WHERE True;", f"WHERE hash(shipment) % {SLICES} = {n};"), rows, columns) for n in range(SLICES)]
+    return [str(sum(map(int, values))) for values in zip(*slices)]
+
+
 def expect(root, globs):
     names, night = chosen(root, globs), spread.night(json.loads((root / "recipe.json").read_text()))
     text = " ".join(query for name, query, *_ in night.jobs if name in names)
-    night.write_files(root, [file for file in night.files if file[0].split("/")[2] in text])
+    night.write_files(root, [file for file in night.files if file[0].split("/")[2] in text and not (root / file[0]).exists()])
     scenario = judge.Scenario(root)
     (root / "expected").mkdir(exist_ok=True)
     for name in names:
         query = scenario.query(name)
         views = scenario.views(query)
         columns = [column[:2] for column in sql.run(f"{views} DESCRIBE {query}", root)]
-        (root / "expected" / name).write_text(json.dumps([columns, digest(views, query, columns)]))
+        want = (sliced_digest if name in BY_SHIPMENT else digest)(views, query, columns)
+        (root / "expected" / name).write_text(json.dumps([columns, want]))
 
 
 def sizes(root, globs):
@@ -72,7 +80,7 @@ def check(root, globs):
     def verdict(name):
         columns, want = json.loads((root / "expected" / name).read_text())
         parts = sorted(map(str, root.glob(f"results/{name}/*.parquet")))
-        if int(want[0]) <= MOST_ROWS or not parts:
+        if not parts or int(want[0]) <= MOST_ROWS and name not in BY_SHIPMENT:
             wrong = judge.difference(scenario, name, parts)
         else:
             got = digest("", f"FROM read_parquet({parts})", columns)
