@@ -106,9 +106,9 @@ under 0.02 are noise:
 We blamed the long tails on chains of slow hops, and then on the gate. Sending such chains first, and capping the longest
 queue, each changed nothing. The cause was bug 6. Most of what is left is the 7 to 9 s before the first piece exists.
 
-## Missed: the 5 TB exchange and the reference night
+## Missed at first: the 5 TB exchange and the reference night
 
-Neither could be simulated, and the reason is in braid, not in the model. A site makes one slice for every batch and every
+[Scale](scale.md) has what came after, and checks the predictions against other runs. Neither could be simulated, and the reason is in braid, not in the model. A site makes one slice for every batch and every
 band, and its lead looks at all of them whenever it plans. For 8 GB of pieces on 1,000 nodes the simulation took 215 s of CPU
 for 15 simulated seconds. With slices of at least 128 KiB it took 24 s (two thirds in `lead`), but the night took 20 s,
 since fewer slots combine; with 32 KiB, which was kept (d4d3c21), 78 s and 17 s. At 5 TB the largest site would have 240,000
