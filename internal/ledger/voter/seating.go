@@ -74,7 +74,10 @@ func rank(good bool) int {
 // another member is in doubt, and never removes a dead one before its successor
 // can vote.
 func seating(sites []piece.Site, members []health) (step Step, short []piece.Site) {
-	staying := slices.DeleteFunc(slices.Clone(members), func(h health) bool { return h.Leaving })
+	staying := slices.DeleteFunc(slices.Clone(members), func(h health) bool {
+		// A node's old seat must not make up the numbers once its new one serves.
+		return h.Leaving || h.gone() && slices.ContainsFunc(members, func(g health) bool { return g.Node == h.Node && g.Phase == Serving })
+	})
 	staying = prefer(staying, func(h health) []bool {
 		return []bool{h.Leader, !h.gone() && (!h.Learner || h.Phase == Serving), !h.Learner, !h.gone()}
 	})
