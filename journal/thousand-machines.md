@@ -1,0 +1,80 @@
+# A thousand nodes on 125 machines
+
+**Problem.** On one machine a thousand nodes only show that they fit. Does four times the work, on four times the nodes and links, take the same time?
+
+## Set-up
+
+[bench/README.md](../bench/README.md#on-separate-machines) has the steps. Both nights are seed 1, on `5834d4f` plus the two changes to the lead below.
+
+    bench/spread.py write QUARTER machines.txt --nodes 250 --scale 3.5 --speed 1 --slot-memory 1800MiB
+    bench/spread.py write FULL machines.txt --nodes 1000 --scale 14 --speed 4 --slot-memory 1800MiB
+
+- Virtual machines of 4 cores, with about eight nodes of one slot each. Their traffic runs through tunnels on those same cores, and their
+  processors differ by up to twofold. Nodes logged at debug level, and each lead was profiled for its first 23 s. Each figure is one run.
+- Each link jumps between twice and half the benchmark's rate, once a minute, until 126 s. The shaper could not follow the benchmark's sine.
+- From 5 s to 41 s ten nodes are killed, paused or wiped for 20 s. Among them are Hamburg's lead, Mumbai's voter and a gateway of Chicago's
+  (named by hand in `scenario.yaml`). Santiago is dark from 25 s to 85 s.
+- Each file is generated on the machine that loads it. Seven more machines generate the tables again and run DuckDB. Outputs of up to two million
+  rows are compared row by row. The three larger ones and `large-disputed-trail` go by count, hash and weighted sums of floats.
+
+## Figures
+
+| | Quarter | Full | Target |
+|---|---|---|---|
+| nodes, machines | 250, 32 | 1,000, 125 | |
+| rows | 364 million | 1,456 million | |
+| start, generate and load (sampled machines) | 17 s | 33 s | |
+| jobs wrong or failed, of 200 | **0** | **0** | 0 |
+| makespan | 168.3 s | 174.1 s | |
+| full over quarter | | **1.03** | 1.25 |
+| ideal, with the outage | 149.9 s | 145.3 s | |
+| over ideal | 1.12 | 1.20 | |
+| small jobs: median, 95th percentile, slowest | 11.0, 69.5, 73.1 s | 66.2, 77.3, 80.1 s | |
+| small jobs submitted in the first 5 s: the slowest | 10.4 s | 5.1 s | |
+| the busiest lead: mean cores; highest 5 s of any lead | 0.28; 0.61 | **0.46**; 1.14 | under 1 |
+| bytes between sites | 2.9 GB | 11.6 GB | |
+| the fullest machine's disk | 2.8 GB | 4.9 GB | |
+
+For two of the full night's jobs the ideal takes four times the quarter's sizes, because sorting them overflowed the judge's machine.
+
+The ratio flatters. A minute of both nights is the outage, and every job needs Santiago. The small jobs' waits are mostly that minute too:
+they are submitted during the first 30 s, and one that is not done by 25 s waits until 85 s. At full size nearly all that came after 10 s were caught; at a quarter, those after about 20 s.
+So small jobs *do* get slower with scale, and the makespan hides it.
+
+**A wrong guess.** I expected a night of five minutes and first put the outage at 90 s. That quarter (`ca690af`) was over in 78.3 s, against an ideal
+of 124 s, with all answers right and small jobs at 2.6 s (median), 5.5 s (95th) and 9.6 s. But the outage and four faults had missed it, so I moved them all
+earlier, which is stricter.
+
+## Bottlenecks
+
+**1. The lead looked up every slice at every decision.** In that first quarter a lead took 0.54 cores at its peak, so four times the work would not have fitted in one.
+A site has a slice for each batch and band, and `lead` walked them all. To measure without machines I gave the simulator the full night's largest job alone, on links
+ten times as fast (`braid lab predict`). Its predicted time and bytes stayed the same at each step.
+
+| | CPU of the simulation |
+|---|---|
+| before | 46.2 s |
+| remember a band's whole list; skip bands that wait for the same cut | 21.4 s |
+| never scan all holders of a popular file, such as the empty slice (both in `0041d05`) | 13.9 s |
+
+The lead also decided again after every piece of news. Now it rests four times as long as a decision took, up to 25 ms (`d4e4cb7`); I did not measure that alone.
+**Where it moved:** in the profile of Hamburg's lead at full size, deciding is 10% of the CPU. More goes to serving and receiving files, because the lead
+is also a worker, and was even a gateway. The busiest five seconds of any node, 1.35 cores, were a gateway's.
+
+**2. A dark site flooded the log.** Each parcel for it was tried every 300 ms, with a warning each time: 48,932 lines in the quarter. The warning is gone; the tries remain.
+
+**3. The oracle overflowed before braid did.** DuckDB ran out of room on 32 GB for the two jobs that group 560 million scans by shipment. It now takes a quarter of the shipments at a time.
+
+## Found, and still open
+
+- **Hamburg to Mumbai, Hamburg's best link, carried nothing from 25 s to the end of the full night.** The kernel's byte counts showed it. Its rate had just fallen from 159 to 40 Mbps,
+  and Hamburg's lead died in the same second. The gateway lived, ran tasks and went on sending some 4 kB a second, but logged no flow and no broken session. It did not happen in the quarter.
+- Small jobs at full size, above. Each maps every split of its hours in a task of its own, and links were under 20% full for the first 25 s. Osaka's lead
+  also dropped four healthy nodes for a moment at 21 s, while it was receiving a link's traffic. Leads should not be gateways at a large site.
+- Gateways keep a scratch copy of all that they carry until the job ends. That was harmless here, but it grows with the data and not with the nodes: four gateways could not hold a real night.
+- After the quarter's outage the ledger added and removed two learners in Santiago within a minute.
+- A map task can find a small table's file on its node for another job, and lose it when that job ends (4 of 11,749 tasks). The task is tried again.
+
+## Cost
+
+231 core-hours, of which 52 went on a first request for 135 machines that the provider could not fill.
