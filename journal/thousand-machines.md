@@ -69,8 +69,10 @@ is also a worker, and was even a gateway. The busiest five seconds of any node, 
 
 - **Hamburg to Mumbai, Hamburg's best link, carried nothing from 25 s to the end of the full night.** The kernel's byte counts showed it. Its rate had just fallen from 159 to 40 Mbps,
   and Hamburg's lead died in the same second. The gateway lived, ran tasks and went on sending some 4 kB a second, but logged no flow and no broken session. It did not happen in the quarter.
-- Small jobs at full size, above. Each maps every split of its hours in a task of its own, and links were under 20% full for the first 25 s. Osaka's lead
-  also dropped four healthy nodes for a moment at 21 s, while it was receiving a link's traffic. Leads should not be gateways at a large site.
+  I did not find the cause. That traffic looks like a sender that pings but never sends, and reading `wan/link.go` showed that its watchdog could not see one:
+  it was content whenever all that had been *sent* was applied. Now it also demands an empty queue, and otherwise reconnects after 8 s. **That is a guess, and has not been run on these machines.**
+- Small jobs at full size, above. Each maps every split of its hours in a task of its own, and links were under 20% full for the first 25 s. Osaka's lead,
+  which was also a gateway, fell silent for a moment near 20 s, and some of its nodes reconnected. Leads should not be gateways at a large site.
 - Gateways keep a scratch copy of all that they carry until the job ends. That was harmless here, but it grows with the data and not with the nodes: four gateways could not hold a real night.
 - After the quarter's outage the ledger added and removed two learners in Santiago within a minute.
 - A map task can find a small table's file on its node for another job, and lose it when that job ends (4 of 11,749 tasks). The task is tried again.

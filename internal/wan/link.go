@@ -49,7 +49,7 @@ type link struct {
 	pinged   stamp
 	awaiting stamp // since when a reply is due; 0 if none is
 	applied  int64 // of this session's bytes
-	movedAt  stamp // when that last rose, or was all of them
+	movedAt  stamp // when that last rose, or there was nothing more to send
 
 	mu      sync.Mutex
 	shown   LinkStats
@@ -141,7 +141,7 @@ func (l *link) hear(s *session, r reply) {
 	}
 	l.awaiting = 0
 	if r.Report != nil {
-		if applied := r.Report.Received - r.Report.Waiting; applied > l.applied || applied == l.pacer.path.sent.bytes {
+		if applied := r.Report.Received - r.Report.Waiting; applied > l.applied || applied == l.pacer.path.sent.bytes && l.queue.empty() {
 			l.applied, l.movedAt = applied, l.now()
 		}
 		// Or the flow would seem to stop at each lost packet, and then to leap.
