@@ -100,7 +100,6 @@ func (s *Store) find(hash piece.Hash) *entry {
 	return s.files[hash]
 }
 
-
 // Free is the bytes that may still be stored, which leaves out a reserve.
 func (s *Store) Free() int64 { return s.free() }
 
