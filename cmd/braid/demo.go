@@ -47,6 +47,12 @@ var demoSites = []scenario.Site{
 
 var demoJobs = []scenario.Job{freight.RouteRollup, freight.FraudJoin, freight.InventoryCount, freight.ReceiptIndex}
 
+const demoLegend = `
+In each job, every site first reduces its own rows; HELD is what is left. The keys are cut into ranges, called GROUPS,
+and one site merges each group from all sites' pieces. REDUCED is the bytes that a site merged, and the bar is its
+share of them all. Each group's output gets a SECOND COPY at another site.
+`
+
 // demoLinks are so slow that even this small data takes long enough to watch.
 func demoLinks() []scenario.Link {
 	links, draw := scenario.FullMesh(demoSites, 0, 0), rand.New(rand.NewPCG(1, 4))
@@ -82,6 +88,7 @@ func runDemo(ctx context.Context, rows int, listen string, stay bool) (err error
 	if err := d.load(ctx, rows); err != nil {
 		return err
 	}
+	fmt.Print(demoLegend)
 	for _, job := range demoJobs {
 		if err := d.run(ctx, job); err != nil {
 			return fmt.Errorf("%s: %w", job.Name, err)
