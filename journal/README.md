@@ -33,3 +33,4 @@
 - [Against Spark](spark.md): one command plays the benchmark on Spark; 1.2 to 3.6 times faster on an overloaded machine, so five is not yet shown
 - [Scale](scale.md): the lead plans only what changed; the two large runs are simulated reduced, and full size needs a second level of cutting
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 1.03 times the quarter's time; what still grows
+- [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough

@@ -29,3 +29,6 @@ machines in a row (processors, then links) that wants the link-heavy job first.
   under half their rate for 10 s. A site now combines first the bands of which it holds little.
 - *Processors.* With 35 nodes on 32 cores the night at scale 1 is bound by CPU for its first 30 s. A profile of all processes is
   flat: DuckDB 124 s, the codec 67 s, the system 123 s, of 470 s.
+
+**Still open.** At scale 2 the small jobs alone fill the slots for 30 s, so the largest job is mapped late after all, and the links idle
+for 40 s of 84. Giving it a fixed share of the slots ahead of small jobs would trade their waits for the night's end. Not tried.

@@ -45,3 +45,10 @@ by itself each time. The cuts were real: each machine also appended to an unsync
 
 **Limits.** On these disks any fsync also saves all earlier creates and renames, so a missing fsync of a *folder* would not show.
 No half-written block was tried.
+
+## Wrong clocks
+
+The lab cannot give a process its own wall clock, so this was done by hand on three machines, one a site (`d0b2e2d`). Two joined with
+their clocks 7 minutes ahead and behind, and both then jumped by 14 minutes every 15 s. For 55 s a rollup with a deadline of one minute was
+submitted at each site in turn: 123 jobs, each byte for byte equal to DuckDB's CSV. The first outputs were still whole at the end, a reused name
+went to the later job whichever site's clock was ahead, and `braid doctor` named both clocks. No other fault was injected meanwhile.
