@@ -34,3 +34,4 @@
 - [Scale](scale.md): the lead plans only what changed; the two large runs are simulated reduced, and full size needs a second level of cutting
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 1.03 times the quarter's time; what still grows
 - [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough
+- [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, a dead voter and a late drop

@@ -1,0 +1,97 @@
+# The independent check
+
+The builders' fault tests share the builders' assumptions. So [the promises](../docs/promises.md) were listed, and
+[a check](../check/README.md) was written, from the brief, the documents and `--help` alone. Its author read no Go file and no
+other journal entry. It has its own clients, queries, faults, proofs and judge, and shares only the lab's network and events.
+
+## What it found
+
+| Seed | Commit | What the record showed | Outcome |
+|---|---|---|---|
+| 72 | ed808db | **A wrong answer.** A finished rollup had one value with one byte inverted, and a job that read it inherited that. A node of that row's site had been corrupted while the job ran there. | Fixed in 818dd13; see below |
+| 89 | ed808db | **A dead voter stayed.** Sites of 2, 1 and 1 nodes; a one-node site was rewound. Its new member was promoted, then a learner was too, and the dead seat was never removed. With five seats, one dead and two at one site, the ledger could no longer lose that site. | Fixed in 06d210b |
+| 1041 | 04101c7 | **A dropped output was read.** The drop was acknowledged at one site. A download by id, begun 2 ms later at another, took 3.3 s and gave the whole, right output. Four faults had just ended. | **Open.** Probably the node heard nothing from the ledger and answered from its own copy. The documents allow serving without the ledger, but not of what was dropped. The check stays strict. |
+| 5, 16, 18 | 593d55f, 64afdc9 | A name did not give "the output last published under it", as the help said. A job that was submitted earlier and finished later did not take the name. | The behaviour was meant and the help was wrong. The check now judges the rule as it is documented, and also that a name never goes back. |
+| 3 | before 593d55f | `braid nodes` showed a wiped voter as up and voting, for the 10 to 25 s that its replacement took. An operator who followed the documents could lose the ledger, as the check did. | It now shows `lost-voter`, and the documents say to wait. |
+
+The wrong answer came once in 166 corruptions, so passing again would have shown little. `run.py --only corrupt` corrupts a
+disk about once a second under the same load. The checker guessed that inputs were verified only before a task read them. That
+was wrong: they were verified afterwards, but by name, and another task could have replaced the bad copy with a good one by then.
+
+| Seeds | Commit | Corruptions | Outputs compared | Wrong answers, not counting jobs that read them |
+|---|---|---|---|---|
+| 200 to 203 | ed808db | 192 | 331 | 1, with 1,797 wrong rows |
+| 210 to 215 | 8a696a7, just before the fix | 1,068 | 1,132 | 2 |
+| 210 to 215 | 49382eb, just after | 1,068 | 822 | 0 |
+
+That agrees with the cause, and does not prove it. At the old rate, two or three wrong answers were due, so a fix that did
+nothing would have passed between one time in six and one in twelve.
+
+Not explained, though within the check's 90 s: in seed 89 a load and four jobs stood still for about 30 s after the last fault,
+at a load average near 400.
+
+## The runs
+
+All ran on one machine with 32 cores that other work kept at a load average of 100 to 430, so they say nothing about speed.
+
+| Seeds | Commit | Faults | Outputs compared | Runs that failed |
+|---|---|---|---|---|
+| 4 to 9 | 593d55f | 135 | 330 | 5 |
+| 10 to 33 | 64afdc9 | 528 | 1,349 | 16, 18; 31 by the check's own error |
+| 34 to 69 | 05448ba | 793 | 1,567 | none |
+| 70, 71 | 1617a10 | 43 | 90 | none |
+| 72 to 91 | ed808db | 447 | 772 | 72, 89 |
+| **1000 to 1051, after the last fix** | 04101c7 | 1,146 | 2,541 | 1041 |
+
+The last row is `python check/run.py --out DIR --first 1000 --seeds 52 --jobs 13`: nine minutes, 23,264 calls and 2,829 jobs. It had no
+wrong answer and no lost output. Its 206 failed jobs all had a cause that the documents allow, such as a deadline before a seal.
+Only 1 of its clusters had the shape of seed 89, so it says little about that fix.
+
+| Faults that landed | Seeds 4 to 91 | Seeds 1000 to 1051 |
+|---|---|---|
+| corrupt node | 153 | 103 |
+| corrupt site | 13 | 11 |
+| cut link | 164 | 97 |
+| cut one way | 164 | 98 |
+| cut site | 149 | 75 |
+| kill all | 2 | 0 |
+| kill node | 273 | 138 |
+| kill site | 84 | 55 |
+| pause node | 205 | 122 |
+| pause site | 96 | 66 |
+| rewind node | 197 | 103 |
+| rewind site | 13 | 7 |
+| slow link | 156 | 107 |
+| wipe node | 176 | 103 |
+| wipe site | 101 | 61 |
+| **all** | 1,946 | 1,146 |
+| without proof, and not counted | 8 | 5 |
+
+Four records of `braid lab chaos` (seeds 9001 to 9004, with its crashes aimed at steps; 1,120 calls on 166 jobs) were judged too,
+by the four checks that need no files. They showed nothing wrong.
+
+23 unit tests give the judge a sound history and doctored ones, and each of its 14 checks fails at least one. No bug was planted
+in braid itself for this check, as that takes the code; seed 72 shows that it catches one wrong byte in a real run.
+
+## Where the check itself was wrong
+
+- **It destroyed most of the voters' disks, twice,** and then demanded progress. In seed 3 it believed `braid nodes`. In seed 31
+  it took a wiped node's new learner for its dead seat. A voter now counts only if it is listed, has a process, and votes by
+  its own disk. The judge did not change. Two of five voters may still be destroyed at once.
+- **It used `random()` as a key** (seed 2), which braid refuses on purpose. `any_value` took its place.
+- **Its own test's DuckDB gave a wrong answer.** With several threads, `count(*) OVER (PARTITION BY a float sum)` lost 518 keys.
+  With one thread it does not, so the oracle has one. Braid's answers to that query all passed.
+- **Records from before the rule for names changed cannot all be judged again.** The old clients did not fetch, after the loss of
+  a site, an output that the old rule let expire.
+
+Seeds 1 to 3 were played while the check was being written, and are not counted.
+
+## Choices
+
+- **Faults are proved from outside,** by `/proc`, planted files, hashes and the check's own datagrams. The lab's word would
+  have been simpler, but the lab is the builders' too. A fault without proof is not counted, and the run draws more.
+- **Outages have no limit, and destruction has.** Any number of nodes may be down at once, since braid must then only wait.
+  A disk is destroyed only if the disks show another sound copy of its input and of older output. Output newer than the last
+  destruction gets no such care, or the guard would hide a success reported after one copy.
+- **Progress is demanded in two places only:** under one fault that is held until a job finishes, and after healing.
+  Demanding it between overlapping faults would need a model of braid's insides.
