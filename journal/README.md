@@ -1,3 +1,7 @@
+# Journal
+
+Each decision, with the problem, the options and their numbers, and the wrong guesses.
+
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
 - [Orders and reports](orders-and-reports.md): drivers and leads compare pictures, so a loss needs no recovery path
 - [Sampling](sample-after-map.md): sample all map output, with one lot for each key
