@@ -67,6 +67,24 @@ builds from `07f72f9` on, at a load of 100 to 250, so differences under 5 s mean
 The 47 s misses the target of 20 s added, and sent 131 MB where the others sent about 99. A second run, with full logs, took 14.7 s,
 so I do not know the cause. The ledger's leader was not singled out, and no clock was wrong: Go's cannot be shifted from outside.
 
+Measured again with three runs each, on `d0b2e2d` (\* on `5d7c6be`), with the lab given priority over other work:
+
+| Fault | Median, s | Added | Worst | Target for the added time |
+|---|---|---|---|---|
+| none | 12.7 | | 13.9 | |
+| kill\*, pause\*, wipe, corrupt a worker | 13.6, 13.2, 12.4, 13.9 | 0 to 1.2 | 13.9 | 10 |
+| kill, pause a gateway | 13.2, 13.3 | 0.6 | 14.0 | 10 |
+| rewind the driver's voter | 13.7 | 1.0 | 14.0 | 10 |
+| kill\*, pause\* a lead | 14.0, 15.2 | 1.3, 2.5 | 16.2 | 20 |
+| kill, pause the driver | 14.5, 17.0 | 1.8, 4.3 | 17.6 | 20 |
+| cut a link for good\* | 14.6 | 1.9 | 17.0 | |
+| cut\*, kill a site for 10 s | 22.7, 23.2 | 10.0, 10.5 | 24.7 | 25 |
+| cut the driver's site for 10 s | 24.1 | 11.4 | 25.7 | 25 |
+
+Five of these faults were first run while the machine was at a load of 400 to 860, and took up to 116 s; with no fault the job then
+took up to 35 s. They were run again when the load had fallen. That makes starvation the likely cause of the 47 s too, but does not prove it:
+on 125 machines a link once stayed idle after its lead died ([thousand-machines.md](thousand-machines.md)).
+
 ## Review of the changed policy, by someone who did not change it
 
 **Accepted** (`07f72f9`). The test was wrong: it gave a deletion 60 s that the policy forbids for the first 60. The change is one
