@@ -95,3 +95,9 @@ Seeds 1 to 3 were played while the check was being written, and are not counted.
   destruction gets no such care, or the guard would hide a success reported after one copy.
 - **Progress is demanded in two places only:** under one fault that is held until a job finishes, and after healing.
   Demanding it between overlapping faults would need a model of braid's insides.
+
+## The builders' answer to seed 1041
+
+The guess is right. `Ledger.Job` answers for a finished job from the nearest voter when the leader does not answer, on purpose: otherwise
+two sites could not read their output after losing one. The price is this read. The behaviour is kept, and `docs/ledger.md` and the README now
+state it. The check is unchanged, and will flag it again.
