@@ -28,3 +28,10 @@ DuckDB's limit does not cover single huge values, so a child also watches its ow
 **Loading.** A thousand one-line JSON files ran out of 1.6 GiB: DuckDB keeps 32 MiB for each text file that it has sniffed, CSV too. Files are now read 16 at a time (`913f1dd`).
 JSON's types unite by rules of its reader's own, so the few files that changed the types are read again with each handful. On one core 2,000 tiny files load in 8.7 s as CSV, 1.3 s as JSON and
 0.2 s as Parquet, and one CSV file loads at 80 MB/s. One huge file uses one core.
+
+## A job larger than the cluster's memory
+
+Two sites of one node, each with `memory_mb: 512` in the scenario (`d0b2e2d`). Each has 12 million rows with a distinct key and a text of 448
+bytes, so the partials are 10.9 GB in memory, ten times what the cluster has for tasks. They compress to a twentieth on the wire, which is the
+hard case, since groups are cut by wire size. A rollup by key, and a second over its counts, took 185 s with `bad=0` and no failed task. In an
+earlier try, stopped for want of disk, the kernels' resident memory was 480 MiB. Scratch files took over 20 GB.
