@@ -40,7 +40,7 @@ sum and the count travel as plain columns, and the last step rebuilds DuckDB's o
 |---|---|
 | TPC-H and TPC-DS, scale factor 1, three sites with 60, 30 and 10% of every table, through the kernel (ed808db) | all 121 equal DuckDB row for row; none warns of one reducer |
 | the same as lab scenarios on 6 nodes, by the judge (1ce5128) | `bad=0` for both: 22 jobs in 9.4 s, 99 in 55 s |
-| random queries, data and placements: 12,650 at 3ebf438 and 900 at ed808db. The goal of 20,000 was not reached, for want of CPU | 0 differences, apart from 1 in which DuckDB's optimizer failed (see below) |
+| random queries, data and placements: 12,650 at 3ebf438, 900 at ed808db and 6,500 at e268512 | 0 differences, apart from 1 in which DuckDB's optimizer failed (see below) |
 
 ## What went wrong
 

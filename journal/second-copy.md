@@ -21,7 +21,7 @@ Time in the placement's model, against no packing, median (worst) of 20 meshes w
 | with funnels | 0.72 (0.87) | 1.00 (1.01) | 0.94 (0.96) | 0.68 (0.83) |
 
 **Chosen: 3.** On real sockets that seed then took 35.4 s on a quiet machine. The 42.0 s was on a loaded one, so the two do
-not isolate the gain; `--placement priced,no-packing` would, and has not been run.
+not isolate the gain; `--placement priced,no-packing` does: 19.3 s against 16.0 s (seed 7101, scale 0.5).
 
 **Wrong guesses.**
 

@@ -19,6 +19,8 @@ carries the tosses that it descends from. Equal rows make equal hashes, as in li
 At 593d55f, seeds 100,000 to 199,999: 450,641 faults, nothing wrong, 8 minutes on 6 busy cores. The run before it, of
 the same seeds, found bug 7 below and one mistake of the simulator's own.
 
+Seeds 1,000,000 to 1,099,999 were clean too, at e268512. The counts below are the first run's.
+
 | Fault | Times | What it led to | Times |
 |---|---|---|---|
 | break a stream | 16,482 | a batch was mapped again | 211,555 |

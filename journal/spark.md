@@ -2,9 +2,12 @@
 
 **Question.** Is braid at least five times faster than Apache Spark on `common-keys` and `night`, over the same links?
 
-**Answer so far: not shown.** Side by side, braid was 1.2 to 3.6 times faster in four runs, and in two nights it did not end within 240 s. All of those runs were on
+**On `common-keys`, yes, in one pair of runs.** At `b84cf4e`, with the load under 30, the two commands below gave 293.8 s for Spark and 32.1 s for braid:
+9.1 times, both with `bad=0`. **On `night` it is not shown.** Everything below was measured before that pair.
+
+Side by side, braid was 1.2 to 3.6 times faster in four runs, and in two nights it did not end within 240 s. All of those runs were on
 an overloaded machine, which starved braid most. Against braid's earlier runs on a quieter machine the ratio is 9 and 19, but that
-flatters braid. Both commands need repeating on an idle machine.
+flatters braid. The night needs repeating on an idle machine.
 
     bench/spark/run common-keys --seed 1 --scale 1
     bench/run common-keys --seed 1 --scale 1
