@@ -101,6 +101,9 @@ func (a *attempt) decide() {
 	decisions := a.driver.Decide(t.now())
 	for _, o := range decisions.Orders {
 		t.lines[o.To].stream.Send(o.Orders)
+		if o.To == t.self {
+			a.profileMemo(o.Memo)
+		}
 	}
 	if decisions.Plan != nil {
 		query := a.query
@@ -124,6 +127,7 @@ func (a *attempt) plan(query plan.Query) {
 	p, ok := persist(a, "plan it", func(ctx context.Context) (*plan.Plan, error) { return plan.Make(ctx, a.term.Pool, query) })
 	if ok {
 		slog.Debug("job planned", "job", a.record.ID, "stages", len(p.Stages))
+		a.profile("plan", p.Stages)
 		a.tell(func(d *job.Driver) { d.Planned(p.Stages) })
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/duck"
@@ -62,7 +63,9 @@ func RunChildIfAsked() {
 	go w.listen(gob.NewDecoder(inherit(3)), requests)
 	for req := range requests {
 		var rep reply
+		before := cpuTime()
 		rep.Err = classify(w.handle(req, &rep))
+		rep.Result.CPU = cpuTime() - before
 		if w.replies.Encode(rep) != nil {
 			w.exit()
 		}
@@ -70,6 +73,12 @@ func RunChildIfAsked() {
 			w.renewSession()
 		}
 	}
+}
+
+func cpuTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // fails only for another first argument
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
 
 func inherit(fd int) *os.File {

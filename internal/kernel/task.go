@@ -1,6 +1,10 @@
 package kernel
 
-import "braid/internal/piece"
+import (
+	"time"
+
+	"braid/internal/piece"
+)
 
 // An Op is one of the things that a node does to rows.
 type Op int
@@ -56,6 +60,8 @@ type Result struct {
 	Sample []piece.Mark
 	// Tight, from Map, estimates the size of its rows as a piece.
 	Tight int64
+	// CPU is the processor time that the child spent on it.
+	CPU time.Duration
 }
 
 // An Output is one file in the task's Dir.

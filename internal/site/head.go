@@ -287,9 +287,11 @@ func (t *term) splits(ctx context.Context, attempt piece.Owner, feed *order.Feed
 			}
 			bySide[s] = append(bySide[s], splits...)
 		}
-		if bySide[s], err = plan.Prune(ctx, t.pool, side.Scan, bySide[s]); err != nil {
+		all := bySide[s]
+		if bySide[s], err = plan.Prune(ctx, t.pool, side.Scan, all); err != nil {
 			return nil, err
 		}
+		profileScan(attempt, feed.Stage, s, all, bySide[s])
 	}
 	return bySide, nil
 }

@@ -170,6 +170,7 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 			return errUnlike // a second copy counts only if its hash is the first's
 		}
 	}
+	profileTask(t, result, products)
 	w.announce(products...)
 	return nil
 }
