@@ -2,11 +2,8 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -14,24 +11,24 @@ import (
 
 	"braid/internal/lab/scenario"
 	"braid/internal/sim"
+	"braid/internal/sim/profile"
 )
 
 func labPredictVerb() *cobra.Command {
-	var placement string
+	var night sim.Night
 	var traced bool
 	cmd := &cobra.Command{
 		Use:   "predict DIR",
 		Short: "Simulate a scenario's night, with the real deciders and no data",
 		Long: `Simulate a scenario's night. The real deciders drive modelled nodes and links, so
-it needs neither root nor data. DIR has scenario.yaml, jobs/ and sizes.json, as
-bench/sizes.py writes them. Each job is modelled as one stage.`,
+it needs neither root nor data. DIR has scenario.yaml, jobs/ and profile.json, as
+bench/model.py writes them from the logs of a real run.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			var trace io.Writer
 			if traced {
-				trace = cmd.ErrOrStderr()
+				night.Trace = cmd.ErrOrStderr()
 			}
-			p, err := predict(cmd.Context(), args[0], placement, trace)
+			p, err := predict(cmd.Context(), args[0], night)
 			if err != nil {
 				return err
 			}
@@ -41,26 +38,24 @@ bench/sizes.py writes them. Each job is modelled as one stage.`,
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&placement, "placement", "", "the rule for every job, as for submit")
-	cmd.Flags().BoolVar(&traced, "trace", false, "print every order, report and task")
+	flags := cmd.Flags()
+	flags.StringVar(&night.Placement, "placement", "", "the rule for every job, as for submit")
+	flags.IntVar(&night.Machine.Cores, "cores", 0, "of each machine (default: one for each slot)")
+	flags.IntVar(&night.Machine.Nodes, "nodes-per-machine", 0, "that share those cores (default: all)")
+	flags.DurationVar(&night.Step, "step", 0, "the least time between decisions; a long one is quicker, and makes braid look slower")
+	flags.BoolVar(&traced, "trace", false, "print every order, report and task")
 	return cmd
 }
 
-func predict(ctx context.Context, dir, placement string, trace io.Writer) (sim.Prediction, error) {
-	s, err := scenario.Read(dir)
-	if err != nil {
-		return sim.Prediction{}, err
+func predict(ctx context.Context, dir string, night sim.Night) (p sim.Prediction, err error) {
+	if night.Scenario, err = scenario.Read(dir); err != nil {
+		return p, err
 	}
-	if len(s.Jobs) == 0 {
-		return sim.Prediction{}, fmt.Errorf("%s has no jobs", dir)
+	if len(night.Jobs) == 0 {
+		return p, fmt.Errorf("%s has no jobs", dir)
 	}
-	var sizes map[string]sim.Size
-	text, err := os.ReadFile(filepath.Join(dir, "sizes.json"))
-	if err == nil {
-		err = json.Unmarshal(text, &sizes)
+	if night.Profile, err = profile.Read(filepath.Join(dir, "profile.json")); err != nil {
+		return p, err
 	}
-	if err != nil {
-		return sim.Prediction{}, fmt.Errorf("read the jobs' sizes, which bench/sizes.py writes: %w", err)
-	}
-	return sim.Predict(ctx, s, sizes, placement, trace)
+	return sim.Predict(ctx, night)
 }

@@ -58,7 +58,7 @@ func (w *world) chaos() {
 var tableNames = []string{"parcels", "scans"}
 
 func (w *world) drawCluster() {
-	w.costs = costs{tick: 200 * time.Millisecond, task: 30 * time.Millisecond, scan: 8e6, cut: 30e6, combine: 10e6, reduce: 10e6}
+	w.kernel, w.pace = toys{w}, pace{tick: 200 * time.Millisecond, rest: time.Millisecond, plan: 10 * time.Millisecond}
 	for _, name := range []string{"a", "b", "c", "d", "e"}[:pick(w, []int{1, 2, 3, 3, 3, 4, 4, 4, 5})] {
 		w.addSite(name, 1+w.rng.IntN(4), 1+w.rng.IntN(2))
 	}

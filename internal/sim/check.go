@@ -124,8 +124,7 @@ func (w *world) checkManifest(a *attempt, m piece.Manifest) {
 		safe := 0
 		for _, s := range w.sites {
 			lostAt, lost := w.audit.lost[copyAt{s.name, a.record.Attempt, part.Hash}]
-			held := s.keepers(a.record.Attempt, part.Hash) > 0 || lost && w.now-lostAt < confirmedWithin
-			if held && slices.Contains(part.Sites, s.name) {
+			if slices.Contains(part.Sites, s.name) && (s.keepers(a.record.Attempt, part.Hash) > 0 || lost && w.now-lostAt < confirmedWithin) {
 				safe++
 			}
 		}
@@ -144,22 +143,26 @@ func (w *world) checkPublished(a *attempt, was ledger.Job, m piece.Manifest) {
 	if was.State != ledger.Running || was.Attempt != a.record.Attempt || was.Epoch != a.record.Epoch {
 		w.violate("rule 5: %s published in epoch %d, while the job was %s as %s in epoch %d", a.record.Attempt, a.record.Epoch, was.State, was.Attempt, was.Epoch)
 	}
+	w.kernel.checkOutput(a.query, was.Pin, m)
+	w.notePublished(a, was)
+}
+
+func (w toys) checkOutput(q *query, pins []ledger.Pin, m piece.Manifest) {
 	var rows []row
 	for i, part := range m.Parts {
 		mine := w.files[part.Hash].rows
-		if len(within(mine, part.Range)) != len(mine) || part.Rows != int64(len(mine))*a.query.scale {
-			w.violate("rule 5: part %d of %s is not as the manifest says", i, was.Name)
+		if len(within(mine, part.Range)) != len(mine) || part.Rows != int64(len(mine))*q.scale {
+			w.violate("rule 5: part %d of %s is not as the manifest says", i, q.Name)
 		}
 		rows = append(rows, mine...)
 	}
 	fell := digest(rows).coins
 	if fell.heads&fell.tails != 0 {
-		w.violate("rule 4: the output of %s descends from two runs of the same work", was.Name)
+		w.violate("rule 4: the output of %s descends from two runs of the same work", q.Name)
 	}
-	if !slices.Equal(rows, w.answer(a.query, was.Pin, func(bit uint64) bool { return fell.heads&bit != 0 })) {
-		w.violate("the output of %s is not that of a single-site run", was.Name)
+	if !slices.Equal(rows, w.answer(q, pins, func(bit uint64) bool { return fell.heads&bit != 0 })) {
+		w.violate("the output of %s is not that of a single-site run", q.Name)
 	}
-	w.notePublished(a, was)
 }
 
 func (w *world) checkRecord(was, now ledger.Job) {
@@ -174,7 +177,7 @@ func (w *world) checkRecord(was, now ledger.Job) {
 // checkRelease is rule 6.
 func (w *world) checkRelease(n *node, h lead.Hold) {
 	q := w.queryOf(h.Owner)
-	if q == nil || q.Attempt == h.Owner && (!q.State.Ended() || q.manifest != nil && h.Durable && q.published()[h.File.Hash]) {
+	if q == nil || q.Attempt == h.Owner && (!q.State.Ended() || q.manifest != nil && h.Durable && q.published[h.File.Hash]) {
 		w.violate("rule 6: %s deleted %.8v, which %s still needs", n.name, h.File.Hash, h.Owner)
 	}
 }

@@ -117,15 +117,14 @@ func (w *world) fate(owner piece.Owner, applied int) (fate ledger.Fate) {
 		}
 	}
 	if fate.Life == ledger.Kept {
-		fate.Files = q.published()
+		fate.Files = q.published
 	}
 	return fate
 }
 
-func (q *query) published() map[piece.Hash]bool {
-	files := map[piece.Hash]bool{}
-	for _, p := range q.manifest.Parts {
-		files[p.Hash] = true
+func (q *query) setManifest(m piece.Manifest) {
+	q.manifest, q.published = &m, map[piece.Hash]bool{}
+	for _, p := range m.Parts {
+		q.published[p.Hash] = true
 	}
-	return files
 }

@@ -129,7 +129,7 @@ func (l *link) deliver(r *run, to *node) {
 		fault := lead.Lost
 		if to.running() && to.full == 0 {
 			product := *r.Product
-			to.hold(r.Owner, l.files[product.File.Hash], r.Durable)
+			to.hold(r.Owner, product.File, r.Durable)
 			to.process.announce(product)
 			fault = lead.None
 			l.delivered(r, to)

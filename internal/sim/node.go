@@ -10,13 +10,14 @@ import (
 	"braid/internal/piece"
 )
 
-// A node is a machine. Its process may die; its disk stays.
+// A node's process may die; its disk stays.
 type node struct {
 	*world
 	name    piece.Node
 	number  int
 	site    *site
 	slots   int
+	machine *machine
 	disk    disk
 	process *process // nil while it is down
 
@@ -27,7 +28,7 @@ type node struct {
 type disk map[piece.Hash]*stored
 
 type stored struct {
-	*content
+	piece.File
 	holds   []lead.Hold
 	corrupt bool
 }
@@ -45,7 +46,7 @@ func (d disk) synced() disk {
 	kept := disk{}
 	for hash, s := range d {
 		if holds := slices.DeleteFunc(slices.Clone(s.holds), func(h lead.Hold) bool { return !h.Durable }); len(holds) > 0 {
-			kept[hash] = &stored{s.content, holds, s.corrupt}
+			kept[hash] = &stored{s.File, holds, s.corrupt}
 		}
 	}
 	return kept
@@ -69,11 +70,11 @@ func (s *site) keepers(owner piece.Owner, hash piece.Hash) (count int) {
 func (n *node) running() bool { return n.process != nil && n.paused == 0 }
 func (n *node) inTouch() bool { return n.running() && n.isolated == 0 }
 
-func (n *node) hold(owner piece.Owner, file *content, durable bool) {
+func (n *node) hold(owner piece.Owner, file piece.File, durable bool) {
 	if !n.verify(file.Hash) {
-		n.disk[file.Hash] = &stored{content: file}
+		n.disk[file.Hash] = &stored{File: file}
 	}
-	s, hold := n.disk[file.Hash], lead.Hold{Owner: owner, File: file.File, Durable: durable}
+	s, hold := n.disk[file.Hash], lead.Hold{Owner: owner, File: file, Durable: durable}
 	switch i := s.find(owner); {
 	case i < 0:
 		s.holds = append(s.holds, hold)

@@ -16,7 +16,6 @@ const (
 	claimAfter    = 4 * time.Second
 	heirGap       = 3 * time.Second
 	publishWithin = 5 * time.Second
-	planTime      = 10 * time.Millisecond
 )
 
 // An office drives a site's jobs. It stands for driver.Office.
@@ -54,7 +53,7 @@ func newOffice(t *term) *office {
 		o.atlas.Add(s.name, 0)
 	}
 	o.follow(true)
-	t.every(2*t.costs.tick, func() { o.decide(true) })
+	t.every(2*t.pace.tick, func() { o.decide(true) })
 	return o
 }
 
@@ -138,7 +137,7 @@ func (o *office) recorded(j ledger.Job, before bool) {
 func (o *office) stir() {
 	if !o.stirred {
 		o.stirred = true
-		o.after(time.Millisecond, func() {
+		o.after(o.pace.rest, func() {
 			o.stirred = false
 			o.decide(false)
 		})
@@ -274,7 +273,7 @@ func (a *attempt) decide() {
 		})
 	}
 	if decisions.Plan != nil {
-		a.after(planTime, func() { a.tell(func(d *job.Driver) { d.Planned(a.plan(a.query, decisions.Plan)) }) })
+		a.after(a.pace.plan, func() { a.tell(func(d *job.Driver) { d.Planned(a.kernel.plan(a.query, decisions.Plan)) }) })
 	}
 	if decisions.Publish != nil {
 		a.publish(*decisions.Publish)
@@ -305,7 +304,7 @@ func (a *attempt) publish(m piece.Manifest) {
 			a.reach("a stale driver was refused")
 		} else if err == nil && j.State != ledger.Finished {
 			a.checkPublished(a, j, m)
-			a.query.manifest = &m
+			a.query.setManifest(m)
 		}
 		return after, err
 	}, func(_ ledger.Job, err error) {

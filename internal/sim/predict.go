@@ -9,15 +9,23 @@ import (
 	"time"
 
 	"braid/internal/lab/scenario"
+	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/sim/profile"
 )
 
-// A Size describes a job well enough to model it as one stage.
-type Size struct {
-	Rows map[piece.Site]int64 `json:"rows"` // that each site scans
-	Held map[piece.Site]int64 `json:"held"` // the bytes of each site's pieces
-	Out  int64                `json:"out"`
+// A Night is what Predict plays.
+type Night struct {
+	*scenario.Scenario
+	Profile   *profile.Profile
+	Placement string
+	// So many nodes, or all, share each machine. If Cores is 0, every slot has its own.
+	Machine struct{ Nodes, Cores int }
+	// Step is the least time between a decider's decisions. A long one is
+	// quicker to simulate, and makes braid look slower than it is.
+	Step  time.Duration
+	Trace io.Writer // nil for none
 }
 
 // A Prediction is a night as the model played it.
@@ -27,31 +35,27 @@ type Prediction struct {
 	WANBytes int64
 }
 
-// measured are the costs that journal/simulator.md derives from real runs.
-var measured = costs{tick: 50 * time.Millisecond, task: 30 * time.Millisecond, scan: 10e6, cut: 33e6, combine: 8e6, reduce: 22e6}
-
 const (
 	// goodput is the share of a link's rate that is left for files.
-	goodput   = 0.94
-	splitRows = 500_000
+	goodput = 0.94
 	// longestNight ends a prediction in which some job never does.
 	longestNight = 48 * time.Hour
 )
 
-// Predict plays a scenario's night with jobs of the given sizes, and without data.
-func Predict(ctx context.Context, s *scenario.Scenario, sizes map[string]Size, placement string, trace io.Writer) (Prediction, error) {
+// Predict plays a night without its data.
+func Predict(ctx context.Context, s Night) (Prediction, error) {
 	for _, j := range s.Jobs {
-		if _, known := sizes[j.Name]; !known {
-			return Prediction{}, fmt.Errorf("job %s has no size; write the sizes with bench/sizes.py", j.Name)
+		if len(s.Profile.Jobs[j.Name]) == 0 {
+			return Prediction{}, fmt.Errorf("job %s is not in the profile; write it with bench/model.py", j.Name)
 		}
 	}
 	if slices.ContainsFunc(s.Sites, func(site scenario.Site) bool { return site.UplinkMbps > 0 }) {
 		return Prediction{}, errors.New("the simulator does not model shared uplinks; use lab run")
 	}
-	w := newWorld(1, trace)
+	w := newWorld(1, s.Trace)
 	const warmUp = 3 * time.Second // for leads to settle, before time 0
 	result := w.play(func() {
-		w.build(s, sizes, placement, warmUp)
+		w.build(s, warmUp)
 		if !w.runUntil(longestNight, func() bool { return ctx.Err() != nil || len(w.queries) == len(s.Jobs) && w.allEnded() }) {
 			w.violate("jobs do not end: %s", w.stuck())
 		}
@@ -74,19 +78,21 @@ func (w *world) allEnded() bool {
 	return !slices.ContainsFunc(w.queries, func(q *query) bool { return !q.State.Ended() })
 }
 
-func (w *world) build(s *scenario.Scenario, sizes map[string]Size, placement string, zero time.Duration) {
-	w.costs = measured
+func (w *world) build(s Night, zero time.Duration) {
+	k := profiled{w, s.Profile}
+	w.kernel, w.pace = k, pace{tick: max(lead.Tick, s.Step), rest: max(time.Millisecond, s.Step), plan: planTime}
 	for _, site := range s.Sites {
 		w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1))
 	}
+	w.shareMachines(s.Machine.Nodes, s.Machine.Cores)
+	k.load()
 	for i, j := range s.Jobs {
-		q := w.model(j.Name, sizes[j.Name])
 		w.after(zero+j.At, func() {
-			spec := ledger.Spec{Name: j.Name, Priority: j.Priority, Placement: placement}
+			spec := ledger.Spec{Name: j.Name, Priority: j.Priority, Placement: s.Placement, Tables: s.Profile.Reads(j.Name)}
 			if j.Deadline > 0 {
 				spec.Deadline = epoch.Add(w.now + j.Deadline)
 			}
-			w.submit(q, spec, w.sites[i%len(w.sites)])
+			w.submit(new(query), spec, w.sites[i%len(w.sites)])
 		})
 	}
 	w.start(func(a, b *site) (float64, time.Duration) {
@@ -99,7 +105,7 @@ func (w *world) build(s *scenario.Scenario, sizes map[string]Size, placement str
 		w.chart(map[*link]float64{})
 	}
 	for _, e := range s.Events {
-		w.after(zero+e.At, func() { w.happen(s, e) })
+		w.after(zero+e.At, func() { w.happen(s.Scenario, e) })
 	}
 }
 

@@ -6,44 +6,71 @@ import (
 
 	"braid/internal/lab/scenario"
 	"braid/internal/piece"
+	"braid/internal/sim/profile"
 )
 
 // triangle is three sites on 8 Mbps links, and a join with 60 MB at each of two.
-func triangle() (*scenario.Scenario, map[string]Size) {
+func triangle() Night {
 	sites := []scenario.Site{{Name: "a", Nodes: 4}, {Name: "b", Nodes: 4}, {Name: "c", Nodes: 4}}
-	s := &scenario.Scenario{Sites: sites, Links: scenario.FullMesh(sites, 8, 100), Jobs: []scenario.Job{{Name: "join"}}}
-	return s, map[string]Size{"join": {
-		Rows: map[piece.Site]int64{"a": 4e6, "b": 4e6},
-		Held: map[piece.Site]int64{"a": 60e6, "b": 60e6},
-		Out:  1e3,
-	}}
+	rows := profile.Amount{Rows: 4e6, Bytes: 60e6}
+	flow := profile.Flow{Mapped: rows, Tight: rows.Bytes, Pieces: rows}
+	join := &profile.Stage{
+		Spec:  piece.Stage{ID: piece.Name("join"), Sides: []piece.Side{{Scan: &piece.Scan{Table: "scans"}}}},
+		Sides: []profile.Side{{Window: 1, Flows: []profile.Flow{flow, flow, {}}, Cost: profile.Cost{Byte: 0.05e-6}}},
+		Slabs: make([][]float64, 3), Parts: profile.Amount{Rows: 1e4, Bytes: 1e5}, Packs: 1,
+	}
+	return Night{
+		Scenario: &scenario.Scenario{Sites: sites, Links: scenario.FullMesh(sites, 8, 100), Jobs: []scenario.Job{{Name: "join"}}},
+		Profile: &profile.Profile{
+			Sites: []piece.Site{"a", "b", "c"}, Tables: map[string][]profile.Amount{"scans": {rows, rows, {}}},
+			Stages: []*profile.Stage{join}, Jobs: map[string][]profile.Plan{"join": {{Stages: []piece.ID{join.Spec.ID}}}},
+		},
+	}
 }
 
-func mustPredict(t *testing.T, s *scenario.Scenario, sizes map[string]Size, placement string) Prediction {
+func makespan(t *testing.T, n Night) time.Duration {
 	t.Helper()
-	p, err := Predict(t.Context(), s, sizes, placement, nil)
+	if err := n.Profile.Prepare(); err != nil {
+		t.Fatal(err)
+	}
+	p, err := Predict(t.Context(), n)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return p
+	return p.Makespan
 }
 
 func TestOneMergeSiteTakesAsLongAsItsLink(t *testing.T) {
-	s, sizes := triangle()
-	p := mustPredict(t, s, sizes, "single")
-	if link := 60 / goodput; p.Makespan.Seconds() < 0.95*link || p.Makespan.Seconds() > link+8 {
-		t.Errorf("predicted %v, where the link needs %.0f s", p.Makespan, link)
+	n := triangle()
+	priced := makespan(t, n)
+	n.Placement = "single"
+	single := makespan(t, n)
+	if link := 60 / goodput; single.Seconds() < 0.95*link || single.Seconds() > link+8 {
+		t.Errorf("predicted %v, where the link needs %.0f s", single, link)
 	}
-	if priced := mustPredict(t, s, sizes, "priced"); priced.Makespan > p.Makespan/2 {
-		t.Errorf("priced takes %v and single %v; with all links it needs a third", priced.Makespan, p.Makespan)
+	if priced > single/2 {
+		t.Errorf("priced takes %v and single %v; with all links it needs a third", priced, single)
 	}
 }
 
 func TestADarkSiteCostsAboutItsOutage(t *testing.T) {
-	s, sizes := triangle()
-	calm, outage := mustPredict(t, s, sizes, "priced"), 30*time.Second
-	s.Events = []scenario.Event{{At: 8 * time.Second, Cut: "a", For: &outage}}
-	if cost := mustPredict(t, s, sizes, "priced").Makespan - calm.Makespan; cost < outage/2 || cost > outage+15*time.Second {
+	n := triangle()
+	calm, outage := makespan(t, n), 30*time.Second
+	n.Events = []scenario.Event{{At: 8 * time.Second, Cut: "a", For: &outage}}
+	if cost := makespan(t, n) - calm; cost < outage/2 || cost > outage+15*time.Second {
 		t.Errorf("a site dark for %v cost %v", outage, cost)
+	}
+}
+
+func TestNodesShareTheirMachinesCores(t *testing.T) {
+	n := triangle()
+	n.Links = scenario.FullMesh(n.Sites, 8000, 1)
+	n.Profile.Stages[0].Sides[0].Cost.Byte = 1e-6 // 120 s of maps
+	if own := makespan(t, n); own > 120*time.Second/8*3/2 {
+		t.Errorf("eight nodes with a core each took %v", own)
+	}
+	n.Machine.Nodes, n.Machine.Cores = 12, 2
+	if shared := makespan(t, n); shared < 120*time.Second/2*3/4 {
+		t.Errorf("two cores took only %v", shared)
 	}
 }

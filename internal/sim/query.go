@@ -22,6 +22,7 @@ type query struct {
 
 	submitted, ended time.Duration
 	manifest         *piece.Manifest
+	published        map[piece.Hash]bool // its files
 }
 
 // A step is a stage's meaning. It reads tables, and earlier steps by number.
@@ -50,8 +51,12 @@ type side struct {
 // epoch is time 0 of every run.
 var epoch = time.Unix(1e9, 0)
 
-// plan stands for plan.Make.
-func (w *world) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
+// toys is the kernel of toy rows.
+type toys struct{ *world }
+
+func (toys) prune(_ *piece.Stage, _ int, _ *site, all []*split) []*split { return all }
+
+func (w toys) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
 	stages := w.stages(q, len(q.steps))
 	if q.rethink >= 0 {
 		if _, seen := observed[stages[q.rethink].ID]; seen {

@@ -121,6 +121,6 @@ func (w *world) load(t *table, at *site, file *content, rows int64) {
 	t.splits = append(t.splits, &split{file, at, t.version, rows})
 	first := w.rng.IntN(len(at.nodes))
 	for i := range min(3, len(at.nodes)) {
-		at.nodes[(first+i)%len(at.nodes)].hold(loads, file, true)
+		at.nodes[(first+i)%len(at.nodes)].hold(loads, file.File, true)
 	}
 }

@@ -2,13 +2,16 @@
 //
 // Packages job, lead, place and sample, and the ledger's record transitions, run
 // as they do in a node. All around them is a model: nodes, disks, streams,
-// links, the ledger's replication, the shells, and a kernel over toy rows. One
-// goroutine and one seeded generator drive it all, so a seed always gives the
-// same run.
+// links, the ledger's replication, the shells, and the kernel. One goroutine
+// and one seeded generator drive it all, so a seed always gives the same run.
 //
-// The world keeps its own account of what every file contains, and trusts no
-// label. It checks the design's rules at each task, deletion and ledger write.
-// Then it heals the faults, and demands that every job ends and leftovers go.
+// Chaos looks for bugs. Its files hold toy rows, of which the world keeps its own
+// account, trusting no label. It checks the design's rules at each task, deletion
+// and ledger write. Then it heals the faults, and demands that every job ends and
+// leftovers go.
+//
+// Predict says how long a night would take. Its files have only sizes, which
+// package profile works out from a real run.
 package sim
 
 import (
@@ -19,6 +22,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/piece"
 )
@@ -43,7 +47,8 @@ type world struct {
 	events events
 	posted int64
 
-	costs  costs
+	kernel kernel
+	pace   pace
 	sites  []*site
 	byName map[piece.Site]*site
 	nodes  map[piece.Node]*node
@@ -57,14 +62,22 @@ type world struct {
 	storm   storm
 }
 
-// costs are how long things take.
-type costs struct {
-	// tick spaces out the deciders' idle calls.
-	tick time.Duration
-	// task is every kernel task's fixed time.
-	task time.Duration
-	// scan, cut, combine and reduce are one slot's bytes of input a second.
-	scan, cut, combine, reduce float64
+// A kernel stands for all that looks at rows. Chaos has toy rows, which show any
+// wrong answer, and Predict has a profile, which shows how long things take.
+type kernel interface {
+	plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage
+	// prune keeps those of a site's splits that a side's scan must read.
+	prune(stage *piece.Stage, side int, at *site, all []*split) []*split
+	duration(r *run) time.Duration
+	run(r *run) lead.Fault
+	checkOutput(q *query, pins []ledger.Pin, m piece.Manifest)
+}
+
+// pace is how often the deciders are called.
+type pace struct {
+	tick time.Duration // when nothing has happened
+	rest time.Duration // after something has
+	plan time.Duration // that a plan takes
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {

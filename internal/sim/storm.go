@@ -189,7 +189,7 @@ func (n *node) rewind() (cure func()) {
 func (n *node) corrupt() (cure func()) {
 	spoiled, percent := disk{}, pick(n.world, []int{20, 100})
 	for _, file := range n.disk.sorted() {
-		spoiled[file.Hash] = &stored{file.content, file.holds, file.corrupt || n.chance(percent)}
+		spoiled[file.Hash] = &stored{file.File, file.holds, file.corrupt || n.chance(percent)}
 	}
 	return n.swapDisk(spoiled, false)
 }

@@ -108,7 +108,7 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 		} else if r.full > 0 {
 			return wait, lead.Full
 		}
-		r.hold(r.Owner, r.files[in.File.Hash], r.Op == lead.Copy)
+		r.hold(r.Owner, in.File, r.Op == lead.Copy)
 	}
 	return wait, lead.None
 }
@@ -117,13 +117,17 @@ func (r *run) duration() time.Duration {
 	if !r.Op.Computes() {
 		return time.Millisecond
 	}
+	return r.kernel.duration(r)
+}
+
+func (toys) duration(r *run) time.Duration {
+	// One slot's bytes of input a second.
+	rate := [...]float64{lead.Map: 8e6, lead.Cut: 30e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
 	var size float64
 	for _, in := range r.allInputs() {
 		size += float64(in.File.Size)
 	}
-	c := r.costs
-	rate := [...]float64{lead.Map: c.scan, lead.Cut: c.cut, lead.Combine: c.combine, lead.Reduce: c.reduce, lead.Pack: c.reduce, lead.Unpack: c.reduce}[r.Op]
-	return c.task + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
+	return 30*time.Millisecond + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
 }
 
 func (r *run) work() {
@@ -138,19 +142,26 @@ func (r *run) work() {
 		r.site.links[r.byName[r.To].number].enqueue(r)
 	case r.Op == lead.Copy:
 		r.reach("a file was copied inside a site")
-		r.hold(r.Owner, r.files[r.Inputs[0].File.Hash], true)
+		r.hold(r.Owner, r.Inputs[0].File, true)
 		r.finish(lead.None)
 	case r.full > 0:
 		r.finish(lead.Full)
 	case r.storm.crashes():
 		r.finish(lead.Crashed)
-	case r.Op == lead.Reduce && r.audit.steps[r.Stage.ID].poisoned:
-		r.finish(lead.Refused)
-	case r.Op == lead.Pack, r.Op == lead.Unpack:
-		r.finish(r.repack())
 	default:
-		r.compute(r.audit.steps[r.Stage.ID])
-		r.finish(lead.None)
+		r.finish(r.kernel.run(r))
+	}
+}
+
+func (toys) run(r *run) lead.Fault {
+	switch s := r.audit.steps[r.Stage.ID]; {
+	case r.Op == lead.Reduce && s.poisoned:
+		return lead.Refused
+	case r.Op == lead.Pack, r.Op == lead.Unpack:
+		return r.repack()
+	default:
+		r.compute(s)
+		return lead.None
 	}
 }
 
@@ -158,7 +169,7 @@ func (r *run) confirm() {
 	fault := lead.None
 	for _, in := range r.Inputs {
 		if r.verify(in.File.Hash) {
-			r.hold(r.Owner, r.files[in.File.Hash], true)
+			r.hold(r.Owner, in.File, true)
 		} else {
 			fault = lead.Lost
 		}
@@ -184,7 +195,7 @@ func (r *run) repack() lead.Fault {
 		file = r.write(part.rows, r.packedShare()*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
 	}
 	product.File = file.File
-	r.hold(r.Owner, file, r.Durable)
+	r.hold(r.Owner, file.File, r.Durable)
 	r.announce(product)
 	return lead.None
 }
@@ -259,6 +270,6 @@ func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
 		}
 	}
 	r.tamper(&product)
-	r.hold(r.Owner, file, r.Durable)
+	r.hold(r.Owner, file.File, r.Durable)
 	r.announce(product)
 }

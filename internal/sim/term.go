@@ -50,7 +50,7 @@ func newTerm(p *process) *term {
 		p.reach("a site had two leads")
 	}
 	t.office = newOffice(t)
-	t.every(p.costs.tick, t.decide)
+	t.every(p.pace.tick, t.decide)
 	t.every(sweepEvery, t.sweep)
 	return t
 }
@@ -107,7 +107,7 @@ func (t *term) keepUp() {
 func (t *term) kick() {
 	if !t.kicked {
 		t.kicked = true
-		t.after(time.Millisecond, func() {
+		t.after(t.pace.rest, func() {
 			t.kicked = false
 			t.decide()
 		})
@@ -157,7 +157,8 @@ func (t *term) resolve(r lead.Resolve) {
 	splits := make([][]piece.Split, len(r.Feed.Stage.Sides))
 	for i, side := range r.Feed.Stage.Sides {
 		if side.Scan != nil {
-			for _, s := range t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site) {
+			all := t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site)
+			for _, s := range t.kernel.prune(r.Feed.Stage, i, t.site, all) {
 				splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows})
 			}
 		}

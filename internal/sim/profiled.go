@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+	"braid/internal/sim/profile"
+)
+
+const planTime = 50 * time.Millisecond
+
+// profiled is the kernel of sizes and costs that were measured.
+type profiled struct {
+	*world
+	*profile.Profile
+}
+
+func (k profiled) load() {
+	for _, name := range slices.Sorted(maps.Keys(k.Tables)) {
+		t := &table{name: name, version: 1}
+		k.tables[name] = t
+		for _, at := range k.sites {
+			for _, s := range k.Splits(name, at.name) {
+				k.world.load(t, at, &content{File: s.File}, s.Rows)
+			}
+		}
+	}
+}
+
+func (k profiled) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
+	return k.Plan(q.Name, observed)
+}
+
+func (k profiled) prune(stage *piece.Stage, side int, at *site, all []*split) []*split {
+	from, before := k.Window(stage.ID, side, at.name)
+	return all[from:before]
+}
+
+func (k profiled) duration(r *run) time.Duration {
+	return r.machine.take(k.now, seconds(k.CPU(&r.Task)*(0.8+0.4*k.rng.Float64())))
+}
+
+func (k profiled) run(r *run) lead.Fault {
+	for _, product := range k.Run(&r.Task, r.site.name) {
+		r.hold(r.Owner, product.File, r.Durable)
+		r.announce(product)
+	}
+	return lead.None
+}
+
+// checkOutput can only count. Each group's rows are rounded down.
+func (k profiled) checkOutput(q *query, _ []ledger.Pin, m piece.Manifest) {
+	var rows float64
+	for _, part := range m.Parts {
+		rows += float64(part.Rows)
+	}
+	if want := k.Output(q.Name).Rows; rows > 1.01*want || rows < 0.99*want-float64(len(m.Parts)) {
+		k.violate("%s gave %.0f rows, and its profile says %.0f", q.Name, rows, want)
+	}
+}
+
+// A machine has cores that the tasks of several nodes share.
+type machine struct {
+	cores int
+	ends  []time.Duration // of its tasks
+}
+
+func (w *world) shareMachines(nodes, cores int) {
+	var m *machine
+	for _, s := range w.sites {
+		for _, n := range s.nodes {
+			if cores == 0 {
+				m = &machine{cores: n.slots}
+			} else if n.number%cmp.Or(nodes, len(w.nodes)) == 0 {
+				m = &machine{cores: cores}
+			}
+			n.machine = m
+		}
+	}
+}
+
+// take says how long so much work lasts, if the machine stays as busy as it is now.
+func (m *machine) take(now, work time.Duration) time.Duration {
+	m.ends = slices.DeleteFunc(m.ends, func(end time.Duration) bool { return end <= now })
+	lasts := work * time.Duration(max(m.cores, len(m.ends)+1)) / time.Duration(m.cores)
+	m.ends = append(m.ends, now+lasts)
+	return lasts
+}
