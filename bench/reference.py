@@ -1,72 +1,73 @@
 #!/usr/bin/env python3
-"""Writes the reference night or the 5 TB exchange for `braid lab predict`, from what sizes.py wrote.
+"""Writes the reference night or the 5 TB exchange for `braid lab predict`: 1,000 nodes of 8 cores, on real links.
 
-Neither fits in the simulator whole. --shrink divides the data, and --slow divides link rates and
-task slots alike. The clock then runs shrink/slow times too fast, and events are moved to match.
-Round trips, timeouts and a slot's speed stay as they are, so they weigh that much more.
+The jobs' profile comes from real runs of `night`, or of `drift` or `common-keys`, as for model.py.
 """
 import argparse
-import json
-import shutil
+import tempfile
 from pathlib import Path
 
 import yaml
 
 import ideal
-from sizes import scaled
+import judge
+import make
+import model
 
 NODES, CORES = (400, 200, 150, 100, 70, 50, 30), 8
 SPEED = 40  # real links, to make.py's
-NIGHT, EXCHANGE = 8400, 5e12  # times scale 1; bytes of partials
+NIGHT, EXCHANGE_MB = 8400, 5e6  # times scale 1; of partials
 
 
-def ideal_seconds(spec, sizes):
-    held = {name: {site: n / 1e6 for site, n in size["held"].items()} for name, size in sizes.items()}
-    return ideal.ideal_seconds(spec, held, {name: size["out"] / 1e6 for name, size in sizes.items()})
-
-
-def night(spec, sizes, shrink, slow):
-    """From `night`: all its times grow with the data, and Hamburg is dark for 30 minutes from hour 1."""
-    hour = 3600 * slow / shrink
+def night(spec, args):
+    """All its times grow with the data, and Hamburg is dark for 30 minutes from hour 1. Returns its scale."""
     for timed in spec["jobs"] + spec["events"]:
         for key in {"at", "for"} & timed.keys():
-            timed[key] = f"{ideal.seconds(timed[key]) * NIGHT / SPEED * slow / shrink:.3f}s"
-    spec["events"].append({"at": f"{hour:.3f}s", "cut": "hamburg", "for": f"{hour / 2:.3f}s"})
+            timed[key] = f"{ideal.seconds(timed[key]) * NIGHT / SPEED / args.shrink:.3f}s"
+    spec["events"].append({"at": f"{3600 / args.shrink:.3f}s", "cut": "hamburg", "for": f"{1800 / args.shrink:.3f}s"})
     spec["events"].sort(key=lambda event: ideal.seconds(event["at"]))
-    return {name: scaled(size, NIGHT / shrink) for name, size in sizes.items()}
+    return NIGHT / args.shrink
 
 
-def exchange(spec, sizes, shrink, slow):
-    """From `drift`: the links change halfway through the ideal time."""
-    total = sum(sum(size["held"].values()) for size in sizes.values())
-    sizes = {name: scaled(size, EXCHANGE / shrink / total) for name, size in sizes.items()}
+def judged_sizes(seed, scale):
+    """The judge's megabytes of each site's partials in `drift`, and of its output."""
+    with tempfile.TemporaryDirectory() as work:
+        made = make.Scenario(seed, scale, 1)
+        make.drift(made)
+        made.write(Path(work))
+        scenario, (_, query, partials, _) = judge.Scenario(Path(work)), made.jobs[0]
+        return {site: scenario.megabytes(partials, site) for site in scenario.sites}, scenario.megabytes([query])
 
-    def ends_by_twice(at):
+
+def exchange(spec, args):
+    """The links change halfway through the ideal time. Prints that time, and returns the scale."""
+    scale = max(model.scale_of(run) for run in args.run)
+    held, out = judged_sizes(args.seed, scale)
+    times = EXCHANGE_MB / args.shrink / sum(held.values())
+
+    def ideal_if_changed(at):
         for event in spec["events"]:
             event["at"] = f"{at:.3f}s"
-        return ideal_seconds(spec, sizes) <= 2 * at
+        return ideal.ideal_seconds(spec, {"job": {site: n * times for site, n in held.items()}}, {"job": out * times})
 
-    ends_by_twice(ideal.least(ends_by_twice))  # the ideal depends on when they change
-    return sizes
+    print(f"ideal_s={ideal_if_changed(ideal.least(lambda at: ideal_if_changed(at) <= 2 * at)):.2f}")
+    return scale * times
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("what", choices=("night", "exchange"))
-    parser.add_argument("dir", type=Path, help="written by sizes.py, at scale 1 and speed 1")
-    parser.add_argument("out", type=Path)
-    parser.add_argument("--shrink", type=float, default=1)
-    parser.add_argument("--slow", type=float, default=1)
+    parser.add_argument("dir", type=Path)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--shrink", type=float, default=1, help="divides the data, and the times of jobs and events")
+    model.add_runs(parser)
     args = parser.parse_args()
+    name, enlarge = {"night": ("night", night), "exchange": ("drift", exchange)}[args.what]
+    model.write_scenario(args.dir, name, args.seed, 1, SPEED)
     spec = yaml.safe_load((args.dir / "scenario.yaml").read_text())
-    cores = max(1, round(CORES / args.slow))
     for site, nodes in zip(spec["sites"], NODES):
-        site.update(nodes=round(nodes * CORES / args.slow / cores), cores=cores)
-    for link in spec["links"] + [event for event in spec["events"] if "mbps" in event]:
-        link["mbps"] *= SPEED / args.slow
-    enlarge = night if args.what == "night" else exchange
-    sizes = enlarge(spec, json.loads((args.dir / "sizes.json").read_text()), args.shrink, args.slow)
-    shutil.copytree(args.dir, args.out)
-    (args.out / "scenario.yaml").write_text(yaml.safe_dump(spec, default_flow_style=None, sort_keys=False))
-    (args.out / "sizes.json").write_text(json.dumps(sizes, indent=1) + "\n")
-    print(f"ideal_s={ideal_seconds(spec, sizes):.2f} clock_times={args.shrink / args.slow:g}")
+        site.update(nodes=nodes, cores=CORES)
+    scale = enlarge(spec, args)
+    (args.dir / "scenario.yaml").write_text(yaml.safe_dump(spec, default_flow_style=None, sort_keys=False))
+    model.write_profile(args.dir, args.run, scale)
+    print(f"scale={scale:.1f}")

@@ -33,8 +33,8 @@ bench/model.py writes them from the logs of a real run.`,
 				return err
 			}
 			waits := slices.Sorted(maps.Values(p.Waits))
-			fmt.Printf("simulated: jobs=%d wan_mb=%.1f median_wait_s=%.2f makespan_s=%.2f\n",
-				len(waits), float64(p.WANBytes)/1e6, waits[len(waits)/2].Seconds(), p.Makespan.Seconds())
+			fmt.Printf("simulated: jobs=%d wan_mb=%.1f cpu_s=%.0f median_wait_s=%.2f makespan_s=%.2f\n",
+				len(waits), float64(p.WANBytes)/1e6, p.CPU.Seconds(), waits[len(waits)/2].Seconds(), p.Makespan.Seconds())
 			return nil
 		},
 	}

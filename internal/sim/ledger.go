@@ -38,7 +38,7 @@ func (w *world) submit(q *query, spec ledger.Spec, driver *site) {
 	j := ledger.NewJob(spec, driver.name, "sim")
 	j.Seq = int64(len(w.log) + 1)
 	j, _ = j.WithPin(j.Attempt, j.Epoch, w.pins(j))
-	q.submitted, q.coins = w.now, map[[3]uint64]int{}
+	q.coins = map[[3]uint64]int{}
 	w.queries, w.audit.queries[j.ID] = append(w.queries, q), q
 	w.record(q, j)
 }

@@ -18,6 +18,7 @@ type node struct {
 	site    *site
 	slots   int
 	machine *machine
+	worked  time.Duration
 	disk    disk
 	process *process // nil while it is down
 

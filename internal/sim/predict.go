@@ -33,6 +33,7 @@ type Prediction struct {
 	Makespan time.Duration
 	Waits    map[string]time.Duration // by job
 	WANBytes int64
+	CPU      time.Duration // of all tasks
 }
 
 const (
@@ -70,6 +71,9 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	for _, q := range w.queries {
 		p.Makespan, p.Waits[q.Name] = max(p.Makespan, q.ended-warmUp), q.ended-q.submitted
 	}
+	for _, n := range w.nodes {
+		p.CPU += n.worked
+	}
 	w.eachLink(func(l *link) { p.WANBytes += int64(l.carried / goodput) })
 	return p, nil
 }
@@ -92,7 +96,8 @@ func (w *world) build(s Night, zero time.Duration) {
 			if j.Deadline > 0 {
 				spec.Deadline = epoch.Add(w.now + j.Deadline)
 			}
-			w.submit(new(query), spec, w.sites[i%len(w.sites)])
+			q, at := &query{submitted: w.now}, w.sites[i%len(w.sites)]
+			w.after(2*w.ledgerDelay(at), func() { w.submit(q, spec, at) }) // to pin its input, and to write it
 		})
 	}
 	w.start(func(a, b *site) (float64, time.Duration) {

@@ -42,7 +42,9 @@ func (k profiled) prune(stage *piece.Stage, side int, at *site, all []*split) []
 }
 
 func (k profiled) duration(r *run) time.Duration {
-	return r.machine.take(k.now, seconds(k.CPU(&r.Task)*(0.8+0.4*k.rng.Float64())))
+	work := seconds(k.CPU(&r.Task) * (0.8 + 0.4*k.rng.Float64()))
+	r.worked += work
+	return r.machine.take(k.now, work)
 }
 
 func (k profiled) run(r *run) lead.Fault {

@@ -1,0 +1,275 @@
+#!/usr/bin/env python3
+"""Writes a scenario for `braid lab predict`: no data, but a profile of its jobs, taken from real runs.
+
+A run is what `BRAID_LOG=debug bench/run NAME --seed N --scale X --keep RUN` left. It may have another
+seed and scale: each job is played by a recorded job of its kind, with its sizes multiplied. One run
+must take everything to grow with the data. A smaller one of the same seed shows what does not.
+"""
+import argparse
+import json
+import math
+import random
+import re
+import sys
+from collections import defaultdict
+from pathlib import Path
+from types import SimpleNamespace
+
+import numpy as np
+from scipy.optimize import nnls
+
+import make
+
+LINE = re.compile(r'msg="profile (\w+)" (.*)')
+FIELD = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|\S+)')
+PIECE = 3  # lead.Piece
+SITES = [name for name, _, _ in make.SITES]
+# The planner keeps a stage in one group while it is small. This one it would have cut.
+TOO_LARGE_FOR_ONE_GROUP = 8 << 20
+
+
+def short(name):
+    return bytes(name[:4]).hex()
+
+
+def lines(run):
+    """Yields each line of the profile in a run's logs."""
+    for path in sorted(run.glob("logs/*/*")):
+        for what, text in LINE.findall(path.read_text(errors="replace")):
+            line = {key: json.loads(value) if value[0] == '"' else value for key, value in FIELD.findall(text)}
+            for key in line.keys() - {"owner", "name", "stage", "of", "op", "wrote", "json"}:
+                line[key] = float(line[key])
+            if what == "task":
+                line["wrote"] = [int(size) for size in line["wrote"].strip("[]").split()]
+            yield what, SimpleNamespace(site=SITES.index(path.parent.name), **line)
+
+
+class Stage:
+    """What a run showed of one stage of one job."""
+
+    def __init__(self):
+        self.spec, self.sites, self.overlaps, self.scans, self.tasks = None, [], [], {}, {}
+
+    def hear(self, what, line):
+        if what == "scan":
+            self.scans[line.side, line.site] = line
+        elif what == "task":  # a rerun replaces the first
+            self.tasks[line.op, line.site * (line.op != "reduce"), line.of, line.kind, line.batch, line.group, line.cover] = line
+        elif what == "feed":
+            self.sites = [SITES.index(site) for site in line.json["Sites"]]
+        else:
+            self.layout, self.overlaps = short(line.json["ID"]), line.json["Overlaps"] or []
+
+    def ran(self, op):
+        return [t for t in self.tasks.values() if t.op == op and (op == "map" or t.of == self.layout)]
+
+    def own_combines(self):
+        return [t for t in self.ran("combine") if t.kind == PIECE and int(t.cover).bit_count() == 1]
+
+    def piece_bytes(self):
+        return sum(sum(t.wrote) for t in self.own_combines()) or sum(t.tight for t in self.ran("map"))
+
+    def part_bytes(self):
+        return sum(t.wrote[0] for t in self.ran("reduce"))
+
+    def slabs(self):
+        slabs = np.zeros((len(SITES), max((int(t.group) + len(t.wrote) for t in self.own_combines()), default=0)))
+        for t in self.own_combines():
+            slabs[t.site, int(t.group):int(t.group) + len(t.wrote)] = t.wrote
+        return slabs
+
+    def flows(self, site):
+        """For each side: mapped rows, bytes and tight bytes; and its share of the site's pieces' rows and bytes."""
+        sides = range(len(self.spec["Sides"] or []))
+        mapped = [sum((np.array([t.rows, t.wrote[0], t.tight]) for t in self.ran("map") if (t.site, t.side) == (site, s)), np.zeros(3)) for s in sides]
+        made = [t for t in self.own_combines() if t.site == site]
+        shrinks = [bool(side["Combine"]) for side in self.spec["Sides"] or []]
+        rows = [sum(m[0] for m, s in zip(mapped, shrinks) if s == these) for these in (False, True)]
+        left = min(1, max(0, sum(t.rows for t in made) - rows[False]) / max(1, rows[True])) if made else 1
+        kept = [m * (left if s else 1) for m, s in zip(mapped, shrinks)]
+        tighter = sum(sum(t.wrote) for t in made) / max(1, sum(k[2] for k in kept)) if made else 1
+        return [np.array([*m, k[0], k[2] * tighter]) for m, k in zip(mapped, kept)]
+
+    def packing(self):
+        packs = self.ran("pack")
+        if not packs:
+            return 1, 0
+        return nnls(np.array([[t.first, t.first - t.read] for t in packs]), np.array([t.wrote[0] for t in packs], float))[0]
+
+    def shared(self):
+        """The overlaps, with covers of sites in place of shares."""
+        total = sum(o["Bytes"] for o in self.overlaps) or 1
+        return [{"Cover": sum(1 << site for site in {site for share, site in enumerate(self.sites) if o["Cover"] >> share & 1}),
+                 "Share": o["Bytes"] / total} for o in self.overlaps]
+
+
+class Run:
+    def __init__(self, text):
+        folder = text.rpartition("@")[0]
+        self.scale, self.stages, self.plans, names = scale_of(text), defaultdict(Stage), defaultdict(list), {}
+        for what, line in lines(Path(folder)):
+            if what in ("scan", "task"):
+                self.stages[line.owner, line.stage].hear(what, line)
+                continue
+            names[line.name], line.json = line.owner, json.loads(line.json)
+            if what == "plan":
+                self.plans[line.owner].append([short(spec["ID"]) for spec in line.json])
+                for spec in line.json:
+                    self.stages[line.owner, short(spec["ID"])].spec = spec
+            else:
+                self.stages[line.owner, short(line.json["Stage"])].hear(what, line)
+        if not names:
+            sys.exit(f"{folder} has no profile in its logs; run it with BRAID_LOG=debug")
+        self.owners = dict(sorted(names.items()))
+        self.tasks = [t for stage in self.stages.values() for t in stage.tasks.values()]
+        # Nodes fetch, hash, carry and decide besides, and that too is charged to the tasks.
+        self.overhead = json.loads(Path(folder, "report.json").read_text())["cpu_s"] / sum(t.cpu_s for t in self.tasks)
+        self.least = {op: np.median([t.cpu_s for t in self.tasks if t.op == op and t.read < 50e3] or [.005]) for op in {t.op for t in self.tasks}}
+        self.usual = {op: self.cost(op, [t for t in self.tasks if t.op == op]) for op in self.least}
+
+    def cost(self, op, tasks):
+        """A task costs what the run's least ones of its sort did, and the rest is for its bytes."""
+        if not tasks:
+            return {"Task": .005, "Byte": 0}
+        mean = sum(t.cpu_s for t in tasks) / len(tasks)
+        fixed = min(mean, self.least[op])
+        return {"Task": self.overhead * fixed, "Byte": self.overhead * (mean - fixed) * len(tasks) / max(1, sum(t.read for t in tasks))}
+
+    def tables(self):
+        tables = defaultdict(lambda: np.zeros((len(SITES), 2)))
+        for stage in self.stages.values():
+            for (side, site), scan in stage.scans.items():
+                tables[stage.spec["Sides"][int(side)]["Scan"]["Table"]][site] = scan.rows, scan.bytes
+        return tables
+
+    def history(self, name):
+        """Yields each plan under which a job began a stage that the next one dropped, with those stages; and its last."""
+        owner = self.owners[name]
+        plans = self.plans[owner]
+        for plan, following in zip(plans, plans[1:]):
+            if dropped := [s for s in plan if s not in following and self.stages[owner, s].tasks]:
+                yield plan, dropped
+        yield plans[-1], []
+
+    def alike(self, name):
+        return [recorded for recorded in self.owners if kind(recorded) == kind(name)]
+
+    def find(self, name, title):
+        """The stage of a job that has this title."""
+        owner = self.owners.get(name)
+        stages = (self.stages[owner, s] for plan in reversed(self.plans[owner]) for s in plan)
+        return next((stage for stage in stages if stage.spec["Title"] == title and stage.tasks), None)
+
+    def window(self, name, title, side):
+        """The share of a table that jobs of this kind read. A filter keeps a split more, at each site, than its share."""
+        stages = filter(None, (self.find(recorded, title) for recorded in self.alike(name)))
+        scans = [scan for stage in stages for (s, _), scan in stage.scans.items() if s == side and scan.splits > 1]
+        return sum(max(0, scan.kept - 1) for scan in scans) / sum(scan.splits - 1 for scan in scans) if scans else 1
+
+
+def scale_of(run):
+    return float(run.rpartition("@")[2])
+
+
+def kind(name):
+    return name.rstrip("0123456789")
+
+
+class Model:
+    def __init__(self, run, smaller, scale):
+        self.run, self.smaller, self.times = run, smaller, scale / run.scale
+        self.stages, self.jobs = {}, {}
+        owners = defaultdict(set)
+        for owner, stage in run.stages:
+            owners[stage].add(owner)
+        self.common = {stage for stage in owners if len(owners[stage]) > 1}
+
+    def growth(self, now, before):
+        """What to multiply a size by, given what it was in the smaller run. Nearly in proportion counts as in proportion."""
+        if not now or not before:
+            return self.times
+        power = math.log(now / before) / math.log(self.run.scale / self.smaller.scale)
+        return self.times ** (1 if power > .85 else max(0, power))
+
+    def tables(self):
+        before = self.smaller.tables() if self.smaller else {}
+        return {name: [amount(*held) for held in table * self.growth(table[:, 0].sum(), name in before and before[name][:, 0].sum())]
+                for name, table in self.run.tables().items()}
+
+    def rename(self, value, job):
+        """Gives stages new ids, so that jobs played by one recording have no more in common than the recorded jobs had."""
+        if isinstance(value, dict):
+            return {key: self.rename(item, job) for key, item in value.items()}
+        if not isinstance(value, list) or len(value) != 12 or not all(isinstance(n, int) for n in value):
+            return [self.rename(item, job) for item in value] if isinstance(value, list) else value
+        return value if not any(value) or short(value) in self.common else list(random.Random(f"{job}{value}").randbytes(12))
+
+    def add(self, name, recorded):
+        owner, ids = self.run.owners[recorded], {}
+        history = list(self.run.history(recorded))
+        for s in (s for plan, _ in history for s in plan):
+            stage = self.run.stages[owner, s]
+            spec = self.rename(stage.spec, name)
+            ids[s] = spec["ID"]
+            if tuple(ids[s]) not in self.stages:
+                self.stages[tuple(ids[s])] = self.stage(recorded, stage, spec)
+        self.jobs[name] = [{"Stages": [ids[s] for s in plan], "Until": [ids[s] for s in dropped]} for plan, dropped in history]
+
+    def stage(self, name, stage, spec):
+        before = self.smaller and self.smaller.find(name, spec["Title"])
+        pieces = self.growth(stage.piece_bytes(), before and before.piece_bytes())
+        parts = min(self.growth(stage.part_bytes(), before and before.part_bytes()), max(pieces, 1))
+        spec.update(Bytes=round(spec["Bytes"] * pieces), Single=spec["Single"] and stage.piece_bytes() * pieces < TOO_LARGE_FOR_ONE_GROUP)
+        by_site, sides = np.array([stage.flows(site) for site in range(len(SITES))]), []
+        for s, side in enumerate(spec["Sides"] or []):
+            flows = by_site[:, s] if side["Scan"] else by_site[:, s].sum(axis=0, keepdims=True)
+            mapped = max(self.times, pieces) if side["Combine"] else pieces
+            sides.append({
+                "Window": self.run.window(name, spec["Title"], s), "Cost": self.run.cost("map", [t for t in stage.ran("map") if t.side == s]),
+                "Flows": [{"Mapped": amount(*f[:2] * mapped), "Tight": f[2] * mapped, "Pieces": amount(*f[3:] * pieces)} for f in flows]})
+        # A few small tasks say little of what a byte costs.
+        costs = {op: self.run.cost(op, stage.ran(op)) if sum(t.read for t in stage.ran(op)) > 1e6 else usual for op, usual in self.run.usual.items()}
+        packs, saves = stage.packing()
+        return {"Spec": spec, "Sides": sides, "Slabs": stage.slabs().tolist(), "Overlaps": stage.shared(), "Packs": packs, "Saves": saves,
+                "Parts": amount(sum(t.rows for t in stage.ran("reduce")) * parts, stage.part_bytes() * parts), "Costs": costs}
+
+
+def amount(rows, size):
+    return {"Rows": rows, "Bytes": size}
+
+
+def write_scenario(root, name, seed, scale, speed):
+    scenario = make.Scenario(seed, scale, speed)
+    make.SCENARIOS[name](scenario)
+    scenario.files = []
+    scenario.write(root)
+
+
+def write_profile(root, runs, scale):
+    """Adds profile.json to a scenario's folder. Recorded jobs of a kind take turns."""
+    run, *smaller = sorted(map(Run, runs), key=lambda run: -run.scale)
+    model, turns = Model(run, smaller[0] if smaller else None, scale), defaultdict(int)
+    for name in sorted(path.stem for path in root.glob("jobs/*.sql")):
+        alike = run.alike(name) or sys.exit(f"no recorded job is like {name}")
+        model.add(name, alike[turns[kind(name)] % len(alike)])
+        turns[kind(name)] += 1
+    profile = {"Sites": SITES, "Tables": model.tables(), "Stages": list(model.stages.values()), "Jobs": model.jobs}
+    (root / "profile.json").write_text(json.dumps(profile) + "\n")
+
+
+def add_runs(parser):
+    parser.add_argument("--run", action="append", required=True, metavar="RUN@SCALE", help="once, or twice with one seed")
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("name", choices=make.SCENARIOS)
+    parser.add_argument("dir", type=Path, help="if it has a scenario already, as from spread.py, only the profile is added")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--scale", type=float, default=1)
+    parser.add_argument("--speed", type=float, default=1)
+    add_runs(parser)
+    args = parser.parse_args()
+    if not (args.dir / "scenario.yaml").exists():
+        write_scenario(args.dir, args.name, args.seed, args.scale, args.speed)
+    write_profile(args.dir, args.run, args.scale)
