@@ -23,6 +23,7 @@ type group struct {
 	part    *order.HeldPart
 	holders siteSet // live ones
 	done    bool
+	reduced bool // it has had holders
 
 	offer   *offer // from the last placement, while uncommitted
 	route   *route // once committed
@@ -123,6 +124,9 @@ func (d *Driver) reconcile(st *stage, view func() *network) {
 		g.spread = d.spread(st, g, view)
 		d.owe(g, append(owes, g.spread...))
 		g.done = g.holders != 0 && (!st.last || d.keepers(g).count() >= min(2, len(d.sites)))
+		if g.holders != 0 { // sites may now leave its pieces unmade until a route needs them
+			g.reduced, g.seen = true, st.layout.Whole()
+		}
 		st.final += count(g.holders != 0) - count(wasFinal)
 		st.done += count(g.done) - count(wasDone)
 	}
@@ -195,7 +199,8 @@ func (d *Driver) order(st *stage, g *group) {
 		return
 	}
 	g.changed = false
-	if g.ordered == nil && g.route == nil && len(g.owes) == 0 {
+	standing := st.standing(g)
+	if g.ordered == nil && g.route == nil && len(g.owes) == 0 && standing == order.Open {
 		return
 	}
 	steps := make([]order.Steps, len(d.sites))
@@ -220,7 +225,7 @@ func (d *Driver) order(st *stage, g *group) {
 	}
 	for i := range steps {
 		s := &steps[i]
-		s.Stage, s.Group, s.Seq = st.spec.ID, g.number, g.seq
+		s.Stage, s.Group, s.Seq, s.Standing = st.spec.ID, g.number, g.seq, standing
 		var was order.Steps
 		if g.ordered != nil {
 			was = g.ordered[i]
@@ -232,8 +237,19 @@ func (d *Driver) order(st *stage, g *group) {
 	g.ordered = steps
 }
 
+// standing leaves a stage of few groups alone, whose files are not worth a message.
+func (st *stage) standing(g *group) order.Standing {
+	switch {
+	case !g.reduced || len(st.groups) <= fewGroups:
+		return order.Open
+	case g.done && !st.layout.Again:
+		return order.Spent
+	}
+	return order.Reduced
+}
+
 func sameSteps(a, b order.Steps) bool {
-	return a.Reduce == b.Reduce && a.Pack == b.Pack && a.Unpack == b.Unpack && slices.Equal(a.Bases, b.Bases) &&
+	return a.Standing == b.Standing && a.Reduce == b.Reduce && a.Pack == b.Pack && a.Unpack == b.Unpack && slices.Equal(a.Bases, b.Bases) &&
 		slices.Equal(a.Sends, b.Sends) && slices.Equal(a.PartTo, b.PartTo) &&
 		(a.Part == b.Part || a.Part != nil && b.Part != nil && *a.Part == *b.Part)
 }

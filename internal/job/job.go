@@ -236,7 +236,7 @@ func (d *Driver) allOrders(s int) order.Orders {
 			o.Rest = append(o.Rest, st.spec.ID)
 		}
 		for _, g := range st.groups {
-			if g.ordered != nil && !g.ordered[s].Idle() {
+			if g.ordered != nil && (!g.ordered[s].Idle() || g.ordered[s].Standing != order.Open) {
 				o.Steps = append(o.Steps, g.ordered[s])
 			}
 		}

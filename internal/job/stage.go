@@ -291,7 +291,7 @@ func (d *Driver) layAgain(st *stage) {
 		return
 	}
 	layout := *st.layout
-	layout.Runs = runs
+	layout.Runs, layout.Again = runs, true
 	var held [][]int64
 	for _, g := range st.groups {
 		held = append(held, g.guess)

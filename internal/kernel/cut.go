@@ -1,11 +1,17 @@
 package kernel
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 )
+
+// gatherBytes is the memory in which a cut gathers rows for all its files. Blocks
+// dealt twice over would otherwise have a dozen rows each.
+const gatherBytes = 16 << 20
 
 // cut needs no DuckDB, since Map wrote each row's key beside it.
 func cut(t *Task) (Result, error) {
@@ -13,28 +19,54 @@ func cut(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	files, finder := newFiles(t), newFinder(t.Bounds)
-	var reader lane.Reader
+	bySide := map[int][]lane.Extent{}
 	for _, input := range inputs {
 		for _, extent := range input.Blocks {
-			b, err := reader.Read(extent)
-			if err != nil {
-				return Result{}, err
-			}
-			if len(b.Lanes) < 2 || keysOf(b).Kind != lane.Bytes {
-				return Result{}, errorf(Input, "cut %v: Map did not write it", t.Inputs)
-			}
-			some := withoutKeys(b)
-			for g, rows := range finder.deal(keysOf(b)) {
-				some.Reset()
-				some.Gather(b, rows)
-				if err := files[g].Write(extent.Tag, some, lane.Quick); err != nil {
-					return Result{}, err
-				}
-			}
+			bySide[extent.Tag] = append(bySide[extent.Tag], extent)
+		}
+	}
+	files := newFiles(t)
+	for _, side := range slices.Sorted(maps.Keys(bySide)) {
+		if err := cutSide(t, side, bySide[side], files); err != nil {
+			return Result{}, err
 		}
 	}
 	return closeAll(files)
+}
+
+func cutSide(t *Task, side int, extents []lane.Extent, files []*lane.Writer) error {
+	const enoughRows = 1024 // for a block's fixed costs not to show
+	finder, pending := newFinder(t.Bounds), make([]*lane.Block, len(files))
+	var reader lane.Reader
+	for i, extent := range extents {
+		b, err := reader.Read(extent)
+		if err != nil {
+			return err
+		}
+		if len(b.Lanes) < 2 || keysOf(b).Kind != lane.Bytes {
+			return errorf(Input, "cut %v: Map did not write it", t.Inputs)
+		}
+		for g, rows := range finder.deal(keysOf(b)) {
+			if pending[g] == nil && t.Keyed {
+				pending[g] = lane.NewBlock(b.Kinds())
+			} else if pending[g] == nil {
+				pending[g] = withoutKeys(b)
+			}
+			some := pending[g]
+			some.Gather(b, rows)
+			if some.Rows < enoughRows && some.Size() < gatherBytes/len(files) && i < len(extents)-1 {
+				continue
+			}
+			if err := files[g].Write(side, some, lane.Quick); err != nil {
+				return err
+			}
+			if some.Size() > 2*gatherBytes/len(files) {
+				pending[g] = nil // or sorted input would leave a whole block's memory at every file
+			}
+			some.Reset()
+		}
+	}
+	return nil
 }
 
 // A finder finds keys' groups by their first bytes, where those decide.

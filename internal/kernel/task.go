@@ -13,7 +13,7 @@ const (
 	// Map runs one side's Map over splits, or over parts of the stage before.
 	// It writes one file, made to be cheap to write, and samples its keys.
 	Map Op = iota + 1
-	// Cut deals one file that Map wrote into one file for each range of Bounds.
+	// Cut deals files that Map, or a keyed Cut, wrote into one file for each range of Bounds.
 	Cut
 	// Combine gathers files that Map, Cut or Combine wrote, of any sides, and
 	// writes one piece for each range of Bounds, made to be small on a link.
@@ -47,6 +47,8 @@ type Task struct {
 	Side, Share, Batch int
 	// Bounds are for Cut and Combine. Every range gets a file, rows or not.
 	Bounds piece.Bounds
+	// Keyed makes Cut keep each row's key beside it, for another Cut.
+	Keyed bool
 	// Publish makes Reduce write plain Parquet for users, in the order of its
 	// SQL. Otherwise its part is only for later stages, and keeps every type.
 	Publish bool

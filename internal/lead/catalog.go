@@ -15,6 +15,7 @@ type catalog struct {
 	files  map[piece.Hash]*file
 	owners map[piece.Owner]map[piece.Hash]int // how many nodes hold each file
 	labels map[piece.Owner]*labels
+	era    int // changes whenever a synced copy goes
 }
 
 type file struct {
@@ -35,12 +36,12 @@ type holdKey struct {
 
 // labels are one attempt's products.
 type labels struct {
-	byPlace map[Label][]*Product // by label without its cover, oldest first
+	byPlace map[Label][]*Product // by label without its cover and run, oldest first
 	byFile  map[piece.Hash][]Label
 }
 
 func newCatalog() catalog {
-	return catalog{files: map[piece.Hash]*file{}, owners: map[piece.Owner]map[piece.Hash]int{}, labels: map[piece.Owner]*labels{}}
+	return catalog{files: map[piece.Hash]*file{}, owners: map[piece.Owner]map[piece.Hash]int{}, labels: map[piece.Owner]*labels{}, era: 1}
 }
 
 func (l *Lead) gain(n *node, h Hold) {
@@ -68,6 +69,9 @@ func (l *Lead) drop(n *node, key holdKey) {
 	f := l.catalog.files[key.hash]
 	at := slices.IndexFunc(f.holders, func(h holder) bool { return h.node == n && h.owner == key.owner })
 	durable := f.holders[at].durable
+	if durable {
+		l.catalog.era++
+	}
 	if f.holders = slices.Delete(f.holders, at, at+1); len(f.holders) == 0 {
 		delete(l.catalog.files, key.hash)
 	}
@@ -90,7 +94,7 @@ func (l *Lead) changed(key holdKey, durable bool) {
 	}
 	if known := l.catalog.labels[key.owner]; known != nil {
 		for _, label := range known.byFile[key.hash] {
-			l.touch(label)
+			l.touch(label, l.catalog.owners[key.owner][key.hash] == 0)
 		}
 	}
 }
@@ -102,25 +106,37 @@ func (l *Lead) label(p Product) {
 		l.catalog.labels[p.Label.Attempt] = known
 	}
 	place := p.Label
-	place.Cover = 0
+	place.Cover, place.Run = 0, 0
 	if slices.ContainsFunc(known.byPlace[place], func(q *Product) bool { return q.Label == p.Label && q.File == p.File }) {
 		return
 	}
 	known.byPlace[place] = append(known.byPlace[place], &p)
 	known.byFile[p.File.Hash] = append(known.byFile[p.File.Hash], place)
-	l.touch(place)
+	l.touch(place, false)
 }
 
 func (c *catalog) unlabel(owner piece.Owner) { delete(c.labels, owner) }
 
-// held lists the products with this label, whatever their cover, that a live
-// node holds.
-func (c *catalog) held(place Label) []*Product {
-	known := c.labels[place.Attempt]
-	if known == nil {
-		return nil
+// forget ends the labels of a file that has no other place.
+func (k *labels) forget(place Label, hash piece.Hash) {
+	delete(k.byFile, hash)
+	k.byPlace[place] = slices.DeleteFunc(slices.Clone(k.byPlace[place]), func(p *Product) bool { return p.File.Hash == hash })
+	if len(k.byPlace[place]) == 0 {
+		delete(k.byPlace, place)
 	}
-	all := known.byPlace[place]
+}
+
+// labelled lists the products with this label, whatever their cover and run.
+func (c *catalog) labelled(place Label) []*Product {
+	if known := c.labels[place.Attempt]; known != nil {
+		return known.byPlace[place]
+	}
+	return nil
+}
+
+// held lists those of them that a live node holds.
+func (c *catalog) held(place Label) []*Product {
+	all := c.labelled(place)
 	lost := func(p *Product) bool { return c.owners[place.Attempt][p.File.Hash] == 0 }
 	if !slices.ContainsFunc(all, lost) {
 		return all

@@ -32,12 +32,15 @@ type work struct {
 	stage  *stage
 	inputs []piece.File
 	fill   func(*Task)
+	done   func() // if it is set, follows a task that succeeds
 }
 
 type workKey struct {
 	op    Op
 	of    piece.ID
 	index int
+	round int
+	run   piece.Fingerprint
 	cover piece.Cover
 	file  piece.Hash
 	to    piece.Site
@@ -242,6 +245,10 @@ func (l *Lead) startWork(a *attempt, w work, t *tries, n *node) {
 		if !r.cancelled {
 			l.judge(w, t, r, o)
 		}
+		if o.Fault == None && w.done != nil {
+			w.done()
+		}
+		t.notBefore = max(t.notBefore, a.standsUntil)
 	}))
 }
 

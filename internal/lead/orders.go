@@ -24,6 +24,9 @@ type attempt struct {
 	sends  []work        // those of them that take no slot
 	tries  map[workKey]*tries
 	report order.Report // not yet sent
+
+	effort      int           // the tasks that the last plan looked at
+	standsUntil time.Duration // that plan does, whatever is made meanwhile
 }
 
 // A stage is one feed and, later, its layout.
@@ -33,16 +36,19 @@ type stage struct {
 	layout *order.Layout
 	steps  map[int]order.Steps
 	plans  map[int]groupPlan
+	// standing has, by group, how far the driver says that it has come.
+	standing []order.Standing
 
 	resolved bool
 	batches  []*batch
+	all      sheaf // of every batch
+	rounds   []*round
 	bands    []int // in the order to make them
 	// made has the bands that were whole once. They are made again only if a
 	// step needs them, so that a lost node costs only what is still wanted.
 	made    []bool
 	resting bool
-	sliced  map[int][]piece.File // by band, its slices, while all are held
-	plain   map[int]bool         // groups whose part could not be packed or unpacked
+	plain   map[int]bool // groups whose part could not be packed or unpacked
 	took    [Unpack + 1]times
 
 	progress      progress
@@ -68,6 +74,9 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 		return
 	}
 	a.rank, a.dirty = o.Rank, true
+	if o.Fresh || len(o.Feeds)+len(o.Layouts) > 0 {
+		a.standsUntil = 0
+	}
 	a.observed = append(a.observed, o.Observed...)
 	for _, feed := range o.Feeds {
 		l.feed(a, feed)
@@ -143,7 +152,7 @@ func (l *Lead) feed(a *attempt, feed *order.Feed) {
 	if st.share >= 0 && scans {
 		l.out.Resolve = append(l.out.Resolve, Resolve{a.owner, feed})
 	} else if st.share >= 0 {
-		st.divide(nil)
+		st.divide(nil, l.Limits.Batches)
 	}
 }
 
@@ -158,14 +167,14 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 	if err != nil {
 		a.report.Failure = err.Error()
 	} else if st := a.stage(r.Feed.Stage.ID); st != nil && st.feed.ID == r.Feed.ID && !st.resolved {
-		st.divide(splits)
+		st.divide(splits, l.Limits.Batches)
 	}
 }
 
 func (st *stage) lay(layout *order.Layout) {
 	st.layout, st.resting = layout, false
 	st.reported, st.unreported, st.unreportedAll = map[int]order.Holding{}, map[int]bool{}, true
-	st.plain, st.sliced = map[int]bool{}, map[int][]piece.File{}
+	st.plain, st.rounds, st.standing = map[int]bool{}, nil, make([]order.Standing, layout.Groups())
 	st.plans = map[int]groupPlan{}
 	clear(st.steps)
 	if st.share >= 0 {
@@ -180,27 +189,36 @@ func (st *stage) lay(layout *order.Layout) {
 }
 
 func (st *stage) step(steps order.Steps) {
-	delete(st.plans, steps.Group)
-	if steps.Idle() || st.layout == nil || steps.Group < 0 || steps.Group >= st.layout.Groups() {
-		delete(st.steps, steps.Group)
-	} else {
-		st.steps[steps.Group] = steps
+	g := steps.Group
+	if st.layout == nil || g < 0 || g >= st.layout.Groups() {
+		return
+	}
+	delete(st.plans, g)
+	if st.steps[g] = steps; steps.Idle() {
+		delete(st.steps, g)
+	}
+	if st.standing[g] = steps.Standing; st.spent(g) {
+		st.unreported[g] = true
 	}
 }
 
 // touch notes that a product came or went.
-func (l *Lead) touch(label Label) {
+func (l *Lead) touch(label Label, gone bool) {
 	a := l.byOwner[label.Attempt]
 	if a == nil {
 		return
 	}
-	a.dirty = true
+	if a.dirty = true; gone && label.Kind == Part {
+		a.standsUntil = 0 // the plan's tasks may read it whole
+	}
 	for _, st := range a.stages {
 		switch {
+		case label.Kind == Mapped && label.Of == st.feed.ID && label.Batch >= 0 && label.Batch < len(st.batches):
+			st.batches[label.Batch].stale = true
 		case st.layout == nil || st.layout.ID != label.Of:
 		case label.Kind == Slice:
-			delete(st.sliced, label.Group)
-		case label.Kind >= Piece:
+			st.doubt(label)
+		case label.Kind >= Piece && label.Group >= 0 && label.Group < st.layout.Groups():
 			st.unreported[label.Group] = true
 		}
 	}

@@ -44,12 +44,7 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 		p.begun, p.toldAt = true, l.now
 	}
 	now := order.Progress{Feed: st.feed.ID, Batches: len(st.batches), Missing: p.missing}
-	for _, b := range st.batches {
-		if b.output != nil {
-			now.Mapped++
-			now.Bytes += b.output.Tight
-		}
-	}
+	now.Mapped, now.Bytes = len(st.batches)-st.all.unmapped, st.all.bytes
 	if now.Missing != nil {
 		now.Missing.Absent = l.Absent()
 	}
@@ -101,8 +96,9 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 			st.unreported[g] = true
 		}
 	}
-	p := planner{&l.catalog, a, st}
-	for _, g := range slices.Sorted(maps.Keys(st.unreported)) {
+	p, changed := l.planner(a, st), slices.Sorted(maps.Keys(st.unreported))
+	p.discardSpent(changed)
+	for _, g := range changed {
 		h := order.Holding{Layout: st.layout.ID, Group: g, Plain: st.plain[g]}
 		for _, q := range l.catalog.held(p.label(Piece, g)) {
 			h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})

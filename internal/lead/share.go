@@ -5,19 +5,21 @@ import (
 
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/sample"
 )
 
-// This file turns the site's share of a stage into one piece for each group:
-//
-//	batch -map-> Mapped -cut-> one Slice a band -combine-> one Piece a group
-//
-// A share with one band needs no cut.
+// This file divides the site's share of a stage into batches, and maps them.
 
-// batchRows is the least work worth a task of its own.
-const batchRows = 300_000
-
-// inPlaceRows is the cost of a request to a store, so that many small files make several tasks.
-const inPlaceRows = batchRows / 64
+const (
+	// batchRows is the least work worth a task of its own, and mostBatchRows the
+	// most that should keep a slot from other jobs.
+	batchRows, mostBatchRows = 300_000, 16_000_000
+	// inPlaceRows is the cost of a request to a store, so that many small files make several tasks.
+	inPlaceRows = batchRows / 64
+	// shareMarks bounds the sampled keys that a lead keeps for a share, and
+	// leastMarks is what each batch keeps all the same.
+	shareMarks, leastMarks = 1 << 19, 32
+)
 
 // A batch is the input of one map task. Every lead divides a share alike.
 type batch struct {
@@ -27,23 +29,50 @@ type batch struct {
 	// inPlace are splits that no node holds, and unread is why the last task could not fetch them.
 	inPlace []piece.Split
 	unread  string
+	present int // the catalog's era in which all its splits were last found
 	// output is the run of this batch that the site goes by. It is given up only
 	// if it is needed, and lost, and a rerun differs.
 	output *Product
+	stale  bool // its file may be gone
 }
 
-func (st *stage) divide(splits [][]piece.Split) {
-	st.resolved = true
+// A sheaf sums up some batches that follow each other.
+type sheaf struct {
+	unmapped int
+	run      piece.Fingerprint // of the others
+	bytes    int64
+}
+
+// replace notes that a batch has its first output, or another.
+func (s *sheaf) replace(was, now *Product) {
+	if was == nil {
+		s.unmapped--
+	} else {
+		s.run, s.bytes = s.run-was.Sum, s.bytes-was.Tight
+	}
+	s.run, s.bytes = s.run+now.Sum, s.bytes+now.Tight
+}
+
+// divide makes about so many batches of each side at most, unless they would be too large.
+func (st *stage) divide(splits [][]piece.Split, most int) {
 	for s, side := range st.feed.Stage.Sides {
-		rows := int64(batchRows)
+		var enough, rows int64
+		expect := func(total int64) {
+			enough = min(max(batchRows, total/int64(most)), mostBatchRows)
+			rows = enough
+		}
 		next := func(n int64) *batch {
-			if rows >= batchRows {
+			if rows >= enough {
 				st.batches, rows = append(st.batches, &batch{side: s}), 0
 			}
 			rows += n
 			return st.batches[len(st.batches)-1]
 		}
 		if side.Scan != nil {
+			for _, split := range splits[s] {
+				rows += split.Rows
+			}
+			expect(rows)
 			for _, split := range splits[s] {
 				b := next(split.Rows)
 				if split.InPlace() {
@@ -56,6 +85,7 @@ func (st *stage) divide(splits [][]piece.Split) {
 			continue
 		}
 		source := st.feed.Source(side.From)
+		expect(source.Rows / int64(len(st.feed.Sites)))
 		for g, home := range source.Homes {
 			if home == st.share {
 				b := next(source.Rows / int64(len(source.Homes)))
@@ -63,68 +93,47 @@ func (st *stage) divide(splits [][]piece.Split) {
 			}
 		}
 	}
+	st.resolved, st.all = true, sheaf{unmapped: len(st.batches)}
 }
 
 // run fingerprints the whole share, if every batch has been mapped.
 func (st *stage) run() (sum piece.Fingerprint, known bool) {
-	for _, b := range st.batches {
-		if b.output == nil {
-			return 0, false
-		}
-		sum += b.output.Sum
+	if !st.resolved || st.all.unmapped > 0 {
+		return 0, false
 	}
-	return sum, st.resolved
-}
-
-// band returns the groups that one combine task makes: from lo, before hi.
-func (st *stage) band(i int) (lo, hi int) {
-	edges := st.layout.Bands[st.share]
-	hi = st.layout.Groups()
-	if i > 0 {
-		lo = edges[i-1]
-	}
-	if i < len(edges) {
-		hi = edges[i]
-	}
-	return lo, hi
-}
-
-func (st *stage) bandOf(group int) int {
-	i, _ := slices.BinarySearch(st.layout.Bands[st.share], group+1)
-	return i
+	return st.all.run, true
 }
 
 // planShare wants whatever brings the share's pieces nearer. Needed has the
 // bands that steps are waiting for.
 func (p planner) planShare(needed []bool) {
 	st := p.stage
-	for i, b := range st.batches {
-		if b.output == nil {
-			p.mapped(i)
-		}
-	}
+	p.adoptOutputs()
 	run, known := st.run()
 	if st.layout == nil || known && run != st.layout.Runs[st.share] {
 		p.mapAll() // the driver is waiting for a sample of one whole run
 		return
 	}
-	var uncut []int
-	for _, band := range st.bands {
-		if (needed[band] || !st.made[band] && !st.resting) && !p.bandIsMade(band) {
-			if inputs, whole := p.bandInputs(band, &uncut); whole {
-				p.planBand(band, inputs)
+	p.planBands(needed)
+}
+
+// adoptOutputs gives an output to each batch that has been mapped. The file may
+// be gone, for it was cut, but its label still says what the slices add up to.
+func (p planner) adoptOutputs() {
+	st := p.stage
+	for i := 0; i < len(st.batches) && st.all.unmapped > 0; i++ {
+		if st.batches[i].output == nil && p.mapped(i) == nil {
+			if past := p.catalog.labelled(p.mappedLabel(i)); len(past) > 0 {
+				st.adopt(i, past[len(past)-1])
 			}
 		}
-	}
-	slices.Sort(uncut)
-	for _, i := range slices.Compact(uncut) {
-		p.planCut(i)
 	}
 }
 
 func (p planner) mapAll() {
-	for i := range p.stage.batches {
-		if p.mapped(i) == nil {
+	for i, b := range p.stage.batches {
+		if (b.output == nil || b.stale) && p.mapped(i) == nil {
+			p.attempt.effort++
 			p.planMap(i)
 		}
 	}
@@ -134,117 +143,44 @@ func (p planner) mapAll() {
 func (p planner) mapped(i int) *Product {
 	b := p.stage.batches[i]
 	held := p.catalog.held(p.mappedLabel(i))
-	if len(held) == 0 {
+	if b.stale = len(held) == 0; b.stale {
 		return nil
 	}
 	same := slices.IndexFunc(held, func(q *Product) bool { return b.output != nil && q.Sum == b.output.Sum })
 	if b.output != nil && same < 0 {
 		p.attempt.dirty = true // what was planned so far went by the other run
 	}
-	b.output = held[max(same, 0)]
+	p.stage.adopt(i, held[max(same, 0)])
 	return b.output
+}
+
+func (st *stage) adopt(i int, output *Product) {
+	b := st.batches[i]
+	if b.output == output {
+		return
+	}
+	output.Sample = sample.Thin(output.Sample, max(leastMarks, shareMarks/len(st.batches)))
+	st.all.replace(b.output, output)
+	for _, r := range st.rounds {
+		r.replace(i, b.output, output)
+	}
+	b.output = output
 }
 
 func (p planner) mappedLabel(i int) Label {
 	return Label{Attempt: p.attempt.owner, Kind: Mapped, Of: p.stage.feed.ID, Batch: i}
 }
 
-func (p planner) sliceLabel(i, band int) Label {
-	label := p.label(Slice, band)
-	label.Batch, label.Run = i, p.stage.batches[i].output.Sum
-	return label
-}
-
-func (p planner) bandIsMade(band int) bool {
-	own := piece.Share(p.stage.share)
-	for g, hi := p.stage.band(band); g < hi; g++ {
-		if !slices.ContainsFunc(p.catalog.held(p.label(Piece, g)), func(q *Product) bool { return q.Label.Cover == own }) {
-			return false
-		}
-	}
-	p.stage.made[band] = true
-	return true
-}
-
-// bandInputs returns one file of each batch, or adds those that it waits for to uncut.
-//
-// There is a slice for every batch and band, too many to look up at each decision. So a
-// whole list is remembered, and a band is not searched while a known cut would not do.
-func (p planner) bandInputs(band int, uncut *[]int) (inputs []piece.File, whole bool) {
-	st := p.stage
-	if inputs, ok := st.sliced[band]; ok {
-		return inputs, true
-	}
-	if len(*uncut) > 0 && p.bandInput((*uncut)[0], band) == nil {
-		return nil, false
-	}
-	var run piece.Fingerprint
-	for i, b := range st.batches {
-		if input := p.bandInput(i, band); input != nil {
-			inputs, run = append(inputs, input.File), run+b.output.Sum
-		} else {
-			*uncut = append(*uncut, i)
-		}
-	}
-	// Rule 2 inside a site: every batch once. Rule 4: the run that the layout names.
-	whole = len(inputs) == len(st.batches) && run == st.layout.Runs[st.share]
-	if whole && len(st.made) > 1 {
-		st.sliced[band] = inputs
-	}
-	return inputs, whole
-}
-
-func (p planner) bandInput(i, band int) *Product {
-	if len(p.stage.made) == 1 {
-		return p.mapped(i)
-	}
-	if p.stage.batches[i].output == nil {
-		return nil
-	}
-	return first(p.catalog.held(p.sliceLabel(i, band)))
-}
-
-func (p planner) planBand(band int, inputs []piece.File) {
-	st := p.stage
-	lo, hi := st.band(band)
-	p.want(workKey{op: Combine, of: st.layout.ID, index: band}, inputs, func(t *Task) {
-		t.Bounds = st.layout.Bounds[lo : hi-1]
-		for g := lo; g < hi; g++ {
-			label := p.label(Piece, g)
-			label.Cover = piece.Share(st.share)
-			t.Outputs = append(t.Outputs, label)
-		}
-	})
-}
-
-func (p planner) planCut(i int) {
-	st := p.stage
-	output := p.mapped(i)
-	if output == nil {
-		p.planMap(i)
-		return
-	}
-	p.want(workKey{op: Cut, of: st.layout.ID, index: i, file: output.File.Hash}, []piece.File{output.File}, func(t *Task) {
-		for _, g := range st.layout.Bands[st.share] {
-			t.Bounds = append(t.Bounds, st.layout.Bounds[g-1])
-		}
-		for band := range st.made {
-			label := p.label(Slice, band)
-			label.Batch, label.Run = i, output.Sum
-			t.Outputs = append(t.Outputs, label)
-		}
-	})
-}
-
 func (p planner) planMap(i int) {
 	st, b := p.stage, p.stage.batches[i]
 	side := st.feed.Stage.Sides[b.side]
 	inputs := b.splits
-	for _, split := range b.splits {
-		if p.catalog.files[split.Hash] == nil {
-			st.progress.missing = &order.Missing{Table: side.Scan.Table, Split: split.Hash}
+	if b.present != p.catalog.era {
+		if at := slices.IndexFunc(b.splits, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }); at >= 0 {
+			st.progress.missing = &order.Missing{Table: side.Scan.Table, Split: b.splits[at].Hash}
 			return
 		}
+		b.present = p.catalog.era
 	}
 	for _, g := range b.groups {
 		part := p.sourcePart(st.feed.Source(side.From), g)

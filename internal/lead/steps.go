@@ -13,20 +13,31 @@ import (
 
 // A planner works out what one stage needs done now.
 type planner struct {
+	limits  *Limits
 	catalog *catalog
 	attempt *attempt
 	stage   *stage
 }
 
+func (l *Lead) planner(a *attempt, st *stage) planner { return planner{&l.Limits, &l.catalog, a, st} }
+
+// standsFor is how long a large plan stands for each of its tasks: some forty times
+// what planning one takes. Its tasks are long, and most are waiting for a slot.
+const standsFor = 20 * time.Microsecond
+
 // reconcile lists an attempt's work afresh, stops tasks that are not on the
 // list, and reports what changed.
 func (l *Lead) reconcile(a *attempt) {
-	a.wake = l.now + time.Second
 	for a.dirty = true; a.dirty; {
-		a.dirty, a.wanted = false, a.wanted[:0]
+		a.dirty, a.wanted, a.effort = false, a.wanted[:0], 0
 		for _, st := range a.stages {
-			planner{&l.catalog, a, st}.plan()
+			l.planner(a, st).plan()
 		}
+	}
+	a.wake = l.now + time.Second
+	if a.effort > l.Limits.Effort {
+		stands := min(standsFor*time.Duration(a.effort*usualLimits.Effort/l.Limits.Effort), time.Second)
+		a.standsUntil, a.wake = l.now+stands, a.wake+50*stands
 	}
 	wanted := make(map[workKey]bool, len(a.wanted))
 	a.sends = a.sends[:0]
@@ -191,6 +202,8 @@ func (p planner) planSend(product *Product, to piece.Site, seq int64) {
 	})
 }
 
-func (p planner) want(key workKey, inputs []piece.File, fill func(*Task)) {
-	p.attempt.wanted = append(p.attempt.wanted, work{key, p.stage, inputs, fill})
+func (p planner) want(key workKey, inputs []piece.File, fill func(*Task)) *work {
+	a := p.attempt
+	a.wanted = append(a.wanted, work{key: key, stage: p.stage, inputs: inputs, fill: fill})
+	return &a.wanted[len(a.wanted)-1]
 }

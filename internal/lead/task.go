@@ -10,7 +10,7 @@ type Kind uint8
 
 const (
 	Mapped Kind = iota + 1 // one batch's rows
-	Slice                  // those of them in one band
+	Slice                  // a sheaf of batches' rows in a span of bands
 	Piece
 	Part
 	Packed // a part on its way to its second site
@@ -22,9 +22,10 @@ type Label struct {
 	Attempt piece.Owner
 	Kind    Kind
 	Of      piece.ID          // the feed for Mapped, otherwise the layout
-	Batch   int               // Mapped, Slice
-	Run     piece.Fingerprint // Slice: of the file that it was cut from
-	Group   int               // Piece, Part, Packed; for a Slice, its band
+	Round   int               // Slice: the cuts that its rows have been through
+	Batch   int               // Mapped; for a Slice, its sheaf
+	Run     piece.Fingerprint // Slice: of its sheaf's Mapped files
+	Group   int               // Piece, Part, Packed; for a Slice, its span
 	Cover   piece.Cover       // Piece
 }
 
@@ -53,7 +54,7 @@ type Op uint8
 
 const (
 	Map     Op = iota + 1 // a batch
-	Cut                   // a batch's rows into bands
+	Cut                   // mapped rows towards their bands
 	Combine               // a band into pieces, or pieces into one
 	Reduce                // pieces into a part
 	Pack                  // a part, against pieces that its second site has
@@ -88,6 +89,7 @@ type Task struct {
 	Side    int          `cbor:",omitempty"`
 	Share   int          `cbor:",omitempty"`
 	Bounds  piece.Bounds `cbor:",omitempty"`
+	Keyed   bool         `cbor:",omitempty"` // a Cut's outputs will be cut again
 	Outputs []Label      `cbor:",omitempty"` // one for each file that the kernel writes
 
 	// Product is what a Send carries, for its receiver to announce; or what a Pack
@@ -161,6 +163,8 @@ type Directive struct {
 	Start   []Task     `cbor:",omitempty"`
 	Cancel  []uint64   `cbor:",omitempty"`
 	Release []Release  `cbor:",omitempty"`
+	// Discard lists scratch files that their owners have no more use for.
+	Discard []Hold `cbor:",omitempty"`
 	// Carry gives the node links, each with what its last carrier had learned.
 	Carry map[piece.Site]order.Link `cbor:",omitempty"`
 	// Probe asks it to measure those of its links that traffic has not.

@@ -93,6 +93,9 @@ type Layout struct {
 	// First has, for each share, the bands to combine before the others.
 	First    [][]int
 	Overlaps []sample.Overlap `cbor:",omitempty"`
+	// Again says that a rerun has differed. No file is then discarded early, or
+	// making it again could change the layout for ever.
+	Again bool `cbor:",omitempty"`
 }
 
 // Groups counts the groups.
@@ -120,7 +123,18 @@ type Steps struct {
 	Pack   bool
 	Bases  []piece.Cover
 	Unpack bool
+	// Standing lets the site stop keeping the group's pieces ready.
+	Standing Standing
 }
+
+// A Standing is how far a group has come.
+type Standing uint8
+
+const (
+	Open    Standing = iota
+	Reduced          // once, so no piece need be made unless a step asks for it
+	Spent            // its part is as safe as it will get, so its pieces may go
+)
 
 // Idle reports whether the steps ask for nothing.
 func (s Steps) Idle() bool { return len(s.Sends) == 0 && !s.Reduce && len(s.PartTo) == 0 && !s.Unpack }

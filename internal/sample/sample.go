@@ -97,6 +97,17 @@ func Merge(files []File, combines bool) Side {
 	return side
 }
 
+// Thin keeps the best n of one file's marks, which are still a sample of it.
+func Thin(marks []piece.Mark, n int) []piece.Mark {
+	if len(marks) <= n {
+		return marks
+	}
+	best := slices.SortedStableFunc(slices.Values(marks), func(a, b piece.Mark) int {
+		return cmp.Compare(priority(b.Rows, b.Lot), priority(a.Rows, a.Lot))
+	})
+	return slices.Clone(best[:n])
+}
+
 // marksFor keeps a sample near a thousandth of the bytes that it describes,
 // since it crosses a link while that link has nothing else to do.
 func marksFor(size int64) int {

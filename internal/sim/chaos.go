@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/lead"
 	"braid/internal/ledger"
 )
 
@@ -20,10 +21,17 @@ const (
 	tidyWithin  = 30 * time.Second
 )
 
+// Cramped is the first seed of worlds with more data, and leads whose limits are
+// so low that they treat it as they would terabytes.
+const Cramped = 1_000_000_000
+
 // Chaos draws a small cluster, a few jobs and a storm of faults from the seed,
 // and plays them out. It writes all that happens to trace, unless that is nil.
 func Chaos(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
+	if seed >= Cramped {
+		w.limits = lead.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4})}
+	}
 	return w.play(w.chaos)
 }
 
@@ -65,7 +73,7 @@ func (w *world) drawCluster() {
 	for _, name := range tableNames {
 		w.tables[name] = &table{name: name, version: 1}
 		for _, s := range w.sites {
-			for range pick(w, []int{0, 1, 1, 2, 4}) {
+			for range w.enlarged(pick(w, []int{0, 1, 1, 2, 4})) {
 				w.drawSplit(w.tables[name], s)
 			}
 		}
@@ -73,6 +81,13 @@ func (w *world) drawCluster() {
 	w.start(func(a, b *site) (float64, time.Duration) {
 		return 250e3 * math.Pow(25, w.rng.Float64()), w.between(10*time.Millisecond, 300*time.Millisecond)
 	})
+}
+
+func (w *world) enlarged(n int) int {
+	if w.limits.Fan > 0 {
+		return 3 * n
+	}
+	return n
 }
 
 func (w *world) drawSplit(t *table, at *site) {

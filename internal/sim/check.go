@@ -182,6 +182,13 @@ func (w *world) checkRelease(n *node, h lead.Hold) {
 	}
 }
 
+// checkDiscard is rule 6 too: a job that lives may give up only its own scratch.
+func (w *world) checkDiscard(n *node, h lead.Hold) {
+	if h.Durable || w.queryOf(h.Owner) == nil {
+		w.violate("rule 6: %s discarded %.8v, which is no scratch of %s", n.name, h.File.Hash, h.Owner)
+	}
+}
+
 // checkFailure allows only failures that the job or its input really has.
 func (w *world) checkFailure(a *attempt, reason string) {
 	var cause string

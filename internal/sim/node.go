@@ -247,6 +247,28 @@ func (s *shift) obey(d lead.Directive) {
 	for _, r := range d.Release {
 		s.release(r)
 	}
+	if len(d.Discard) > 0 {
+		s.discard(d.Discard)
+	}
+}
+
+func (p *process) discard(holds []lead.Hold) {
+	p.products = lead.Surviving(p.products, holds)
+	for _, h := range holds {
+		p.checkDiscard(p.node, h)
+		p.reach("a spent file was discarded")
+		p.drop(h)
+	}
+}
+
+// drop ends a hold, if it is still just so.
+func (p *process) drop(h lead.Hold) {
+	if file := p.disk[h.File.Hash]; file != nil && slices.Contains(file.holds, h) {
+		if file.holds = slices.DeleteFunc(file.holds, func(other lead.Hold) bool { return other == h }); len(file.holds) == 0 {
+			delete(p.disk, h.File.Hash)
+		}
+		p.note(h)
+	}
 }
 
 func (p *process) release(r lead.Release) {
@@ -254,10 +276,7 @@ func (p *process) release(r lead.Release) {
 	for _, h := range r.Holds {
 		if file := p.disk[h.File.Hash]; file != nil && slices.Contains(file.holds, h) {
 			p.checkRelease(p.node, h)
-			if file.holds = slices.DeleteFunc(file.holds, func(other lead.Hold) bool { return other == h }); len(file.holds) == 0 {
-				delete(p.disk, h.File.Hash)
-			}
-			p.note(h)
+			p.drop(h)
 		}
 	}
 }

@@ -48,6 +48,18 @@ func (w *world) noteReport(a *attempt, from piece.Site, r *order.Report) {
 	}
 }
 
+func (w *world) noteTask(t lead.Task) {
+	switch {
+	case t.Op != lead.Cut:
+	case t.Outputs[0].Round > 2:
+		w.reach("rows were cut a third time")
+	case t.Outputs[0].Round > 1:
+		w.reach("rows were cut a second time")
+	case len(t.Inputs) > 1:
+		w.reach("a cut read several batches")
+	}
+}
+
 func (w *world) delivered(r *run, to *node) {
 	label := r.Product.Label
 	feed := w.audit.feeds[w.audit.layouts[label.Of].Feed]
@@ -108,7 +120,7 @@ func describeOrders(o order.Orders) string {
 		fmt.Fprintf(&b, " | layout %v of feed %v, %d groups", l.ID, l.Feed, l.Groups())
 	}
 	for _, s := range o.Steps {
-		fmt.Fprintf(&b, " | %v/%d send=%v reduce=%t part=%v", s.Stage, s.Group, s.Sends, s.Reduce, s.PartTo)
+		fmt.Fprintf(&b, " | %v/%d send=%v reduce=%t part=%v standing=%d", s.Stage, s.Group, s.Sends, s.Reduce, s.PartTo, s.Standing)
 	}
 	if o.Confirm != nil {
 		fmt.Fprintf(&b, " | confirm round %d", o.Confirm.Round)

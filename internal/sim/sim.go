@@ -49,6 +49,7 @@ type world struct {
 
 	kernel kernel
 	pace   pace
+	limits lead.Limits
 	sites  []*site
 	byName map[piece.Site]*site
 	nodes  map[piece.Node]*node

@@ -16,7 +16,7 @@ import (
 var (
 	replay = flag.Int64("seed", -1, "play this one seed, and print all that happens")
 	first  = flag.Uint64("first", 0, "the first seed")
-	seeds  = flag.Uint64("seeds", 1000, "how many seeds to play")
+	seeds  = flag.Uint64("seeds", 1000, "how many seeds to play, and half as many cramped ones")
 )
 
 func TestChaos(t *testing.T) {
@@ -32,15 +32,19 @@ func TestChaos(t *testing.T) {
 	reached := map[string]int{}
 	for range min(runtime.GOMAXPROCS(0), 6) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds; i = next.Add(1) - 1 {
-				result := Chaos(*first+i, nil)
+			for i := next.Add(1) - 1; i < *seeds+*seeds/2; i = next.Add(1) - 1 {
+				seed := *first + i
+				if i >= *seeds {
+					seed += Cramped - *seeds
+				}
+				result := Chaos(seed, nil)
 				mu.Lock()
 				for what, count := range result.Reached {
 					reached[what] += count
 				}
 				mu.Unlock()
 				if result.Violation != "" {
-					t.Errorf("go test ./internal/sim -run Chaos -seed %d\n%s", *first+i, result.Violation)
+					t.Errorf("go test ./internal/sim -run Chaos -seed %d\n%s", seed, result.Violation)
 				}
 			}
 		})
@@ -66,6 +70,7 @@ func mustReach() []string {
 		"a plan changed under way", "a rerun differed, and its stage was laid out again", "a retried job finished",
 		"a site had two leads", "a stale driver was refused", "pieces were merged on the way", "a piece was relayed",
 		"aimed at: relay", "aimed at: confirm", "aimed at: publish", "fault: crash a kernel",
+		"a cut read several batches", "rows were cut a second time", "rows were cut a third time", "a spent file was discarded",
 		"for good: a cut link", "for good: a dead node", "for good: a full disk",
 	}
 	for _, f := range faults {
@@ -75,7 +80,8 @@ func mustReach() []string {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(30) {
+		seed += seed / 20 * Cramped
 		var once, again strings.Builder
 		Chaos(seed, &once)
 		if Chaos(seed, &again); once.String() != again.String() {

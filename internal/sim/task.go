@@ -17,11 +17,12 @@ const fetchPatience = time.Second
 type run struct {
 	*shift
 	lead.Task
-	over bool
+	over    bool
+	fetched map[piece.Hash]bool // inputs that the node has for this task alone
 }
 
 func (s *shift) begin(task lead.Task) {
-	r := &run{shift: s, Task: task}
+	r := &run{shift: s, Task: task, fetched: map[piece.Hash]bool{}}
 	s.runs[task.ID] = r
 	if s.trace != nil {
 		s.say("%s starts task %d: %s", s.name, task.ID, describeTask(task))
@@ -33,6 +34,7 @@ func (s *shift) begin(task lead.Task) {
 	} else {
 		r.then(wait+r.duration(), r.work)
 	}
+	s.noteTask(task)
 	s.storm.moment(s.node, task.Op.String())
 	if len(task.Wholes) > 0 || task.Op == lead.Map && task.Stage.Sides[task.Side].Scan == nil {
 		s.storm.moment(s.node, "reread")
@@ -92,7 +94,7 @@ func (r *run) allInputs() []lead.Input {
 // gather fetches the inputs that the node lacks.
 func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 	wait = nearDelay
-	for _, in := range r.allInputs() {
+	for i, in := range r.allInputs() {
 		if r.disk[in.File.Hash] != nil && (r.Op != lead.Copy || r.verify(in.File.Hash)) {
 			continue
 		}
@@ -108,7 +110,11 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 		} else if r.full > 0 {
 			return wait, lead.Full
 		}
-		r.hold(r.Owner, in.File, r.Op == lead.Copy)
+		if r.Op == lead.Copy || i >= len(r.Inputs) {
+			r.hold(r.Owner, in.File, r.Op == lead.Copy)
+		} else {
+			r.fetched[in.File.Hash] = true
+		}
 	}
 	return wait, lead.None
 }
@@ -133,7 +139,7 @@ func (toys) duration(r *run) time.Duration {
 func (r *run) work() {
 	good := true
 	for _, in := range r.allInputs() {
-		good = r.verify(in.File.Hash) && good
+		good = (r.fetched[in.File.Hash] || r.verify(in.File.Hash)) && good
 	}
 	switch {
 	case !good:

@@ -30,17 +30,19 @@ var kernelOps = map[lead.Op]kernel.Op{
 
 func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	began := time.Now()
+	borrower := piece.Owner(fmt.Sprint(borrowers, w.borrowed.Add(1)))
+	defer w.giveBack(borrower)
 	var err error
 	switch t.Op {
 	case lead.Send:
-		err = w.send(ctx, t)
+		err = w.send(ctx, t, borrower)
 	case lead.Copy:
 		err = w.store.Fetch(ctx, w.mesh, store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: true}, t.Inputs[0].From)
 	case lead.Confirm:
 		err = w.confirm(t)
 		crash.PartsConfirmed.Reach()
 	default:
-		err = w.compute(ctx, t)
+		err = w.compute(ctx, t, borrower)
 	}
 	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
 	if err == nil {
@@ -73,6 +75,16 @@ func faultOf(err error) lead.Fault {
 	return lead.Lost
 }
 
+// Each task holds its inputs as an owner of its own, of which no lead hears. So
+// none goes while it is read, and what was fetched goes with the task.
+const borrowers = "task-"
+
+func (w *Worker) giveBack(borrower piece.Owner) {
+	if err := w.store.Release(borrower, nil); err != nil {
+		slog.Warn("delete a task's inputs", "err", err)
+	}
+}
+
 // gather borrows inputs from the store, and fetches those that are not there.
 func (w *Worker) gather(ctx context.Context, owner piece.Owner, inputs []lead.Input) ([]store.Loan, error) {
 	loans := make([]store.Loan, len(inputs))
@@ -80,7 +92,7 @@ func (w *Worker) gather(ctx context.Context, owner piece.Owner, inputs []lead.In
 	all.SetLimit(fetches)
 	for i, in := range inputs {
 		var here bool
-		if loans[i], here = w.store.Borrow(in.File.Hash); here {
+		if loans[i], here = w.store.BorrowFor(owner, in.File.Hash); here {
 			continue
 		}
 		all.Go(func() error {
@@ -103,18 +115,18 @@ func paths(loans []store.Loan) (paths []string) {
 	return paths
 }
 
-func (w *Worker) compute(ctx context.Context, t lead.Task) (err error) {
+func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner) (err error) {
 	task := kernel.Task{
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
-		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable,
+		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Keyed: t.Keyed, Publish: t.Durable,
 	}
-	read, err := w.gather(ctx, t.Owner, t.Inputs)
+	read, err := w.gather(ctx, borrower, t.Inputs)
 	if err != nil {
 		return err
 	}
 	task.Inputs = paths(read)
 	for _, whole := range t.Wholes {
-		parts, err := w.gather(ctx, t.Owner, whole.Parts)
+		parts, err := w.gather(ctx, t.Owner, whole.Parts) // the job's next task here reads them too
 		if err != nil {
 			return err
 		}
@@ -175,8 +187,11 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 	return nil
 }
 
-func (w *Worker) send(ctx context.Context, t lead.Task) error {
-	if _, err := w.gather(ctx, t.Owner, t.Inputs); err != nil {
+func (w *Worker) send(ctx context.Context, t lead.Task, borrower piece.Owner) error {
+	if w.carrier.Stats()[t.To].Down { // and so not worth a fetch
+		return fmt.Errorf("%w to %s: %w", errThere, t.To, wan.ErrDown)
+	}
+	if _, err := w.gather(ctx, borrower, t.Inputs); err != nil {
 		return err
 	}
 	parcel := wan.Parcel{Hold: store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: t.Durable}, To: t.To, Rank: t.Rank, Seq: t.Seq, Again: t.Again}

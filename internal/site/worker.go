@@ -15,7 +15,9 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -43,6 +45,8 @@ type Worker struct {
 	carrier *wan.Carrier
 	slots   int
 	kick    chan struct{}
+
+	borrowed atomic.Uint64 // tasks so far
 
 	mu       sync.Mutex
 	holds    map[holdKey]lead.Hold
@@ -180,6 +184,9 @@ func (s *shift) obey(ctx context.Context, d lead.Directive) {
 	for _, r := range d.Release {
 		s.tasks.Go(func() { s.release(r) })
 	}
+	if len(d.Discard) > 0 {
+		s.tasks.Go(func() { s.discard(d.Discard) })
+	}
 	if len(d.Carry) > 0 {
 		wake(s.kick)
 	}
@@ -199,7 +206,25 @@ func (w *Worker) release(r lead.Release) {
 	}
 }
 
+func (w *Worker) discard(holds []lead.Hold) {
+	w.mu.Lock()
+	for owner, products := range w.products {
+		if slices.ContainsFunc(holds, func(h lead.Hold) bool { return h.Owner == owner }) {
+			w.products[owner] = lead.Surviving(products, holds)
+		}
+	}
+	w.mu.Unlock()
+	for _, h := range holds {
+		if err := w.store.Discard(h.Owner, h.File.Hash); err != nil {
+			slog.Warn("delete a spent file", "owner", h.Owner, "err", err)
+		}
+	}
+}
+
 func (w *Worker) holdChanged(h store.Hold, held bool) {
+	if strings.HasPrefix(string(h.Owner), borrowers) {
+		return
+	}
 	key, hold := holdKey{h.Owner, h.Hash}, lead.Hold{Owner: h.Owner, File: h.File, Durable: h.Durable}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -20,6 +20,16 @@ func (s *Store) Borrow(hash piece.Hash) (Loan, bool) {
 	return Loan{s.path(hash), s, e}, e != nil
 }
 
+// BorrowFor is Borrow, with a scratch hold that keeps the copy until it is released.
+func (s *Store) BorrowFor(owner piece.Owner, hash piece.Hash) (Loan, bool) {
+	defer s.lock(hash)()
+	loan, here := s.Borrow(hash)
+	if here {
+		s.record(loan.entry, Hold{Owner: owner, File: loan.entry.File})
+	}
+	return loan, here
+}
+
 // Check proves that whatever was read from Path since Borrow was the file. It is
 // not enough that the file is good now: a bad copy may have been read, found by
 // someone else, and replaced.

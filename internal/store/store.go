@@ -124,6 +124,18 @@ func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
 	return nil
 }
 
+// Discard ends a hold unless it is durable, as it may have become meanwhile.
+func (s *Store) Discard(owner piece.Owner, hash piece.Hash) error {
+	defer s.lock(hash)()
+	s.mu.Lock()
+	durable := s.owned[owner][hash].Durable
+	s.mu.Unlock()
+	if durable {
+		return nil
+	}
+	return s.end(owner, hash)
+}
+
 // record adds a hold to the index. A durable hold is never weakened. The caller
 // has the file's lock.
 func (s *Store) record(e *entry, h Hold) {

@@ -118,7 +118,7 @@ func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
 			share = max(0, spread.before(c.last)-spread.before(c.first)) / max(spread.before(all.last)-spread.before(all.first), 1e-12)
 		}
 		c.id, c.apart = mix(all.id, uint64(site), uint64(label.Kind), uint64(label.Group)), share*all.apart
-		products[i] = lead.Product{Label: label, File: c.file(share * size)}
+		products[i] = lead.Product{Label: label, File: c.file(share * size), Rows: 1}
 	}
 	return products
 }

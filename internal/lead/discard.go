@@ -1,0 +1,88 @@
+package lead
+
+import (
+	"slices"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A job gives up its own scratch files once they have served: a cut's inputs when
+// it is done, and a group's pieces when the driver says that it is spent. To the
+// rest of the lead that is a loss like any other, so whatever turns out to be
+// needed after all is made again. Synced files are never given up (rule 6).
+
+// discardSpent looks at the groups that have changed.
+func (p planner) discardSpent(groups []int) {
+	st, cleared := p.stage, -1
+	for _, g := range groups {
+		switch {
+		case !st.spent(g):
+		case !st.feed.Publish:
+			// Such a part is on one node only. Without the site's own piece and slices,
+			// losing it would have the whole share mapped again.
+			p.discard(p.label(Piece, g), func(q *Product) bool { return st.share >= 0 && q.Label.Cover == piece.Share(st.share) })
+		default:
+			p.discard(p.label(Piece, g), nil)
+			p.discard(p.label(Packed, g), nil)
+			if len(st.rounds) > 0 && st.bandOf(g) != cleared {
+				cleared = st.bandOf(g)
+				p.discardBand(cleared)
+			}
+		}
+	}
+}
+
+func (st *stage) spent(group int) bool {
+	_, stepping := st.steps[group]
+	return st.standing[group] == order.Spent && !stepping
+}
+
+// discardBand gives up a band's slices, if all its groups are spent.
+func (p planner) discardBand(band int) {
+	st, last := p.stage, len(p.stage.rounds)-1
+	for g, hi := st.band(band); g < hi; g++ {
+		if !st.spent(g) {
+			return
+		}
+	}
+	for s := range st.rounds[last].sheaves {
+		p.discard(p.place(last, s, band), nil)
+	}
+}
+
+// discard has nodes delete the files with a label, but for those that keep accepts.
+// A file that means something else too, as an empty one soon will, stays to the end.
+func (p planner) discard(place Label, keep func(*Product) bool) {
+	known := p.catalog.labels[place.Attempt]
+	for _, q := range slices.Clone(p.catalog.labelled(place)) {
+		hash := q.File.Hash
+		kept := keep != nil && slices.ContainsFunc(known.byPlace[place], func(o *Product) bool { return o.File == q.File && keep(o) })
+		if kept || q.Rows == 0 || len(known.byFile[hash]) == 0 || slices.ContainsFunc(known.byFile[hash], func(o Label) bool { return o != place }) {
+			continue
+		}
+		if f := p.catalog.files[hash]; f != nil {
+			for _, h := range f.holders {
+				if h.owner == place.Attempt && !h.durable {
+					h.node.directive.Discard = append(h.node.directive.Discard, Hold{Owner: h.owner, File: q.File})
+				}
+			}
+		}
+		if place.Kind != Mapped {
+			known.forget(place, hash)
+			p.stage.doubt(place)
+		}
+	}
+}
+
+// Surviving deletes the labels that go with the discarded files. That of a Mapped
+// file stays, for a new lead to learn the share's run from.
+func Surviving(products []Product, discarded []Hold) []Product {
+	gone := make(map[Hold]bool, len(discarded))
+	for _, h := range discarded {
+		gone[h] = true
+	}
+	return slices.DeleteFunc(products, func(p Product) bool {
+		return p.Label.Kind != Mapped && gone[Hold{Owner: p.Label.Attempt, File: p.File}]
+	})
+}
