@@ -44,6 +44,7 @@ type Config struct {
 	Frozen bool
 	// Unpacked sends second copies as they are, likewise.
 	Unpacked bool
+	Limits   order.Limits
 	// Recall says that another driver may have begun this attempt.
 	Recall bool
 }

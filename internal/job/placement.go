@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"strings"
 
+	"braid/internal/order"
 	"braid/internal/place"
 )
 
 // Place sets how groups are placed, from a rule's name as a user writes it. The
 // name may be followed by switches that turn a part off, so that its worth can
-// be measured: "priced,no-relays".
+// be measured: "priced,no-relays". With "cramped", sites treat megabytes as they
+// would terabytes, so that those paths can be tried.
 func (c *Config) Place(text string) error {
 	words := strings.Split(text, ",")
 	switch c.Rule = place.Rule(words[0]); c.Rule {
@@ -24,8 +26,12 @@ func (c *Config) Place(text string) error {
 		"no-packing": &c.Unpacked,
 	}
 	for _, word := range words[1:] {
+		if word == "cramped" {
+			c.Limits = order.Limits{Batches: 16, Fan: 4, Effort: 8}
+			continue
+		}
 		if switches[word] == nil {
-			return fmt.Errorf("a placement has no switch %q; use no-prices, no-relays, no-merging, no-rematching or no-packing", word)
+			return fmt.Errorf("a placement has no switch %q; use no-prices, no-relays, no-merging, no-rematching, no-packing or cramped", word)
 		}
 		*switches[word] = true
 	}

@@ -152,7 +152,7 @@ func (d *Driver) feed(st *stage) {
 	if !st.needed || d.planning || d.replan || st.feed != nil && len(d.darkShares(st)) == 0 {
 		return
 	}
-	feed := &order.Feed{Stage: st.spec, Versions: d.Versions, Publish: st.last}
+	feed := &order.Feed{Stage: st.spec, Versions: d.Versions, Publish: st.last, Limits: d.Limits}
 	for _, side := range st.spec.Sides {
 		if side.Scan != nil {
 			feed.Sites = append(feed.Sites, d.Holders[side.Scan.Table]...)
@@ -181,7 +181,7 @@ func (d *Driver) feed(st *stage) {
 	for _, earlier := range sources {
 		feed.Sources = append(feed.Sources, d.source(st, earlier, feed.Sites))
 	}
-	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish)
+	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Limits)
 	d.reset(st)
 	d.setFeed(st, feed)
 }

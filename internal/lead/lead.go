@@ -27,19 +27,7 @@ type Config struct {
 	Site piece.Site
 	// Copies says on how many nodes an owner's synced files belong.
 	Copies func(piece.Owner) int
-	// Limits may be left out. All leads of a site must have the same.
-	Limits Limits
 }
-
-// Limits keep what a lead holds and does for a share from growing with its square.
-// Small ones let a test reach, with toy data, what otherwise takes terabytes.
-type Limits struct {
-	Batches int // of a side, beyond which they grow instead
-	Fan     int // the most files that one cut writes
-	Effort  int // tasks in a plan, beyond which it is not made again for all news
-}
-
-var usualLimits = Limits{Batches: 4096, Fan: 256, Effort: 512}
 
 // Decisions are for the caller to carry out.
 type Decisions struct {
@@ -94,7 +82,6 @@ type node struct {
 
 // New returns a lead that knows of no node and no job.
 func New(c Config) *Lead {
-	c.Limits = cmp.Or(c.Limits, usualLimits)
 	return &Lead{
 		Config:  c,
 		byOwner: map[piece.Owner]*attempt{},

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,8 +26,7 @@ type attempt struct {
 	tries  map[workKey]*tries
 	report order.Report // not yet sent
 
-	effort      int           // the tasks that the last plan looked at
-	standsUntil time.Duration // that plan does, whatever is made meanwhile
+	standsUntil time.Duration // the last plan does, whatever is made meanwhile
 }
 
 // A stage is one feed and, later, its layout.
@@ -43,6 +43,7 @@ type stage struct {
 	batches  []*batch
 	all      sheaf // of every batch
 	rounds   []*round
+	effort   int   // the share's tasks that the last plan looked at
 	bands    []int // in the order to make them
 	// made has the bands that were whole once. They are made again only if a
 	// step needs them, so that a lost node costs only what is still wanted.
@@ -56,6 +57,10 @@ type stage struct {
 	unreportedAll bool
 	reported      map[int]order.Holding
 }
+
+var usualLimits = order.Limits{Batches: 4096, Fan: 256, Effort: 512}
+
+func (st *stage) limits() order.Limits { return cmp.Or(st.feed.Limits, usualLimits) }
 
 // Ordered takes orders from the driver at a site.
 func (l *Lead) Ordered(from piece.Site, o order.Orders) {
@@ -152,7 +157,7 @@ func (l *Lead) feed(a *attempt, feed *order.Feed) {
 	if st.share >= 0 && scans {
 		l.out.Resolve = append(l.out.Resolve, Resolve{a.owner, feed})
 	} else if st.share >= 0 {
-		st.divide(nil, l.Limits.Batches)
+		st.divide(nil)
 	}
 }
 
@@ -167,7 +172,7 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 	if err != nil {
 		a.report.Failure = err.Error()
 	} else if st := a.stage(r.Feed.Stage.ID); st != nil && st.feed.ID == r.Feed.ID && !st.resolved {
-		st.divide(splits, l.Limits.Batches)
+		st.divide(splits)
 	}
 }
 

@@ -96,7 +96,7 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 			st.unreported[g] = true
 		}
 	}
-	p, changed := l.planner(a, st), slices.Sorted(maps.Keys(st.unreported))
+	p, changed := planner{&l.catalog, a, st}, slices.Sorted(maps.Keys(st.unreported))
 	p.discardSpent(changed)
 	for _, g := range changed {
 		h := order.Holding{Layout: st.layout.ID, Group: g, Plain: st.plain[g]}

@@ -110,13 +110,13 @@ type cut struct{ round, sheaf, parent int }
 func (p planner) planBands(needed []bool) {
 	st := p.stage
 	if st.rounds == nil {
-		st.rounds = newRounds(st.batches, len(st.made), p.limits.Fan)
+		st.rounds = newRounds(st.batches, len(st.made), st.limits().Fan)
 	}
 	last := len(st.rounds) - 1
 	var lacking []cut
 	for _, band := range st.bands {
 		if (needed[band] || !st.made[band] && !st.resting) && !p.bandIsMade(band, needed[band]) {
-			p.attempt.effort++
+			st.effort++
 			// Rule 2 inside a site: every batch once. Rule 4: the run that the layout names.
 			inputs, whole := p.gather(last, band, 0, len(st.rounds[last].sheaves), &lacking)
 			if whole && st.all.run == st.layout.Runs[st.share] {
@@ -134,7 +134,7 @@ func (p planner) planBands(needed []bool) {
 	for _, c := range lacking {
 		*st.rounds[c.round].ask(c) = false
 	}
-	p.attempt.effort += len(lacking)
+	st.effort += len(lacking)
 }
 
 func (r *round) ask(c cut) *bool { return &r.asked[c.parent*len(r.sheaves)+c.sheaf] }

@@ -53,12 +53,12 @@ func (s *sheaf) replace(was, now *Product) {
 	s.run, s.bytes = s.run+now.Sum, s.bytes+now.Tight
 }
 
-// divide makes about so many batches of each side at most, unless they would be too large.
-func (st *stage) divide(splits [][]piece.Split, most int) {
+// divide lets batches grow with the share, so that their number hardly does.
+func (st *stage) divide(splits [][]piece.Split) {
 	for s, side := range st.feed.Stage.Sides {
 		var enough, rows int64
 		expect := func(total int64) {
-			enough = min(max(batchRows, total/int64(most)), mostBatchRows)
+			enough = min(max(batchRows, total/int64(st.limits().Batches)), mostBatchRows)
 			rows = enough
 		}
 		next := func(n int64) *batch {
@@ -133,7 +133,7 @@ func (p planner) adoptOutputs() {
 func (p planner) mapAll() {
 	for i, b := range p.stage.batches {
 		if (b.output == nil || b.stale) && p.mapped(i) == nil {
-			p.attempt.effort++
+			p.stage.effort++
 			p.planMap(i)
 		}
 	}

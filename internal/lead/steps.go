@@ -13,32 +13,33 @@ import (
 
 // A planner works out what one stage needs done now.
 type planner struct {
-	limits  *Limits
 	catalog *catalog
 	attempt *attempt
 	stage   *stage
 }
 
-func (l *Lead) planner(a *attempt, st *stage) planner { return planner{&l.Limits, &l.catalog, a, st} }
-
-// standsFor is how long a large plan stands for each of its tasks: some forty times
-// what planning one takes. Its tasks are long, and most are waiting for a slot.
-const standsFor = 20 * time.Microsecond
+// stands says how long a large plan is kept, whatever is made meanwhile: some forty
+// times what making it took. Its tasks are long, and most are waiting for a slot.
+func (a *attempt) stands() (d time.Duration) {
+	for _, st := range a.stages {
+		if most := st.limits().Effort; st.effort > most {
+			d += 10 * time.Millisecond * time.Duration(st.effort) / time.Duration(most)
+		}
+	}
+	return min(d, time.Second)
+}
 
 // reconcile lists an attempt's work afresh, stops tasks that are not on the
 // list, and reports what changed.
 func (l *Lead) reconcile(a *attempt) {
 	for a.dirty = true; a.dirty; {
-		a.dirty, a.wanted, a.effort = false, a.wanted[:0], 0
+		a.dirty, a.wanted = false, a.wanted[:0]
 		for _, st := range a.stages {
-			l.planner(a, st).plan()
+			planner{&l.catalog, a, st}.plan()
 		}
 	}
-	a.wake = l.now + time.Second
-	if a.effort > l.Limits.Effort {
-		stands := min(standsFor*time.Duration(a.effort*usualLimits.Effort/l.Limits.Effort), time.Second)
-		a.standsUntil, a.wake = l.now+stands, a.wake+50*stands
-	}
+	stands := a.stands()
+	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
 	wanted := make(map[workKey]bool, len(a.wanted))
 	a.sends = a.sends[:0]
 	for _, w := range a.wanted {
@@ -64,7 +65,7 @@ func (l *Lead) reconcile(a *attempt) {
 // before more are begun.
 func (p planner) plan() {
 	st := p.stage
-	st.progress.missing = nil
+	st.progress.missing, st.effort = nil, 0
 	needed := make([]bool, len(st.made))
 	bySeq := func(a, b order.Steps) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Group, b.Group)) }
 	if st.layout != nil {

@@ -48,6 +48,9 @@ func (m Memo) check() error {
 }
 
 func (f *Feed) sound() bool {
+	if l := f.Limits; l != (Limits{}) && (l.Batches < 1 || l.Fan < 2 || l.Effort < 1) {
+		return false
+	}
 	read := slices.Clone(f.Stage.Wholes)
 	for _, side := range f.Stage.Sides {
 		if read = append(read, side.Wholes...); side.Scan == nil {

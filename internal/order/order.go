@@ -58,6 +58,15 @@ type Feed struct {
 	Sources []Source `cbor:",omitempty"`
 	// Publish marks the last stage, whose parts are the job's output.
 	Publish bool
+	Limits  Limits `cbor:",omitzero"` // zero for the usual ones
+}
+
+// Limits keep what a lead holds and does for a share from growing with its square.
+// Low ones let a test reach, with little data, what otherwise takes terabytes.
+type Limits struct {
+	Batches int // of a side, beyond which they grow instead
+	Fan     int // the most files that one cut writes
+	Effort  int // tasks in a plan, beyond which it is not made again for all news
 }
 
 // A Source is one run of an earlier stage's output.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"braid/internal/lead"
 	"braid/internal/ledger"
+	"braid/internal/order"
 )
 
 const (
@@ -21,8 +21,8 @@ const (
 	tidyWithin  = 30 * time.Second
 )
 
-// Cramped is the first seed of worlds with more data, and leads whose limits are
-// so low that they treat it as they would terabytes.
+// Cramped is the first seed of worlds with more data, and limits so low
+// that leads treat it as they would terabytes.
 const Cramped = 1_000_000_000
 
 // Chaos draws a small cluster, a few jobs and a storm of faults from the seed,
@@ -30,7 +30,7 @@ const Cramped = 1_000_000_000
 func Chaos(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	if seed >= Cramped {
-		w.limits = lead.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4})}
+		w.limits = order.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4})}
 	}
 	return w.play(w.chaos)
 }

@@ -229,7 +229,7 @@ func (a *attempt) persist(write func(ledger.Job) (ledger.Job, error), then func(
 func (a *attempt) start(pins []ledger.Pin, recall bool) {
 	j := a.record
 	c := job.Config{
-		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall,
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Limits: a.limits,
 		Holders: map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq},
 	}
 	if !j.Deadline.IsZero() {

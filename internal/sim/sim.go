@@ -24,6 +24,7 @@ import (
 
 	"braid/internal/lead"
 	"braid/internal/ledger"
+	"braid/internal/order"
 	"braid/internal/piece"
 )
 
@@ -49,7 +50,7 @@ type world struct {
 
 	kernel kernel
 	pace   pace
-	limits lead.Limits
+	limits order.Limits
 	sites  []*site
 	byName map[piece.Site]*site
 	nodes  map[piece.Node]*node

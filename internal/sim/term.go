@@ -42,7 +42,7 @@ func newTerm(p *process) *term {
 		return 2
 	}
 	t := &term{
-		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies, Limits: p.limits}),
+		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies}),
 		workers: map[piece.Node]*shift{}, drivers: make([]*line, len(p.sites)),
 	}
 	p.say("%s leads", p.name)
