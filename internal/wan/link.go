@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,6 +30,7 @@ var (
 	errSilent = errors.New("the gateway fell silent")
 	errStuck  = errors.New("the gateway stopped taking batches")
 	errMoving = errors.New("the gateway could not store a file")
+	errFormer = errors.New("the node is no longer a gateway")
 )
 
 // A link is the sending end of one link. One goroutine owns its state; others
@@ -46,6 +48,7 @@ type link struct {
 	lostAt   stamp    // when the last session ended
 	down     bool
 	logged   stamp
+	checked  stamp // that the session's gateway still is one
 	pinged   stamp
 	awaiting stamp // since when a reply is due; 0 if none is
 	applied  int64 // of this session's bytes
@@ -167,6 +170,13 @@ func (l *link) step() time.Duration {
 	}
 	if l.session != nil && now-l.movedAt > stuckAfter+4*rtt {
 		l.lose(l.session, errStuck)
+	}
+	if l.session != nil && now-l.checked > time.Second {
+		// A site's first node is its lead and its only gateway, and should not stay both.
+		l.checked = now
+		if all := l.dialer.mesh.Gateways(l.dialer.to); len(all) > 0 && !slices.Contains(all, l.session.gateway) {
+			l.lose(l.session, errFormer)
+		}
 	}
 	if l.session == nil {
 		without := now - l.lostAt - 4*rtt

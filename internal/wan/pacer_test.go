@@ -189,3 +189,27 @@ func TestLinksShareAnUplink(t *testing.T) {
 		}
 	}
 }
+
+// This left a link idle for a whole night. When it slowed, packets were lost, and
+// each that came after them was counted as a full one, on a network of 60 kB
+// packets. Then its parcels were withdrawn. No probe seemed to arrive any more,
+// so the rate fell to the least, and no driver used the link again.
+func TestAnOverestimateOfArrivalsDoesNotHideLaterOnes(t *testing.T) {
+	m := newModel(160, 120*time.Millisecond)
+	s := m.senders[0]
+	m.run(10 * time.Second)
+	m.rate /= 4
+	m.run(300 * time.Millisecond)
+	s.reports[0].Received += 3 * s.inFlight()
+	m.run(300 * time.Millisecond)
+	s.offers = 0
+	for range 12 {
+		m.run(5 * time.Second)
+		s.probe(m.now)
+	}
+	m.run(5 * time.Second)
+	m.requireRate(t, m.rate)
+	if s.inFlight() != 0 {
+		t.Errorf("%d bytes are in flight on an idle link", s.inFlight())
+	}
+}

@@ -73,7 +73,9 @@ func (p *path) hear(now stamp, r report) bool {
 	if r.Echo > now || r.At <= p.latest.At {
 		return false
 	}
-	r.Received = max(r.Received, p.latest.Received)
+	// The count includes a guess at stranded bytes, and never falls. Were it to pass what
+	// was sent, later bytes would seem not to arrive, and the link to have no room.
+	r.Received = max(min(r.Received, p.sent.bytes), p.latest.Received)
 	p.latest, p.lastTrip = r, now-r.Echo
 	if len(p.history) == 0 {
 		p.trip = floor{} // that of the handshake was a guess

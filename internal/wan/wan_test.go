@@ -211,6 +211,22 @@ func TestAPausedGatewayIsReplaced(t *testing.T) {
 	must(t, second.store.Verify(p.Hash))
 }
 
+func TestALinkLeavesALeadThatWasItsSitesOnlyGateway(t *testing.T) {
+	t.Parallel()
+	others := []piece.Node{"b/1", "b/2", "b/3", "b/4"}
+	c := meshtest.New(t, append(others, "a/0", "b/0")...)
+	from, first := newEnd(t, c.Restart("a/0")), newEnd(t, c.Restart("b/0"))
+	meshtest.Eventually(t, "the link is up", func() bool { return from.Send(t.Context(), from.parcel(10)) == nil })
+	for _, name := range others {
+		newEnd(t, c.Restart(name))
+	}
+	meshtest.Eventually(t, "parcels go elsewhere", func() bool {
+		before := len(first.arrivals())
+		must(t, from.Send(t.Context(), from.parcel(10)))
+		return len(first.arrivals()) == before
+	})
+}
+
 func TestAGatewayThatAnswersButHangsIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "b/0", "b/1")
