@@ -95,7 +95,7 @@ func (d *Driver) behindOwed(net *network, othersToo bool) (links [][]place.Link)
 	return links
 }
 
-// place matches all uncommitted groups.
+// place matches the uncommitted groups, or a window of them.
 func (d *Driver) place(st *stage, net *network) {
 	st.placeAt = d.now + placeEvery
 	if d.Frozen && len(st.queue) > 0 {
@@ -103,10 +103,8 @@ func (d *Driver) place(st *stage, net *network) {
 	}
 	problem := place.Problem{Rule: d.Rule, Without: d.Without, Sites: net.sites, Copy: st.last && len(d.sites) > 1, Home: d.number(d.Self)}
 	var groups []*group
-	for _, g := range st.groups {
-		if !g.uncommitted() {
-			continue
-		}
+	window, standsFor := d.window(st)
+	for _, g := range window {
 		tiles, ok := d.tiles(st, g)
 		if !ok {
 			continue
@@ -122,7 +120,7 @@ func (d *Driver) place(st *stage, net *network) {
 			want.Held[t.site] += t.size
 		}
 		g.offer = &offer{tiles: tiles, group: want}
-		groups, problem.Groups = append(groups, g), append(problem.Groups, want)
+		groups, problem.Groups = append(groups, g), append(problem.Groups, enlarged(want, standsFor))
 	}
 	st.queue, st.planned, st.left = nil, nil, 0
 	if len(groups) == 0 {

@@ -29,7 +29,6 @@ type group struct {
 	route   *route // once committed
 	spread  []hop  // the part's way to where it is wanted
 	owes    []hop  // those of both that have yet to be made
-	changed bool   // since orders were last given
 	ordered []order.Steps
 
 	reducer   int           // of the latest route, or -1
@@ -109,7 +108,7 @@ func (g *group) copyAt(site int, last bool) *order.HeldPart {
 func (d *Driver) reconcile(st *stage, view func() *network) {
 	for i := 0; i < len(st.dirty); i++ { // uncommitting a group adds it again
 		g := st.dirty[i]
-		g.dirty, g.changed = false, true
+		g.dirty, st.changed = false, append(st.changed, g)
 		wasFinal, wasDone := g.holders != 0, g.done
 		d.choosePart(st, g)
 		var owes []hop
@@ -195,10 +194,6 @@ func (d *Driver) owe(g *group, hops []hop) {
 
 // order tells sites of any change to their steps for a group.
 func (d *Driver) order(st *stage, g *group) {
-	if !g.changed {
-		return
-	}
-	g.changed = false
 	standing := st.standing(g)
 	if g.ordered == nil && g.route == nil && len(g.owes) == 0 && standing == order.Open {
 		return

@@ -27,7 +27,7 @@ func (c *Config) Place(text string) error {
 	}
 	for _, word := range words[1:] {
 		if word == "cramped" {
-			c.Limits = order.Limits{Batches: 16, Fan: 4, Effort: 8}
+			c.Limits = order.Limits{Batches: 16, Fan: 4, Effort: 8, Window: 32}
 			continue
 		}
 		if switches[word] == nil {

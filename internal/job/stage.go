@@ -23,15 +23,17 @@ type stage struct {
 	feed   *order.Feed
 	shares []*share
 
-	layout *order.Layout
-	groups []*group
-	dirty  []*group
-	final  int // groups whose part a live site holds
-	done   int // groups whose part is everywhere that it is wanted
-	sizes  sizes
+	layout  *order.Layout
+	groups  []*group
+	dirty   []*group
+	changed []*group // since orders were last given
+	final   int      // groups whose part a live site holds
+	done    int      // groups whose part is everywhere that it is wanted
+	sizes   sizes
 
 	queue    []*group // uncommitted, in the order of the last placement
 	planned  matrix   // their bytes
+	windows  int      // taken so far
 	placeAt  time.Duration
 	commitAt time.Duration
 	left     time.Duration // as the last placement expected
@@ -127,9 +129,11 @@ func (d *Driver) advance(review bool) {
 	d.markNeeded()
 	for _, st := range d.stages {
 		d.reconcile(st, view) // a stage just fed may want earlier parts somewhere new
-		for _, g := range st.groups {
+		slices.SortFunc(st.changed, func(a, b *group) int { return a.number - b.number })
+		for _, g := range slices.Compact(st.changed) {
 			d.order(st, g)
 		}
+		st.changed = st.changed[:0]
 	}
 	d.rerank()
 }

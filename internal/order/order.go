@@ -61,12 +61,13 @@ type Feed struct {
 	Limits  Limits `cbor:",omitzero"` // zero for the usual ones
 }
 
-// Limits keep what a lead holds and does for a share from growing with its square.
+// Limits keep what is held and done for a stage from growing with its square.
 // Low ones let a test reach, with little data, what otherwise takes terabytes.
 type Limits struct {
 	Batches int // of a side, beyond which they grow instead
 	Fan     int // the most files that one cut writes
 	Effort  int // tasks in a plan, beyond which it is not made again for all news
+	Window  int // groups that the driver matches at once
 }
 
 // A Source is one run of an earlier stage's output.

@@ -30,7 +30,7 @@ const Cramped = 1_000_000_000
 func Chaos(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	if seed >= Cramped {
-		w.limits = order.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4})}
+		w.limits = order.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4}), Window: pick(w, []int{3, 8})}
 	}
 	return w.play(w.chaos)
 }
