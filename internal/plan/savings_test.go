@@ -20,14 +20,8 @@ CREATE TABLE customers AS SELECT i AS customer, draw(i, 10, 10000) AS credit, md
 // right answer, and send no more than is given here. Orders alone are 700 KB.
 func TestSavings(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 3, shop)
-	w.spread(t, "orders", "id % 3", 2)
-	w.spread(t, "bills", "draw(id, 11, 3)", 1)
-	w.spread(t, "customers", "draw(customer, 12, 3)", 1)
-	for _, c := range []struct {
-		name, sql, step string
-		kilobytes       int64
-	}{
+	w := newShop(t)
+	for _, c := range []saving{
 		{"copy a filtered input", "SELECT max(note), max(receipt) FROM orders o LEFT JOIN bills b ON o.id = b.id AND amount::VARCHAR LIKE '77%'", "gather bills", 30},
 		{"sieve", "SELECT max(note), count(*) FROM orders o RIGHT JOIN (FROM bills WHERE batch = 3) b ON o.id = b.id AND note < receipt", "the keys of bills", 150},
 		{"sieve below a group", `SELECT name, last FROM customers c LEFT JOIN (SELECT agent, max(note) AS last FROM orders GROUP BY ALL) ON agent = c.customer
@@ -53,17 +47,49 @@ func TestSavings(t *testing.T) {
 		{"one exchange", `SELECT id, max(note), max(receipt), rank() OVER (PARTITION BY id ORDER BY max(note)) FROM orders JOIN bills USING (id)
 			GROUP BY id ORDER BY id`, "join on id, then group by id, then compute windows by id, then order by id", 900},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
-			r := w.newRun(t, 1, 2000)
-			r.groups = 12
-			if !r.verify(t, c.sql, strings.Contains(c.sql, "LIMIT")) {
-				t.Fatal("DuckDB gave no answer")
-			}
-			reached := slices.ContainsFunc(r.steps, func(title string) bool { return strings.Contains(title, c.step) })
-			if !reached || r.sent > c.kilobytes<<10 {
-				t.Errorf("sent %d KB in %q; want at most %d, and %q", r.sent>>10, r.steps, c.kilobytes, c.step)
-			}
-		})
+		t.Run(c.name, func(t *testing.T) { c.try(t, w, 2000, 12) })
+	}
+}
+
+// A copy too large for any task must still spare the large input its crossing.
+func TestSavingsAtAnySize(t *testing.T) {
+	t.Parallel()
+	w := newShop(t)
+	for _, c := range []saving{
+		{"copy", "SELECT max(note), max(receipt) FROM orders o LEFT JOIN (FROM bills WHERE id < 300) b USING (id)", "join on id at each site", 100},
+		{"sieve", "SELECT max(note), count(*) FROM orders o RIGHT JOIN (FROM bills WHERE batch = 3) b ON o.id = b.id AND note < receipt", "sift at each site", 200},
+		{"sieve below a group", `SELECT name, last FROM customers c LEFT JOIN (SELECT agent, max(note) AS last FROM orders GROUP BY ALL) ON agent = c.customer
+			WHERE credit < 100`, "sift at each site", 60},
+		{"wide columns last", "SELECT id, note, amount FROM orders JOIN bills USING (id) WHERE amount <> price", "at each site", 200},
+		{"having", "SELECT shelf, max(note) FROM orders GROUP BY ALL HAVING count(*) >= 50", "could qualify at each site", 100},
+	} {
+		t.Run(c.name, func(t *testing.T) { c.try(t, w, 1e6, 100) })
+	}
+}
+
+func newShop(t *testing.T) *world {
+	w := newWorld(t, 3, shop)
+	w.spread(t, "orders", "id % 3", 2)
+	w.spread(t, "bills", "draw(id, 11, 3)", 1)
+	w.spread(t, "customers", "draw(customer, 12, 3)", 1)
+	return w
+}
+
+// A saving is a query that should take some step, and so send few bytes.
+type saving struct {
+	name, sql, step string
+	kilobytes       int64
+}
+
+func (c saving) try(t *testing.T, w *world, scale int64, groups int) {
+	t.Parallel()
+	r := w.newRun(t, 1, scale)
+	r.groups = groups
+	if !r.verify(t, c.sql, strings.Contains(c.sql, "LIMIT")) {
+		t.Fatal("DuckDB gave no answer")
+	}
+	reached := slices.ContainsFunc(r.steps, func(title string) bool { return strings.Contains(title, c.step) })
+	if !reached || r.sent > c.kilobytes<<10 {
+		t.Errorf("sent %d KB in %q; want at most %d, and %q", r.sent>>10, r.steps, c.kilobytes, c.step)
 	}
 }

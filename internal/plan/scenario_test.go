@@ -15,6 +15,7 @@ import (
 
 var (
 	scenario  = flag.String("scenario", "", "a scenario folder of Parquet files, whose jobs TestScenario runs")
+	times     = flag.Int64("times", 1, "plan -scenario's jobs as if its tables were so many times as large")
 	showPlans = flag.Bool("plans", false, "log the final plan of each job of -scenario or -tpc")
 )
 
@@ -35,7 +36,7 @@ func TestScenario(t *testing.T) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".sql"), func(t *testing.T) {
 			t.Parallel()
 			query := string(must(os.ReadFile(path)))
-			r := w.newRun(t, 1, 1)
+			r := w.newRun(t, 1, *times)
 			r.groups = 64
 			r.verify(t, query, strings.Contains(query, " LIMIT "))
 			r.report(t)

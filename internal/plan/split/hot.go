@@ -56,15 +56,16 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 			cold.in[i], warm.in[i] = f.where(rel.Not(isHot)), f.where(isHot)
 		}
 		warm.in[1-x].size = rel.Exactly(float64(len(hot)))
-		partners, size := s.gather(&warm.in[1-x], "the partners of hot keys", nil, j.Kind.Tests() && x == 0)
-		if s.copyCost(size) > bytes {
+		partners := s.gather(&warm.in[1-x], "the partners of hot keys", nil, j.Kind.Tests() && x == 0)
+		if s.wholeCost(partners) > bytes {
 			continue // both inputs are hot, and the join's output dwarfs either
 		}
 		f := s.stored(s.shuffle(cold))
 		if j.canCopy(1 - x) {
-			f.branches = slices.Concat(f.branches, warm.beside(1-x, partners).branches)
+			joined, _ := s.beside(warm, 1-x, partners)
+			f.branches = slices.Concat(f.branches, joined.branches)
 		} else {
-			f.branches = slices.Concat(f.branches, s.recall(warm, 1-x, partners))
+			f.branches = slices.Concat(f.branches, s.recall(warm, 1-x, partners.whole))
 		}
 		return f, true
 	}
@@ -88,7 +89,7 @@ func (s *splitter) recall(j join, small int, copied branch) (branches []branch) 
 		return fmt.Sprintf("SELECT %s FROM %s SEMI JOIN %s ON %s", list(compared), copied.rows, rows, on)
 	})
 	matched.size = own.size
-	found, _ := s.gather(&matched, "the partners that matched", nil, true)
+	found := s.gather(&matched, "the partners that matched", nil, true).whole
 	exists := rel.Form("", fmt.Sprintf("EXISTS (FROM %s b WHERE %s)", found.rows, sameKeys(compared)))
 	where := " WHERE NOT " + exists.String()
 	switch j.Kind {

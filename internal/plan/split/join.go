@@ -43,8 +43,8 @@ func (j join) step() string {
 	return "join on " + labels(keys(j.Pairs, 0))
 }
 
-func (j join) sql(left, right string) string {
-	on := rel.And(j.Conds...)
+func (j join) sql(left, right string, also ...*rel.Expr) string {
+	on := rel.And(slices.Concat(j.Conds, also)...)
 	switch j.Kind {
 	case rel.Scalar, rel.Mark:
 		return "SELECT " + defining(j.Out, func(c *rel.Column) *rel.Expr {
@@ -76,7 +76,8 @@ func (s *splitter) join(n, above *rel.Node) flow {
 func (s *splitter) chooseJoin(j join) flow {
 	for _, small := range []int{1, 0} {
 		if j.in[small].isInline() && j.canCopy(small) {
-			return j.sized(j.beside(small, j.in[small].branches[0]))
+			f, _ := s.beside(j, small, gathered{whole: j.in[small].branches[0]})
+			return j.sized(f)
 		}
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
@@ -101,15 +102,19 @@ func (j join) sized(f flow) flow {
 
 // copyOrShuffle fails only for a join without a key whose inputs are both large.
 func (s *splitter) copyOrShuffle(j join) (flow, bool) {
-	var wholes [2]branch
-	var bytes [2]float64
+	var copies [2]gathered
 	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
-		wholes[i], bytes[i] = s.gather(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.Kind.Tests())
+		copies[i] = s.gather(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.Kind.Tests())
 	}
 	sifted, cost := s.sift(j, false)
 	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
-		if j.Kind == rel.Scalar || s.copyCost(bytes[i]) < cost {
-			return j.sized(j.beside(i, wholes[i])), true
+		if j.Kind == rel.Scalar { // it has one row, or the job fails
+			copies[i].large = false
+		} else if s.meetCost(copies[i], j.in[1-i].bytes()) >= cost {
+			continue
+		}
+		if f, ok := s.beside(j, i, copies[i]); ok {
+			return j.sized(f), true
 		}
 	}
 	if len(j.Pairs) == 0 {
@@ -156,18 +161,19 @@ func (s *splitter) shuffleCost(j join) (bytes float64) {
 	return bytes
 }
 
-// beside joins one input's rows, where they lie, to all of the other.
-func (j join) beside(small int, whole branch) flow {
-	f := j.in[1-small].needing(whole.wholes).then(j.Out, func(rows string) string {
-		if small == 0 {
-			return j.sql(whole.rows, rows)
-		}
-		return j.sql(rows, whole.rows)
-	})
-	if j.Kind == rel.Scalar {
-		return f
+// beside joins one input's rows, where they lie, to a copy of the other.
+func (s *splitter) beside(j join, small int, g gathered) (flow, bool) {
+	f, ok := s.meet(j.in[1-small], g, meeting{j.step(), keys(j.Pairs, 1-small), keys(j.Pairs, small), j.Out,
+		func(rows, copied string, also ...*rel.Expr) string {
+			if small == 0 {
+				return j.sql(copied, rows, also...)
+			}
+			return j.sql(rows, copied, also...)
+		}})
+	if j.Kind == rel.Scalar || g.large {
+		return f, ok
 	}
-	return j.equating(f.doing(j.step()))
+	return j.equating(f.doing(j.step())), ok
 }
 
 // equating records that an inner join makes the columns of each pair equal.

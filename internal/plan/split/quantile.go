@@ -94,6 +94,5 @@ func (s *splitter) brackets(keys []*rel.Column, a *rel.Aggregate, f flow, partit
 	f = s.exchange(f, "find where the "+a.Function+" of "+value.Label+" lies", keys, "")
 	f = f.then(columns, func(rows string) string { return fmt.Sprintf(bracketSQL, prefix, place, partition, rows) })
 	f.size = f.size.AtMost(fewGroups)
-	whole, _ := s.gather(&f, "", nil, false)
-	return whole
+	return s.gather(&f, "", nil, false).whole
 }

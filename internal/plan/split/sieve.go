@@ -3,6 +3,7 @@ package split
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"braid/internal/plan/rel"
 )
@@ -29,14 +30,16 @@ func (s *splitter) sift(j join, below bool) (sifted join, cost float64) {
 		v := s.newSieve(j, y, pairs, bytes)
 		// Hope that few pass. The sieve's own map will tell, and is all that is lost if not.
 		own, passes := s.moved(j.in[y].bytes()), max(v.passes.Low, v.passes.Rows/maxHope)
-		with, without := own+s.moved(bytes)*passes+s.copyCost(v.bytes)+stageBytes, own+s.moved(bytes)
+		with, without := own+s.moved(bytes)*passes+s.meetCost(v.gathered, bytes)+stageBytes, own+s.moved(bytes)
 		if kept[y] { // its rows are together already, and would have to be exchanged again
 			without -= own
 		}
 		// Counts of distinct values are too rough to believe in a smaller gain.
-		if with < without && passes < 0.6 {
-			j.in[y] = s.close(j.in[y])
-			j.in[x] = s.settled(s.through(v, f, keys(pairs, x), below))
+		if with >= without || passes >= 0.6 {
+			continue
+		}
+		if f, ok := s.through(v, f, keys(pairs, x), below); ok {
+			j.in[x], j.in[y] = s.settled(f), s.close(j.in[y])
 			return j, with
 		}
 	}
@@ -44,10 +47,9 @@ func (s *splitter) sift(j join, below bool) (sifted join, cost float64) {
 }
 
 type sieve struct {
-	branch
+	gathered
 	size   uint64
 	passes rel.Size // the share of rows
-	bytes  float64
 }
 
 func (v sieve) hash(key []*rel.Column) *rel.Expr {
@@ -66,7 +68,7 @@ func (s *splitter) newSieve(j join, input int, pairs []rel.Pair, bytes float64) 
 	hash.Distinct, hash.Width = count.Rows, (math.Log2(meshes)+2)/8
 	hashes := f.query([]*rel.Column{hash}, computing([]*rel.Column{hash}, []*rel.Column{hash}), "")
 	hashes.size = count
-	v.branch, v.bytes = s.gather(&hashes, "the keys of "+source(f), hashes.columns, true)
+	v.gathered = s.gather(&hashes, "the keys of "+source(f), hashes.columns, true)
 	possible := max(1, values(key), values(keys(pairs, 1-input)))
 	v.passes = hashes.size.Times(rel.Exactly(1 / possible)).Plus(rel.Exactly(1 / meshes)).AtMost(1)
 	return v
@@ -82,22 +84,38 @@ func values(key []*rel.Column) float64 {
 }
 
 // through sifts a flow by its key.
-func (s *splitter) through(v sieve, f flow, key []*rel.Column, below bool) flow {
-	apply := func(f flow, key []*rel.Column) flow {
-		return f.needing(v.wholes).where(rel.Form("", rel.Hole+" IN (FROM "+v.rows+")", v.hash(key)))
-	}
+func (s *splitter) through(v sieve, f flow, key []*rel.Column, below bool) (_ flow, ok bool) {
+	size := f.size.Times(v.passes)
 	if !below {
-		f = apply(s.stored(f), key)
-		f.size = f.size.Times(v.passes)
-		return f
+		f, ok = s.strain(v, s.stored(f), key)
+		f.size = size
+		return f, ok
 	}
-	f.size = f.size.Times(v.passes)
+	f.size, ok = size, true
 	// Whole keys go from every side, so the stage's other rows are as before.
-	return f.edit(func(d *draft) {
+	f = f.edit(func(d *draft) {
 		for i, side := range d.sides {
 			own := rel.Each(key, func(c *rel.Column) *rel.Column { return side.key[f.termOf(c)] })
-			d.sides[i].branch = apply(flow{branches: []branch{side.branch}, columns: side.columns}, own).branches[0]
+			rows := flow{branches: []branch{side.branch}, columns: side.columns, size: rel.Exactly(side.bytes / rel.Width(side.columns))}
+			rows, strained := s.strain(v, rows, own)
+			d.sides[i].branch, ok = rows.branches[0], ok && strained
 			d.sides[i].bytes, d.sides[i].likely = side.bytes*v.passes.Rows, side.likely*v.passes.Rows
 		}
 	})
+	return f, ok
+}
+
+// strain keeps those rows of a stored flow whose keys are in the sieve.
+func (s *splitter) strain(v sieve, f flow, key []*rel.Column) (flow, bool) {
+	out, hash := f.columns, v.hash(key)
+	if v.large {
+		mesh := &rel.Column{Name: "mesh", Type: "BIGINT", Def: hash}
+		key, hash = []*rel.Column{mesh}, rel.Ref(mesh)
+		f = f.query(slices.Concat(out, key), computing(slices.Concat(out, key), key), "")
+	}
+	f, ok := s.meet(f, v.gathered, meeting{"sift", key, v.parts.columns, out,
+		func(rows, copied string, _ ...*rel.Expr) string { // any site's copy of a hash will do
+			return fmt.Sprintf("SELECT %s FROM %s WHERE %s IN (SELECT sieve FROM %s)", list(out), rows, hash, copied)
+		}})
+	return s.close(f), ok
 }

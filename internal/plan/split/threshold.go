@@ -16,9 +16,7 @@ func (s *splitter) contenders(n *rel.Node, b bundle) (flow, bool) {
 		return flow{}, false
 	}
 	states, total := statesOf(n.Aggregates), n.Bar.Aggregate.States[0].Column
-	// The remainder makes sure that there are no more totals than the sites reckoned with.
-	share := &rel.Column{Name: home[0].Name, Type: home[0].Type, Def: rel.SQL(fmt.Sprint("? % ", s.sites), home[0].Def), Shape: home[0].Shape}
-	by := slices.Concat([]*rel.Column{share}, n.Keys)
+	by := slices.Concat([]*rel.Column{s.site()}, n.Keys)
 	columns := slices.Concat(by, stateColumns(states))
 	totals := b.query(columns, computing(columns, by[:1]), "")
 	totals = s.exchange(totals, "total at each site by "+labels(n.Keys), by, "SELECT "+merging(by, states)+" FROM input"+groupBy(by, nil))
@@ -33,13 +31,16 @@ func (s *splitter) contenders(n *rel.Node, b bundle) (flow, bool) {
 	clears := rel.SQL(fmt.Sprintf("CAST(? AS DOUBLE) * %d.000001 >= ?", s.sites), rel.Ref(total), bar)
 	likely = likely.where(rel.SQL("(? IS NULL OR ?)", bar, clears)).pick(n.Keys)
 	likely.size = likely.size.Times(rel.Size{Rows: 0.01, Low: 0.001})
-	named, bytes := s.gather(&likely, "the keys that could qualify", n.Keys, true)
-	if s.copyCost(bytes) > s.moved(totals.bytes())/2 {
+	named := s.gather(&likely, "the keys that could qualify", n.Keys, true)
+	f, ok := s.meet(totals, named, meeting{"keep the keys that could qualify", n.Keys, n.Keys, totals.columns,
+		func(rows, copied string, _ ...*rel.Expr) string { // any site's copy of a key will do
+			return fmt.Sprintf("SELECT %s FROM %s r SEMI JOIN %s b ON %s", list(totals.columns), rows, copied, sameKeys(n.Keys))
+		}})
+	if !ok || s.meetCost(named, totals.bytes()) > s.moved(totals.bytes())/2 {
 		return totals, true
 	}
-	totals = totals.needing(named.wholes).query(totals.columns, "r.*", fmt.Sprintf(" r SEMI JOIN %s b ON %s", named.rows, sameKeys(n.Keys)))
-	totals.size = likely.size.Times(rel.Exactly(float64(s.sites))).AtMost(totals.size.Rows)
-	return totals, true
+	f.size = likely.size.Times(rel.Exactly(float64(s.sites))).AtMost(totals.size.Rows)
+	return f, true
 }
 
 // topBar finds a total that at least Top keys reach, or NULL. The sites' largest
@@ -56,6 +57,5 @@ func (s *splitter) topBar(n *rel.Node, totals flow, total *rel.Column) branch {
 		"(SELECT CAST(sum(%[1]s) AS DOUBLE) AS bar FROM %[2]s WHERE (SELECT min(%[1]s) FROM %[3]s) >= 0%[4]s ORDER BY bar DESC LIMIT 1 OFFSET %[5]d)",
 		total, rows[0], rows[1], groupBy(n.Keys, nil), n.Bar.Top-1))
 	f.size = rel.Exactly(1)
-	whole, _ := s.gather(&f, "", nil, false)
-	return whole
+	return s.gather(&f, "", nil, false).whole
 }

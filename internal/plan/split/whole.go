@@ -1,7 +1,9 @@
 package split
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
@@ -9,48 +11,110 @@ import (
 
 const (
 	// Every map task reads a whole and holds it in memory, so it may not be much
-	// larger than a task's own rows.
+	// larger than a task's own rows. A larger copy is read by ranges.
 	maxWholeRows, maxWholeBytes = 8e6, 128 << 20
 	// copyPenalty weighs a copied byte against an exchanged one. A copy must reach
 	// the worst connected site too, and all else waits for it.
 	copyPenalty = 2
+	// localPenalty weighs a byte that is sorted within its site against one on a link.
+	localPenalty = 1.0 / 8
 )
 
 func (s *splitter) copyCost(bytes float64) float64 { return bytes * float64(s.sites-1) * copyPenalty }
 
 func (s *splitter) moved(bytes float64) float64 { return bytes * float64(s.sites-1) / float64(s.sites) }
 
-// gather makes a flow the output of a stage, for SQL to read as a whole. It
-// gives the whole's bytes, or infinity if it is too
-// large for one. It corrects the flow's size by what that stage has shown.
-func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool) (whole branch, bytes float64) {
-	gathered := *f
+// A gathered flow is the output of a stage, to be copied to every site.
+type gathered struct {
+	whole branch // reads all of it
+	parts flow   // reads it where it lies
+	bytes float64
+	large bool // for a whole
+}
+
+// gather makes a flow the output of a stage. It corrects the flow's size by what
+// that stage has shown.
+func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool) gathered {
+	g := gathered{parts: *f}
 	fresh := f.draft == nil && (len(f.branches) > 1 || f.branches[0].rows != "input")
 	switch {
 	case fresh && distinct && len(f.columns) > 0:
 		rows, combine := s.condense(*f, f.columns, nil)
-		gathered = s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), "")
+		g.parts = s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), "")
 	case fresh:
-		gathered = s.exchange(*f, "gather "+what, rel.Merge(key), "")
+		g.parts = s.exchange(*f, "gather "+what, rel.Merge(key), "")
 	}
-	id := s.close(gathered).branches[0].from
-	rows := gathered.size.Rows
-	bytes = rows * rel.Width(f.columns)
+	rows := g.parts.size.Rows
+	g.parts, g.bytes = s.close(g.parts), rows*rel.Width(f.columns)
+	id := g.parts.branches[0].from
 	switch seen := s.Observed[id]; {
 	case fresh && len(seen.Sides) > 0: // and it stays that, so that no choice changes later
-		rows, bytes = 0, 0
+		rows, g.bytes = 0, 0
 		for _, side := range seen.Sides {
-			rows, bytes = rows+float64(side.Rows), bytes+float64(side.Bytes)
+			rows, g.bytes = rows+float64(side.Rows), g.bytes+float64(side.Bytes)
 		}
 		f.size = rel.Exactly(rows)
 	case seen.Reduced:
-		rows, bytes = float64(seen.Rows), float64(seen.Bytes)
+		rows, g.bytes = float64(seen.Rows), float64(seen.Bytes)
 		f.size = rel.Exactly(rows)
 	}
-	if rows > maxWholeRows || bytes > maxWholeBytes {
-		bytes = math.Inf(1)
+	g.whole, g.large = branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}, rows > maxWholeRows || g.bytes > maxWholeBytes
+	g.parts.size = rel.Exactly(rows)
+	return g
+}
+
+// wholeCost is what it costs to have all of a copy in every task.
+func (s *splitter) wholeCost(g gathered) float64 {
+	if g.large {
+		return math.Inf(1)
 	}
-	return branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}, bytes
+	return s.copyCost(g.bytes)
+}
+
+// meetCost is what it costs for so many bytes of rows to meet a copy by a key.
+func (s *splitter) meetCost(g gathered, bytes float64) float64 {
+	if g.large {
+		return s.copyCost(g.bytes) + bytes*localPenalty
+	}
+	return s.copyCost(g.bytes)
+}
+
+// A meeting joins rows, where they lie, to a copy.
+type meeting struct {
+	step         string
+	key, copyKey []*rel.Column // equal in every pair
+	out          []*rel.Column
+	// sql joins the two. It must pair only those for which also holds.
+	sql func(rows, copied string, also ...*rel.Expr) string
+}
+
+// meet runs a meeting. A copy that no task can hold is read by ranges: the stage's
+// key begins with the site, and the copy is repeated for each. So the rows are
+// sorted within their site, and only the copy crosses the links. That fails if
+// there is no key, or a hot one.
+func (s *splitter) meet(f flow, g gathered, m meeting) (flow, bool) {
+	if !g.large {
+		return f.needing(g.whole.wholes).then(m.out, func(rows string) string { return m.sql(rows, g.whole.rows) }), true
+	}
+	site, each := s.site(), &rel.Column{Name: "for_share", Type: home[0].Type}
+	tagged := slices.Concat(f.columns, []*rel.Column{site})
+	f = s.stored(f).query(tagged, computing(tagged, []*rel.Column{site}), "")
+	tagged = slices.Concat(g.parts.columns, []*rel.Column{each})
+	copies := g.parts.query(tagged, list(tagged), fmt.Sprintf(", (SELECT CAST(range AS %s) AS %s FROM range(%d))", each.Type, each, s.sites))
+	copies.size = copies.size.Times(rel.Exactly(float64(s.sites)))
+	f, rows := merge(
+		s.exchange(f, m.step+" at each site", slices.Concat([]*rel.Column{site}, m.key), ""),
+		s.exchange(copies, m.step+" at each site", slices.Concat([]*rel.Column{each}, m.copyKey), ""))
+	f = f.reading(m.out, "("+m.sql(rows[0], rows[1], rel.Infix("=", rel.Ref(site), rel.Ref(each)))+")")
+	// A later step that took up a part of the key would bring the sites' rows together.
+	return f.edit(func(d *draft) { d.key = make([]term, len(d.key)) }), len(m.key) > 0 && !s.isSkewed(f)
+}
+
+// site numbers the site where a row is mapped. The remainder makes sure that there
+// are no more numbers than the sites reckoned with. Another stage may number them
+// otherwise, so it is drawn once for each row.
+func (s *splitter) site() *rel.Column {
+	return &rel.Column{Name: home[0].Name, Type: home[0].Type, Def: rel.SQL(fmt.Sprint("? % ", s.sites), home[0].Def), Shape: home[0].Shape}
 }
 
 // source names a flow's rows for people.
