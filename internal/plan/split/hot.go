@@ -62,8 +62,7 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 		}
 		f := s.stored(s.shuffle(cold))
 		if j.canCopy(1 - x) {
-			joined, _ := s.beside(warm, 1-x, partners)
-			f.branches = slices.Concat(f.branches, joined.branches)
+			f.branches = slices.Concat(f.branches, warm.beside(1-x, partners.whole).branches)
 		} else {
 			f.branches = slices.Concat(f.branches, s.recall(warm, 1-x, partners.whole))
 		}

@@ -76,8 +76,7 @@ func (s *splitter) join(n, above *rel.Node) flow {
 func (s *splitter) chooseJoin(j join) flow {
 	for _, small := range []int{1, 0} {
 		if j.in[small].isInline() && j.canCopy(small) {
-			f, _ := s.beside(j, small, gathered{whole: j.in[small].branches[0]})
-			return j.sized(f)
+			return j.sized(j.beside(small, j.in[small].branches[0]))
 		}
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
@@ -108,13 +107,8 @@ func (s *splitter) copyOrShuffle(j join) (flow, bool) {
 	}
 	sifted, cost := s.sift(j, false)
 	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
-		if j.Kind == rel.Scalar { // it has one row, or the job fails
-			copies[i].large = false
-		} else if s.meetCost(copies[i], j.in[1-i].bytes()) >= cost {
-			continue
-		}
-		if f, ok := s.beside(j, i, copies[i]); ok {
-			return j.sized(f), true
+		if j.Kind == rel.Scalar || s.wholeCost(copies[i]) < cost {
+			return j.sized(j.beside(i, copies[i].whole)), true
 		}
 	}
 	if len(j.Pairs) == 0 {
@@ -126,6 +120,13 @@ func (s *splitter) copyOrShuffle(j join) (flow, bool) {
 	s.sumBelow(&sifted)
 	if f, ok := s.narrowFirst(sifted); ok {
 		return f, true
+	}
+	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
+		if s.meetCost(copies[i], j.in[1-i].bytes()) < min(cost, s.shuffleCost(sifted)) {
+			if f, ok := s.meet(j.in[1-i], copies[i], j.meeting(i)); ok {
+				return j.sized(f), true
+			}
+		}
 	}
 	return j.sized(s.shuffle(sifted)), true
 }
@@ -161,19 +162,23 @@ func (s *splitter) shuffleCost(j join) (bytes float64) {
 	return bytes
 }
 
-// beside joins one input's rows, where they lie, to a copy of the other.
-func (s *splitter) beside(j join, small int, g gathered) (flow, bool) {
-	f, ok := s.meet(j.in[1-small], g, meeting{j.step(), keys(j.Pairs, 1-small), keys(j.Pairs, small), j.Out,
-		func(rows, copied string, also ...*rel.Expr) string {
-			if small == 0 {
-				return j.sql(copied, rows, also...)
-			}
-			return j.sql(rows, copied, also...)
-		}})
-	if j.Kind == rel.Scalar || g.large {
-		return f, ok
+// meeting joins one input's rows, where they lie, to a copy of the other.
+func (j join) meeting(small int) meeting {
+	return meeting{j.step(), keys(j.Pairs, 1-small), keys(j.Pairs, small), j.Out, func(rows, copied string, also ...*rel.Expr) string {
+		if small == 0 {
+			return j.sql(copied, rows, also...)
+		}
+		return j.sql(rows, copied, also...)
+	}}
+}
+
+// beside is that meeting for a copy that every task holds.
+func (j join) beside(small int, whole branch) flow {
+	f := j.meeting(small).inEachTask(j.in[1-small], whole)
+	if j.Kind == rel.Scalar {
+		return f
 	}
-	return j.equating(f.doing(j.step())), ok
+	return j.equating(f.doing(j.step()))
 }
 
 // equating records that an inner join makes the columns of each pair equal.

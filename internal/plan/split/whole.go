@@ -88,13 +88,17 @@ type meeting struct {
 	sql func(rows, copied string, also ...*rel.Expr) string
 }
 
+func (m meeting) inEachTask(f flow, whole branch) flow {
+	return f.needing(whole.wholes).then(m.out, func(rows string) string { return m.sql(rows, whole.rows) })
+}
+
 // meet runs a meeting. A copy that no task can hold is read by ranges: the stage's
 // key begins with the site, and the copy is repeated for each. So the rows are
 // sorted within their site, and only the copy crosses the links. That fails if
-// there is no key, or a hot one.
+// a key is hot.
 func (s *splitter) meet(f flow, g gathered, m meeting) (flow, bool) {
 	if !g.large {
-		return f.needing(g.whole.wholes).then(m.out, func(rows string) string { return m.sql(rows, g.whole.rows) }), true
+		return m.inEachTask(f, g.whole), true
 	}
 	site, each := s.site(), &rel.Column{Name: "for_share", Type: home[0].Type}
 	tagged := slices.Concat(f.columns, []*rel.Column{site})
@@ -107,7 +111,7 @@ func (s *splitter) meet(f flow, g gathered, m meeting) (flow, bool) {
 		s.exchange(copies, m.step+" at each site", slices.Concat([]*rel.Column{each}, m.copyKey), ""))
 	f = f.reading(m.out, "("+m.sql(rows[0], rows[1], rel.Infix("=", rel.Ref(site), rel.Ref(each)))+")")
 	// A later step that took up a part of the key would bring the sites' rows together.
-	return f.edit(func(d *draft) { d.key = make([]term, len(d.key)) }), len(m.key) > 0 && !s.isSkewed(f)
+	return f.edit(func(d *draft) { d.key = make([]term, len(d.key)) }), !s.isSkewed(f)
 }
 
 // site numbers the site where a row is mapped. The remainder makes sure that there
