@@ -47,6 +47,9 @@ func (d *Driver) groupsFor(st *stage, total int64) int {
 		}
 	}
 	usual := sample.Groups(total)
+	if slices.ContainsFunc(d.stages, func(later *stage) bool { _, whole := later.reads(st.spec.ID); return whole }) {
+		return usual // whatever the links, so that a small table is the same files for every job
+	}
 	return max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), 2000))
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"braid/internal/lab/labtest"
+	"braid/internal/piece"
 )
 
 // rollupBytes loads a table of so many rows and keys at each site, and returns
@@ -17,6 +18,12 @@ func rollupBytes(t *testing.T, c *labtest.Cluster, table string, rows, keys int)
 			c.Load(site.Name, table, fmt.Sprintf("SELECT range %% %d AS k, %s AS v FROM range(%d)", keys, noise, rows/site.Nodes))
 		}
 	}
+	// bit_xor leaves nothing to compress, however many rows go into it.
+	return jobBytes(t, c, "a", "SELECT k, bit_xor(v) AS digest FROM "+table+" GROUP BY k")
+}
+
+// jobBytes runs and checks a job, and returns what the links carried meanwhile.
+func jobBytes(t *testing.T, c *labtest.Cluster, at piece.Site, sql string) float64 {
 	carried := func() (all float64) {
 		bytes, err := c.Network.Bytes()
 		c.Must(err)
@@ -25,13 +32,40 @@ func rollupBytes(t *testing.T, c *labtest.Cluster, table string, rows, keys int)
 		}
 		return all
 	}
-	// bit_xor leaves nothing to compress, however many rows go into it.
 	before, began := carried(), time.Now()
-	job := c.Wait(c.Submit("a", "SELECT k, bit_xor(v) AS digest FROM "+table+" GROUP BY k"))
+	job := c.Wait(c.Submit(at, sql))
 	bytes := carried() - before
-	t.Logf("%s: %d nodes and %d rows a site, %d keys: %.2f MB in %v", table, c.Sites[0].Nodes, rows, keys, bytes/1e6, time.Since(began))
+	t.Logf("%.2f MB in %v on %d nodes a site: %s", bytes/1e6, time.Since(began), c.Sites[0].Nodes, sql)
 	c.Check(job)
 	return bytes
+}
+
+func TestASmallTableCrossesOnceForAllJobsUntilItChanges(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartShaped(t, labtest.Sites(3, 2), 10, 10)
+	const ports = "SELECT range AS port, hash(range) AS tariff, hash(-range) AS dues FROM range(%d, %d)"
+	for i, site := range c.Sites {
+		c.Load(site.Name, "ports", fmt.Sprintf(ports, i*30_000, (i+1)*30_000))
+		c.Load(site.Name, "calls", fmt.Sprintf("SELECT range %% 99000 AS port, hash(range, %d) AS vessel FROM range(1500000)", i))
+	}
+	const copies = 2 * 90_000 * 16 // bytes of noise, to the two other sites
+	for _, job := range []struct {
+		at           piece.Site
+		load, sql    string
+		sendsTheCopy bool
+	}{
+		{"a", "", "SELECT max(xor(vessel, tariff) & dues) FROM calls JOIN ports USING (port)", true},
+		{"b", "", "SELECT vessel % 3, min(vessel & tariff), max(dues) FROM ports p, calls c WHERE c.port = p.port GROUP BY 1", false},
+		{"c", "SELECT range AS port, 7::UBIGINT AS tariff, 1::UBIGINT AS dues FROM range(-9000, 99000, 9)",
+			"SELECT count(*), max(xor(vessel, tariff) & dues) FROM calls JOIN ports USING (port)", true},
+	} {
+		if job.load != "" {
+			c.Load(job.at, "ports", job.load)
+		}
+		if bytes := jobBytes(t, c, job.at, job.sql); bytes > copies*0.8 != job.sendsTheCopy {
+			t.Errorf("%.0f bytes crossed, and the copies alone are %d: %s", bytes, copies, job.sql)
+		}
+	}
 }
 
 // What counts gives four times the bytes, and what does not gives the same; the line is at twice.

@@ -199,7 +199,8 @@ func names(nodes []*node) []piece.Node {
 }
 
 // Release ends an owner that the ledger says will make nothing more, and has
-// nodes delete its files but for the synced ones that it keeps (rule 6).
+// nodes delete its files (rule 6), but for the synced ones that it keeps and
+// those on the shelf.
 func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 	l.Ended(owner)
 	releases := map[*node][]Hold{}
@@ -212,7 +213,7 @@ func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 	for _, hash := range slices.SortedFunc(maps.Keys(l.catalog.owners[owner]), compareHashes) {
 		f := l.catalog.files[hash]
 		for _, h := range f.holders {
-			if h.owner == owner && (!h.durable || !keeps(hash)) {
+			if h.owner == owner && (!h.durable || !keeps(hash)) && !l.shelf.has(holdKey{owner, hash}) {
 				releases[h.node] = append(releases[h.node], Hold{owner, piece.File{Hash: hash, Size: f.size}, h.durable})
 			}
 		}

@@ -238,7 +238,7 @@ func (l *Lead) startWork(a *attempt, w work, t *tries, n *node) {
 		task.Stage = w.stage.feed.Stage
 	}
 	w.fill(&task)
-	task.Again = l.links.repeats(&task) || task.Again
+	task.Again = task.Again || l.familiar(&task)
 	t.started++
 	t.runs = append(t.runs, l.start(n, task, a, func(r *run, o Outcome) {
 		t.runs = slices.DeleteFunc(t.runs, func(s *run) bool { return s == r })

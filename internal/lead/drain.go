@@ -35,7 +35,7 @@ func (l *Lead) spare(n *node) {
 	if l.now >= n.fullUntil {
 		l.touchAll()
 	}
-	n.fullUntil = l.now + fullFor
+	n.fullUntil, l.shelf = l.now+fullFor, nil
 }
 
 // staying counts the nodes whose copies count.

@@ -64,6 +64,7 @@ type Lead struct {
 	sinceFair int // tasks started since the oldest job last had its turn
 	repairs   repairs
 	links     links
+	shelf     shelf
 	out       Decisions
 }
 
@@ -88,7 +89,7 @@ func New(c Config) *Lead {
 		catalog: newCatalog(),
 		runs:    map[uint64]*run{},
 		repairs: repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
-		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}, delivered: map[piece.Site][]piece.Hash{}},
+		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
 	}
 }
 
@@ -155,11 +156,12 @@ func (l *Lead) Left(name piece.Node) {
 
 // Ended forgets an owner that the ledger says will make nothing more.
 func (l *Lead) Ended(owner piece.Owner) {
-	l.catalog.unlabel(owner)
+	defer l.catalog.unlabel(owner)
 	a := l.byOwner[owner]
 	if a == nil {
 		return
 	}
+	l.shelve(a)
 	delete(l.byOwner, owner)
 	l.attempts = slices.DeleteFunc(l.attempts, func(b *attempt) bool { return b == a })
 	for _, r := range l.sortedRuns(func(r *run) bool { return r.attempt == a }) {

@@ -24,9 +24,6 @@ type links struct {
 	carriers map[piece.Site]*node
 	measured map[piece.Site]order.Link
 	probeAt  time.Duration
-	// delivered has the parts of earlier stages that crossed each link lately. A
-	// small table is the same file for every job that reads it.
-	delivered map[piece.Site][]piece.Hash
 }
 
 func (k *links) hear(n *node, measured map[piece.Site]order.Link) {
@@ -35,23 +32,6 @@ func (k *links) hear(n *node, measured map[piece.Site]order.Link) {
 			k.measured[to] = link
 		}
 	}
-}
-
-// worthAsking is the least file that takes longer to send than to ask about.
-const worthAsking = 8 << 10
-
-// repeats reports whether another job has sent the same file, and remembers it.
-func (k *links) repeats(t *Task) bool {
-	const remembered = 256
-	if t.Op != Send || t.Product.Label.Kind != Part || t.Durable || t.Product.File.Size < worthAsking {
-		return false
-	}
-	sent := k.delivered[t.To]
-	if slices.Contains(sent, t.Product.File.Hash) {
-		return true
-	}
-	k.delivered[t.To] = append(sent[max(0, len(sent)-remembered):], t.Product.File.Hash)
-	return false
 }
 
 // chooseCarriers gives each link without a usable carrier to the gateway that

@@ -58,6 +58,7 @@ func (w *world) chaos() {
 			n.scrub()
 		}
 	}
+	w.tidying = true
 	if !w.runUntil(w.now+tidyWithin, func() bool { return w.untidy() == "" }) {
 		w.violate("disks are not tidied: %s", w.untidy())
 	}
@@ -174,7 +175,20 @@ func (w *world) drawJob(name string) {
 	if w.chance(15) {
 		spec.Deadline = epoch.Add(w.now + w.between(2*time.Second, 20*time.Second))
 	}
+	if slices.ContainsFunc(q.steps, func(s *step) bool { return s.wholes != nil }) {
+		w.repeatLater(*q, spec)
+	}
 	w.submit(q, spec, pick(w, w.sites))
+}
+
+// repeatLater submits the same query again, whose wholes the sites may have by then.
+func (w *world) repeatLater(q query, spec ledger.Spec) {
+	q.steps = slices.Clone(q.steps)
+	for i, s := range q.steps {
+		q.steps[i] = new(*s)
+	}
+	spec.Name, spec.Deadline = spec.Name+"-again", time.Time{}
+	w.after(w.storm.until/2, func() { w.submit(&q, spec, pick(w, w.sites)) })
 }
 
 // drawStep makes a step that reads the one before it, in one way or another.

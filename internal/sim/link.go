@@ -67,11 +67,11 @@ func (l *link) remeasure() {
 }
 
 func (l *link) enqueue(r *run) {
-	if r.Again {
-		if to := l.receiver(); l.open() && to.verify(r.Product.File.Hash) {
-			l.deliver(r, to)
-			return
-		}
+	hasIt := func(n *node) bool { return n.inTouch() && n.verify(r.Product.File.Hash) }
+	if r.Again && l.open() && slices.ContainsFunc(l.to.nodes, hasIt) {
+		l.noteFound(r)
+		l.deliver(r, l.receiver())
+		return
 	}
 	for _, earlier := range l.queue {
 		if earlier.Owner == r.Owner {

@@ -70,6 +70,18 @@ func (w *world) delivered(r *run, to *node) {
 	w.storm.moment(to, "arrival")
 }
 
+// noteFound is for a parcel that its receiver had already.
+func (l *link) noteFound(r *run) {
+	shelved := func(h lead.Hold) bool {
+		return !h.Durable && h.Owner != r.Owner && l.queryOf(h.Owner).State == ledger.Finished
+	}
+	for _, n := range l.to.nodes {
+		if file := n.disk[r.Product.File.Hash]; file != nil && slices.ContainsFunc(file.holds, shelved) {
+			l.reach("a whole was taken from the shelf")
+		}
+	}
+}
+
 func (w *world) notePublished(a *attempt, was ledger.Job) {
 	w.reach("a job finished")
 	if was.Try() > 1 {

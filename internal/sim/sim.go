@@ -62,6 +62,8 @@ type world struct {
 	files   map[piece.Hash]*content
 	audit   audit
 	storm   storm
+	// tidying empties the shelves, as dropping every output would.
+	tidying bool
 }
 
 // A kernel stands for all that looks at rows. Chaos has toy rows, which show any

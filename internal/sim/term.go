@@ -206,6 +206,9 @@ func (t *term) sweep() {
 
 func (t *term) judge(owner piece.Owner) {
 	if fate := t.fate(owner, t.site.applied); fate.Life > ledger.Alive {
+		if fate.Life == ledger.Dead || t.tidying {
+			t.decider.Unshelve(owner)
+		}
 		t.decider.Release(owner, fate.Keeps)
 		t.kick()
 	}

@@ -69,7 +69,12 @@ func (t *term) judge(owner piece.Owner) ledger.Life {
 	}
 	if fate.Life > ledger.Alive {
 		crash.OwnerJudged.Reach()
-		t.with(func(l *lead.Lead) { l.Release(owner, fate.Keeps) })
+		t.with(func(l *lead.Lead) {
+			if fate.Life == ledger.Dead {
+				l.Unshelve(owner)
+			}
+			l.Release(owner, fate.Keeps)
+		})
 	}
 	return fate.Life
 }

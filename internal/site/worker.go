@@ -71,7 +71,7 @@ func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, places *origin.P
 	for _, h := range now {
 		w.holdChanged(h, true)
 	}
-	w.carrier = wan.New(m, s, w.arrived)
+	w.carrier = wan.New(m, s, w.arrived, w.findInSite)
 	return w
 }
 
@@ -237,6 +237,21 @@ func (w *Worker) holdChanged(h store.Hold, held bool) {
 	if h.Durable || !held {
 		wake(w.kick)
 	}
+}
+
+// findInSite fetches a file that another site offers, if a node of this site has
+// it. Whatever goes wrong, the file crosses the link instead.
+func (w *Worker) findInSite(ctx context.Context, h store.Hold) {
+	asking, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	holders, err := Locate(asking, w.mesh, w.mesh.Self().Site(), []piece.Hash{h.Hash})
+	if err != nil || len(holders) != 1 || len(holders[0]) == 0 {
+		return
+	}
+	fetching, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	err = w.store.Fetch(fetching, w.mesh, h, holders[0])
+	slog.Debug("an offered file is at this site already", "owner", h.Owner, "bytes", h.Size, "err", err)
 }
 
 // arrived announces a parcel. One without a label is a kept output's new copy.

@@ -24,6 +24,7 @@ type depot struct {
 	site    piece.Site
 	store   *store.Store
 	arrived func(Parcel)
+	find    func(store.Hold)
 	slots   chan struct{} // one for each settlement under way
 	wg      sync.WaitGroup
 
@@ -39,7 +40,7 @@ type parkedDraft struct {
 
 func newDepot(site piece.Site, s *store.Store, arrived func(Parcel)) *depot {
 	return &depot{
-		site: site, store: s, arrived: arrived, slots: make(chan struct{}, maxSettling),
+		site: site, store: s, arrived: arrived, find: func(store.Hold) {}, slots: make(chan struct{}, maxSettling),
 		parked: map[piece.File]parkedDraft{}, settling: map[piece.Hash]chan struct{}{},
 	}
 }
@@ -166,6 +167,7 @@ func (u *unpacker) offered(id uint64, o *offer) error {
 	}
 	if o.Ask {
 		u.settle(p.Hash, func() {
+			u.find(p.Hold)
 			if found, err := u.store.Link(p.Hold); found || err != nil {
 				u.conclude(id, p, err)
 			} else {

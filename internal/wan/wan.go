@@ -76,11 +76,13 @@ type Carrier struct {
 
 // New starts to receive. It calls arrived, concurrently, for each parcel that
 // is verified and held here, before the sender learns of it. A broken connection
-// can make a parcel arrive twice.
-func New(m *mesh.Mesh, s *store.Store, arrived func(Parcel)) *Carrier {
+// can make a parcel arrive twice. When a sender asks whether a file is here, find
+// may first bring it from nearby.
+func New(m *mesh.Mesh, s *store.Store, arrived func(Parcel), find func(context.Context, store.Hold)) *Carrier {
 	c := &Carrier{mesh: m, store: s, links: map[piece.Site]*link{}, caps: map[piece.Site]float64{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	r, listener := newReceiver(m.Self().Site(), s, arrived), m.Listen(service)
+	r.depot.find = func(h store.Hold) { find(c.ctx, h) }
 	c.wg.Go(func() { r.serve(c.ctx, listener) })
 	return c
 }

@@ -41,10 +41,12 @@ func newEnd(t testing.TB, m *mesh.Mesh) *end {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		e.arrived = append(e.arrived, p)
-	})
+	}, nowhere)
 	t.Cleanup(e.Close)
 	return e
 }
+
+func nowhere(context.Context, store.Hold) {}
 
 func pair(t *testing.T) (c *meshtest.Cluster, from, to *end) {
 	t.Parallel()
@@ -233,7 +235,7 @@ func TestAGatewayThatAnswersButHangsIsReplaced(t *testing.T) {
 	from := newEnd(t, c.Mesh("a/0"))
 	hung, err := store.Open(t.TempDir())
 	must(t, err)
-	t.Cleanup(New(c.Mesh("b/0"), hung, func(Parcel) { <-t.Context().Done() }).Close)
+	t.Cleanup(New(c.Mesh("b/0"), hung, func(Parcel) { <-t.Context().Done() }, nowhere).Close)
 	from.Open("b")
 	meshtest.Eventually(t, "the link is open", func() bool { return from.Stats()["b"].RTT > 0 })
 	newEnd(t, c.Mesh("b/1"))

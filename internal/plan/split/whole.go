@@ -40,9 +40,9 @@ func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool
 	switch {
 	case fresh && distinct && len(f.columns) > 0:
 		rows, combine := s.condense(*f, f.columns, nil)
-		g.parts = s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), "")
+		g.parts = alike(s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), ""), key)
 	case fresh:
-		g.parts = s.exchange(*f, "gather "+what, rel.Merge(key), "")
+		g.parts = alike(s.exchange(*f, "gather "+what, rel.Merge(key), ""), key)
 	}
 	rows := g.parts.size.Rows
 	g.parts, g.bytes = s.close(g.parts), rows*rel.Width(f.columns)
@@ -59,8 +59,30 @@ func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool
 		f.size = rel.Exactly(rows)
 	}
 	g.whole, g.large = branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}, rows > maxWholeRows || g.bytes > maxWholeBytes
+	if stored := g.parts.columns; !slices.Equal(stored, f.columns) {
+		g.whole = flow{branches: []branch{g.whole}}.renamed(stored, f.columns).branches[0]
+		g.parts = g.parts.renamed(stored, f.columns)
+	}
 	g.parts.size = rel.Exactly(rows)
 	return g
+}
+
+// alike makes the same rows the same file, whichever query gathers them and in
+// whatever order their pieces come. A site that has that file is not sent it again.
+func alike(f flow, key []*rel.Column) flow {
+	stored := slices.Clone(f.columns)
+	for i, c := range f.columns {
+		if c.Label != "" { // its name is the query's own
+			stored[i] = &rel.Column{Name: fmt.Sprint("copied", i), Type: c.Type, Loose: c.Loose}
+		}
+	}
+	if order := rel.Merge(key, rel.Keep(f.columns, func(c *rel.Column) bool { return rel.IsPlain(c.Type) })); len(order) > 0 {
+		f = f.query(f.columns, list(f.columns), " ORDER BY "+rel.List(order))
+	}
+	if slices.Equal(stored, f.columns) {
+		return f
+	}
+	return f.renamed(f.columns, stored)
 }
 
 // wholeCost is what it costs to have all of a copy in every task.

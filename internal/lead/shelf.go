@@ -1,0 +1,94 @@
+package lead
+
+import (
+	"cmp"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// A small table that is copied to every site is the same file for every job that
+// reads it. So a finished job's copies stay on a shelf, and a later job's sender
+// asks for the file by its hash before it sends a byte. A table that has changed
+// gives another hash, so the shelf cannot be stale; and it is only a hint, which
+// a new lead or a full disk empties.
+
+const (
+	// worthAsking is the least file that takes longer to send than to ask about.
+	worthAsking = 8 << 10
+	// A node may hold all of the shelf. It has room for a few of the largest wholes.
+	shelfBytes, shelfFiles = 512 << 20, 1024
+)
+
+// A shelf lists files that outlive their job, the least lately used first.
+type shelf []shelved
+
+type shelved struct {
+	holdKey
+	size int64
+}
+
+// shelve adds the files of the stages that an attempt read whole. Their pieces
+// are among them, since a table at several sites is gathered first.
+func (l *Lead) shelve(a *attempt) {
+	known := l.catalog.labels[a.owner]
+	if known == nil {
+		return
+	}
+	wholes := map[piece.ID]bool{}
+	for _, st := range a.stages {
+		for _, source := range st.feed.Sources {
+			wholes[source.Layout] = wholes[source.Layout] || len(source.Homes) == 0
+		}
+	}
+	var files []piece.File
+	for label := range known.byPlace {
+		if wholes[label.Of] && (label.Kind == Piece || label.Kind == Part) {
+			for _, p := range l.catalog.held(label) {
+				files = append(files, p.File)
+			}
+		}
+	}
+	slices.SortFunc(files, func(a, b piece.File) int { return cmp.Or(cmp.Compare(b.Size, a.Size), compareHashes(a.Hash, b.Hash)) })
+	for _, f := range files {
+		if f.Size >= worthAsking {
+			l.shelf.add(shelved{holdKey{a.owner, f.Hash}, f.Size})
+		}
+	}
+}
+
+// add leaves a file that is there already with its first owner.
+func (s *shelf) add(file shelved) {
+	if at := slices.IndexFunc(*s, func(f shelved) bool { return f.hash == file.hash }); at >= 0 {
+		file = (*s)[at]
+		*s = slices.Delete(*s, at, at+1)
+	}
+	*s = append(*s, file)
+	var total int64
+	for i, f := range slices.Backward(*s) {
+		if total += f.size; total > shelfBytes || len(*s)-i > shelfFiles {
+			*s = slices.Delete(*s, 0, i+1)
+			return
+		}
+	}
+}
+
+func (s shelf) has(key holdKey) bool {
+	return slices.ContainsFunc(s, func(f shelved) bool { return f.holdKey == key })
+}
+
+// Unshelve lets the next Release of an owner take all that it does not keep.
+func (l *Lead) Unshelve(owner piece.Owner) {
+	l.Ended(owner)
+	l.shelf = slices.DeleteFunc(l.shelf, func(f shelved) bool { return f.owner == owner })
+}
+
+// familiar reports whether a task sends a file that another job has had here, and
+// so has probably sent already.
+func (l *Lead) familiar(t *Task) bool {
+	if t.Op != Send || t.Durable || t.Product.File.Size < worthAsking {
+		return false
+	}
+	f := l.catalog.files[t.Product.File.Hash]
+	return f != nil && slices.ContainsFunc(f.holders, func(h holder) bool { return h.owner != t.Owner })
+}
