@@ -57,6 +57,7 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 			a.fail(err.Error())
 			return
 		}
+		query.Forgo = config.Forgo
 		t.with(func() { a.query, a.config, a.waiting = query, config, "it is queued behind other jobs" })
 	})
 	return a

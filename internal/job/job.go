@@ -44,7 +44,9 @@ type Config struct {
 	Frozen bool
 	// Unpacked sends second copies as they are, likewise.
 	Unpacked bool
-	Limits   order.Limits
+	// Forgo is for the planner, likewise.
+	Forgo  []piece.Saving
+	Limits order.Limits
 	// Recall says that another driver may have begun this attempt.
 	Recall bool
 }

@@ -2,9 +2,12 @@ package job
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"braid/internal/order"
+	"braid/internal/piece"
 	"braid/internal/place"
 )
 
@@ -30,8 +33,12 @@ func (c *Config) Place(text string) error {
 			c.Limits = order.Limits{Batches: 16, Fan: 4, Effort: 8, Window: 32}
 			continue
 		}
+		if at := slices.IndexFunc(piece.Savings, func(s piece.Saving) bool { return word == "no-"+string(s) }); at >= 0 {
+			c.Forgo = append(c.Forgo, piece.Savings[at])
+			continue
+		}
 		if switches[word] == nil {
-			return fmt.Errorf("a placement has no switch %q; use no-prices, no-relays, no-merging, no-rematching, no-packing or cramped", word)
+			return fmt.Errorf("a placement has no switch %q; use cramped, one of %v, or no- before one of %v", word, slices.Sorted(maps.Keys(switches)), piece.Savings)
 		}
 		*switches[word] = true
 	}

@@ -30,6 +30,7 @@ type Query struct {
 	// Observed must keep the stages that later plans dropped: they are the
 	// reason why those plans differ.
 	Observed map[piece.ID]piece.Observed
+	Forgo    []piece.Saving
 }
 
 // A Plan is a job's stages, each after those that it reads. The last one's
@@ -79,7 +80,7 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err erro
 		if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
 			return err
 		}
-		plan, err = builder{d, Query{Tables: tables, Observed: q.Observed}, tree, columns}.build()
+		plan, err = builder{d, Query{Tables: tables, Observed: q.Observed, Forgo: q.Forgo}, tree, columns}.build()
 		return err
 	})
 	return plan, err

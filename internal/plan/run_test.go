@@ -11,10 +11,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"braid/internal/kernel"
 	"braid/internal/piece"
 	"braid/internal/plan"
+	"braid/internal/sample"
 )
 
 // A run does a job's tasks in one process, as the driver would have them done,
@@ -31,16 +33,22 @@ type run struct {
 	// forgiving accepts DuckDB's answer without its optimizer too. Random queries
 	// find a fault in that about once in five thousand.
 	forgiving bool
+	// steady leaves nothing to chance: a split is a batch, and groups are even.
+	steady bool
+	forgo  []piece.Saving
 
 	dir    string
 	query  plan.Query
 	mapped map[piece.ID]*mapped
 	parts  map[piece.ID][]located
 
-	plan   *plan.Plan
-	steps  []string // the titles of the stages that were mapped, in order
-	sent   int64    // bytes between sites, without the output's second copy
-	undone int      // stages that were reduced, and then left out of the plan
+	plan  *plan.Plan
+	steps []string      // the titles of the stages that were mapped, in order
+	sent  int64         // bytes between sites, without the output's second copy
+	cpu   time.Duration // of all tasks
+	// reduced, if set, is shown each group of the last stage: its pieces, the largest first, and its part.
+	reduced func(stage *piece.Stage, pieces []string, part string)
+	undone  int // stages that were reduced, and then left out of the plan
 }
 
 type located struct {
@@ -49,9 +57,10 @@ type located struct {
 }
 
 type mapped struct {
-	files [][]string // by site
-	keys  []piece.Key
-	bytes int64
+	files   [][]string // by site
+	keys    []piece.Key
+	bytes   int64
+	samples []sample.Share
 }
 
 // A failure carries a task's error out of a run.
@@ -98,6 +107,21 @@ func (r *run) verify(t testing.TB, query string, ordered bool) (answered bool) {
 }
 
 func (r *run) answer(query string) (rows [][]string, err error) {
+	err = r.play(query, func(parts []string) error {
+		return pool.Read(r.ctx, parts, r.plan.Columns, func(cells []*string) error {
+			row := make([]string, len(cells))
+			for i, cell := range cells {
+				row[i] = *cmp.Or(cell, new(null))
+			}
+			rows = append(rows, row)
+			return nil
+		})
+	})
+	return rows, err
+}
+
+// play runs a query, and lends its output.
+func (r *run) play(query string, use func(parts []string) error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			f, ok := cause.(failure)
@@ -109,19 +133,11 @@ func (r *run) answer(query string) (rows [][]string, err error) {
 	}()
 	r.dir = must(os.MkdirTemp(r.world.dir, ""))
 	defer os.RemoveAll(r.dir)
-	r.query = plan.Query{SQL: query, Now: now, Tables: scaled(r.tables, r.scale), Observed: map[piece.ID]piece.Observed{}}
+	r.query = plan.Query{SQL: query, Now: now, Tables: scaled(r.tables, r.scale), Observed: map[piece.ID]piece.Observed{}, Forgo: r.forgo}
 	for r.step() {
 	}
 	r.undone = len(r.parts) - len(r.plan.Stages)
-	err = pool.Read(r.ctx, paths(r.parts[r.plan.Stages[len(r.plan.Stages)-1].ID]), r.plan.Columns, func(cells []*string) error {
-		row := make([]string, len(cells))
-		for i, cell := range cells {
-			row[i] = *cmp.Or(cell, new(null))
-		}
-		rows = append(rows, row)
-		return nil
-	})
-	return rows, err
+	return use(paths(r.parts[r.plan.Stages[len(r.plan.Stages)-1].ID]))
 }
 
 // step plans again, and maps or reduces one of the stages that are ready.
@@ -160,7 +176,9 @@ func (r *run) do(task kernel.Task) kernel.Result {
 	for _, id := range before(*task.Stage) {
 		task.Wholes[id] = paths(r.parts[id])
 	}
-	return must(pool.Run(r.ctx, task))
+	result := must(pool.Run(r.ctx, task))
+	r.cpu += result.CPU
+	return result
 }
 
 func (r *run) inputs(side piece.Side, site int) (files []string) {
@@ -174,22 +192,28 @@ func (r *run) inputs(side piece.Side, site int) (files []string) {
 }
 
 func (r *run) mapStage(stage *piece.Stage) {
-	m, seen := &mapped{files: make([][]string, r.sites)}, piece.Observed{}
+	m, seen := &mapped{files: make([][]string, r.sites), samples: make([]sample.Share, r.sites)}, piece.Observed{}
 	for i, side := range stage.Sides {
 		sum, weights := piece.ObservedSide{}, map[string]int64{}
 		for site := range r.sites {
 			inputs := r.inputs(side, site)
+			var files []sample.File
 			for batch := 0; len(inputs) > 0; batch++ {
 				n := 1 + r.random.IntN(len(inputs))
+				if r.steady && side.Scan != nil {
+					n = 1
+				}
 				result := r.do(kernel.Task{Op: kernel.Map, Stage: stage, Side: i, Share: site, Batch: batch, Inputs: inputs[:n]})
 				m.files[site], inputs = append(m.files[site], result.Outputs[0].Path), inputs[n:]
 				sum.Rows, sum.Bytes = sum.Rows+result.Outputs[0].Rows*r.scale, sum.Bytes+result.Tight*r.scale
 				m.bytes += result.Tight
+				files = append(files, sample.File{Rows: result.Outputs[0].Rows, Bytes: result.Tight, Marks: result.Sample})
 				for _, mark := range result.Sample {
 					weights[string(mark.Key)] += mark.Rows * r.scale
 				}
 				r.copyWholes(side.Wholes, site)
 			}
+			m.samples[site] = append(m.samples[site], sample.Merge(files, side.Combine != ""))
 		}
 		for _, key := range slices.Sorted(maps.Keys(weights)) {
 			if m.keys = append(m.keys, piece.Key(key)); weights[key] > sum.Rows/10 && len(side.Key) > 0 {
@@ -200,6 +224,9 @@ func (r *run) mapStage(stage *piece.Stage) {
 			sum.Rows, sum.Bytes = sum.Rows/r.scale, sum.Bytes/r.scale
 		}
 		seen.Sides = append(seen.Sides, sum)
+	}
+	if r.steady && r.scale == 1 {
+		seen.Sides = sample.Observe(len(stage.Sides), m.samples)
 	}
 	r.mapped[stage.ID], r.query.Observed[stage.ID] = m, seen
 	r.steps = append(r.steps, stage.Title)
@@ -222,6 +249,9 @@ func (r *run) reduceStage(stage *piece.Stage, last bool) {
 	for i := 1; i < r.groups && !stage.Single && len(m.keys) > 0 && (i < 3 || int64(i)<<15 < m.bytes); i++ {
 		bounds = append(bounds, m.keys[r.random.IntN(len(m.keys))])
 	}
+	if r.steady && !stage.Single {
+		bounds, _ = sample.Cut(m.samples, sample.Groups(m.bytes))
+	}
 	slices.SortFunc(bounds, func(a, b piece.Key) int { return bytes.Compare(a, b) })
 	bounds = slices.CompactFunc(bounds, func(a, b piece.Key) bool { return bytes.Equal(a, b) })
 	groups := make([][]located, len(bounds)+1)
@@ -236,6 +266,9 @@ func (r *run) reduceStage(stage *piece.Stage, last bool) {
 		site, inputs := r.gather(stage, pieces)
 		r.copyWholes(stage.Wholes, site)
 		out := r.do(kernel.Task{Op: kernel.Reduce, Stage: stage, Inputs: inputs, Publish: last}).Outputs[0]
+		if last && r.reduced != nil {
+			r.reduced(stage, inputs, out.Path)
+		}
 		r.parts[stage.ID] = append(r.parts[stage.ID], located{site, out.Path})
 		seen.Reduced, seen.Rows, seen.Bytes = true, seen.Rows+out.Rows*r.scale, seen.Bytes+sizeOf(out.Path)*r.scale
 	}
@@ -253,7 +286,7 @@ func (r *run) gather(stage *piece.Stage, pieces []located) (site int, inputs []s
 		r.sent += sizeOf(p.path)
 	}
 	inputs = paths(pieces)
-	if n := r.random.IntN(2 * len(inputs)); n > 1 && n <= len(inputs) {
+	if n := r.random.IntN(2 * len(inputs)); n > 1 && n <= len(inputs) && !r.steady {
 		inputs = append(inputs[n:], r.do(kernel.Task{Op: kernel.Combine, Stage: stage, Inputs: inputs[:n]}).Outputs[0].Path)
 	}
 	return pieces[0].site, inputs

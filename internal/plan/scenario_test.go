@@ -22,6 +22,20 @@ var (
 // TestScenario checks a scenario's jobs without a cluster, and logs the bytes
 // that they send when every group is reduced where most of it lies.
 func TestScenario(t *testing.T) {
+	w := scenarioWorld(t)
+	for _, path := range must(filepath.Glob(*scenario + "/jobs/*.sql")) {
+		t.Run(strings.TrimSuffix(filepath.Base(path), ".sql"), func(t *testing.T) {
+			t.Parallel()
+			query := string(must(os.ReadFile(path)))
+			r := w.newRun(t, 1, *times)
+			r.steady = true
+			r.verify(t, query, strings.Contains(query, " LIMIT "))
+			r.report(t)
+		})
+	}
+}
+
+func scenarioWorld(t *testing.T) *world {
 	if *scenario == "" {
 		t.Skip("needs -scenario")
 	}
@@ -32,16 +46,7 @@ func TestScenario(t *testing.T) {
 			w.adopt(t, site, folder)
 		}
 	}
-	for _, path := range must(filepath.Glob(*scenario + "/jobs/*.sql")) {
-		t.Run(strings.TrimSuffix(filepath.Base(path), ".sql"), func(t *testing.T) {
-			t.Parallel()
-			query := string(must(os.ReadFile(path)))
-			r := w.newRun(t, 1, *times)
-			r.groups = 64
-			r.verify(t, query, strings.Contains(query, " LIMIT "))
-			r.report(t)
-		})
-	}
+	return w
 }
 
 // adopt loads one site's folder of a table.

@@ -212,7 +212,7 @@ func (s *splitter) recondense(f flow, keys []*rel.Column, states []rel.State) (f
 
 // finishGroup exchanges filled bundles, and computes the Group from them.
 func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
-	key := keyOrder(n.CommonKeys())
+	key := s.keyOrder(n.CommonKeys())
 	f, rows := merge(rel.Each(all, func(b bundle) flow { return s.exchange(b.flow, groupStep(n.Keys), key, b.combine) })...)
 	summed := rel.All(all, func(b bundle) bool { return b.summed })
 	if len(key) == 0 && len(n.Sets) > 0 && summed && !s.fits(f) {
@@ -250,7 +250,7 @@ func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 // are exchanged first. Each reducer sums its own up into the coarser sets, and
 // a second stage, whose rows mostly lie right already, merges those.
 func (s *splitter) rollUp(n *rel.Node, b bundle) flow {
-	states, keys := statesOf(b.aggregates), append(keyOrder(slices.Clone(n.Keys)), n.SetID)
+	states, keys := statesOf(b.aggregates), append(s.keyOrder(slices.Clone(n.Keys)), n.SetID)
 	f := s.exchange(b.flow, groupStep(n.Keys), keys[:len(n.Keys)], b.combine)
 	selected := merging(n.Keys, states) + ", " + computing([]*rel.Column{n.SetID}, []*rel.Column{n.SetID})
 	f = f.query(slices.Concat(n.Keys, stateColumns(states), keys[len(n.Keys):]), selected, groupBy(n.Keys, n.Sets))

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 )
 
@@ -102,11 +103,12 @@ func (j join) sized(f flow) flow {
 // copyOrShuffle fails only for a join without a key whose inputs are both large.
 func (s *splitter) copyOrShuffle(j join) (flow, bool) {
 	var copies [2]gathered
-	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
+	copiable := rel.Keep(j.bySize(), func(i int) bool { return j.canCopy(i) && (len(j.Pairs) == 0 || !s.forgoes(piece.Copies)) })
+	for _, i := range copiable {
 		copies[i] = s.gather(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.Kind.Tests())
 	}
 	sifted, cost := s.sift(j, false)
-	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
+	for _, i := range copiable {
 		if j.Kind == rel.Scalar || s.wholeCost(copies[i]) < cost {
 			return j.sized(j.beside(i, copies[i].whole)), true
 		}
@@ -121,7 +123,7 @@ func (s *splitter) copyOrShuffle(j join) (flow, bool) {
 	if f, ok := s.narrowFirst(sifted); ok {
 		return f, true
 	}
-	for _, i := range rel.Keep(j.bySize(), j.canCopy) {
+	for _, i := range copiable {
 		if s.meetCost(copies[i], j.in[1-i].bytes()) < min(cost, s.shuffleCost(sifted)) {
 			if f, ok := s.meet(j.in[1-i], copies[i], j.meeting(i)); ok {
 				return j.sized(f), true

@@ -17,7 +17,7 @@ const trialShare = 256
 // all pairs, which no statistic tells. So the join is first tried on a sample
 // of its keys.
 func (s *splitter) narrowFirst(j join) (flow, bool) {
-	if j.Kind != rel.Inner || len(j.Conds) == len(j.Pairs) || j.combine != [2]string{} || j.in[0].draft != nil || j.in[1].draft != nil {
+	if s.forgoes(piece.LateColumns) || j.Kind != rel.Inner || len(j.Conds) == len(j.Pairs) || j.combine != [2]string{} || j.in[0].draft != nil || j.in[1].draft != nil {
 		return flow{}, false
 	}
 	compared := rel.Uses(j.Conds...)
@@ -95,7 +95,7 @@ func keyFirst(columns, key []*rel.Column) []*rel.Column { return rel.Merge(key, 
 // join then passes on states. Pairing a state with n rows repeats it n times,
 // as it would have repeated each row that the state sums up.
 func (s *splitter) sumBelow(j *join) {
-	if j.above == nil || !rel.All(j.above.Aggregates, func(a *rel.Aggregate) bool { return len(a.States) > 0 && !a.Distinct }) {
+	if s.forgoes(piece.EarlySums) || j.above == nil || !rel.All(j.above.Aggregates, func(a *rel.Aggregate) bool { return len(a.States) > 0 && !a.Distinct }) {
 		return
 	}
 	_, kept := s.align(*j)

@@ -3,6 +3,7 @@ package split
 import (
 	"fmt"
 
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 )
 
@@ -27,7 +28,7 @@ func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
 		f, combine = s.close(f).query(f.columns, list(f.columns), first), "SELECT * FROM input"+first
 		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.Limit) * float64(s.sites))
 	}
-	f = s.exchange(f, step, keyOrder(n.Keys), combine)
+	f = s.exchange(f, step, s.keyOrder(n.Keys), combine)
 	if len(n.Keys) == 0 {
 		return f.warn("a window without PARTITION BY")
 	}
@@ -96,7 +97,10 @@ func (s *splitter) ordered(f flow, step string, order []rel.Order) flow {
 
 // keyOrder puts first the columns whose ranges follow the sites. A group is then
 // mostly at one site already, and can be reduced there.
-func keyOrder(key []*rel.Column) []*rel.Column {
+func (s *splitter) keyOrder(key []*rel.Column) []*rel.Column {
+	if s.forgoes(piece.KeyOrder) {
+		return key
+	}
 	local, others := rel.Part(key, func(c *rel.Column) bool { return c.Local })
 	return append(local, others...)
 }

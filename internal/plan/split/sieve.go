@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 )
 
@@ -24,7 +25,7 @@ func (s *splitter) sift(j join, below bool) (sifted join, cost float64) {
 			pairs = rel.Keep(pairs, func(p rel.Pair) bool { return f.termOf(keys([]rel.Pair{p}, x)[0]) >= 0 })
 			bytes = f.draft.bytes()
 		}
-		if !j.dropsUnmatched(x) || len(pairs) == 0 || !below && kept[x] {
+		if s.forgoes(piece.Sieves) || !j.dropsUnmatched(x) || len(pairs) == 0 || !below && kept[x] {
 			continue
 		}
 		v := s.newSieve(j, y, pairs, bytes)

@@ -28,9 +28,12 @@ type Job struct {
 	Columns  []piece.Column                    // the output's names and types
 	Rows     map[string]map[piece.Site]float64 // by table
 	Observed map[piece.ID]piece.Observed
+	Forgo    []piece.Saving
 	// KeySQL gives the SQL for a row's piece.Key.
 	KeySQL func(piece.Side) string
 }
+
+func (j Job) forgoes(saving piece.Saving) bool { return slices.Contains(j.Forgo, saving) }
 
 type splitter struct {
 	Job

@@ -1,0 +1,17 @@
+package piece
+
+// A Saving is one of the planner's ways to send less. A job may forgo some, so
+// that their worth can be measured.
+type Saving string
+
+const (
+	Copies      Saving = "copies"       // of a join's small input, to every site
+	Sieves      Saving = "sieves"       // a join's rows, by the other input's keys
+	EarlySums   Saving = "early-sums"   // below a join
+	LateColumns Saving = "late-columns" // wide ones, only for the rows that match
+	KeyOrder    Saving = "key-order"    // the column that follows the sites goes first
+	Bars        Saving = "bars"         // for top-k and HAVING
+)
+
+// Savings lists them all.
+var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, Bars}
