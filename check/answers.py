@@ -36,6 +36,7 @@ ANY_TRIPS = {
 class Query:
     sql: str  # {salt} makes the outputs of two jobs differ, so that a mix of them shows
     rule: dict
+    program: tuple = ()  # What is submitted in place of the SQL, which then only says what the program must give.
 
 
 ROLLUP = """SELECT truck, count(*) AS n, sum(kg) + {salt} AS kg, min(note) AS note, count(DISTINCT depot) AS depots
@@ -81,17 +82,115 @@ STEADY = {
         | {"invented rows": "SELECT truck, note FROM got EXCEPT SELECT truck, note FROM trips"},
     ),
 }
-QUERIES = STEADY | {
+# These read the large table, which one site maps in many batches, long after the others are done.
+HEAVY = {
+    "parcels": Query(
+        "SELECT parcel, count(*) AS n, sum(units) + {salt} AS units, max(label) AS label FROM scans GROUP BY parcel",
+        EXACT,
+    ),
+    "parcels joined": Query(
+        """WITH parcels AS (SELECT parcel AS truck, sum(units) AS units, min(id) AS id FROM scans GROUP BY parcel)
+        SELECT fleet, plate, units + {salt} AS units, id FROM parcels JOIN trucks USING (truck) ORDER BY id""",
+        EXACT | in_order("id"),
+    ),
+    "parcels sifted": Query(
+        """SELECT s.id, t.note, units + {salt} AS units FROM scans s JOIN trips t ON s.parcel = t.id % 1000000
+        WHERE s.units < 20""",
+        EXACT,
+    ),
+    "parcels sorted": Query(
+        "SELECT md5(id::TEXT) AS tag, units + {salt} AS units FROM scans WHERE units < 200 ORDER BY tag",
+        EXACT | in_order("tag"),
+    ),
+    "parcels distinct": Query(
+        "SELECT parcel % 5000 AS bin, count(DISTINCT units % 40) + {salt} AS n, sum(id) AS ids FROM scans GROUP BY bin",
+        EXACT,
+    ),
+    "parcels arbitrary": Query(
+        """SELECT parcel, id, id % 500 + {salt} AS bin, count(*) OVER (PARTITION BY id % 500) AS peers
+        FROM (SELECT parcel, any_value(id) AS id FROM scans GROUP BY parcel)""",
+        same("parcel")
+        | peers_agree("bin")
+        | {"invented rows": "SELECT parcel, id FROM got EXCEPT SELECT parcel, id FROM scans"},
+    ),
+}
+
+
+def program(mapper, reducer, *flags):
+    return ("trips", "--mapper", mapper, "--reducer", reducer, *flags)
+
+
+def awk(text):
+    """`dice` differs on every run."""
+    return rf"""awk -F'\t' -v OFS='\t' -v dice=$(date +%N) '{text}'"""
+
+
+ADD = awk('$1 "" != k { if (NR > 1) print k, n; k = $1 ""; n = 0 } { n += $2 } END { if (NR) print k, n }')
+TRUCK = r"coalesce(truck::TEXT, '\N') AS key"
+PROGRAMS = {
+    "program": Query(
+        f"SELECT {TRUCK}, (count(*) * {{salt}})::TEXT AS value FROM trips GROUP BY truck",
+        EXACT,
+        program(awk("{ print $2, SALT }"), ADD, "--combiner", ADD),
+    ),
+    # The first and last line of a key are its least and greatest only if all its lines come together, sorted.
+    "program in order": Query(
+        f"SELECT {TRUCK}, min(note) || max(note) AS value FROM trips GROUP BY truck",
+        EXACT,
+        program(
+            awk("{ print $2, $6 }"),
+            awk('$1 "" != k { if (NR > 1) print k, a z; k = $1 ""; a = $2 } { z = $2 } END { if (NR) print k, a z }'),
+        ),
+    ),
+    # Each run deals the rows to other keys, so pieces of two runs would double some rows and lose others.
+    "fickle mapper": Query(
+        "SELECT '' AS key, id::TEXT AS value FROM trips",
+        same("value"),
+        program(awk("BEGIN { srand(dice) } { print int(rand() * 1000000), $1 }"), "cat"),
+    ),
+    # Each run stamps its lines with its dice and their number, so part of a run would show.
+    "fickle reducer": Query(
+        "SELECT note AS key, '' AS value FROM trips",
+        same("key")
+        | {"broken runs": "FROM got QUALIFY split_part(value, ' of ', 2)::INT <> count(*) OVER (PARTITION BY value)"},
+        program(
+            awk("{ print $6, SALT }"),
+            awk('{ keys[NR] = $1 } END { for (i = 1; i <= NR; i++) print keys[i], dice "" keys[1] " of " NR }'),
+        ),
+    ),
+    "broken mapper": Query(
+        "",
+        {},
+        program(awk('{ print $2, 1 } $1 % 1000000 == 7000 { print "bad row" > "/dev/stderr"; exit 3 }'), ADD),
+    ),
+}
+DOOMED = ("broken mapper", "orphan")
+# These read a table that changes. Its rows come in numbered lots, and the answer says which it saw.
+CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates"}
+QUERIES = STEADY | HEAVY | PROGRAMS | {
+    "rates": Query(
+        """SELECT lot, truck, sum(kg * cents) AS fare, min(note) AS note
+        FROM trips JOIN rates ON trips.id % 2000 = rates.class GROUP BY ALL""",
+        EXACT,
+    ),
+    "orphan": Query('SELECT count(*) AS n FROM "{input}"', {}),
+    "gates": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM gates GROUP BY ALL", EXACT),
     "tolls": Query("SELECT gate, sum(cents) + {salt} AS cents FROM tolls GROUP BY gate", EXACT),
     "reader": Query('SELECT note, kg, rank() OVER (PARTITION BY n ORDER BY note) AS place FROM "{parent}"', EXACT),
     "feed": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM feed GROUP BY ALL", EXACT),
     "day": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM days WHERE day = {day} GROUP BY ALL", EXACT),
-}
+}  # fmt: skip
 
 
 def sql_of(ask):
     """An ask is a query's name and its parameters, as the history has them."""
     return QUERIES[ask["query"]].sql.format(**ask)
+
+
+def job_of(ask):
+    """What `braid submit` is given."""
+    program = QUERIES[ask["query"]].program
+    return [arg.replace("SALT", str(ask["salt"])) for arg in program] or [sql_of(ask)]
 
 
 class Oracle:
@@ -101,11 +200,17 @@ class Oracle:
         self.folder = Path(folder)
         self.db = duckdb.connect(config={"threads": 1})
         for table in {path.name for path in self.folder.glob("world/data/*/*")}:
-            self.db.execute(f"CREATE TABLE {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
+            files = f"read_parquet('{self.folder}/world/data/*/{table}/*.parquet', filename = true)"
+            if table == "trips":
+                self.db.execute(f"CREATE TABLE all_trips AS SELECT *, parse_path(filename)[-3] AS site FROM {files}")
+            else:
+                self.db.execute(f"CREATE TABLE {table} AS SELECT * EXCLUDE filename FROM {files}")
         for lots in self.folder.glob("world/lots/*"):
             self.db.execute(f"CREATE TABLE all_{lots.name} AS FROM '{lots}/*/*/*.parquet'")
 
     def read(self, files):
+        if files[0].endswith(".csv"):
+            return f"read_csv('{self.folder / 'received' / files[0]}', header = true, all_varchar = true)"
         return f"read_parquet({[str(self.folder / 'received' / name) for name in files]}, hive_partitioning = false)"
 
     def lots_in(self, files):
@@ -113,7 +218,13 @@ class Oracle:
 
     def wrongs(self, ask, files, lots=()):
         """Says what is wrong with an output. A table that changes is taken to hold exactly these lots."""
-        if table := {"feed": "feed", "day": "days"}.get(ask["query"]):
+        if ask["query"] in DOOMED:
+            return ["an output, though it had to fail"]
+        sites = f"site NOT IN {['', *ask.get('without', [])]}"
+        self.db.execute(
+            f"CREATE OR REPLACE VIEW trips AS SELECT * EXCLUDE (filename, site) FROM all_trips WHERE {sites}"
+        )
+        if table := CHANGING.get(ask["query"]):
             self.db.execute(f"CREATE OR REPLACE VIEW {table} AS FROM all_{table} WHERE lot IN {sorted(lots)}")
         if "parent" in ask:
             self.db.execute(f'CREATE OR REPLACE VIEW "{ask["parent"]}" AS {ROLLUP.format(**ask)}')

@@ -5,10 +5,13 @@ import random
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from answers import STEADY, sql_of
+from answers import HEAVY, PROGRAMS, STEADY, job_of
+from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
 SHARED_NAMES = ["nightly", "hourly"]
+# `cramped` has a site cut and combine a small share as it would a huge one.
+PLACEMENTS = ["priced", "priced", "priced,cramped", "matching", "single", "hash"]
 
 
 class Shift:
@@ -41,7 +44,11 @@ class Client:
         return reply
 
     def ask(self, *args, site=None, **notes):
-        return self.insist(lambda: self.lab.call(site or self.site(), *args, **notes))
+        """A call that is meant for one site ends with that site."""
+        return self.insist(
+            lambda: self.lab.call(site or self.site(), *args, **notes),
+            lambda reply: reply["exit"] in (0, 3) or (site and site not in self.world.sites),
+        )
 
     def at_once(self, *calls):
         with ThreadPoolExecutor() as pool:
@@ -51,10 +58,11 @@ class Client:
         # A salt of 1 comes often, so that some outputs have the same bytes.
         return {"query": query, "salt": self.draw.choice([1, self.draw.randint(2, 999)])}
 
-    def submit(self, ask, *flags, name=None, site=None):
+    def submit(self, ask, *flags, name=None, site=None, placement=None):
         request = f"r{next(self.lab.serial)}"
-        placement = self.draw.choice(["priced", "priced", "matching", "single", "hash"])
-        args = ["submit", sql_of(ask), "--request-id", request, "--name", name or request, "--placement", placement]
+        placement = placement or self.draw.choice(PLACEMENTS)
+        args = ["submit", *job_of(ask), "--request-id", request, "--name", name or request, "--placement", placement]
+        args += ["--priority", self.draw.choice([0, 0, 0, 5])]
         notes = {"ask": ask, "request": request}
         if self.draw.random() < 0.15:
             self.at_once([*args, *flags, notes], [*args, *flags, notes])
@@ -78,7 +86,8 @@ class Client:
     def collect(self, job):
         if not job:
             return
-        self.wait(job)
+        if self.wait(job):
+            self.lab.explain(self.site(), job["id"])
         self.get(job["id"])
         if job["name"] not in SHARED_NAMES and self.draw.random() < 0.8:
             self.ask("drop", job["id"])
@@ -91,19 +100,120 @@ class Client:
         if interrupt:
             self.lab.call(site, *args, kill_after=self.draw.uniform(0.1, 0.7), **notes)
             if self.draw.random() < 0.5:
-                return
+                return lot
         for _ in range(self.draw.choice([1, 1, 2])):
             self.ask(*args, site=site, **notes)
+        return lot
+
+    def await_pin(self, job):
+        self.insist(
+            lambda: self.lab.call(self.site(), "status", job["id"]),
+            lambda reply: any(seen["job"]["state"] != "waiting" for seen in reply["got"]),
+        )
+
+    def shelve(self, site, name, old=None):
+        """Puts a new file in a site's attached folder, by renaming it. It takes the place of the lot `old`."""
+        lot, folder = next(self.lab.serial), self.world.shelf(site) / "gates"
+        self.world.write_file(lot, folder / f".{name}")
+        began = self.lab.now()
+        (folder / f".{name}").rename(folder / name)
+        self.lab.record("file", began, name=name, lot=lot, old=old)
+        return lot
 
     def prepare_tables(self):
         self.load("feed", "batch=0", self.world.holders[0])
         self.load("days", "day=0", self.world.holders[0])
         self.ask("declare", "days", "--sites", ",".join(self.world.holders), "--seal-by", "day")
+        for user, role in [("reader", "read"), ("analyst", "submit")]:
+            self.ask("user", "add", user, "--roles", role, "--out", self.lab.profile(user))
+        for site in self.world.attachers:
+            self.shelve(site, "first.parquet")
+            self.ask("attach", "gates", self.world.shelf(site) / "gates", site=site)
 
     # The tasks.
 
     def plain_job(self):
         self.collect(self.submit(self.salted(self.draw.choice(list(STEADY)))))
+
+    def heavy_job(self):
+        self.collect(self.submit(self.salted(self.draw.choice(list(HEAVY)))))
+
+    def program_job(self):
+        query = self.draw.choice([*PROGRAMS, "fickle mapper", "fickle reducer"])
+        if (job := self.submit(self.salted(query))) and query == "broken mapper":
+            self.collect(self.submit({"query": "orphan", "input": job["name"]}))
+        self.collect(job)
+
+    def postgres(self):
+        self.lab.psql(self.site(), self.salted(self.draw.choice(["rollup", "sort", "join", "three tables"])))
+        time.sleep(5)
+
+    def overstep(self):
+        """Users try what their roles forbid, on a job that is not theirs and a table that others are reading."""
+        if not (job := self.submit(self.salted("median"))):
+            return
+        for user, args in [
+            ("reader", ["drop", "--table", "trips"]),
+            ("reader", ["load", "trips", self.world.folder / "data" / self.world.holders[0] / "trips"]),
+            ("analyst", ["cancel", job["id"]]),
+            ("analyst", ["drain", self.site()]),
+        ]:
+            self.lab.call(self.site(), *args, profile=self.lab.profile(user), forbidden=user)
+        self.collect(job)
+        time.sleep(5)
+
+    def twins(self, ask=None, meanwhile=lambda: None):
+        """Submits equal jobs, whose work braid may share, and cancels or drops one. The others must not notice."""
+        ask = ask or self.salted(self.draw.choice([*STEADY, *HEAVY, "program", "fickle mapper"]))
+        site, placement = self.draw.choice([self.site(), None]), self.draw.choice(["priced", "priced,cramped", None])
+        with ThreadPoolExecutor() as pool:
+            jobs = pool.map(lambda _: self.submit(ask | {"twin": True}, site=site, placement=placement), range(2))
+        if not (jobs := [job for job in jobs if job]):
+            return
+        for job in jobs:
+            self.await_pin(job)
+        time.sleep(self.draw.uniform(0, 1.5))
+        if self.draw.random() < 0.6:
+            self.ask("cancel", jobs[0]["id"])
+        meanwhile()
+        for job in jobs:
+            self.collect(job)
+
+    def reload(self):
+        """Replaces a small table with one of the same shape, during and between jobs that join it in the same words."""
+        loaded = []
+
+        def replace():
+            if loaded:
+                self.ask("drop", "--table", "rates", lot=loaded.pop())
+            homes = [site for site in self.world.holders if site != self.world.retiree]
+            loaded.append(self.load("rates", "all", self.draw.choice(homes)))
+
+        replace()
+        while self.shift.open:
+            self.twins({"query": "rates"}, replace)
+            if self.draw.random() < 0.5:
+                self.collect(self.submit({"query": "rates"}))
+                replace()
+
+    def change_files(self):
+        """Adds a file to an attached folder, and may replace it or take it away."""
+        site = self.draw.choice(self.world.attachers)
+        name = f"f{next(self.lab.serial)}.{self.draw.choice(['parquet', 'csv'])}"
+        lot = self.shelve(site, name)
+        time.sleep(self.draw.uniform(2, 8))
+        if self.draw.random() < 0.5:
+            lot = self.shelve(site, name, old=lot)
+            time.sleep(self.draw.uniform(2, 8))
+        if self.draw.random() < 0.4:
+            began = self.lab.now()
+            (self.world.shelf(site) / "gates" / name).unlink()
+            self.lab.record("file", began, name=name, lot=None, old=lot)
+
+    def read_files(self):
+        if (job := self.submit({"query": "gates"})) and not self.wait(job):
+            self.ask("retry", job["id"])
+        self.collect(job)
 
     def replace_output(self):
         ask = self.salted(self.draw.choice(["rollup", "sort", "join"]))
@@ -116,7 +226,8 @@ class Client:
     def meddle(self):
         """Cancels and retries a job at random instants, often twice at once."""
         name = self.draw.choice([None, None, *SHARED_NAMES])
-        if not (job := self.submit(self.salted(self.draw.choice(list(STEADY))), name=name)):
+        ask = self.salted(self.draw.choice([*STEADY, "parcels", "program", "fickle mapper", "fickle reducer"]))
+        if not (job := self.submit(ask, name=name)):
             return
         for _ in range(self.draw.randint(1, 3)):
             time.sleep(self.draw.uniform(0, 2))
@@ -142,7 +253,8 @@ class Client:
     def feed(self):
         """Loads a partition of a table that jobs are reading, and may drop it again."""
         partition = f"batch={next(self.lab.serial)}"
-        self.load("feed", partition, self.draw.choice(self.world.holders), interrupt=self.draw.random() < 0.3)
+        site = self.draw.choice([site for site in self.shift.sites if site in (*self.world.holders, NEW_SITE)])
+        self.load("feed", partition, site, interrupt=self.draw.random() < 0.3)
         time.sleep(self.draw.uniform(0, 2))
         if self.draw.random() < 0.4:
             self.ask("drop", "--table", "feed", "--partition", partition, partition=partition)
@@ -169,7 +281,7 @@ class Client:
 
 # Each row is one client, and the tasks that it draws from.
 CREW = [
-    [Client.plain_job],
+    [Client.plain_job, Client.plain_job, Client.read_files],
     [Client.plain_job, Client.chain],
     [Client.meddle],
     [Client.meddle, Client.replace_output],
@@ -178,4 +290,9 @@ CREW = [
     [Client.read_name],
     [Client.feed],
     [Client.late_logs],
+    [Client.heavy_job, Client.twins],
+    [Client.program_job, Client.program_job, Client.read_files],
+    [Client.reload],
+    [Client.postgres, Client.overstep],
+    [Client.change_files],
 ]

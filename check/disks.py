@@ -18,10 +18,10 @@ def outputs_short_of_copies(history, census):
 
 def short_of_copies(history, census):
     yield from outputs_short_of_copies(history, census)
-    for site, size in history.start["sites"].items():
+    for site in {node.split("/")[0] for node in census}:
         local = {node: files for node, files in census.items() if node.startswith(site + "/")}
         for split in {file for files in local.values() for file in files if file.startswith("load")}:
-            if len(nodes := holders(local, split)) < min(size, 3):
+            if len(nodes := holders(local, split)) < min(len(local), 3):
                 yield f"split {split} is only on {sorted(nodes)}"
 
 

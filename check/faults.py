@@ -3,11 +3,13 @@
 import contextlib
 import itertools
 import random
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from probe import Wires, all_reach, member_parents
+from world import NEW_SITE
 
 WEIGHTS = {
     "kill node": 5, "pause node": 4, "wipe node": 5, "rewind node": 5, "corrupt node": 5,
@@ -35,7 +37,7 @@ class Nemesis:
         self.lab, self.world = lab, lab.world
         self.draw = random.Random(f"faults {lab.world.seed}")
         listed = lab.call(self.world.holders[0], "nodes")["got"]
-        self.full_seats = sum("voter" in node["duties"] for node in listed)
+        self.harm = threading.Lock()  # Held while a disk is destroyed, and while the members change.
         self.survey()
         self.wires = Wires(
             {node.split("/")[0]: pid for node, pid in lab.pids(self.world.nodes()).items()},
@@ -46,32 +48,38 @@ class Nemesis:
 
     def make(self, kind, seconds, target=None):
         sites = list(self.world.sites)
+        networks = [site for site in sites if site in self.wires.networks]
         if kind == "kill all":
             return Fault(kind, sites, self.world.nodes(), [], seconds)
         if kind.endswith("node"):
-            node = target or self.draw.choice(self.world.nodes() + self.leads)
+            node = target or self.draw.choice((nodes := self.world.nodes()) + [n for n in self.leads if n in nodes])
             return Fault(kind, [node], [node], [], seconds)
-        site = target or self.draw.choice(sites)
+        site = target or self.draw.choice(networks if kind == "cut site" else sites)
         if kind == "cut site":
-            links = [link for link in itertools.permutations(sites, 2) if site in link]
+            links = [link for link in itertools.permutations(networks, 2) if site in link]
             return Fault(kind, [site], [], links, seconds)
         if kind.endswith("site"):
             return Fault(kind, [site], self.world.nodes(site), [], seconds)
-        ends = self.draw.sample(sites, 2)
+        ends = target or self.draw.sample(networks, 2)
         return Fault(kind, ends, [], [tuple(ends), tuple(reversed(ends))], seconds)
 
     def events(self, fault):
         lasting = f", for: {fault.seconds}s" if fault.seconds else ""
         if fault.verb == "corrupt":
-            return [f"corrupt: {node}" for node in fault.nodes]
+            return [f"corrupt: {node}" for node in fault.nodes if node not in self.lab.joiners]
         rate = {"cut link": "0", "cut one way": "0, one_way: true", "slow link": "1"}.get(fault.kind)
         if rate:
             return [f"link: [{', '.join(fault.targets)}], mbps: {rate}{lasting}"]
-        return [f"{fault.verb}: {target}{lasting}" for target in fault.targets]
+        known = [target for target in fault.targets if target not in self.lab.joiners and target != NEW_SITE]
+        return [f"{fault.verb}: {target}{lasting}" for target in known]
 
     def send(self, fault):
+        joiners = [self.lab.joiners[node] for node in fault.nodes if node in self.lab.joiners]
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda event: self.lab.command("event", event), self.events(fault)))
+            blows = [pool.submit(self.lab.command, "event", event) for event in self.events(fault)]
+            blows += [pool.submit(joiner.suffer, fault.verb, fault.seconds) for joiner in joiners]
+        for blow in blows:
+            blow.result()
 
     def inject(self, fault, **notes):
         began = self.lab.now()
@@ -82,7 +90,7 @@ class Nemesis:
             self.last_harm = time.time()
         self.lab.record(
             "fault", began, kind=fault.kind, sent=self.events(fault), nodes=fault.nodes, landed=landed, proof=proof,
-            **notes,
+            links=fault.links, seconds=fault.seconds, **notes,
         )  # fmt: skip
 
     def strike_nodes(self, fault):
@@ -128,7 +136,8 @@ class Nemesis:
         listed = [node["name"] for node in reply["got"] if "voter" in node["duties"]]
         members = member_parents()
         self.voters = {node for node, pid in self.lab.pids(listed).items() if pid in members and self.lab.votes(node)}
-        self.seats = max(self.full_seats, len(listed) + sum("lost-voter" in node["duties"] for node in reply["got"]))
+        lost = sum("lost-voter" in node["duties"] for node in reply["got"])
+        self.seats = max(self.world.seats(), len(listed) + lost)
 
     def ledger_outlives(self, nodes):
         return 2 * len(self.voters - set(nodes)) > self.seats
@@ -136,19 +145,22 @@ class Nemesis:
     def ledger_is_whole(self):
         self.survey()
         sites = [self.world.nodes(site) for site in self.world.sites]
-        return len(self.voters) == self.full_seats and all(map(self.ledger_outlives, sites))
+        return len(self.voters) == self.world.seats() and all(map(self.ledger_outlives, sites))
 
     def is_survivable(self, fault):
         """Whether braid promises to survive the loss of these disks, after the losses so far.
 
         Most voters must keep theirs. Input needs a sound copy on another node. So does output from before the last
         loss, which may have taken its other copy. Newer output gets no such mercy: it must be on two sites.
+        A node that is leaving may be the heir: braid must then not let it go before it has passed its files on.
         """
         others = [node for node in self.world.nodes() if node not in fault.nodes]
         if any(not set(self.world.nodes(site)) & set(others) for site in self.world.holders):
             return False
-        if fault.verb != "corrupt" and not self.ledger_outlives(fault.nodes):
+        if fault.verb != "corrupt" and not self.ledger_outlives([*fault.nodes, *self.world.leaving]):
             return False
+        if fault.verb == "rewind" and self.lab.joiners.keys() & set(fault.nodes):
+            return False  # It had no disk at time 0.
         sound = {node: {name for name, ok in self.lab.soundness(node).items() if ok} for node in others}
         files = [(node.split("/")[0], path) for node in fault.nodes for path in self.lab.stored(node)]
         for site, path in files:
@@ -160,11 +172,11 @@ class Nemesis:
                     return False
         return bool(files) or fault.verb != "corrupt"
 
-    def draw_round(self, only):
+    def draw_round(self, only, may_harm):
         """Two to four faults on different nodes and links. At most one destroys data, and it comes first."""
         faults, size = [], self.draw.randint(2, 4)
         for tries in range(60):
-            wanted = not faults and tries < 6
+            wanted = may_harm and not faults and tries < 6
             kinds = [kind for kind in WEIGHTS if kind.startswith(DESTRUCTIVE) == wanted and only in kind]
             if not kinds:
                 continue
@@ -179,7 +191,9 @@ class Nemesis:
                 break
         return faults
 
-    def rounds(self, count, only):
+    def rounds(self, count, only, is_busy):
+        """Plays rounds until that many faults have landed, and up to twice as many while the operator is busy."""
+
         def play(fault, delay):
             time.sleep(delay)
             self.inject(fault)
@@ -187,12 +201,16 @@ class Nemesis:
 
         goal = self.landed + count
         for _ in range(3 * count):
-            if self.landed >= goal:
+            if self.landed >= goal + count * is_busy():
                 return
             time.sleep(self.draw.uniform(1, 2.5) if not only else 0.2)
-            self.survey()
-            faults = self.draw_round(only)
-            with ThreadPoolExecutor() as pool:
+            with contextlib.ExitStack() as harm, ThreadPoolExecutor() as pool:
+                if may_harm := self.harm.acquire(timeout=2):
+                    harm.callback(self.harm.release)
+                self.survey()
+                faults = self.draw_round(only, may_harm)
+                if not any(fault.verb in DESTRUCTIVE for fault in faults):
+                    harm.close()
                 list(pool.map(play, faults, [0, *(self.draw.uniform(0, 1) for _ in faults)]))
 
     def siege(self):
@@ -205,3 +223,10 @@ class Nemesis:
         choices += [(kind, site, "tolls") for kind in ("kill site", "pause site", "cut site")]
         kind, target, query = self.draw.choice(choices)
         return self.make(kind, 3, target), query
+
+    def detour(self):
+        """Draws a cut between two sites that hold input, and a blow to a node that may relay around it."""
+        ends = self.draw.sample(self.world.holders, 2)
+        relays = [node for node in self.world.nodes() if node.split("/")[0] not in ends]
+        blow = self.make(self.draw.choice(["kill node", "pause node"]), 2, self.draw.choice(relays))
+        return self.make("cut link", None, ends), blow

@@ -8,6 +8,8 @@ import math
 from collections import defaultdict
 from dataclasses import dataclass, field
 
+UNFOLLOWED = "/* psql */ "
+
 
 def settled(call):
     """The time after which a call can do nothing more."""
@@ -39,6 +41,12 @@ class Job:
         return earliest(self.seen("finished"), "ended")
 
     @property
+    def pinned_by(self):
+        """When the attempt that finished had its input, at the latest."""
+        attempt = self.seen("finished")[0]["attempt"]
+        return earliest([seen for seen in self.seen("running", "finished") if seen["attempt"] == attempt], "ended")
+
+    @property
     def unfinished_at(self):
         return max([self.submitted, *(s["began"] for s in self.sightings if s["state"] != "finished")])
 
@@ -51,7 +59,7 @@ class History:
         (self.start,) = self.all("start")
         for entry in entries:
             for reply in entry.get("got", []):
-                if "attempt" in (job := reply.get("job", reply)):
+                if "attempt" in (job := reply.get("job", reply)) and not job.get("sql", "").startswith(UNFOLLOWED):
                     self.sight(job, entry)
                 if "parts" in reply:
                     self.jobs[job["id"]].parts = [part["file"]["hash"] for part in reply["parts"]]
@@ -70,7 +78,7 @@ class History:
         return [entry for entry in self.by_kind[what] if all(entry.get(key) == fields[key] for key in fields)]
 
     def calls_on(self, what, job):
-        return [call for call in self.all(what) if call["sent"][1] == job.id]
+        return [call for call in self.all(what, forbidden=None) if call["sent"][1] == job.id]
 
     def named(self, name):
         return [job for job in self.jobs.values() if job.name == name]
@@ -87,6 +95,26 @@ class History:
 
     def kept(self):
         return [job for job in self.finished() if self.safe_until(job) == math.inf]
+
+    def leaving_from(self, name):
+        """When the first call to drain or remove a node or a site began."""
+        return earliest(
+            [call for call in self.all("drain", forbidden=None) + self.all("remove") if call["sent"][1] == name],
+            "began",
+        )
+
+    def lots(self, table):
+        """For each lot of a table that changes: when it may, and must, have come; and may, and must, have gone."""
+        if table == "gates":
+            for file in (file for file in self.all("file") if file["lot"]):
+                ends = self.all("file", old=file["lot"])
+                yield file["lot"], file["began"], file["ended"], earliest(ends, "began"), earliest(ends, "ended")
+        for lot in {load["lot"] for load in self.all("load") if load["sent"][1] == table}:
+            loads = self.all("load", lot=lot)
+            drops = self.all("drop", lot=lot) + self.all("drop", partition=loads[0]["partition"])
+            loaded = earliest([load for load in loads if load["exit"] == 0], "ended")
+            dropped = earliest([d for d in drops if d["exit"] == 0 and d["began"] > max(map(settled, loads))], "ended")
+            yield lot, earliest(loads, "began"), loaded, earliest(drops, "began"), dropped
 
     def harm_between(self, began, ended):
         """The faults that may have destroyed files in that time."""

@@ -3,12 +3,13 @@
 docs/promises.md says which check covers which promise. `python judge.py FOLDER` judges a kept run again.
 """
 
+import math
 import sys
 from collections import defaultdict
 from pathlib import Path
 
 import disks
-from answers import Oracle
+from answers import CHANGING, Oracle
 from history import History, earliest, settled
 
 
@@ -24,40 +25,44 @@ def outputs(history):
 def right_answers(history, oracle):
     for job, files in outputs(history):
         lots = ()
-        if job.ask["query"] == "feed":
+        if job.ask["query"] in CHANGING:
             lots = oracle.lots_in(files)  # pinned_input says whether these are the right ones.
         if job.ask["query"] == "day":
-            lots = {load["lot"] for load in history.all("load", partition=f"day={job.ask['day']}", exit=0)}
+            loads = history.all("load", partition=f"day={job.ask['day']}")
+            # At a site that is leaving, a load without an answer cannot be repeated to learn its fate.
+            unknown = {c["lot"] for c in loads if settled(c) == math.inf and history.leaving_from(c["site"]) < math.inf}
+            lots = {load["lot"] for load in loads if load["exit"] == 0} | (lots & unknown)
         for wrong in oracle.wrongs(job.ask, files, lots):
             yield f"job {job.id} ({job.ask}) has {wrong}"
+    for call in history.all("psql", exit=0):
+        for wrong in oracle.wrongs(call["ask"], [call["file"]]):
+            yield f"psql at {call['began']} ({call['ask']}) got {wrong}"
 
 
 def pinned_input(history, oracle):
-    lots = defaultdict(list)
-    for load in history.all("load"):
-        if load["sent"][1] == "feed":
-            lots[load["lot"]].append(load)
     for job, files in outputs(history):
-        if job.ask["query"] != "feed":
+        if (table := job.ask["query"]) not in ("feed", "rates", "gates"):
             continue
         seen = oracle.lots_in(files)
-        for lot, loads in lots.items():
-            drops = history.all("drop", partition=loads[0]["partition"])
-            loaded = earliest([load for load in loads if load["exit"] == 0], "ended")
-            dropped = earliest([d for d in drops if d["exit"] == 0 and d["began"] > max(map(settled, loads))], "ended")
-            if lot not in seen and loaded < job.submitted and earliest(drops, "began") > job.finished_by:
-                yield f"job {job.id} lacks lot {lot}, which was loaded at {loaded}, before it"
-            if lot in seen and (dropped < job.submitted or earliest(loads, "began") > job.finished_by):
-                yield f"job {job.id} has lot {lot}, which was dropped before it or loaded after it"
+        for lot, may_come, came, may_go, went in history.lots(table):
+            if lot not in seen and came < job.submitted and may_go > job.pinned_by:
+                yield f"job {job.id} lacks lot {lot} of {table}, which was there at {came}, before it"
+            if lot in seen and (went < job.submitted or may_come > job.pinned_by):
+                yield f"job {job.id} has lot {lot} of {table}, which went before it or came after it"
+        for file in history.all("file") if table == "gates" else []:
+            if {file["lot"], file["old"]} <= seen:
+                yield f"job {job.id} has two versions of {file['name']}"
 
 
 def seals(history, _):
     sites = history.all("declare")[0]["sent"][3].split(",") if history.all("declare") else []
     for job in history.finished():
         for site in sites if job.ask["query"] == "day" else []:
-            if earliest(history.all("seal", site=site, partition=f"day={job.ask['day']}"), "began") > job.finished_by:
+            sealed = history.all("seal", site=site, partition=f"day={job.ask['day']}")
+            removed = [call for call in history.all("remove") if call["sent"][1] == site]
+            if earliest(sealed + removed, "began") > job.finished_by:
                 yield f"job {job.id} finished before {site} sealed its day"
-    for load in history.all("load", exit=0):
+    for load in history.all("load", exit=0, forbidden=None):
         sealed = history.all("seal", site=load["site"], partition=load["partition"], exit=0)
         if earliest(sealed, "ended") < earliest(history.all("load", lot=load["lot"]), "began"):
             yield f"{load['site']} loaded lot {load['lot']} into {load['partition']} after sealing it"
@@ -68,6 +73,15 @@ def failures_have_cause(history, _):
         for reason, ended in {seen["reason"]: seen["ended"] for seen in job.seen("failed")}.items():
             if "lost" in job.ask:
                 excused = job.ask["lost"] in reason
+            elif job.ask["query"] == "broken mapper":
+                excused = "exit status 3" in reason and "bad row" in reason
+            elif job.ask["query"] == "orphan":
+                excused = job.ask["input"] in reason
+            elif job.ask["query"].startswith("fickle"):
+                excused = "different" in reason
+            elif job.ask["query"] == "gates":  # Only a file that changed under it, by name.
+                changes = [file for file in history.all("file") if file["old"] and file["name"] in reason]
+                excused = any(job.submitted < file["ended"] and file["began"] < ended for file in changes)
             elif "parent" in job.ask:  # docs/analysts.md: a reader whose copy is lost needs a retry.
                 excused = history.harm_between(job.submitted, ended)
             else:
@@ -77,7 +91,7 @@ def failures_have_cause(history, _):
         if job.seen("cancelled") and not history.calls_on("cancel", job):
             yield f"job {job.id} is cancelled, but nobody asked"
     for submit in history.all("submit", exit=3):
-        if "lost" not in submit["ask"]:
+        if "lost" not in submit["ask"] and submit["ask"]["query"] != "orphan":
             yield f"submission {submit['request']} was refused: {submit['error']}"
 
 
@@ -193,7 +207,16 @@ def work_goes_on(history, _):
         if (last := max(job.sightings, key=lambda seen: seen["began"]))["state"] in ("waiting", "running"):
             yield f"job {job.id} ({job.ask}) is still {last['state']} at {last['began']}"
     yield from (f"patience ran out at {end['ended']}: {end['error']}" for end in history.all("gave up"))
-    yield from (f"a crash in {crash['log']}: {crash['error']}" for crash in history.all("crash"))
+    removed = [node for call in history.all("remove") for node in call.get("nodes", [])]
+    for crash in history.all("crash"):
+        if not any(f'node={node} how="exit status 3"' in crash["error"] for node in removed):
+            yield f"a crash in {crash['log']}: {crash['error']}"
+
+
+def roles_hold(history, _):
+    for call in history.entries:
+        if "forbidden" in call and call["exit"] == 0:
+            yield f"{call['forbidden']} was allowed to {call['sent']} at {call['began']}"
 
 
 def repair_and_cleanup(history, _):
@@ -211,7 +234,7 @@ def repair_and_cleanup(history, _):
 CHECKS = [
     right_answers, pinned_input, seals, failures_have_cause, finished_is_final, cancel_hides_output, whole_downloads,
     names_and_drops, nothing_is_forgotten, one_job_a_request, two_sites_at_success, survives_a_site, work_goes_on,
-    repair_and_cleanup,
+    roles_hold, repair_and_cleanup,
 ]  # fmt: skip
 
 

@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -13,7 +14,9 @@ import threading
 import time
 from pathlib import Path
 
-from probe import processes
+from answers import sql_of
+from history import UNFOLLOWED
+from probe import all_reach, processes
 
 # Short, so that expiry and repair happen within a run. In seconds.
 POLICY = {"replaced": 5, "dark-site": 8, "idle-load": 12}
@@ -29,7 +32,7 @@ class Lab:
         self.scratch = Path(tempfile.mkdtemp(prefix="chk"))  # A short path: sockets lie deep below it.
         self.env = os.environ | {"TMPDIR": str(self.scratch), "BRAID_LAB": self.scratch.name}
         self.zero, self.entries, self.lock = time.monotonic(), [], threading.Lock()
-        self.serial = itertools.count(1)
+        self.serial, self.joiners = itertools.count(1), {}
         (folder / "received").mkdir()
 
     def __enter__(self):
@@ -44,6 +47,8 @@ class Lab:
 
     def __exit__(self, *_):
         try:
+            for joiner in self.joiners.values():
+                joiner.close()
             shutil.copytree(self.root / "logs", self.folder / "logs")
         finally:
             self.command("down")
@@ -53,6 +58,36 @@ class Lab:
         done = subprocess.run([self.braid, "lab", *args], env=self.env, capture_output=True, text=True, check=False)
         if done.returncode:
             raise RuntimeError(f"braid lab {args}: {done.stderr[-2000:]}")
+
+    def configure(self, node):
+        """Allows programs and attached tables, from the node's next start."""
+        shelf = self.world.shelf(node.split("/")[0])
+        (shelf / "gates").mkdir(parents=True, exist_ok=True)
+        config = self.data(node).parent / "node.yaml"
+        config.write_text(f"{config.read_text()}programs: true\nattach:\n  folders: [{shelf}]\n")
+
+    def profile(self, site):
+        return self.root / "profiles" / f"{site}.yaml"
+
+    def introduce(self, site, address):
+        """Adds a node to its site's profile, which a new site copies from its host."""
+        if self.profile(site).exists():
+            text = self.profile(site).read_text()
+        else:
+            text = re.sub(r"(?m)^- .*\n", "", self.profile(self.world.host(site)).read_text())
+            text = re.sub(r"(?m)^site: .*", f"site: {site}", text)
+        draft = self.profile(site).with_suffix(".new")
+        draft.write_text(text.replace("addresses:\n", f"addresses:\n- {address}\n"))
+        draft.replace(self.profile(site))
+
+    def bury(self, nodes):
+        """Gives removed nodes a moment to go on as they like, and then keeps them from being started again."""
+        all_reach(self.pids(nodes).values(), "X")
+        for node in nodes:
+            if node in self.joiners:
+                self.joiners[node].suffer("kill", None)
+            else:
+                self.command("event", f"kill: {node}")
 
     def now(self):
         return round(time.monotonic() - self.zero, 3)
@@ -64,23 +99,42 @@ class Lab:
             self.entries.append(entry)
         return entry
 
-    def client(self, site, args, kill_after):
-        """Runs the client at a site. `exit` is None if it was killed, which leaves the outcome unknown."""
+    def client(self, site, args, kill_after, profile=None):
+        flags = ["--json", "--patience", "4s", "--profile", profile or self.profile(site)]
+        return self.run(site, args, kill_after, flags)
+
+    def psql(self, site, ask):
+        """Runs a query through the Postgres protocol. Its job is not followed: only the rows are judged."""
+        began, file = self.now(), f"{next(self.serial)}.csv"
+        psql = ["psql", "-X", "--csv", "-o", self.folder / "received" / file, "-c", UNFOLLOWED + sql_of(ask)]
+        reply = self.run(site, ["env", "--profile", self.profile(site), "--", *psql], 30)
+        self.record("psql", began, **reply, ask=ask, file=file)
+
+    def run(self, site, args, kill_after, flags=()):
+        """Runs braid at a site. `exit` is None if it was killed, which leaves the outcome unknown."""
         args = [str(arg) for arg in args]
-        line = [self.braid, "lab", "exec", site, "--", self.braid, *args, "--json", "--patience", "4s"]
+        line = [self.braid, "lab", "exec", self.world.host(site), "--", self.braid, *args, *flags]
         pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "stdin": subprocess.DEVNULL}
         with subprocess.Popen(line, env=self.env, text=True, start_new_session=True, **pipes) as process:
             try:
                 out, error = process.communicate(timeout=kill_after)
             except subprocess.TimeoutExpired:
                 os.killpg(process.pid, signal.SIGKILL)
-                return {"site": site, "sent": args, "exit": None, "got": [], "error": "the check killed the client"}
-        got = [json.loads(line) for line in out.splitlines()]
+                error = f"{process.communicate()[1]}the check killed the client"
+                return {"site": site, "sent": args, "exit": None, "got": [], "error": error}
+        got = [json.loads(line) for line in out.splitlines() if "--json" in flags]
         return {"site": site, "sent": args, "exit": process.returncode, "got": got, "error": error.strip()}
 
-    def call(self, site, *args, kill_after=30, **notes):
+    def call(self, site, *args, kill_after=30, profile=None, **notes):
         began = self.now()
-        return self.record(args[0], began, **self.client(site, args, kill_after), **notes)
+        return self.record(args[0], began, **self.client(site, args, kill_after, profile), **notes)
+
+    def explain(self, site, job):
+        """Records where a job's groups went, without the bulky market."""
+        began, reply = self.now(), self.client(site, ["explain", job], 10)
+        stages = [stage for line in reply["got"] for stage in line.get("run", {}).get("stages", [])]
+        stages = [{key: stage[key] for key in ("title", "sites", "groups")} for stage in stages]
+        self.record("explain", began, **reply | {"got": []}, job=job, stages=stages)
 
     def get(self, site, job):
         """Downloads an output, and moves whatever appeared to received/."""

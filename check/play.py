@@ -9,6 +9,7 @@ from clients import CREW, ENDED, Client, Shift
 from faults import Nemesis
 from history import History
 from lab import POLICY, Lab
+from upkeep import Operator, done
 from world import World
 
 PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
@@ -19,6 +20,7 @@ def play(braid, seed, folder, faults, only):
     world = World(seed, folder / "world")
     world.write()
     with Lab(braid, world, folder) as lab:
+        restart_configured(lab)
         run = Run(lab)
         try:
             run.storm(faults, only)
@@ -30,6 +32,19 @@ def play(braid, seed, folder, faults, only):
         for log in lab.root.glob("logs/**/*.log"):
             for line in CRASH.findall(log.read_text(errors="replace")):
                 lab.record("crash", lab.now(), log=str(log.relative_to(lab.root)), error=line)
+
+
+def restart_configured(lab):
+    for node in lab.world.nodes():
+        lab.configure(node)
+    for site in lab.world.sites:
+        lab.command("event", f"kill: {site}, for: 0.1s")
+    shift = Shift(lab.world.sites)
+    shift.give_up = lab.now() + PATIENCE
+    Client(lab, shift, "main").insist(
+        lambda: lab.call(lab.world.holders[0], "nodes"),
+        lambda reply: sum(node["alive"] for node in reply["got"]) == len(lab.world.nodes()),
+    )
 
 
 class Run:
@@ -50,12 +65,19 @@ class Run:
         self.client.ask("policy", *(f"--{name}={seconds}s" for name, seconds in POLICY.items()))
         self.client.prepare_tables()
         self.shift.give_up = float("inf")
-        with ThreadPoolExecutor(len(CREW)) as pool:
+        with ThreadPoolExecutor(len(CREW) + 1) as pool:
             crew = [pool.submit(Client(self.lab, self.shift, i).work, *tasks) for i, tasks in enumerate(CREW)]
             try:
                 time.sleep(self.client.draw.uniform(1, 3))
-                self.siege()
-                self.nemesis.rounds(faults - 2, only)
+                self.siege(*self.nemesis.siege())
+                cut, blow = self.nemesis.detour()
+                self.siege(cut, "sort", blow)
+                operator = Operator(self.lab, self.shift, self.nemesis)
+                changes = pool.submit(operator.carry_out)
+                self.nemesis.rounds(faults - 2, only, lambda: not changes.done())
+                self.renew_patience()
+                operator.may_begin = False
+                changes.result()  # The load stays on: a drain must end while jobs go on.
             finally:
                 self.shift.open = False
                 self.renew_patience()
@@ -63,16 +85,15 @@ class Run:
             for client in crew:
                 client.result()
 
-    def siege(self):
-        """Holds one fault until a job that was submitted under it has finished."""
-        fault, query = self.nemesis.siege()
+    def siege(self, fault, query, blow=None):
+        """Holds one fault until a job that was submitted under it has finished. A short blow may fall meanwhile."""
         shift = Shift(site for site in self.world.sites if [site] != fault.targets)
         shift.give_up = self.lab.now() + PATIENCE
-        client = Client(self.lab, shift, "siege")
+        client = Client(self.lab, shift, f"siege {query}")
 
         def run_job():
             job = client.submit(client.salted(query))
-            return bool(job) and client.wait(job)
+            return job if job and client.wait(job) else None
 
         is_link = len(fault.targets) == 2
         fault.seconds = None if is_link else fault.seconds
@@ -80,10 +101,15 @@ class Run:
         self.nemesis.inject(fault)
         with ThreadPoolExecutor(1) as pool:
             job = pool.submit(run_job)
+            if blow:
+                time.sleep(client.draw.uniform(0.5, 3))
+                self.nemesis.inject(blow)
             while not job.done():
                 self.nemesis.send(fault)
                 time.sleep(0.7)
-        self.lab.record("siege", began, kind=fault.kind, finished=job.result())
+        self.lab.record("siege", began, kind=fault.kind, links=fault.links, finished=bool(job.result()))
+        if job.result():
+            self.lab.explain(client.site(), job.result()["id"])
         if is_link:
             mbps = self.world.links[tuple(sorted(fault.targets))]["mbps"]
             self.lab.command("event", f"link: [{', '.join(fault.targets)}], mbps: {mbps}")
@@ -142,12 +168,27 @@ class Run:
                 self.client.wait(job)
                 self.client.get(job["id"])
         self.await_disks("site lost", self.survivors, disks.outputs_short_of_copies)
+        if not seconds:
+            self.give_up_site(site)
+
+    def give_up_site(self, site):
+        """Removes a lost site by force. Later jobs must answer without its rows, and with all others."""
+        self.renew_patience()
+        self.client.insist(lambda: self.lab.call(self.client.site(), "remove", site, "--force"), done)
+        gone = [site, *(retiree for retiree, heir in self.world.heirs.items() if heir == site)]
+        if set(self.world.holders) - {site} and (
+            job := self.client.submit(self.client.salted("rollup") | {"without": gone})
+        ):
+            self.client.wait(job)
+            self.client.get(job["id"])
 
     def drop_everything(self):
         self.renew_patience()
         jobs = self.client.ask("jobs", "--limit", 0)["got"]
         drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not job["reason"]]
-        drops += [["--table", table] for table in ("trips", "trucks", "tolls", "feed", "days")]
+        drops += [["--table", table] for table in ("trips", "trucks", "tolls", "scans", "rates", "feed", "days")]
+        for site in self.world.attachers:
+            self.client.ask("detach", "gates", "--site", site)
         with ThreadPoolExecutor(6) as pool:
             list(pool.map(lambda args: self.client.ask("drop", *args), drops))
         self.await_disks("all dropped", self.survivors, disks.leftovers, under="**")

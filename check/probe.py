@@ -37,6 +37,15 @@ def processes():
             yield int(pid), cmdline.read().split("\0")
 
 
+def family(pid):
+    """A process and all that it has started."""
+    parents = {child: int(stat_of(child)[1]) for child, _ in processes()}
+    members = [pid]
+    for member in members:
+        members += [child for child, parent in parents.items() if parent == member]
+    return members
+
+
 def member_parents():
     """The nodes that run a member of the ledger, which is a child process."""
     return {int(stat_of(pid)[1]) for pid, args in processes() if "ledger-member" in args}

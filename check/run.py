@@ -14,6 +14,7 @@ from answers import Oracle
 from history import History
 from judge import judge, outputs
 from play import play
+from reach import reached
 
 
 def tally(history):
@@ -22,6 +23,8 @@ def tally(history):
     counts.update(("calls", entry["what"]) for entry in history.entries if "exit" in entry)
     counts.update(("jobs", job.sightings[-1]["state"]) for job in history.jobs.values())
     counts.update(("outputs compared with DuckDB", job.ask["query"]) for job, _ in outputs(history))
+    counts.update(("outputs compared with DuckDB", "through psql") for _ in history.all("psql", exit=0))
+    counts.update(("paths provably taken", path) for path in reached(history))
     return counts
 
 

@@ -1,16 +1,18 @@
 """The judge must pass a sound history, and fail each doctored one with the right check."""
 
 import shutil
+import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
 import duckdb
 
-from answers import STEADY, Oracle, sql_of
+from answers import HEAVY, STEADY, Oracle, job_of, sql_of
 from history import History
 from judge import judge
 from lab import POLICY, sha256
+from reach import reached
 from world import World
 
 ROLLUP = {"query": "rollup", "salt": 1}
@@ -28,14 +30,16 @@ class Doctored(unittest.TestCase):
         for lot in (1, 2):
             cls.world.write_lot("feed", f"batch={lot}", lot)
             cls.world.write_lot("days", "day=1", lot)
+            cls.world.write_lot("rates", "all", lot)
+            cls.world.write_file(lot, cls.folder / "gate.csv")
         cls.oracle = Oracle(cls.folder)
 
     def setUp(self):
         self.entries, self.db = [], duckdb.connect(config={"threads": 1})
         self.add("start", sites={"a": 1, "b": 1, "c": 2}, policy=POLICY)
-        for table in ("trips", "trucks", "tolls"):
+        for table in ("trips", "trucks", "tolls", "scans"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
-        for table in ("feed", "days"):
+        for table in ("feed", "days", "rates", "gates"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/lots/{table}/*/*/*.parquet'")
 
     def add(self, what, *sent, **fields):
@@ -46,7 +50,7 @@ class Doctored(unittest.TestCase):
         self.add(what, *sent, exit=exit, got=list(got), error="", **notes)
 
     def job(self, state, id="j", attempt=1, reason=""):
-        same = {"name": "n", "rows": 0, "bytes": 0}
+        same = {"name": "n", "rows": 0, "bytes": 0, "driver": "a"}
         return {"id": id, "request_id": id, "state": state, "attempt": attempt, "reason": reason, **same}
 
     def submit(self, ask=ROLLUP, id="j"):
@@ -80,7 +84,7 @@ class Doctored(unittest.TestCase):
         self.expect()
 
     def test_every_query_takes_a_right_answer_and_no_doubled_or_lost_row(self):
-        for query in STEADY.keys() - {"empty"}:
+        for query in (STEADY | HEAVY).keys() - {"empty"}:
             ask = {"query": query, "salt": 2}
             self.db.execute(f"CREATE OR REPLACE TABLE answer AS {sql_of(ask)}")
             for sql, right in [("", True), ("UNION ALL (FROM answer LIMIT 1)", False), ("OFFSET 1", False)]:
@@ -109,9 +113,12 @@ class Doctored(unittest.TestCase):
     def load(self, table, lot, site="a"):
         self.call("load", table, site=site, lot=lot, partition="day=1" if table == "days" else f"batch={lot}")
 
-    def read_feed(self, where):
-        self.submit(ask := {"query": "feed"})
-        self.get(sql_of(ask).replace("GROUP", f"WHERE {where} GROUP"))
+    def read_feed(self, where, table="feed"):
+        self.submit({"query": table})
+        self.get_lots(where, table)
+
+    def get_lots(self, where, table):
+        self.get(sql_of({"query": table}).replace("GROUP", f"WHERE {where} GROUP"))
 
     def test_half_a_load(self):
         self.load("feed", 1)
@@ -129,6 +136,126 @@ class Doctored(unittest.TestCase):
         self.call("drop", "--table", partition="batch=1")
         self.read_feed("lot = 1")
         self.expect("pinned_input")
+
+    def replace_rates(self):
+        self.call("drop", "--table", lot=1)
+        self.load("rates", 2)
+
+    def test_small_table_as_an_earlier_job_had_it(self):
+        self.load("rates", 1)
+        self.replace_rates()
+        self.read_feed("lot = 1", "rates")
+        self.expect("pinned_input")
+
+    def test_small_table_replaced_under_a_job(self):
+        self.load("rates", 1)
+        self.submit({"query": "rates"})
+        self.replace_rates()
+        for where, *checks in [
+            ["lot = 1"],
+            ["lot = 2", "pinned_input"],
+            ["lot = 1 + id % 2", "pinned_input", "right_answers"],
+        ]:
+            self.get_lots(where, "rates")
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_attached_file_as_it_once_was(self):
+        self.add("file", name="f.csv", lot=1, old=None)
+        self.add("file", name="f.csv", lot=2, old=1)
+        self.read_feed("lot = 1", "gates")
+        self.expect("pinned_input")
+
+    def test_both_versions_of_an_attached_file(self):
+        self.add("file", name="f.csv", lot=1, old=None)
+        self.call("submit", got=[self.job("waiting")], ask={"query": "gates"}, request="j")
+        self.add("file", name="f.csv", lot=2, old=1)
+        for where, *checks in [["lot = 1"], ["lot = 2"], ["true", "pinned_input"]]:
+            self.get_lots(where, "gates")
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_failure_blames_an_attached_file_that_stood_still(self):
+        self.add("file", name="f.parquet", lot=1, old=None)
+        self.submit({"query": "gates"})
+        self.call("wait", "j", exit=1, got=[self.job("failed", reason="f.parquet changed")])
+        self.expect("failures_have_cause")
+
+    def run_program(self, query):
+        """Runs a program by hand, twice. The tables `first` and `second` get the two outputs."""
+        _, _, mapper, _, reducer, *_ = job_of(ask := {"query": query, "salt": 2})
+        rows, lines = self.folder / "rows", self.folder / "lines"
+        self.db.execute(rf"COPY trips TO '{rows}' (SEP '\t', NULL '\N', HEADER false)")
+        for table in ("first", "second"):
+            subprocess.run(f"{mapper} <{rows} | LC_ALL=C sort | {reducer} >{lines}", shell=True, check=True)
+            columns = "sep = '\t', header = false, columns = {key: 'TEXT', value: 'TEXT'}"
+            self.db.execute(f"CREATE OR REPLACE TABLE {table} AS FROM read_csv('{lines}', {columns})")
+        return ask
+
+    def test_programs_take_a_right_answer_and_no_mix_of_two_runs(self):
+        mix = "FROM first WHERE key < '5' UNION ALL FROM second WHERE key >= '5'"
+        for query in ("program", "program in order", "fickle mapper", "fickle reducer"):
+            ask = self.run_program(query)
+            for sql, right in [("FROM first", True), ("FROM first OFFSET 1", False), (mix, "fickle" not in query)]:
+                with self.subTest(query=query, sql=sql):
+                    wrongs = self.oracle.wrongs(ask, [self.get(sql)])
+                    self.assertEqual(not wrongs, right, wrongs)
+
+    def test_finished_though_its_mapper_failed(self):
+        self.submit({"query": "broken mapper"})
+        self.get("SELECT 'k' AS key, '1' AS value LIMIT 0")
+        self.expect("right_answers")
+
+    def test_steady_program_blamed_for_differing(self):
+        self.submit({"query": "program", "salt": 1})
+        self.call("wait", "j", exit=1, got=[self.job("failed", reason="the mapper answered differently")])
+        self.expect("failures_have_cause")
+
+    def test_cancel_takes_the_twin_along(self):
+        for id in ("j", "k"):
+            self.submit(id=id)
+        self.call("cancel", "j", got=[{"job": self.job("cancelled")}])
+        self.call("wait", "k", exit=4, got=[self.job("cancelled", "k")])
+        self.expect("failures_have_cause")
+
+    def test_rows_of_a_site_that_was_given_up(self):
+        self.submit(ROLLUP | {"without": self.world.holders[:1]})
+        self.get()
+        self.expect("right_answers")
+
+    def test_only_a_removed_node_may_exit(self):
+        self.call("remove", "c/1", nodes=["c/1"])
+        self.add("crash", log="lab.log", error='a node died node=c/1 how="exit status 3"')
+        self.expect()
+        self.add("crash", log="lab.log", error='a node died node=c/0 how="exit status 3"')
+        self.expect("work_goes_on")
+
+    def test_a_relay_counts_only_around_a_cut(self):
+        self.submit()
+        self.get()
+        self.add("siege", kind="cut link", links=[["a", "b"]], finished=True, began=0)
+        sites = [{"site": site, "batches": 1} for site in "ab"]
+        for reducer, paths in [("a", []), ("b", ["jobs with a relay around a cut link"])]:
+            groups = [{"reducer": reducer, "bytes_held": [1, 1], "moves": []}]
+            self.add("explain", job="j", stages=[{"title": "", "sites": sites, "groups": groups}])
+            self.assertEqual(list(reached(History(self.entries))), paths)
+
+    def test_postgres_client_gets_part_of_an_answer(self):
+        for sql, *checks in [[RIGHT], [f"{RIGHT} LIMIT 1000", "right_answers"]]:
+            self.db.execute(f"COPY ({sql}) TO '{self.folder}/received/rows.csv'")
+            self.call("psql", ask=ROLLUP, file="rows.csv")
+            self.expect(*checks)
+
+    def test_reader_outlives_its_failed_input(self):
+        self.submit({"query": "orphan", "input": "n"})
+        self.get("SELECT 0 AS n")
+        self.expect("right_answers")
+
+    def test_user_oversteps(self):
+        self.call("drop", "j", exit=3, forbidden="a reader")
+        self.expect()
+        self.call("drop", "j", forbidden="a reader")
+        self.expect("roles_hold")
 
     def test_finished_before_a_seal(self):
         self.call("declare", "days", "--sites", "a,b")

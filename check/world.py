@@ -3,12 +3,15 @@
 import itertools
 import json
 import random
+from collections import Counter
 from pathlib import Path
 
 import duckdb
 
 SITES = ["bern", "lima", "oslo", "pune", "suva"]
+NEW_SITE = "kyiv"
 TRUCKS = 30_000
+CHANGES = ["add node", "add site", "replace voter", "retire node", "retire site"]
 
 # Each table's columns, made from a row's unique id. A third of all trips have one truck.
 COLUMNS = {
@@ -20,6 +23,9 @@ COLUMNS = {
         md5(id::TEXT) AS note""",
     "trucks": "id::INT AS truck, (hash(id, 7) % 900)::INT AS fleet, md5('plate' || id) AS plate",
     "tolls": "(hash(id, 8) % 900)::INT AS fleet, (hash(id, 9) % 5000)::INT AS cents, md5('gate' || id % 9000) AS gate",
+    "scans": """id, (hash(id, 1) % 60000)::INT AS parcel, (hash(id, 2) % 1000)::INT AS units,
+        repeat('-', 100) || id % 50 AS label""",
+    "rates": "(id // 1000000)::INT AS lot, (id % 1000000)::INT AS class, (hash(id, 1) % 1000)::INT AS cents",
     "lot": "(id // 1000000)::INT AS lot, md5('tag' || hash(id) % 3000) AS tag, (hash(id, 1) % 1000)::INT AS units",
 }
 
@@ -37,7 +43,8 @@ class World:
     def __init__(self, seed, folder):
         self.seed, self.folder = seed, Path(folder)
         draw = random.Random(f"world {seed}")
-        self.sites = {site: draw.choice([1, 2, 2, 3, 3]) for site in SITES[: draw.randint(3, 5)]}
+        sizes = {site: draw.choice([1, 2, 2, 3, 3]) for site in SITES[: draw.randint(3, 5)]}
+        self.members = [f"{site}/{i}" for site, size in sizes.items() for i in range(size)]
         self.holders = sorted(draw.sample(list(self.sites), len(self.sites) - (draw.random() < 0.6)))
         self.toll_site = draw.choice(self.holders)
         self.trips = {site: draw.randint(8_000, 40_000) for site in self.holders}
@@ -45,9 +52,42 @@ class World:
             pair: {"mbps": draw.choice([8, 15, 40, 100]), "rtt_ms": draw.choice([10, 40, 80, 160])}
             for pair in itertools.combinations(self.sites, 2)
         }
+        # In splits. One site has far more than the rest, which have mapped long before it has.
+        self.scans = {site: draw.randint(1, 3) for site in self.holders}
+        self.scans[draw.choice(self.holders)] = draw.choice([8, 12, 24])
+        self.retiree, self.landlord = draw.sample(list(self.sites), 2)
+        staying = [site for site in self.holders if site != self.retiree]
+        self.attachers = draw.sample(staying, min(2, len(staying)))
+        self.changes = draw.sample(CHANGES, len(CHANGES))
+        if len(sizes) == 3:  # Three sites must stay.
+            self.changes.remove("add site")
+            self.changes.insert(draw.randint(0, self.changes.index("retire site")), "add site")
+        self.leaving, self.heirs = set(), {}
+
+    @property
+    def sites(self):
+        """Each site's number of nodes, now."""
+        return dict(Counter(node.split("/")[0] for node in self.members))
 
     def nodes(self, site=None):
-        return [f"{name}/{i}" for name, count in self.sites.items() if site in (None, name) for i in range(count)]
+        return [node for node in self.members if site in (None, node.split("/")[0])]
+
+    def change(self, joined=(), left=()):
+        self.members, self.leaving = [node for node in [*self.members, *joined] if node not in left], set()
+        self.holders = [site for site in self.holders if site in self.sites]
+
+    def host(self, site):
+        """The site in whose network a site lies. One that joins has no network of its own."""
+        return self.landlord if site == NEW_SITE else site
+
+    def seats(self, without=()):
+        """How many voters docs/ledger.md promises."""
+        sites = Counter(node.split("/")[0] for node in self.members if node not in without)
+        return 5 if sum(min(size, 2) for size in sites.values()) >= 5 else 3
+
+    def shelf(self, site):
+        """The folder that a site may attach."""
+        return self.folder / "shelves" / site
 
     def write(self):
         (self.folder / "jobs").mkdir(parents=True)
@@ -62,11 +102,20 @@ class World:
             for n in range(3):
                 write_rows(data / "trips" / f"{n}.parquet", "trips", range(first + n, first + self.trips[site], 3))
             write_rows(data / "trucks" / "0.parquet", "trucks", range(i, TRUCKS, len(self.holders)))
+            for n in range(self.scans[site]):
+                start = (i * 100 + n) * 100_000
+                write_rows(data / "scans" / f"{n}.parquet", "scans", range(start, start + 100_000))
         write_rows(self.folder / "data" / self.toll_site / "tolls" / "0.parquet", "tolls", range(15_000))
 
     def write_lot(self, table, partition, lot):
         """Makes the input of one load. It has two files, so that half a load would show."""
         folder = self.folder / "lots" / table / str(lot) / partition
+        kind = "rates" if table == "rates" else "lot"
         for n in range(2):
-            write_rows(folder / f"{n}.parquet", "lot", range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, 2))
+            write_rows(folder / f"{n}.parquet", kind, range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, 2))
         return folder
+
+    def write_file(self, lot, path):
+        """Makes a file to attach, and the oracle's copy of it."""
+        for copy in (path, self.folder / "lots" / "gates" / str(lot) / "all" / "0.parquet"):
+            write_rows(copy, "lot", range(lot * 1_000_000, lot * 1_000_000 + 2_000))

@@ -1,0 +1,74 @@
+"""What a history proves that braid was made to do. A check that never reached a path says nothing about it."""
+
+from datetime import datetime
+
+from answers import PROGRAMS
+
+
+def reached(history):
+    """Yields a phrase for each time that a finished job, or a change of members, provably took a rarer path."""
+    for job_id, stages in {look["job"]: look["stages"] for look in history.all("explain") if look["stages"]}.items():
+        job = history.jobs[job_id]
+        groups = [group for stage in stages for group in stage["groups"]]
+        facts = {
+            "jobs with a relay around a cut link": went_around(history, job, stages),
+            "jobs with a group that moved": any(group["moves"] for group in groups),
+            "joins of several stages": len(stages) > 1 and any("join" in stage["title"] for stage in stages),
+            "cramped jobs of several groups": "cramped" in job.sightings[0].get("placement", "") and len(groups) > 4,
+            "jobs with a share of several batches": any(at["batches"] > 1 for s in stages for at in s["sites"]),
+        }
+        yield from (fact for fact, holds in facts.items() if holds)
+    for job in history.finished():
+        sibling = [other for other in history.jobs.values() if other.ask == job.ask and other.seen("cancelled")]
+        facts = {
+            "jobs that changed their driver": len({seen["driver"] for seen in job.sightings} - {""}) > 1,
+            "jobs that were retried": len({seen["attempt"] for seen in job.sightings}) > 1,
+            "programs": job.ask["query"] in PROGRAMS,
+            "jobs on attached files": job.ask["query"] == "gates",
+            "jobs whose small table was replaced under them": job.ask["query"] == "rates"
+            and any(runs_at(history, job, drop["began"]) for drop in history.all("drop") if "lot" in drop),
+            "jobs whose twin was cancelled": job.ask.get("twin")
+            and any(runs_at(history, job, other.seen("cancelled")[0]["began"]) for other in sibling),
+            "jobs across a change of members": any(
+                runs_at(history, job, call["ended"])
+                for call in history.all("join", exit=0) + history.all("remove", exit=0)
+            ),
+        }
+        yield from (fact for fact, holds in facts.items() if holds)
+    for job in history.jobs.values():
+        if job.seen("failed") and job.ask["query"] in ("gates", "fickle mapper", "fickle reducer", "broken mapper"):
+            yield f"jobs that failed as documented ({job.ask['query']})"
+    yield from changes(history)
+
+
+def runs_at(history, job, instant):
+    """The lab has one clock, so the end that braid gives can be compared with the check's times."""
+    ended = datetime.fromisoformat(job.seen("finished")[0]["ended"]).timestamp() - history.start["unix_time"]
+    return job.submitted_by < instant < ended
+
+
+def went_around(history, job, stages):
+    """Whether a site's piece reached a reducer to which its link was cut for all of the job's life."""
+    sieges = [siege for siege in history.all("siege", kind="cut link") if siege["began"] < job.submitted]
+    cut = {tuple(link) for siege in sieges if job.finished_by <= siege["ended"] for link in siege["links"]}
+    return any(
+        held and (at["site"], group["reducer"]) in cut
+        for stage in stages
+        for group in stage["groups"]
+        for at, held in zip(stage["sites"], group["bytes_held"])
+    )
+
+
+def changes(history):
+    joined = {call["node"] for call in history.all("join", exit=0)}
+    yield from ("nodes that joined" for _ in joined)
+    yield from ("sites that joined" for _ in {node.split("/")[0] for node in joined} - history.start["sites"].keys())
+    for name, call in {call["sent"][1]: call for call in history.all("remove", exit=0)}.items():
+        yield "sites given up" if "--force" in call["sent"] else "nodes retired" if "/" in name else "sites retired"
+        before = [look for look in history.all("nodes") if look["ended"] < history.leaving_from(name) and look["got"]]
+        for node in before[-1]["got"] if before else []:
+            if node["name"] in call.get("nodes", []) and "voter" in node["duties"]:
+                yield "voters retired"
+    yield from ("drains undone" for call in history.all("drain", exit=0) if "--undo" in call["sent"])
+    voters = {node["name"] for look in history.all("nodes") for node in look["got"] if "voter" in node["duties"]}
+    yield from ("nodes that joined and came to vote" for _ in voters & joined)

@@ -1,0 +1,102 @@
+"""The operator, who changes the cluster's members while the clients work and the faults fall."""
+
+import itertools
+import time
+
+from clients import Client
+from joiners import Joiner
+from world import NEW_SITE
+
+
+class Operator(Client):
+    def __init__(self, lab, shift, nemesis):
+        super().__init__(lab, shift, "operator")
+        self.nemesis, self.ports, self.may_begin = nemesis, itertools.count(21000), True
+
+    def carry_out(self):
+        for change in self.world.changes:
+            time.sleep(self.draw.uniform(0.5, 3))
+            if self.may_begin and self.shift.open:
+                getattr(self, change.replace(" ", "_"))()
+
+    def add_node(self):
+        self.join(self.site())
+
+    def add_site(self):
+        for _ in range(self.draw.randint(1, 2)):
+            self.join(NEW_SITE)
+
+    def replace_voter(self):
+        node = self.draw.choice(sorted(self.nemesis.voters & set(self.world.nodes())) or self.world.nodes())
+        if self.join(site := node.split("/")[0]) and len(self.world.nodes(site)) > 1:
+            self.retire(node, [node])
+
+    def retire_node(self):
+        if spare := [node for node in self.world.nodes() if len(self.world.nodes(node.split("/")[0])) > 1]:
+            self.retire(node := self.draw.choice(spare), [node])
+
+    def retire_site(self):
+        site = self.world.retiree
+        heir = self.draw.choice([holder for holder in self.world.holders if holder != site])
+        if len(self.world.sites) > 3 and self.retire(site, self.world.nodes(site), "--to", heir):
+            self.world.heirs[site] = heir
+
+    def join(self, site):
+        name, host = f"{site}/j{(port := next(self.ports))}", self.world.host(site)
+        folder, address = self.lab.data(name).parent, f"{self.nemesis.wires.hosts[host]}:{port}"
+
+        def invite_and_join():
+            invite = self.ask("invite", site)
+            if invite["exit"] != 0:
+                return invite
+            (line,) = invite["got"]
+            args = ["join", line["address"], "--token", line["token"], "--name", name, "--address", address]
+            args += ["--config", folder / "node.yaml", "--data", folder / "data", "--slots", 2]
+            return self.lab.record("join", self.lab.now(), **self.lab.run(host, args, 15), node=name)
+
+        folder.mkdir(parents=True)
+        if self.insist(invite_and_join, lambda reply: reply["exit"] == 0)["exit"] != 0:
+            return False
+        self.lab.configure(name)
+        self.lab.introduce(site, address)
+        with self.nemesis.harm:
+            self.lab.joiners[name] = Joiner(self.lab, name, self.nemesis.wires.networks[host])
+            self.world.change(joined=[name])
+        self.insist(
+            lambda: self.lab.call(self.site(), "nodes"),
+            lambda reply: any(node["name"] == name and node["alive"] for node in reply["got"]),
+        )
+        self.shift.sites = list(self.world.sites)
+        return True
+
+    def retire(self, name, nodes, *flags):
+        """Drains and removes. Outages fall at any time, but no disk is destroyed during the removal itself."""
+        with self.nemesis.harm:
+            self.world.leaving = set(nodes)
+        while self.lab.now() < self.shift.give_up:
+            self.insist(lambda: self.lab.call(self.site(), "drain", name, *flags, kill_after=10), done)
+            with self.nemesis.harm:
+                if self.hold_the_last_sound_copy(nodes):
+                    break
+                if done(self.ask("remove", name, nodes=nodes)):
+                    self.world.change(left=nodes)
+                    self.shift.sites = list(self.world.sites)
+                    self.lab.bury(nodes)
+                    return True
+            time.sleep(0.5)
+        else:
+            self.lab.record("gave up", self.lab.now(), error=f"{name} could not be removed")
+        self.insist(lambda: self.lab.call(self.site(), "drain", name, "--undo"), done)
+        self.world.leaving = set()
+        return False
+
+    def hold_the_last_sound_copy(self, nodes):
+        """Whether the check has corrupted the other copies of a file. Braid cannot know until it reads them."""
+        files = {node: self.lab.soundness(node) for node in self.world.nodes()}
+        mine = {name for node in nodes for name, sound in files[node].items() if sound}
+        others = [(node, name, sound) for node in files if node not in nodes for name, sound in files[node].items()]
+        return bool(mine & {name for _, name, sound in others if not sound} - {n for _, n, sound in others if sound})
+
+
+def done(reply):
+    return reply["exit"] == 0
