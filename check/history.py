@@ -72,7 +72,8 @@ class History:
         if job["id"] not in self.jobs:
             submits = self.all("submit", request=job["request_id"])
             self.jobs[job["id"]] = Job(job["id"], job["name"], submits[0]["ask"], earliest(submits, "began"))
-        self.jobs[job["id"]].sightings.append(job | {"began": call["began"], "ended": call["ended"]})
+        times = {"began": call["began"], "ended": call["ended"], "own end": job.get("ended")}
+        self.jobs[job["id"]].sightings.append(job | times)
 
     def all(self, what, **fields):
         return [entry for entry in self.by_kind[what] if all(entry.get(key) == fields[key] for key in fields)]

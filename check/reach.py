@@ -43,7 +43,7 @@ def reached(history):
 
 def runs_at(history, job, instant):
     """The lab has one clock, so the end that braid gives can be compared with the check's times."""
-    ended = datetime.fromisoformat(job.seen("finished")[0]["ended"]).timestamp() - history.start["unix_time"]
+    ended = datetime.fromisoformat(job.seen("finished")[0]["own end"]).timestamp() - history.start["unix_time"]
     return job.submitted_by < instant < ended
 
 
