@@ -112,7 +112,7 @@ func (t *term) hear(site piece.Site, l *line, stream *mesh.Stream[order.Orders, 
 		t.atlas.Connected(site)
 	}
 	if update.Bulletin != nil {
-		t.atlas.Heard(site, *update.Bulletin)
+		t.atlas.Heard(site, *update.Bulletin, t.now())
 	}
 	if r := update.Report; r != nil {
 		if a := t.running[r.Attempt]; a != nil && a.driver != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/gauge"
 	"braid/internal/order"
 	"braid/internal/piece"
 	"braid/internal/place"
@@ -24,6 +25,7 @@ const (
 type Atlas struct {
 	sites       map[piece.Site]*atlasSite
 	connections int
+	gauge       gauge.Gauge
 }
 
 type atlasSite struct {
@@ -59,20 +61,14 @@ func (a *Atlas) Connected(name piece.Site) {
 func (a *Atlas) Disconnected(name piece.Site, now time.Duration) {
 	if s := a.sites[name]; s.connection != 0 {
 		s.connection, s.since = 0, now
+		a.gauge.Lose(name)
 	}
 }
 
-// Heard takes a site's bulletin. A new lead's has no rates yet, so the old ones stay.
-func (a *Atlas) Heard(name piece.Site, b order.Bulletin) {
-	s := a.sites[name]
-	b.Links = maps.Clone(b.Links)
-	for to, link := range b.Links {
-		if link.Rate == 0 {
-			link.Rate = s.Links[to].Rate
-			b.Links[to] = link
-		}
-	}
-	s.Bulletin = b
+// Heard takes a site's bulletin.
+func (a *Atlas) Heard(name piece.Site, b order.Bulletin, now time.Duration) {
+	a.sites[name].Bulletin = b
+	a.gauge.Read(now, name, b.Links)
 }
 
 // Sites lists the sites by name.
@@ -133,19 +129,19 @@ type network struct {
 func (d *Driver) network() *network {
 	n := &network{}
 	var known []float64
-	for _, s := range d.sites {
-		b := d.Atlas.bulletin(s.name)
-		site := place.Site{Up: s.live}
+	for _, from := range d.sites {
+		b, site, links := d.Atlas.bulletin(from.name), place.Site{Up: from.live}, make([]place.Link, len(d.sites))
+		site.Out, site.In = d.Atlas.gauge.Uplink(d.now, from.name)
 		if !b.Full {
 			site.Compute = float64(max(b.Slots, 1)) * slotRate
 		}
-		n.sites = append(n.sites, site)
-		n.links = append(n.links, make([]place.Link, len(d.sites)))
-		for _, link := range b.Links {
-			if link.Rate > 0 {
-				known = append(known, float64(link.Rate))
+		for j, to := range d.sites {
+			links[j].Rate, links[j].Shaky = d.Atlas.gauge.Rate(d.now, from.name, to.name)
+			if links[j].Delay = b.Links[to.name].RTT / 2; links[j].Rate > 0 {
+				known = append(known, links[j].Rate)
 			}
 		}
+		n.sites, n.links = append(n.sites, site), append(n.links, links)
 	}
 	guess := float64(guessedRate)
 	if slices.Sort(known); len(known) > 0 {
@@ -154,17 +150,16 @@ func (d *Driver) network() *network {
 	for i, from := range d.sites {
 		b := d.Atlas.bulletin(from.name)
 		for j, to := range d.sites {
-			link := b.Links[to.name]
-			if i == j || link.Down || !from.live || !to.live || d.Atlas.bulletin(to.name).Full {
-				continue
-			}
-			n.links[i][j].Rate, n.links[i][j].Delay = float64(link.Rate), link.RTT/2
-			if link.Rate == 0 {
-				n.links[i][j].Rate = guess
+			if link := &n.links[i][j]; i == j || b.Links[to.name].Down || !from.live || !to.live || d.Atlas.bulletin(to.name).Full {
+				*link = place.Link{}
+			} else if link.Rate == 0 {
+				link.Rate = guess
 			}
 		}
-		if from.live {
-			d.addBacklog(n, b.Loads)
+	}
+	for _, s := range d.sites {
+		if s.live {
+			d.addBacklog(n, d.Atlas.bulletin(s.name).Loads)
 		}
 	}
 	return n

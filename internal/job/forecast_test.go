@@ -18,7 +18,7 @@ func threeSites() *Atlas {
 		}
 		atlas.Add(from, 0)
 		atlas.Connected(from)
-		atlas.Heard(from, order.Bulletin{Slots: 8, Links: links})
+		atlas.Heard(from, order.Bulletin{Slots: 8, Links: links}, 0)
 	}
 	return atlas
 }

@@ -68,7 +68,7 @@ func (c *conversation) connect(site piece.Site, cut ...string) {
 	if len(cut) == 0 {
 		c.atlas.Connected(site)
 	}
-	c.atlas.Heard(site, b)
+	c.atlas.Heard(site, b, c.now)
 }
 
 func (c *conversation) tell(t *testing.T, command string, words []string) {

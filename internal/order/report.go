@@ -93,6 +93,16 @@ type Link struct {
 	Rate int64    // bytes a second; 0 until it is known
 	RTT  time.Duration
 	Down bool
+	Flow int64 // bytes a second that it carries just now
+	Full bool  // it would carry more if it could
+}
+
+// Differs reports whether a link has changed by enough to tell anyone: its rate
+// by more than the given share, or something else by more than noise.
+func (l Link) Differs(was Link, share float64) bool {
+	apart := func(x, y, share float64) bool { return max(x, y) > (1+share)*min(x, y) }
+	return l.Down != was.Down || l.Full != was.Full || 10*max(l.Flow-was.Flow, was.Flow-l.Flow) > l.Rate && l.Rate > 0 ||
+		apart(float64(l.Rate), float64(was.Rate), share) || apart(l.RTT.Seconds()+0.01, was.RTT.Seconds()+0.01, 0.25)
 }
 
 // A Load is one attempt's unsent bytes.

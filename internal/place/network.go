@@ -92,6 +92,9 @@ func (net *network) connect(from, to int, l Link) {
 	if !(l.Rate > 0) {
 		return
 	}
+	if l.Shaky {
+		l.Rate /= 64
+	}
 	net.live[from] |= only(to)
 	net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
 	for _, r := range [...]int{net.link(from, to), net.out(from), net.in(to)} {

@@ -68,6 +68,8 @@ type Link struct {
 	Rate    float64       // bytes a second
 	Backlog int64         // bytes of other work that it must carry first, or alongside
 	Delay   time.Duration // one way
+	// Shaky says that it keeps being cut. It gets work only where there is hardly another way.
+	Shaky bool
 }
 
 // A Group is what is left to do for one range of keys.

@@ -49,7 +49,7 @@ func (s *Service) foresee(ctx context.Context, p *plan.Plan, to *api.Explanation
 	for site, bulletin := range bulletins {
 		atlas.Add(site, 0)
 		atlas.Connected(site)
-		atlas.Heard(site, bulletin)
+		atlas.Heard(site, bulletin, 0)
 	}
 	f := job.Foresee(atlas, s.site, p.Stages, p.Demands)
 	to.ExpectedTime = durationpb.New(f.Time)

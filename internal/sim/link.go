@@ -10,8 +10,8 @@ import (
 	"braid/internal/piece"
 )
 
-// A link carries one parcel at a time at its whole rate. A better rank overtakes
-// in mid-transfer, and a transfer that is offered again resumes.
+// A link carries one parcel at a time, at its whole rate or its share of an uplink.
+// A better rank overtakes in mid-transfer, and a transfer that is offered again resumes.
 type link struct {
 	*world
 	from, to *site
@@ -23,9 +23,13 @@ type link struct {
 	sent    map[piece.Hash]float64 // of unfinished parcels
 	serving *run
 	since   time.Duration
-	pace    float64 // the rate at that time
+	pace    float64 // from then on
 	turn    int     // cancels the timers of earlier turns
 	carried float64
+	busy    time.Duration
+
+	seen    order.Link // by its carrier
+	watched bool
 
 	wasOpen  bool
 	wasRate  float64
@@ -56,14 +60,41 @@ func (l *link) changed() {
 // remeasure has the link's carrier learn its state, a little late and a little wrong.
 func (l *link) remeasure() {
 	l.after(l.between(beat, time.Second), func() {
-		seen := order.Link{Rate: int64(l.rate * (0.97 + 0.06*l.rng.Float64())), RTT: l.rtt}
-		seen.Down = !l.open() && l.now-l.closedAt >= linkDownTime
-		for _, n := range l.from.nodes {
-			if p := n.process; p != nil && p.shift != nil && p.shift.carries[l.to.name] {
-				p.after(0, func() { p.measured(l.to.name, seen) })
-			}
+		l.seen.Rate, l.seen.RTT = int64(l.probed()*(0.97+0.06*l.rng.Float64())), l.rtt
+		l.seen.Down = !l.open() && l.now-l.closedAt >= linkDownTime
+		l.show()
+	})
+}
+
+// watch has the carrier measure the link's traffic, for as long as there is some.
+func (l *link) watch() {
+	const every = 2 * beat
+	carried, busy := l.carried, l.busy
+	l.watched = true
+	l.after(every, func() {
+		l.book()
+		seen := l.seen
+		seen.Flow, seen.Full = int64((l.carried-carried)/every.Seconds()), l.busy-busy > every*9/10
+		if seen.Full {
+			seen.Rate = seen.Flow
+		}
+		if seen.Differs(l.seen, 0.06) {
+			l.seen = seen
+			l.show()
+		}
+		if l.watched = false; l.carried > carried || l.serving != nil {
+			l.watch()
 		}
 	})
+}
+
+func (l *link) show() {
+	seen := l.seen
+	for _, n := range l.from.nodes {
+		if p := n.process; p != nil && p.shift != nil && p.shift.carries[l.to.name] {
+			p.after(0, func() { p.measured(l.to.name, seen) })
+		}
+	}
 }
 
 func (l *link) enqueue(r *run) {
@@ -82,27 +113,44 @@ func (l *link) enqueue(r *run) {
 	l.serve()
 }
 
-// serve books what has been sent, and gives the link to the best parcel.
-func (l *link) serve() {
+// book counts what has been sent.
+func (l *link) book() {
 	if r := l.serving; r != nil {
 		bytes := (l.now - l.since).Seconds() * l.pace
 		l.sent[r.Product.File.Hash] += bytes
 		l.carried += bytes
+		l.busy += l.now - l.since
 	}
+	l.since = l.now
+}
+
+// serve gives the link to the best parcel.
+func (l *link) serve() {
+	l.book()
 	l.queue = slices.DeleteFunc(l.queue, func(r *run) bool { return r.over || r.dead })
-	l.serving, l.since, l.pace = nil, l.now, l.rate
-	l.turn++
+	l.serving = nil
 	for _, r := range l.queue {
 		if best := l.serving; r.inTouch() && (best == nil || cmp.Or(r.Rank.Compare(best.Rank), cmp.Compare(r.Seq, best.Seq)) < 0) {
 			l.serving = r
 		}
 	}
-	if l.serving == nil || !l.open() {
+	if l.turn++; l.serving != nil && !l.open() {
 		l.serving = nil
+	}
+	if l.reshare(l); l.serving != nil && !l.watched {
+		l.watch()
+	}
+}
+
+// setPace times the rest of the parcel that is being sent.
+func (l *link) setPace(pace float64) {
+	l.book()
+	if l.pace = pace; l.serving == nil {
 		return
 	}
+	l.turn++
 	r, turn := l.serving, l.turn
-	l.after(seconds(max(0, float64(r.Product.File.Size)-l.sent[r.Product.File.Hash])/l.rate), func() {
+	l.after(seconds(max(0, float64(r.Product.File.Size)-l.sent[r.Product.File.Hash])/pace), func() {
 		if turn == l.turn {
 			l.queue = slices.DeleteFunc(l.queue, func(other *run) bool { return other == r })
 			l.serve()

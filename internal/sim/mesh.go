@@ -22,6 +22,7 @@ type site struct {
 	number int
 	nodes  []*node
 	links  []*link // outgoing, by site number; nil to itself
+	uplink float64 // the bytes a second that its links share, each way; 0 is no limit
 
 	lead     *node
 	leadSeen time.Duration

@@ -87,7 +87,7 @@ func (l *line) hear(u order.Update) {
 		if o.trace != nil {
 			o.say("%s hears %s's links: %v", o.name, from, u.Bulletin.Links)
 		}
-		o.atlas.Heard(from, *u.Bulletin)
+		o.atlas.Heard(from, *u.Bulletin, o.clock())
 		return
 	}
 	for _, e := range o.cases {

@@ -50,9 +50,6 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 			return Prediction{}, fmt.Errorf("job %s is not in the profile; write it with bench/model.py", j.Name)
 		}
 	}
-	if slices.ContainsFunc(s.Sites, func(site scenario.Site) bool { return site.UplinkMbps > 0 }) {
-		return Prediction{}, errors.New("the simulator does not model shared uplinks; use lab run")
-	}
 	w := newWorld(1, s.Trace)
 	const warmUp = 3 * time.Second // for leads to settle, before time 0
 	result := w.play(func() {
@@ -86,7 +83,7 @@ func (w *world) build(s Night, zero time.Duration) {
 	k := profiled{w, s.Profile}
 	w.kernel, w.pace = k, pace{tick: max(lead.Tick, s.Step), rest: max(time.Millisecond, s.Step), plan: planTime}
 	for _, site := range s.Sites {
-		w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1))
+		w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1)).uplink = site.UplinkMbps * 1e6 / 8 * goodput
 	}
 	w.shareMachines(s.Machine.Nodes, s.Machine.Cores)
 	k.load()

@@ -171,7 +171,7 @@ func (t *term) post() {
 	}
 	now, was := t.decider.Bulletin(), t.bulletin
 	now.Loads = t.loads
-	same := maps.EqualFunc(was.Links, now.Links, func(a, b order.Link) bool { return !differs(a, b, 0.06) })
+	same := maps.EqualFunc(was.Links, now.Links, func(a, b order.Link) bool { return !b.Differs(a, 0.06) })
 	if same && now.Slots == was.Slots && now.Full == was.Full && (len(now.Loads)+len(was.Loads) == 0 || time.Since(t.postedAt) < time.Second) {
 		return
 	}

@@ -59,8 +59,8 @@ func (k *links) changes() map[piece.Site]order.Link {
 	}
 	changes := map[piece.Site]order.Link{}
 	for to, s := range k.carrier.Stats() {
-		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down}
-		if was, carried := k.told[to]; carried && differs(was, link, 0.02) {
+		link := order.Link{Rate: int64(s.Rate), RTT: s.RTT, Down: s.Down, Flow: int64(s.Flow), Full: s.Full}
+		if was, carried := k.told[to]; carried && link.Differs(was, 0.02) {
 			k.told[to], changes[to] = link, link
 		}
 	}
@@ -75,10 +75,4 @@ func (k *links) due() <-chan time.Time {
 		return nil
 	}
 	return time.After(measureEvery)
-}
-
-// differs reports whether a link has changed by enough to tell anyone.
-func differs(a, b order.Link, share float64) bool {
-	apart := func(x, y, share float64) bool { return max(x, y) > (1+share)*min(x, y) }
-	return a.Down != b.Down || apart(float64(a.Rate), float64(b.Rate), share) || apart(a.RTT.Seconds()+0.01, b.RTT.Seconds()+0.01, 0.25)
 }

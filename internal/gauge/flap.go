@@ -1,0 +1,94 @@
+package gauge
+
+import "time"
+
+const (
+	// swing is the least factor by which a rate must turn back to count as a flap.
+	swing = 1.5
+	// patience is the longest half of a flap. Slower changes are worth following.
+	patience = 20 * time.Second
+)
+
+// swings follows a rate until it has gone one way, back, and that way again in
+// quick succession. From then on it answers with the mean, until the rate rests
+// or leaves the range in which it swung.
+type swings struct {
+	rate      float64
+	at        time.Duration
+	this      phase
+	last      phase
+	turns     int // in quick succession
+	low, high float64
+	mean      float64
+	until     time.Duration
+}
+
+// A phase is the time from one turn to the next.
+type phase struct {
+	rising  bool
+	extreme float64
+	length  time.Duration
+	bytes   float64 // that the link had room for
+}
+
+func (s *swings) read(now time.Duration, rate float64) {
+	if s.rate == 0 {
+		s.rate, s.at, s.this = rate, now, phase{rising: true, extreme: rate, length: patience + 1}
+		return
+	}
+	s.this.length += now - s.at
+	s.this.bytes += s.rate * (now - s.at).Seconds()
+	s.rate, s.at = rate, now
+	switch {
+	case s.this.rising == (rate > s.this.extreme):
+		s.this.extreme = rate
+	case apart(rate, s.this.extreme, swing):
+		s.turn(now)
+	}
+	if rate*swing < s.low || rate > s.high*swing {
+		s.until = 0
+	}
+}
+
+func (s *swings) turn(now time.Duration) {
+	if s.this.length > patience {
+		s.turns = 0
+	}
+	if s.turns++; s.turns >= 3 {
+		mean := (s.last.bytes + s.this.bytes) / max(s.last.length+s.this.length, 1).Seconds()
+		if s.turns == 3 || apart(mean, s.mean, 1.25) {
+			s.mean = mean
+		}
+		s.low, s.high = min(s.last.extreme, s.this.extreme), max(s.last.extreme, s.this.extreme)
+		s.until = now + min(2*max(s.last.length, s.this.length), patience)
+	}
+	s.last, s.this = s.this, phase{rising: !s.this.rising, extreme: s.rate}
+}
+
+func (s *swings) steady(now time.Duration) float64 {
+	if now < s.until && s.mean > 0 {
+		return s.mean
+	}
+	return s.rate
+}
+
+func apart(a, b, factor float64) bool { return max(a, b) > factor*min(a, b) }
+
+// cuts watches a link go down and up. A mean would not do for that: while it is
+// down, its work has to go another way.
+type cuts struct {
+	down, again bool
+	until       time.Duration // when the last one is forgiven
+}
+
+func (c *cuts) read(now time.Duration, down bool) {
+	switch {
+	case down && !c.down:
+		c.again = now < c.until
+	case c.down && !down:
+		c.until = now + patience
+	}
+	c.down = down
+}
+
+func (c *cuts) shaky(now time.Duration) bool { return c.again && (c.down || now < c.until) }
