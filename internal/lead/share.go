@@ -53,6 +53,12 @@ func (s *sheaf) replace(was, now *Product) {
 	s.run, s.bytes = s.run+now.Sum, s.bytes+now.Tight
 }
 
+// weight counts a wide row as several.
+func weight(split piece.Split) int64 {
+	const wide = 100 // bytes, as stored
+	return max(split.Rows, split.Size/wide)
+}
+
 // divide lets batches grow with the share, so that their number hardly does.
 func (st *stage) divide(splits [][]piece.Split) {
 	for s, side := range st.feed.Stage.Sides {
@@ -70,11 +76,11 @@ func (st *stage) divide(splits [][]piece.Split) {
 		}
 		if side.Scan != nil {
 			for _, split := range splits[s] {
-				rows += split.Rows
+				rows += weight(split)
 			}
 			expect(rows)
 			for _, split := range splits[s] {
-				b := next(split.Rows)
+				b := next(weight(split))
 				if split.InPlace() {
 					b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
 					rows += inPlaceRows
