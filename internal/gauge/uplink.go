@@ -15,7 +15,7 @@ const (
 	crowded = 0.85
 	// telling is the least change, as a share of the peak, that is not noise.
 	telling = 0.12
-	// proof is how many more trades than misses show that there is an uplink.
+	// proof is the score that shows an uplink. A trade gains one, and a miss loses two.
 	proof = 3
 )
 
@@ -27,12 +27,13 @@ const (
 // they took, that is a trade. If they changed and the sum changed with them, that
 // is a miss. Rates that drift by themselves make many misses and few trades.
 type uplink struct {
-	links    []*link
-	looks    []look // the latest last
-	peak     int64  // of the sum, among those
-	judged   time.Duration
-	score    int
-	provenAt time.Duration
+	links     []*link
+	looks     []look // the latest last
+	peak      int64  // of the sum, among those
+	judged    time.Duration
+	score     int
+	provenAt  time.Duration
+	crowdedAt time.Duration
 }
 
 // A look is the links' flows at one moment.
@@ -81,8 +82,8 @@ func (u *uplink) judge(before, after look) {
 	if float64(abs(taken)) <= telling*peak || float64(max(before.sum, after.sum)) < crowded*peak {
 		return
 	}
-	if u.judged = after.at; abs(gained) > abs(taken)/2 {
-		u.score = max(u.score-1, 0)
+	if u.judged = after.at; abs(gained) > abs(taken)/3 {
+		u.score = max(u.score-2, 0)
 		return
 	}
 	if after.at-u.provenAt > 2*memory {
@@ -112,5 +113,9 @@ func (u *uplink) squeezes(now time.Duration, l *link) bool {
 	for _, other := range u.links {
 		sum, most = sum+other.Flow, max(most, other.Flow)
 	}
-	return float64(sum) >= crowded*float64(limit) && 3*l.Rate >= most
+	if float64(sum) >= crowded*float64(limit) {
+		u.crowdedAt = now
+	}
+	// The sum dips for a moment at every trade.
+	return now-u.crowdedAt <= lookEvery && 3*l.Rate >= most
 }

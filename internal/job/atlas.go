@@ -71,6 +71,11 @@ func (a *Atlas) Heard(name piece.Site, b order.Bulletin, now time.Duration) {
 	a.gauge.Read(now, name, b.Links)
 }
 
+// Uplink is the bytes a second that a site's links have been seen to share, or 0.
+func (a *Atlas) Uplink(name piece.Site, now time.Duration) (out, in float64) {
+	return a.gauge.Uplink(now, name)
+}
+
 // Sites lists the sites by name.
 func (a *Atlas) Sites() []piece.Site { return slices.Sorted(maps.Keys(a.sites)) }
 
@@ -131,7 +136,7 @@ func (d *Driver) network() *network {
 	var known []float64
 	for _, from := range d.sites {
 		b, site, links := d.Atlas.bulletin(from.name), place.Site{Up: from.live}, make([]place.Link, len(d.sites))
-		site.Out, site.In = d.Atlas.gauge.Uplink(d.now, from.name)
+		site.Out, site.In = d.Atlas.Uplink(from.name, d.now)
 		if !b.Full {
 			site.Compute = float64(max(b.Slots, 1)) * slotRate
 		}

@@ -19,7 +19,7 @@ const sweeps = 8
 
 func newModel(net *network, demands []demand) *model {
 	m := &model{
-		network: net, kinds: net.sortKinds(demands), trees: map[string]*tree{},
+		network: net, kinds: net.sortKinds(demands), trees: map[string]*tree{}, switching: switchCost,
 		load: make([]float64, len(net.pace)), price: make([]float64, len(net.pace)),
 		bundles: make([]bundle, net.n), tally: make([]float64, len(net.pace)),
 	}
@@ -166,7 +166,8 @@ func (m *model) entry(k *kind, site int) float64 {
 	return m.fee * k.weight()
 }
 
-// level pours each of a kind's options in turn into the one that is cheapest.
+// level pours each of a kind's options in turn into the one that is cheapest, and
+// then into the cheapest to its own reducer, which takes no fee.
 func (m *model) level(k *kind) {
 	var best *option
 	for i, o := range k.options {
@@ -174,17 +175,33 @@ func (m *model) level(k *kind) {
 			continue
 		}
 		if best == nil || i%4 == 0 { // finding it costs more than pouring
-			lowest := math.Inf(1)
-			for _, other := range k.options {
-				if cost := m.quote(other) + m.entry(k, other.root); cost < lowest || best == nil {
-					best, lowest = other, cost
-				}
-			}
+			best = k.least(func(other *option) float64 { return m.quote(other) + m.entry(k, other.root) })
 		}
 		if o != best {
 			m.pour(k, o, best)
 		}
+		if o.count == 0 || k.had[o.root] == 0 {
+			continue
+		}
+		if near := k.least(func(other *option) float64 {
+			if other.root != o.root {
+				return math.Inf(1)
+			}
+			return m.quote(other)
+		}); near != o && near != best {
+			m.pour(k, o, near)
+		}
 	}
+}
+
+func (k *kind) least(cost func(*option) float64) (best *option) {
+	var lowest float64
+	for _, o := range k.options {
+		if c := cost(o); best == nil || c < lowest {
+			best, lowest = o, c
+		}
+	}
+	return best
 }
 
 // pour moves members from one option to another until the two cost the same.

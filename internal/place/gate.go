@@ -1,9 +1,6 @@
 package place
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // A Gate lets groups onto the links just in time, so that the links never idle
 // and little is bound before it has to be.
@@ -16,13 +13,6 @@ type Gate struct {
 // NewGate opens a gate on the problem's links, behind their Backlog.
 func NewGate(p Problem, horizon time.Duration) *Gate {
 	p.Overlap = nil
-	p.Links = slices.Clone(p.Links)
-	for from := range p.Links {
-		p.Links[from] = slices.Clone(p.Links[from])
-		for to := range p.Links[from] {
-			p.Links[from][to].Shaky = false // what was placed there is sent at full speed
-		}
-	}
 	return &Gate{net: newNetwork(&p), horizon: horizon.Seconds()}
 }
 

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math"
 	"math/bits"
+	"slices"
 )
 
 // A siteSet has a bit for each site.
@@ -92,14 +93,28 @@ func (net *network) connect(from, to int, l Link) {
 	if !(l.Rate > 0) {
 		return
 	}
-	if l.Shaky {
-		l.Rate /= 64
-	}
 	net.live[from] |= only(to)
 	net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
 	for _, r := range [...]int{net.link(from, to), net.out(from), net.in(to)} {
 		net.backlog[r] += float64(max(l.Backlog, 0))
 	}
+}
+
+// shunShaky takes out each shaky link that there is a sound way round.
+func (net *network) shunShaky() {
+	all := slices.Clone(net.live)
+	for from := range net.up.all() {
+		for to := range all[from].all() {
+			if net.Links[from][to].Shaky {
+				net.live[from] &^= only(to)
+			}
+		}
+	}
+	net.findReach()
+	for from := range net.up.all() {
+		net.live[from] |= all[from] &^ net.reach[from]
+	}
+	net.findReach()
 }
 
 func (net *network) findReach() {

@@ -21,12 +21,14 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 	if len(m.kinds) == 0 {
 		return make([]way, len(demands)), newMarket(len(demands), net.n)
 	}
-	m.relax()
-	priced := m.market(demands)
-	for _, k := range m.kinds {
-		m.round(k)
+	priced := m.solve(demands)
+	if m.moves() && !m.crowded() {
+		still := newModel(net, demands)
+		still.switching = forbidden
+		if market := still.solve(demands); still.span(still.load) <= (1+worthMoving)*m.span(m.load) {
+			m, priced = still, market
+		}
 	}
-	m.settle()
 	for _, k := range m.kinds {
 		seats := make([]int, net.n)
 		for site, count := range k.seated {
@@ -37,6 +39,48 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 	ways = m.deal(priced.match(net.n))
 	m.polish(demands, ways)
 	return ways, cmp.Or(market, priced)
+}
+
+const (
+	// worthMoving is the share of its time that a job must save by new seats.
+	// Rounding alone makes one solution differ from the next by nearly as much.
+	worthMoving = 0.01
+	forbidden   = 1e30 // as a cost of switching
+)
+
+// crowded reports whether much of what the links have to carry is other work. A
+// move that gains this job nothing may then make room for another.
+func (m *model) crowded() bool {
+	var own, others float64
+	for r := range m.n * m.n {
+		own, others = own+m.load[r], others+m.backlog[r]
+	}
+	return 2*others > own
+}
+
+// solve seats every member, and returns the bids at the prices that led there.
+func (m *model) solve(demands []demand) *Market {
+	m.relax()
+	market := m.market(demands)
+	for _, k := range m.kinds {
+		m.round(k)
+	}
+	m.settle()
+	return market
+}
+
+// moves reports whether the seats would move groups that could all have stayed.
+func (m *model) moves() (some bool) {
+	for _, k := range m.kinds {
+		unplaced := len(k.members)
+		for site, had := range k.had {
+			unplaced, some = unplaced-had, some || k.vacant(site)
+		}
+		if unplaced > 0 {
+			return false
+		}
+	}
+	return some
 }
 
 // market makes the groups' bids at the present prices.

@@ -1,11 +1,16 @@
 package place
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"testing"
 	"time"
+
+	"braid/internal/gauge"
+	"braid/internal/order"
+	"braid/internal/piece"
 )
 
 func stretches(w workload, sites int) int {
@@ -194,6 +199,39 @@ func TestAFlappingLinkMovesFewGroups(t *testing.T) {
 	}
 	if sticky > 0.06 || sticky > forgetful/3 {
 		t.Errorf("a flap moves %.1f%% of the groups, and %.1f%% with no switching cost", 100*sticky, 100*forgetful)
+	}
+}
+
+// gauged returns the most groups that move at any one change of a link, as a
+// driver sees it: through a gauge. The link takes the given shares of its rate in turn.
+func gauged(seed uint64, w workload, shares ...float64) (most int) {
+	const warm, counted = 4, 8
+	p, rate := freight(w, seed, 7, 300), 0.0
+	var g gauge.Gauge
+	for flap := range warm + counted {
+		link, now := &p.Links[0][1], time.Duration(flap)*3*time.Second
+		rate = cmp.Or(rate, link.Rate)
+		share := shares[flap%len(shares)]
+		g.Read(now, "a", map[piece.Site]order.Link{"b": {Rate: int64(rate * share), Down: share == 0}})
+		if link.Rate, link.Shaky = g.Rate(now, "a", "b"); share == 0 {
+			link.Rate = 0
+		}
+		if moved := keep(p, Solve(p)); flap >= warm {
+			most = max(most, moved)
+		}
+	}
+	return most
+}
+
+func TestAFlappingLinkMovesNoGroups(t *testing.T) {
+	for seed := range uint64(10) {
+		for _, w := range []workload{common, join} {
+			for _, low := range []float64{0.5, 0.2, 0} {
+				if moved := gauged(seed, w, 1, low); moved > 0 {
+					t.Errorf("%s, seed %d: a link that flaps to %g of its rate moves %d of 300 groups", w, seed, low, moved)
+				}
+			}
+		}
 	}
 }
 

@@ -68,7 +68,7 @@ type Link struct {
 	Rate    float64       // bytes a second
 	Backlog int64         // bytes of other work that it must carry first, or alongside
 	Delay   time.Duration // one way
-	// Shaky says that it keeps being cut. It gets work only where there is hardly another way.
+	// Shaky says that it keeps being cut. It gets work only if there is no other way.
 	Shaky bool
 }
 

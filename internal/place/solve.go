@@ -9,6 +9,7 @@ import (
 // Solve places the problem's groups by its rule.
 func Solve(p Problem) Placement {
 	net := newNetwork(&p)
+	net.shunShaky()
 	demands := net.demands()
 	ways, market := net.choose(demands)
 	placement := net.describe(demands, ways)

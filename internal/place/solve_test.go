@@ -49,7 +49,7 @@ func wild(seed uint64) Problem {
 		p.Sites = append(p.Sites, Site{rng.IntN(15) > 0, often(95, 1e5*size(1e4)), often(20, 1e4*size(1e4)), often(20, 1e4*size(1e4))})
 		var links []Link
 		for range n {
-			links = append(links, Link{often(working, 1e3*size(1e5)), int64(often(30, size(1e11))), time.Duration(size(3e8))})
+			links = append(links, Link{Rate: often(working, 1e3*size(1e5)), Backlog: int64(often(30, size(1e11))), Delay: time.Duration(size(3e8))})
 		}
 		p.Links = append(p.Links, links)
 		p.Overlap = append(p.Overlap, Presence{rng.Uint64N(1 << n), rng.Float64()})

@@ -22,6 +22,8 @@ type model struct {
 	toll  float64 // for a byte on any link, so that none is sent for nothing
 	fee   float64 // for a byte of a group that changes its reducer
 
+	switching float64 // the fee, as a share of what a typical byte costs
+
 	weight, groups float64 // of all the demands
 	buffer         []use
 	tally          []float64 // by resource; all 0 between calls
@@ -99,7 +101,7 @@ func (m *model) sharpen(steep int) {
 	// exchange of many groups, and much in a short one of few.
 	relaying := min(1, 2*relaySeconds/span) + 0.5/m.groups
 	m.toll = (thrift + relaying) * level / m.weight
-	m.fee = switchCost * level / m.weight
+	m.fee = m.switching * level / m.weight
 	m.reprice()
 }
 
