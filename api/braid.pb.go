@@ -1252,12 +1252,15 @@ type Group struct {
 	FromKey   []byte                 `protobuf:"bytes,1,opt,name=from_key,json=fromKey,proto3" json:"from_key,omitempty"`
 	BeforeKey []byte                 `protobuf:"bytes,2,opt,name=before_key,json=beforeKey,proto3" json:"before_key,omitempty"`
 	// The size of each site's own piece, in the order of the stage's sites.
-	BytesHeld     []int64 `protobuf:"varint,3,rep,packed,name=bytes_held,json=bytesHeld,proto3" json:"bytes_held,omitempty"`
-	Reducer       string  `protobuf:"bytes,4,opt,name=reducer,proto3" json:"reducer,omitempty"`
-	Copy          string  `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
-	Why           string  `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
-	Moves         []*Move `protobuf:"bytes,7,rep,name=moves,proto3" json:"moves,omitempty"`
-	Done          bool    `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
+	BytesHeld []int64 `protobuf:"varint,3,rep,packed,name=bytes_held,json=bytesHeld,proto3" json:"bytes_held,omitempty"`
+	Reducer   string  `protobuf:"bytes,4,opt,name=reducer,proto3" json:"reducer,omitempty"`
+	Copy      string  `protobuf:"bytes,5,opt,name=copy,proto3" json:"copy,omitempty"`
+	Why       string  `protobuf:"bytes,6,opt,name=why,proto3" json:"why,omitempty"`
+	Moves     []*Move `protobuf:"bytes,7,rep,name=moves,proto3" json:"moves,omitempty"`
+	Done      bool    `protobuf:"varint,8,opt,name=done,proto3" json:"done,omitempty"`
+	// The sites other than its reducer that have held another site's piece of it:
+	// relays, and reducers that it moved from.
+	Via           []string `protobuf:"bytes,9,rep,name=via,proto3" json:"via,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1346,6 +1349,13 @@ func (x *Group) GetDone() bool {
 		return x.Done
 	}
 	return false
+}
+
+func (x *Group) GetVia() []string {
+	if x != nil {
+		return x.Via
+	}
+	return nil
 }
 
 type Move struct {
@@ -4551,7 +4561,7 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"bytes_held\x18\x04 \x01(\x03R\tbytesHeld\x12#\n" +
 	"\rgroups_placed\x18\x05 \x01(\x05R\fgroupsPlaced\x12%\n" +
-	"\x0egroups_reduced\x18\x06 \x01(\x05R\rgroupsReduced\"\xda\x01\n" +
+	"\x0egroups_reduced\x18\x06 \x01(\x05R\rgroupsReduced\"\xec\x01\n" +
 	"\x05Group\x12\x19\n" +
 	"\bfrom_key\x18\x01 \x01(\fR\afromKey\x12\x1d\n" +
 	"\n" +
@@ -4562,7 +4572,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x04copy\x18\x05 \x01(\tR\x04copy\x12\x10\n" +
 	"\x03why\x18\x06 \x01(\tR\x03why\x12$\n" +
 	"\x05moves\x18\a \x03(\v2\x0e.braid.v1.MoveR\x05moves\x12\x12\n" +
-	"\x04done\x18\b \x01(\bR\x04done\"m\n" +
+	"\x04done\x18\b \x01(\bR\x04done\x12\x10\n" +
+	"\x03via\x18\t \x03(\tR\x03via\"m\n" +
 	"\x04Move\x12/\n" +
 	"\x05after\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05after\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +

@@ -158,6 +158,9 @@ func explainGroups(groups []*api.Group) string {
 	rows := [][]string{{"", "GROUP", "PIECES", "REDUCER", "COPY", "WHY"}}
 	for i, group := range groups {
 		why := group.Why
+		if len(group.Via) > 0 {
+			why += "; by way of " + strings.Join(group.Via, ", ")
+		}
 		for _, move := range group.Moves {
 			why += fmt.Sprintf("; moved from %s to %s after %v: %s", move.From, move.To, move.After.AsDuration().Round(time.Second), move.Why)
 		}

@@ -16,6 +16,7 @@ type group struct {
 	held        []order.Holding // by site
 	guess, real []int64         // by share: the size of its own piece
 	seen        piece.Cover     // shares that have been in some piece
+	visited     siteSet         // that have held another site's piece
 	dirty       bool
 
 	// part is the run of the group's output that the job goes by. It is kept even
@@ -68,7 +69,9 @@ func (st *stage) hold(g *group, site int, h order.Holding) {
 	g.held[site] = h
 	st.touch(g)
 	for _, p := range h.Pieces {
-		g.seen |= p.Cover
+		if g.seen |= p.Cover; p.Cover&^st.own(site) != 0 {
+			g.visited |= 1 << site
+		}
 		if share := bits.TrailingZeros64(uint64(p.Cover)); p.Cover.Len() == 1 && share < len(g.real) && g.real[share] == 0 {
 			g.real[share] = p.Size
 			st.sizes.pieces.add(p.Size, g.guess[share])

@@ -58,6 +58,7 @@ type GroupStatus struct {
 	Held    []int64    // bytes of each site's own piece, in the order of Sites
 	Reducer piece.Site // empty until the group is committed
 	Copy    piece.Site
+	Via     uint64 `cbor:",omitempty"` // a bit for each site, but the reducer, that has held another's piece
 	Why     string
 	Moves   []Move
 	Done    bool
@@ -139,7 +140,7 @@ func (d *Driver) stageStatus(st *stage, withGroups bool) StageStatus {
 			status.Sites[reducer].Reduced++
 		}
 		if reducer >= 0 {
-			gs.Reducer = d.sites[reducer].name
+			gs.Reducer, gs.Via = d.sites[reducer].name, uint64(g.visited&^(1<<reducer))
 			status.Sites[reducer].Placed++
 		}
 		for i, s := range d.sites {

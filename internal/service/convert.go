@@ -55,7 +55,8 @@ func statusOf(j ledger.Job, status job.Status, withGroups bool) *api.JobStatus {
 	for _, stage := range status.Stages {
 		s := &api.StageStatus{Id: stage.ID.String(), Title: legible(stage.Title), Sites: each(stage.Sites, siteProgressOf), GroupCount: int32(stage.Total), GroupsDone: int32(stage.Done)}
 		if withGroups {
-			s.Groups, s.Market = each(stage.Groups, groupOf), marketOf(stage.Market)
+			s.Groups = each(stage.Groups, func(g job.GroupStatus) *api.Group { return groupOf(g, stage.Sites) })
+			s.Market = marketOf(stage.Market)
 		}
 		out.Stages = append(out.Stages, s)
 	}
@@ -67,9 +68,15 @@ func siteProgressOf(p job.SiteProgress) *api.SiteProgress {
 		BytesHeld: p.Held, GroupsPlaced: int32(p.Placed), GroupsReduced: int32(p.Reduced)}
 }
 
-func groupOf(g job.GroupStatus) *api.Group {
-	return &api.Group{FromKey: g.Range.From, BeforeKey: g.Range.Before, BytesHeld: g.Held,
+func groupOf(g job.GroupStatus, sites []job.SiteProgress) *api.Group {
+	group := &api.Group{FromKey: g.Range.From, BeforeKey: g.Range.Before, BytesHeld: g.Held,
 		Reducer: string(g.Reducer), Copy: string(g.Copy), Why: g.Why, Done: g.Done, Moves: each(g.Moves, moveOf)}
+	for i, s := range sites {
+		if g.Via&(1<<i) != 0 {
+			group.Via = append(group.Via, string(s.Site))
+		}
+	}
+	return group
 }
 
 func moveOf(m job.Move) *api.Move {

@@ -71,6 +71,9 @@ func (w *world) drawCluster() {
 	for _, name := range []string{"a", "b", "c", "d", "e"}[:pick(w, []int{1, 2, 3, 3, 3, 4, 4, 4, 5})] {
 		w.addSite(name, 1+w.rng.IntN(4), 1+w.rng.IntN(2))
 	}
+	if last := w.sites[len(w.sites)-1]; len(last.nodes) == 4 {
+		last.uplink = 2e6
+	}
 	for _, name := range tableNames {
 		w.tables[name] = &table{name: name, version: 1}
 		for _, s := range w.sites {

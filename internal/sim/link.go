@@ -127,7 +127,12 @@ func (l *link) book() {
 // serve gives the link to the best parcel.
 func (l *link) serve() {
 	l.book()
-	l.queue = slices.DeleteFunc(l.queue, func(r *run) bool { return r.over || r.dead })
+	l.queue = slices.DeleteFunc(l.queue, func(r *run) bool {
+		if r.dead && !r.over && l.relays(r) {
+			l.reach("a relay died with a piece under way")
+		}
+		return r.over || r.dead
+	})
 	l.serving = nil
 	for _, r := range l.queue {
 		if best := l.serving; r.inTouch() && (best == nil || cmp.Or(r.Rank.Compare(best.Rank), cmp.Compare(r.Seq, best.Seq)) < 0) {

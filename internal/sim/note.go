@@ -60,10 +60,15 @@ func (w *world) noteTask(t lead.Task) {
 	}
 }
 
-func (w *world) delivered(r *run, to *node) {
+// relays reports whether a send passes on another site's piece.
+func (w *world) relays(r *run) bool {
 	label := r.Product.Label
-	feed := w.audit.feeds[w.audit.layouts[label.Of].Feed]
-	if own := slices.Index(feed.Sites, r.site.name); label.Kind == lead.Piece && (own < 0 || label.Cover != piece.Share(own)) {
+	own := slices.Index(w.audit.feeds[w.audit.layouts[label.Of].Feed].Sites, r.site.name)
+	return label.Kind == lead.Piece && (own < 0 || label.Cover != piece.Share(own))
+}
+
+func (w *world) delivered(r *run, to *node) {
+	if w.relays(r) {
 		w.reach("a piece was relayed")
 		w.storm.moment(r.node, "relay")
 	}

@@ -21,6 +21,9 @@ func (w *world) reshare(changed *link) {
 		if l := busy[i]; l == changed || l.pace != share {
 			l.setPace(share)
 		}
+		if share < busy[i].rate {
+			w.reach("links shared an uplink")
+		}
 	}
 }
 

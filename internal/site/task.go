@@ -200,6 +200,9 @@ func (w *Worker) send(ctx context.Context, t lead.Task, borrower piece.Owner) er
 		// The parcel names its owner and its file already.
 		product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum, Recipe: t.Product.Recipe}
 		product.Label.Attempt = ""
+		if l := product.Label; profiling() {
+			parcel.About = fmt.Sprintf("%v/%d/%d", l.Of, l.Group, uint64(l.Cover))
+		}
 		parcel.Label, err = cbor.Marshal(product)
 	}
 	if err == nil {

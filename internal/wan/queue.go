@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"braid/internal/piece"
@@ -38,6 +39,7 @@ type transfer struct {
 	Parcel
 	file   io.ReaderAt
 	result chan error
+	sent   atomic.Int64 // with any bytes that went twice
 
 	id       uint64
 	since    stamp
@@ -228,6 +230,7 @@ func (q *queue) load(b *batch, t *transfer, room int) {
 	}
 	b.Records = append(b.Records, r)
 	t.phase = sending
+	t.sent.Add(int64(r.Size))
 	if q.seek(t, t.offset+int64(r.Size)); t.offset == t.Size {
 		q.setAside(t)
 	}

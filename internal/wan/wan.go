@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -43,6 +44,8 @@ type Parcel struct {
 	Seq  int64
 	// Label is passed to the receiver as it is.
 	Label []byte
+	// About is for the debug log.
+	About string
 	// Again says that the file may be there already, and is worth a round trip to ask.
 	Again bool
 }
@@ -125,6 +128,7 @@ func (c *Carrier) send(ctx context.Context, p Parcel) error {
 	if !l.do(func() { l.add(t) }) {
 		return errClosed
 	}
+	defer func() { slog.Debug("parcel", "to", p.To, "about", p.About, "size", p.Size, "sent", t.sent.Load()) }()
 	select {
 	case err := <-t.result:
 		return err
