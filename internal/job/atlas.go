@@ -81,7 +81,7 @@ func (a *Atlas) Sites() []piece.Site { return slices.Sorted(maps.Keys(a.sites)) 
 
 // staying leaves the draining sites out, unless one is needed for the second copy.
 func (a *Atlas) staying() []piece.Site {
-	if sites := slices.DeleteFunc(a.Sites(), func(name piece.Site) bool { return a.sites[name].draining }); len(sites) >= 2 {
+	if sites := slices.DeleteFunc(a.Sites(), a.draining); len(sites) >= 2 {
 		return sites
 	}
 	return a.Sites()
@@ -99,6 +99,8 @@ func (a *Atlas) Silent(name piece.Site, now time.Duration) time.Duration {
 }
 
 func (a *Atlas) live(name piece.Site, now time.Duration) bool { return a.Silent(name, now) < darkAfter }
+
+func (a *Atlas) draining(name piece.Site) bool { return a.sites[name] != nil && a.sites[name].draining }
 
 func (a *Atlas) connection(name piece.Site) int {
 	if s := a.sites[name]; s != nil {
@@ -135,7 +137,7 @@ func (d *Driver) network() *network {
 	n := &network{}
 	var known []float64
 	for _, from := range d.sites {
-		b, site, links := d.Atlas.bulletin(from.name), place.Site{Up: from.live}, make([]place.Link, len(d.sites))
+		b, site, links := d.Atlas.bulletin(from.name), place.Site{Up: from.live, Leaving: d.Atlas.draining(from.name)}, make([]place.Link, len(d.sites))
 		site.Out, site.In = d.Atlas.Uplink(from.name, d.now)
 		if !b.Full {
 			site.Compute = float64(max(b.Slots, 1)) * slotRate

@@ -166,6 +166,9 @@ func (d *Driver) wanted(st *stage, g *group) (sites siteSet) {
 	return sites & (1<<len(d.sites) - 1)
 }
 
+// lastResort is more seconds than any link needs.
+const lastResort = 1e9
+
 // spread returns the hops that take a group's part to a second site, if it is
 // the job's output, or else to the sites that will read it. Hops that are
 // already under way are kept.
@@ -198,6 +201,9 @@ func (d *Driver) spread(st *stage, g *group, view func() *network) (hops []hop) 
 					continue
 				}
 				at := arrival[from] + link.Delay.Seconds() + float64(link.Backlog+d.owed[from][to]+size)/link.Rate
+				if st.last && net.sites[to].Leaving {
+					at += lastResort
+				}
 				if best.from < 0 || at < soonest {
 					best, soonest = hop{from: from, to: to, size: size, rate: link.Rate}, at
 				}

@@ -51,7 +51,7 @@ func (net *network) gather(d *demand, t *tree) (last float64) {
 func (net *network) withQuickestCopy(d *demand, t *tree) way {
 	w := way{tree: t, copy: -1}
 	if d.out > 0 {
-		w.copy = net.live[t.root].least(func(to int) float64 { return net.hop(t.root, to, d.out) + net.delay(to, net.Home) })
+		w.copy = net.keepers(net.live[t.root]).least(func(to int) float64 { return net.hop(t.root, to, d.out) + net.delay(to, net.Home) })
 	}
 	return w
 }

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/bits"
@@ -37,11 +38,12 @@ func (s siteSet) least(cost func(site int) float64) int {
 // link, each site's uplink in either direction, and each site's compute.
 type network struct {
 	*Problem
-	n     int
-	up    siteSet
-	live  []siteSet // by site: where its working links go
-	reach []siteSet // by site: where it can send, through other sites too
-	keys  []keySet  // by site; nil if merging saves nothing
+	n       int
+	up      siteSet
+	leaving siteSet
+	live    []siteSet // by site: where its working links go
+	reach   []siteSet // by site: where it can send, through other sites too
+	keys    []keySet  // by site; nil if merging saves nothing
 
 	pace    []float64 // by resource: seconds a byte; 0 if it has no limit
 	backlog []float64 // by resource, in bytes
@@ -66,6 +68,9 @@ func newNetwork(p *Problem) *network {
 	for s, site := range p.Sites {
 		if site.Up {
 			net.up |= only(s)
+		}
+		if site.Leaving {
+			net.leaving |= only(s)
 		}
 		net.pace[net.out(s)], net.pace[net.in(s)] = inverse(site.Out), inverse(site.In)
 		net.pace[net.compute(s)] = inverse(max(site.Compute, 1))
@@ -130,6 +135,9 @@ func (net *network) findReach() {
 		}
 	}
 }
+
+// keepers narrows some sites to those that should keep output.
+func (net *network) keepers(sites siteSet) siteSet { return cmp.Or(sites&^net.leaving, sites) }
 
 // hopPace is the seconds that a byte takes from one site to the next.
 func (net *network) hopPace(from, to int) float64 {

@@ -122,7 +122,7 @@ func (net *network) sendCopy(load []float64, from int, bytes float64) int {
 	if bytes == 0 {
 		return -1
 	}
-	to := net.live[from].least(func(to int) float64 {
+	to := net.keepers(net.live[from]).least(func(to int) float64 {
 		link, in := net.link(from, to), net.in(to)
 		return max(net.busy(link, load[link]+bytes), net.busy(in, load[in]+bytes)) + net.delay(from, to)
 	})

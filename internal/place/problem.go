@@ -57,7 +57,9 @@ type Parts struct {
 
 // A Site that is not Up neither reduces, relays nor takes a copy.
 type Site struct {
-	Up      bool
+	Up bool
+	// Leaving says that no output should be kept there, if another site can take it.
+	Leaving bool
 	Compute float64 // bytes of pieces that it reduces in a second
 	// Out and In are the bytes a second that all its links share; 0 is no limit.
 	Out, In float64

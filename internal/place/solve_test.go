@@ -46,7 +46,7 @@ func wild(seed uint64) Problem {
 	p := Problem{Rule: rules[rng.IntN(2)*rng.IntN(4)], Copy: rng.IntN(3) > 0, Home: rng.IntN(n)}
 	p.Without = Parts{rng.IntN(8) == 0, rng.IntN(8) == 0, rng.IntN(8) == 0}
 	for range n {
-		p.Sites = append(p.Sites, Site{rng.IntN(15) > 0, often(95, 1e5*size(1e4)), often(20, 1e4*size(1e4)), often(20, 1e4*size(1e4))})
+		p.Sites = append(p.Sites, Site{Up: rng.IntN(15) > 0, Compute: often(95, 1e5*size(1e4)), Out: often(20, 1e4*size(1e4)), In: often(20, 1e4*size(1e4))})
 		var links []Link
 		for range n {
 			links = append(links, Link{Rate: often(working, 1e3*size(1e5)), Backlog: int64(often(30, size(1e11))), Delay: time.Duration(size(3e8))})
@@ -227,6 +227,22 @@ func TestEachWeightAloneChangesThePlacement(t *testing.T) {
 				got := Solve(p)
 				if mine := reducedAt(got, site); mine < 3 || mine < reducedAt(got, (site+1)%3) || mine < reducedAt(got, (site+2)%3) {
 					t.Errorf("%s: site %d has the best %s, but only %d of 7 groups", rule, site, weight, mine)
+				}
+			}
+		}
+	}
+}
+
+func TestALeavingSiteKeepsNoOutputUnlessItMust(t *testing.T) {
+	for _, rule := range rules {
+		for _, groups := range []int{1, 100} {
+			for sites := 2; sites <= 4; sites++ {
+				p := freight(common, 1, sites, groups)
+				p.Rule, p.Rebate, p.Sites[0].Leaving = rule, 0.9, true // it holds the most
+				for _, r := range Solve(p).Routes {
+					if r.Reducer == 0 || (r.Copy[0] == 0) != (sites == 2) {
+						t.Fatalf("%s, %d groups on %d sites: %+v", rule, groups, sites, r)
+					}
 				}
 			}
 		}

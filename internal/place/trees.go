@@ -45,7 +45,7 @@ func (m *model) cheapestPaths(t tariff, root int, bytes float64) *tree {
 func (m *model) finish(t tariff, d *demand, along *tree, merges bool) way {
 	w := way{tree: along, merges: merges && m.keys != nil, copy: -1}
 	if d.out > 0 {
-		w.copy = m.live[w.root].least(func(to int) float64 {
+		w.copy = m.keepers(m.live[w.root]).least(func(to int) float64 {
 			cost := m.carry(t, w.root, to, m.copySize(d, along, to))
 			if m.Packed {
 				cost += t(m.compute(to), d.out)

@@ -34,6 +34,7 @@ func (net *network) demands() []demand {
 			if d.choices&senders != 0 {
 				d.choices &= senders // a part that cannot leave can never be published
 			}
+			d.choices = net.keepers(d.choices)
 		}
 		demands[g] = d
 	}
