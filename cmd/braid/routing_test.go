@@ -1,12 +1,11 @@
 package main
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
-
-	"google.golang.org/protobuf/encoding/protojson"
 
 	"braid/api"
 	"braid/internal/lab/cluster"
@@ -17,7 +16,7 @@ import (
 
 // startChain has the data at a and b, whose only quick way to each other is through c and then d.
 // Its rollup needs several seconds of those links, so a fault finds most groups unfinished.
-func startChain(t *testing.T) (*labtest.Cluster, *api.Job) {
+func startChain(t *testing.T, events ...string) (*labtest.Cluster, *api.Job) {
 	sites := labtest.Sites(4, 1)
 	links := scenario.FullMesh(sites, 2, 10)
 	for i, l := range links {
@@ -29,24 +28,51 @@ func startChain(t *testing.T) (*labtest.Cluster, *api.Job) {
 	for _, site := range []piece.Site{"a", "b"} {
 		c.Load(site, "t", fmt.Sprintf("SELECT hash(range) AS k, hash('%s' || range) AS v FROM range(500000)", site))
 	}
+	for _, event := range events {
+		c.Fault(event)
+	}
 	return c, c.Submit("a", "SELECT k, bit_xor(v) AS digest FROM t GROUP BY k")
 }
 
-// explained is the job's last stage, as an analyst gets it.
-func explained(c *labtest.Cluster, job *api.Job) *api.StageStatus {
-	var e api.Explanation
-	c.Must(protojson.Unmarshal([]byte(c.Do("a", "explain", "--json", job.Id)), &e))
-	if stages := e.GetRun().GetStages(); len(stages) > 0 {
-		return stages[len(stages)-1]
+// These are what an analyst's script would take from explain --json.
+type (
+	shownStage struct {
+		Groups []shownGroup
+		Market shownMarket
 	}
-	return &api.StageStatus{}
+	shownGroup struct {
+		Reducer string
+		Via     []string
+		Moves   []shownMove
+		Done    bool
+	}
+	shownMove   struct{ From string }
+	shownMarket struct {
+		Bids []struct {
+			Kind, Reducer int
+			Wishes        []int
+			Claims        []float64
+		}
+		Seats []struct {
+			BySite []int `json:"by_site"`
+		}
+	}
+)
+
+func lastStage(c *labtest.Cluster, job *api.Job) (stage shownStage) {
+	var e struct{ Run struct{ Stages []shownStage } }
+	c.Must(json.Unmarshal([]byte(c.Do("a", "explain", "--json", job.Id)), &e))
+	if n := len(e.Run.Stages); n > 0 {
+		stage = e.Run.Stages[n-1]
+	}
+	return stage
 }
 
 // unfinished waits for a group that is under way, and for which pick names c or d.
-func unfinished(t *testing.T, c *labtest.Cluster, job *api.Job, pick func(*api.Group) []string) (site string) {
+func unfinished(t *testing.T, c *labtest.Cluster, job *api.Job, pick func(shownGroup) []string) (site string) {
 	labtest.Eventually(t, func() error {
-		stage := explained(c, job)
-		if stage.GroupCount > 0 && stage.GroupsDone == stage.GroupCount {
+		stage := lastStage(c, job)
+		if len(stage.Groups) > 0 && !slices.ContainsFunc(stage.Groups, func(g shownGroup) bool { return !g.Done }) {
 			t.Fatal("the job ended before the fault could be aimed")
 		}
 		for _, g := range stage.Groups {
@@ -64,10 +90,10 @@ func unfinished(t *testing.T, c *labtest.Cluster, job *api.Job, pick func(*api.G
 func TestAJobOutlivesARelayThatDies(t *testing.T) {
 	t.Parallel()
 	c, job := startChain(t)
-	relay := unfinished(t, c, job, func(g *api.Group) []string { return g.Via })
+	relay := unfinished(t, c, job, func(g shownGroup) []string { return g.Via })
 	c.Fault("kill: " + relay)
-	stranded := func(g *api.Group) bool { return !g.Done && slices.Contains(g.Via, relay) }
-	if !slices.ContainsFunc(explained(c, job).Groups, stranded) {
+	stranded := func(g shownGroup) bool { return !g.Done && slices.Contains(g.Via, relay) }
+	if !slices.ContainsFunc(lastStage(c, job).Groups, stranded) {
 		t.Errorf("%s was relaying nothing when it died", relay)
 	}
 	c.Check(job)
@@ -75,24 +101,25 @@ func TestAJobOutlivesARelayThatDies(t *testing.T) {
 
 func TestGroupsMoveWhileTheirReducerIsDark(t *testing.T) {
 	t.Parallel()
-	c, job := startChain(t)
-	dark := unfinished(t, c, job, func(g *api.Group) []string { return []string{g.Reducer} })
+	// With a and b slow to reach, the middle is the place to reduce.
+	c, job := startChain(t, "link: [c, a], mbps: 1, one_way: true", "link: [d, b], mbps: 1, one_way: true")
+	dark := unfinished(t, c, job, func(g shownGroup) []string { return []string{g.Reducer} })
 	c.Fault("cut: " + dark)
 	c.Check(job)
-	stage := explained(c, job)
-	left := func(m *api.Move) bool { return m.From == dark }
-	if !slices.ContainsFunc(stage.Groups, func(g *api.Group) bool { return slices.ContainsFunc(g.Moves, left) }) {
+	stage := lastStage(c, job)
+	left := func(m shownMove) bool { return m.From == dark }
+	if !slices.ContainsFunc(stage.Groups, func(g shownGroup) bool { return slices.ContainsFunc(g.Moves, left) }) {
 		t.Errorf("no group moved from %s", dark)
 	}
-	checkStable(t, stage.Market, int(stage.GroupCount))
+	checkStable(t, stage.Market, len(stage.Groups))
 }
 
 // checkStable goes by the market's description in braid.proto alone.
-func checkStable(t *testing.T, market *api.Market, groups int) {
-	if len(market.GetBids()) != groups {
-		t.Fatalf("the market has %d bids for %d groups", len(market.GetBids()), groups)
+func checkStable(t *testing.T, market shownMarket, groups int) {
+	if len(market.Bids) != groups {
+		t.Fatalf("the market has %d bids for %d groups", len(market.Bids), groups)
 	}
-	seated := func(kind, site int32, claim float64) (count int32) {
+	seated := func(kind, site int, claim float64) (count int) {
 		for _, rival := range market.Bids {
 			if rival.Kind == kind && rival.Reducer == site && rival.Claims[site] >= claim {
 				count++
