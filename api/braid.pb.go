@@ -3502,7 +3502,9 @@ type User struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Any of read, submit, load and administer. None if the user is revoked.
-	Roles         []string `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
+	Roles []string `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
+	// The only site at which the role load holds. If it is empty, it holds at all.
+	Site          string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3549,6 +3551,13 @@ func (x *User) GetRoles() []string {
 		return x.Roles
 	}
 	return nil
+}
+
+func (x *User) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type UsersRequest struct {
@@ -4722,10 +4731,11 @@ const file_braid_proto_rawDesc = "" +
 	"\x03max\x18\x03 \x01(\fR\x03max\x12\x14\n" +
 	"\x05nulls\x18\x04 \x01(\x03R\x05nulls\x12\x1a\n" +
 	"\bdistinct\x18\x05 \x01(\x03R\bdistinct\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"0\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"D\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05roles\x18\x02 \x03(\tR\x05roles\"\x0e\n" +
+	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x12\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\"\x0e\n" +
 	"\fUsersRequest\"5\n" +
 	"\rUsersResponse\x12$\n" +
 	"\x05users\x18\x01 \x03(\v2\x0e.braid.v1.UserR\x05users\"S\n" +

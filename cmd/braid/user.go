@@ -1,15 +1,18 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/auth"
 )
 
 func init() { verbs = append(verbs, userVerb) }
@@ -31,7 +34,7 @@ keeps only the token's hash. Adding a name again revokes its old token.
 Roles:
   read        list tables and jobs, and fetch any output
   submit      read, start jobs, and cancel, retry, replace or drop one's own
-  load        load and seal data
+  load        load, attach and seal data, at one site
   administer  everything`,
 		Example: "  braid user add ada --roles submit --out ada.yaml",
 		Args:    cobra.ExactArgs(1),
@@ -51,7 +54,7 @@ Roles:
 			return err
 		}
 		file.Close()
-		user := &api.User{Name: args[0], Roles: *roles}
+		user := &api.User{Name: args[0], Roles: *roles, Site: profile.Site}
 		if profile.Token, err = s.SetUser(ctx, user); err != nil {
 			os.Remove(*out)
 			return err
@@ -59,7 +62,7 @@ Roles:
 		if err := profile.Write(*out); err != nil {
 			return fmt.Errorf("%s has a new token, but it is lost; add the user again: %w", user.Name, err)
 		}
-		return s.say(user, "%s may %s; their profile is %s", user.Name, strings.Join(*roles, ", "), *out)
+		return s.say(user, "%s may %s; their profile is %s", user.Name, rolesOf(user), *out)
 	})
 }
 
@@ -91,12 +94,17 @@ func userListVerb() *cobra.Command {
 			return err
 		}
 		return list(s, users, []string{"USER", "ROLES"}, func(u *api.User) [][]string {
-			if len(u.Roles) == 0 {
-				return [][]string{{u.Name, "(revoked)"}}
-			}
-			return [][]string{{u.Name, strings.Join(u.Roles, ", ")}}
+			return [][]string{{u.Name, cmp.Or(rolesOf(u), "(revoked)")}}
 		})
 	})
+}
+
+func rolesOf(u *api.User) string {
+	roles := slices.Clone(u.Roles)
+	if i := slices.Index(roles, string(auth.Load)); i >= 0 && u.Site != "" {
+		roles[i] += " at " + u.Site
+	}
+	return strings.Join(roles, ", ")
 }
 
 func userRevokeVerb() *cobra.Command {

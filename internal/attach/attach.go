@@ -189,5 +189,6 @@ type refusal struct{ error }
 func isRefusal(err error) bool {
 	class := kernel.ClassOf(err)
 	return errors.As(err, new(refusal)) || errors.Is(err, origin.ErrRefused) || errors.Is(err, ledger.ErrInvalid) ||
+		errors.Is(err, ledger.ErrForged) ||
 		class == kernel.Input || class == kernel.Query || class == kernel.Memory
 }

@@ -39,6 +39,11 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		return Answer{}, err
 	}
 	at, attached := table.Attachment(d.site)
+	if attached {
+		if err := d.Ledger.CheckAttachment(q.Table, at); err != nil {
+			return Answer{}, err
+		}
+	}
 	switch {
 	case !attached && q.New == nil:
 		return Answer{}, nil

@@ -4,6 +4,9 @@
 // follows that list, so checking a token costs no round trip. A revocation
 // takes hold at a node when its nearest voter hears of it.
 //
+// Any node can write that list, so a record counts only with the authority's
+// warrant, which a signer gives only to an administrator.
+//
 // The founding administrator's hash comes from the node's configuration, since
 // somebody must be able to make the first user. It counts only until the ledger
 // has a record of that name.
@@ -23,6 +26,8 @@ import (
 
 	"braid/client"
 	"braid/internal/ledger"
+	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // A Role allows some kinds of request.
@@ -64,12 +69,33 @@ type User struct {
 	Name      string
 	Roles     []Role
 	TokenHash string
+	// Site is the only one at which the role Load holds, or empty for all. Every node
+	// that is shown a token can use it, so one site's must be no good at the next.
+	Site    piece.Site  `cbor:",omitempty"`
+	Warrant pki.Warrant `cbor:",omitempty"`
+}
+
+// Statement is what the user's warrant must be for.
+func (u User) Statement() pki.Statement {
+	words := []string{u.Name, u.TokenHash, string(u.Site)}
+	for _, role := range u.Roles {
+		words = append(words, string(role))
+	}
+	return pki.State("user", words...)
 }
 
 // May reports whether the user has a role, or one that includes it.
 func (u User) May(role Role) bool {
 	return slices.Contains(u.Roles, role) || slices.Contains(u.Roles, Administer) ||
 		role == Read && slices.Contains(u.Roles, Submit)
+}
+
+// NeedAt is Need at one site's node.
+func (u User) NeedAt(site piece.Site, role Role) error {
+	if role == Load && u.Site != "" && u.Site != site && !u.May(Administer) {
+		return fmt.Errorf("%w: user %s may load only at %s, and this is %s", ErrForbidden, u.Name, u.Site, site)
+	}
+	return u.Need(role)
 }
 
 // Need says why the user may not act in a role.
@@ -82,6 +108,7 @@ func (u User) Need(role Role) error {
 
 // A Gate checks tokens. It is safe for concurrent use.
 type Gate struct {
+	self    *pki.Identity
 	shelf   ledger.Shelf[User]
 	founder User
 	known   atomic.Pointer[map[string]User] // by token hash; nil until the ledger has answered
@@ -90,8 +117,9 @@ type Gate struct {
 }
 
 // NewGate follows the ledger's users until the context ends.
-func NewGate(ctx context.Context, l *ledger.Ledger, founderHash string) *Gate {
+func NewGate(ctx context.Context, l *ledger.Ledger, self *pki.Identity, founderHash string) *Gate {
 	g := &Gate{
+		self:    self,
 		shelf:   ledger.NewShelf[User](l, "user"),
 		founder: User{Name: Founder, Roles: []Role{Administer}, TokenHash: founderHash},
 		pace:    rate.NewLimiter(rate.Every(refreshGap), 1),
@@ -100,15 +128,21 @@ func NewGate(ctx context.Context, l *ledger.Ledger, founderHash string) *Gate {
 	return g
 }
 
-func (g *Gate) withFounder(users map[string]User) map[string]User {
+// believed adds the founder, and takes a user without a warrant for revoked.
+func (g *Gate) believed(users map[string]User) map[string]User {
 	all := map[string]User{Founder: g.founder}
-	maps.Copy(all, users)
+	for name, u := range users {
+		if u.Name != name || !g.self.Warranted(u.Statement(), u.Warrant) {
+			u = User{Name: name}
+		}
+		all[name] = u
+	}
 	return all
 }
 
 func (g *Gate) byHash(users map[string]User) map[string]User {
 	index := map[string]User{}
-	for _, u := range g.withFounder(users) {
+	for _, u := range g.believed(users) {
 		index[u.TokenHash] = u
 	}
 	return index
@@ -158,7 +192,7 @@ func (g *Gate) Users(ctx context.Context) ([]User, error) {
 	if err != nil {
 		return nil, err
 	}
-	users = g.withFounder(users)
+	users = g.believed(users)
 	var sorted []User
 	for _, name := range slices.Sorted(maps.Keys(users)) {
 		sorted = append(sorted, users[name])
@@ -166,7 +200,7 @@ func (g *Gate) Users(ctx context.Context) ([]User, error) {
 	return sorted, nil
 }
 
-// Set adds or replaces a user. It refuses to demote or revoke the only
+// Set adds, replaces or revokes a user. It refuses to demote or revoke the only
 // administrator, and to give one token to two users.
 func (g *Gate) Set(ctx context.Context, u User) error {
 	others, err := g.Users(ctx)

@@ -10,7 +10,10 @@ import (
 	"connectrpc.com/connect"
 )
 
-type userKey struct{}
+type (
+	userKey  struct{}
+	tokenKey struct{}
+)
 
 // With marks a context as a user's.
 func With(ctx context.Context, u User) context.Context { return context.WithValue(ctx, userKey{}, u) }
@@ -20,6 +23,12 @@ func With(ctx context.Context, u User) context.Context { return context.WithValu
 func From(ctx context.Context) User {
 	u, _ := ctx.Value(userKey{}).(User)
 	return u
+}
+
+// Token is what the request showed to Require. Pass it on only to a signer.
+func Token(ctx context.Context) string {
+	token, _ := ctx.Value(tokenKey{}).(string)
+	return token
 }
 
 // Require lets a request through only if it has the token of a user with the
@@ -33,12 +42,12 @@ func (g *Gate) Require(role Role, next http.Handler) http.Handler {
 		}
 		u, err := g.Check(r.Context(), token)
 		if err == nil {
-			err = u.Need(role)
+			err = u.NeedAt(g.self.Node().Site(), role)
 		}
 		code := connect.CodeUnavailable
 		switch {
 		case err == nil:
-			next.ServeHTTP(w, r.WithContext(With(r.Context(), u)))
+			next.ServeHTTP(w, r.WithContext(With(context.WithValue(r.Context(), tokenKey{}, token), u)))
 			return
 		case errors.Is(err, ErrStranger):
 			code = connect.CodeUnauthenticated

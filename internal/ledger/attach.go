@@ -8,6 +8,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // This file records attached tables. A site's listing is the loads that carry its
@@ -23,6 +24,8 @@ type Attachment struct {
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
 	Listings int64
+	// Signature is that of the node that recorded the last listing.
+	Signature pki.Signature
 }
 
 // Attachment finds a site's attachment.
@@ -45,6 +48,9 @@ func (h head) without(ended func(Attachment) bool) head {
 
 // Sources lists the input files of a load's partitions.
 func (l *Ledger) Sources(ctx context.Context, load Load) (sources []Source, err error) {
+	if err := l.checkLoad(load); err != nil {
+		return nil, err
+	}
 	if err := l.readBlob(ctx, load.ID, load.Sources, &sources); err != nil {
 		return nil, fmt.Errorf("read the sources of %s: %w", load.ID, err)
 	}
@@ -110,9 +116,10 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op) (At
 	if load.Loader, load.Began, load.Since, load.Attached = open.Loader, open.Began, h.Version+1, after.Since; len(load.Partitions) == 0 {
 		t.bury(h, load.ID)
 	} else {
-		t.put(loadKey(table, load.ID), load)
+		t.putCommitted(table, load)
 		t.writes = append(t.writes, blobs...)
 	}
+	after.Signature = t.self.Sign(after.statement(table))
 	h.Attachments = append(h.without(func(a Attachment) bool { return a.Site == after.Site }).Attachments, after)
 	t.advance(h.head)
 	return after, nil

@@ -14,6 +14,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // fixture is a ledger of two sites whose calls to etcd are counted, and can fail.
@@ -22,6 +23,8 @@ type fixture struct {
 	t   *testing.T
 	ctx context.Context
 	kv  *flakyKV
+	// at has a handle for each site. The fixture's own is a's.
+	at func(piece.Site) *ledger.Ledger
 }
 
 func setUp(t *testing.T) fixture {
@@ -31,7 +34,11 @@ func setUp(t *testing.T) fixture {
 	client.KV = kv
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	return fixture{ledger.New(ledgertest.One{Client: client}, func() int { return 2 }), t, ctx, kv}
+	authority := ok(pki.NewAuthority())
+	at := func(site piece.Site) *ledger.Ledger {
+		return ledgertest.Open(client, ok(authority.Issue(piece.Node(site+"/0"))), 2)
+	}
+	return fixture{at("a"), t, ctx, kv, at}
 }
 
 type flakyKV struct {
@@ -163,7 +170,7 @@ func (f fixture) commit(begun ledger.Loading, columns []piece.Column) (ledger.Lo
 	for _, s := range begun.Sources {
 		splits = append(splits, piece.Split{File: piece.File{Hash: hash(s.ID.String()), Size: 100}, Rows: 1, Partition: s.Partition})
 	}
-	return f.CommitLoad(f.ctx, begun, columns, splits)
+	return f.at(begun.Site).CommitLoad(f.ctx, begun, columns, splits)
 }
 
 func (f fixture) load(table string, site piece.Site, files ...file) ledger.Load {

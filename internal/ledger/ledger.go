@@ -23,6 +23,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // Callers branch on these with errors.Is.
@@ -35,6 +36,8 @@ var (
 	ErrFenced = errors.New("superseded")
 	// ErrChanged means that what the caller read is out of date: read it again.
 	ErrChanged = errors.New("changed since it was read")
+	// ErrForged means that a record lacks its site's signature: some node's key is in wrong hands.
+	ErrForged = errors.New("a record in the ledger is forged")
 )
 
 const (
@@ -50,6 +53,7 @@ const (
 	submitWindow = 96
 	cachedBlobs  = 1024
 	cachedTables = 64
+	cachedProofs = 1 << 16
 )
 
 // Voters finds a voter to talk to.
@@ -65,19 +69,22 @@ type Voters interface {
 // ended before they began, at the cost of a round trip to the leader.
 type Ledger struct {
 	voters  Voters
+	self    *pki.Identity
 	sites   func() int
 	local   bool
 	idle    bool // nobody waits for its reads
 	submits chan struct{}
 	blobs   *lru.Cache[piece.Hash, []byte]
 	tables  *lru.Cache[string, history]
+	proven  *lru.Cache[pki.Statement, struct{}]
 }
 
-// New makes a handle. Sites counts the cluster's sites, for Manifest.Check.
-func New(voters Voters, sites func() int) *Ledger {
+// New makes a node's handle. Sites counts the cluster's sites, for Manifest.Check.
+func New(voters Voters, self *pki.Identity, sites func() int) *Ledger {
 	blobs, _ := lru.New[piece.Hash, []byte](cachedBlobs) // fails only for a size below 1
 	tables, _ := lru.New[string, history](cachedTables)
-	return &Ledger{voters: voters, sites: sites, submits: make(chan struct{}, submitWindow), blobs: blobs, tables: tables}
+	proven, _ := lru.New[pki.Statement, struct{}](cachedProofs)
+	return &Ledger{voters: voters, self: self, sites: sites, submits: make(chan struct{}, submitWindow), blobs: blobs, tables: tables, proven: proven}
 }
 
 // Local returns a handle whose reads come from the nearest voter alone. They

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -200,7 +201,9 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	}
 	now := h.latest()
 	fresh, err := t.unloaded(t.ctx, now, load.Site, begun.Sources)
-	if err != nil {
+	if errors.Is(err, ErrForged) {
+		return load, err
+	} else if err != nil {
 		return load, unanswered{err}
 	}
 	if len(fresh) != len(begun.Sources) {
@@ -210,7 +213,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 		return load, err
 	}
 	load.Loader, load.Began, load.Since = open.Loader, open.Began, h.Version+1
-	t.put(loadKey(tableID(h.Name), load.ID), load)
+	load = t.putCommitted(tableID(h.Name), load)
 	t.advance(h.head)
 	return load, nil
 }

@@ -33,12 +33,15 @@ func (l *Ledger) BeginEmpty(ctx context.Context, table string, loader piece.Node
 
 // CommitMove gives a load's rows to the one that BeginEmpty opened, in one write,
 // so every version of the table has each row once. The old load's splits must be
-// safely held for the new. Partitions that were dropped meanwhile stay dropped.
+// safely held for the new, at this node's site. Partitions that were dropped meanwhile stay dropped.
 func (l *Ledger) CommitMove(ctx context.Context, from Load, to piece.Owner) error {
 	var splits []piece.Split
 	var sources []Source
 	var last [2]clientv3.Op
-	err := l.readBlob(ctx, from.ID, from.Splits, &splits)
+	err := l.checkLoad(from)
+	if err == nil {
+		err = l.readBlob(ctx, from.ID, from.Splits, &splits)
+	}
 	if err == nil {
 		err = l.readBlob(ctx, from.ID, from.Sources, &sources)
 	}
@@ -74,7 +77,7 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 	}
 	t.dropLoad(h, old)
 	moved.ID, moved.Site, moved.Since, moved.Splits, moved.Sources = to, open.Site, h.Version+1, from.Splits, from.Sources
-	t.put(loadKey(table, to), moved)
+	t.putCommitted(table, moved)
 	t.advance(h.head)
 	return nil
 }
@@ -91,7 +94,7 @@ func (t *txn) dropFrom(h history, load Load, chosen func(Partition) bool) {
 			load.Partitions[i].Until = h.Version + 1
 		}
 	}
-	t.put(loadKey(tableID(h.Name), load.ID), load)
+	t.put(load.key, load)
 }
 
 // ForgetSite drops the rows that a site holds of every table, and stops any

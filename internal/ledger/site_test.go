@@ -14,8 +14,8 @@ func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
 	first, second := ok(f.BeginEmpty(f.ctx, "t", "b/0")), ok(f.BeginEmpty(f.ctx, "t", "b/0"))
 	ok(f.DropPartitions(f.ctx, "t", "day=1"))
 	f.loseNextAnswer(func() {})
-	f.is(f.CommitMove(f.ctx, old, first), nil)
-	f.is(f.CommitMove(f.ctx, old, second), ledger.ErrFenced)
+	f.is(f.at("b").CommitMove(f.ctx, old, first), nil)
+	f.is(f.at("b").CommitMove(f.ctx, old, second), ledger.ErrFenced)
 
 	now := ok(f.Table(f.ctx, "t"))
 	f.same([]any{rowsOf(now), len(now.Loads), now.Loads[0].Site, len(ok(f.Splits(f.ctx, now.Loads[0])))}, []any{2, 1, "b", 2})

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // A Table is one version of a table. Do not change what it points to.
@@ -56,7 +57,10 @@ type Load struct {
 	Sources    Blob
 	// Attached is the Since of the attachment whose files it lists, or else 0.
 	Attached int64 `cbor:",omitempty"`
+	// Signature is that of the node that committed it.
+	Signature pki.Signature
 
+	key   string        // where the ledger has it
 	parts []piece.Split // if it stands for a site's share of a job's output
 }
 

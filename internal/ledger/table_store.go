@@ -26,7 +26,7 @@ func (t *txn) history(id string) (h history, err error) {
 	if err := decode(kvs[0].Value, &h.head); err != nil {
 		return h, err
 	}
-	if h.loads, err = listOf[Load](t, loadPrefix+id+"/"); err != nil {
+	if h.loads, err = t.loads(id); err != nil {
 		return h, err
 	}
 	if h.seals, err = listOf[Seal](t, sealPrefix+id+"/"); err != nil {
@@ -35,6 +35,15 @@ func (t *txn) history(id string) (h history, err error) {
 	slices.SortStableFunc(h.loads, func(a, b Load) int { return cmp.Compare(a.Since, b.Since) })
 	t.tables.Add(id, h)
 	return h, nil
+}
+
+func (t *txn) loads(table string) ([]Load, error) {
+	kvs, err := t.list(loadPrefix + table + "/")
+	loads := make([]Load, len(kvs))
+	for i := 0; i < len(kvs) && err == nil; i++ {
+		loads[i].key, err = string(kvs[i].Key), decode(kvs[i].Value, &loads[i])
+	}
+	return loads, err
 }
 
 func listOf[T any](t *txn, prefix string) ([]T, error) {
@@ -142,6 +151,9 @@ func (l *Ledger) Splits(ctx context.Context, load Load) (splits []piece.Split, e
 	if load.parts != nil {
 		return slices.Clone(load.parts), nil
 	}
+	if err := l.checkLoad(load); err != nil {
+		return nil, err
+	}
 	if err := l.readBlob(ctx, load.ID, load.Splits, &splits); err != nil {
 		return nil, fmt.Errorf("read the splits of %s: %w", load.ID, err)
 	}
@@ -246,7 +258,7 @@ func (t *txn) drop(h history, selector string, upTo int64) Partition {
 			}
 		}
 		if touched {
-			t.put(loadKey(tableID(h.Name), load.ID), load)
+			t.put(load.key, load)
 		}
 	}
 	current := h.Version == upTo

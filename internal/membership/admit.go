@@ -49,21 +49,21 @@ type invitation struct {
 
 // Invite makes a join token for one site, or for any if the site is empty.
 func (d *Desk) Invite(ctx context.Context, site piece.Site, valid time.Duration) (pki.Token, error) {
-	text, err := askSigner[invitation, string](ctx, d, inviteMethod, &invitation{site, valid})
+	text, err := plead[invitation, string](ctx, d, inviteMethod, invitation{site, valid})
 	if err != nil {
 		return pki.Token{}, err
 	}
-	return pki.ParseToken(*text)
+	return pki.ParseToken(text)
 }
 
-func (d *Desk) signInvitation(_ context.Context, in *invitation) (*string, error) {
+func (d *Desk) signInvitation(in invitation) (string, error) {
 	if in.Valid <= 0 || in.Valid > LongestInvitation {
-		return nil, refuse("a token can be valid for up to %v, not %v", LongestInvitation, in.Valid)
+		return "", refuse("a token can be valid for up to %v, not %v", LongestInvitation, in.Valid)
 	}
 	if in.Site != "" && pki.CheckName(piece.Node(in.Site+"/0")) != nil {
-		return nil, refuse("%q cannot name a site: use up to 63 letters, digits, - and _", in.Site)
+		return "", refuse("%q cannot name a site: use up to 63 letters, digits, - and _", in.Site)
 	}
-	return new(d.authority.Invite(in.Site, time.Now().Add(in.Valid)).String()), nil
+	return d.authority.Invite(in.Site, time.Now().Add(in.Valid)).String(), nil
 }
 
 // joined is the ledger's record that a name is taken, and by which key.

@@ -1,8 +1,9 @@
 // Package membership lets nodes and sites join a cluster, stay in it and leave it.
 //
-// Every node runs a Desk, and any of them takes any request. Certificates are
-// signed only by the signers: the nodes that hold the authority's key. While
-// none is up nothing can join or renew, and everything else goes on.
+// Every node runs a Desk, and any of them takes any request. Certificates and
+// warrants come only from the signers: the nodes that hold the authority's key.
+// While none is up nothing can join or renew, no user can be added and no heir
+// named, and everything else goes on.
 //
 // Leaving takes two steps. Draining makes the rest of braid move copies, ledger
 // seats and offices elsewhere. Removal is refused until they have, and then
@@ -15,14 +16,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"braid/internal/auth"
 	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
@@ -41,6 +40,7 @@ const (
 type Config struct {
 	Mesh   *mesh.Mesh
 	Ledger *ledger.Ledger
+	Gate   *auth.Gate
 	// Dir is the node's identity folder.
 	Dir string
 	// AdminTokenHash is handed on to the nodes that join.
@@ -56,7 +56,7 @@ type Desk struct {
 	Config
 	authority *pki.Authority // nil unless this node is a signer
 	strangers *rate.Limiter
-	signers   ledger.Shelf[bool]
+	signers   ledger.Shelf[pki.Warrant]
 	joined    ledger.Shelf[joined]
 	decrees   ledger.Shelf[decree]
 }
@@ -69,14 +69,16 @@ func Open(config Config) (*Desk, error) {
 	}
 	d := &Desk{
 		Config: config, authority: authority, strangers: rate.NewLimiter(joinsPerSecond, joinsPerSecond),
-		signers: ledger.NewShelf[bool](config.Ledger.Local(), "signer"),
+		signers: ledger.NewShelf[pki.Warrant](config.Ledger.Local(), "signer"),
 		joined:  ledger.NewShelf[joined](config.Ledger, "joined"),
 		decrees: ledger.NewShelf[decree](config.Ledger, "decree"),
 	}
 	d.Mesh.HandlePublic("POST "+joinPath, d.joinHandler())
 	mesh.Serve(d.Mesh, peersMethod, func(context.Context, *struct{}) (*[]mesh.Member, error) { return new(d.Mesh.Peers()), nil })
+	mesh.Serve(d.Mesh, inheritMethod, d.inherit)
 	if authority != nil {
-		mesh.Serve(d.Mesh, inviteMethod, d.signInvitation)
+		grant(d, inviteMethod, d.signInvitation)
+		grant(d, warrantMethod, func(s pki.Statement) (pki.Warrant, error) { return authority.Warrant(s), nil })
 		mesh.Serve(d.Mesh, admitMethod, d.admit)
 		mesh.Serve(d.Mesh, renewMethod, d.signRenewal)
 	}
@@ -117,55 +119,6 @@ func (d *Desk) Lead(ctx context.Context) {
 			d.Mesh.Enact(one.Decree)
 		}
 	})
-}
-
-// announce tells the ledger that this node is a signer.
-func (d *Desk) announce(ctx context.Context) {
-	if d.authority == nil {
-		return
-	}
-	err := d.signers.Update(ctx, string(d.Mesh.Self()), func(*bool) (*bool, error) { return new(true), nil })
-	if err != nil && ctx.Err() == nil {
-		slog.Warn("cannot record that this node holds the authority's key", "err", err)
-	}
-}
-
-// listSigners puts those of this site first.
-func (d *Desk) listSigners(ctx context.Context) ([]piece.Node, error) {
-	all, err := d.signers.All(ctx)
-	var near, far []piece.Node
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		switch node := piece.Node(name); {
-		case d.Mesh.Standing(node) == mesh.Removed:
-		case node.Site() == d.Mesh.Self().Site():
-			near = append(near, node)
-		default:
-			far = append(far, node)
-		}
-	}
-	return append(near, far...), err
-}
-
-// askSigner calls one signer after another, until one answers or refuses.
-func askSigner[Req, Res any](ctx context.Context, d *Desk, method string, request *Req) (response *Res, err error) {
-	signers := []piece.Node{d.Mesh.Self()}
-	if d.authority == nil {
-		if signers, err = d.listSigners(ctx); err != nil {
-			return nil, err
-		}
-	}
-	err = errors.New("the ledger knows of none")
-	for _, signer := range signers {
-		attempt, cancel := context.WithTimeout(ctx, askLimit)
-		response, err = mesh.Call[Req, Res](attempt, d.Mesh, signer, method, request)
-		cancel()
-		if refusal := asRefusal(err); refusal != nil {
-			return nil, refusal
-		} else if err == nil {
-			return response, nil
-		}
-	}
-	return nil, fmt.Errorf("no node that holds %s could answer; start one of %v: %w", pki.AuthorityKeyFile, signers, err)
 }
 
 func sleep(ctx context.Context, d time.Duration) bool {

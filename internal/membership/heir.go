@@ -16,11 +16,15 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/mesh"
 	"braid/internal/piece"
+	"braid/internal/pki"
 	"braid/internal/site"
 )
 
 const (
-	handOverGap = 2 * time.Second
+	inheritMethod = "membership.Inherit"
+	// inheritLimit allows for a load whose lists are megabytes.
+	inheritLimit = 10 * time.Minute
+	handOverGap  = 2 * time.Second
 	// Enough to fill a long link, and to overlap one load's repair with the next one's transfer.
 	loadsAtOnce, splitsAtOnce = 4, 16
 	splitCopies               = 3
@@ -92,7 +96,33 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	if err := d.awaitCopies(ctx, heir, hashes); err != nil {
 		return err
 	}
-	return d.Ledger.CommitMove(ctx, load, owner)
+	asking, stop := context.WithTimeout(ctx, inheritLimit)
+	defer stop()
+	_, err = mesh.Call[bequest, struct{}](asking, d.Mesh, heirsLead, inheritMethod, &bequest{load.ID, owner})
+	return err
+}
+
+// A bequest asks an heir to take the rows of one load as another, its own.
+type bequest struct{ From, To piece.Owner }
+
+func isHeir(site, heir piece.Site) pki.Statement {
+	return pki.State("heir", string(site), string(heir))
+}
+
+// inherit is the one way in which a site signs for rows that it did not load.
+func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
+	from, err := d.Ledger.Load(ctx, b.From)
+	if err != nil {
+		return nil, err
+	}
+	drained, err := d.decrees.Get(ctx, string(from.Site))
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return nil, err
+	}
+	if here := d.Mesh.Self().Site(); !d.Mesh.Identity().Warranted(isHeir(from.Site, here), drained.Warrant) {
+		return nil, refuse("no administrator has made %s the heir of %s", here, from.Site)
+	}
+	return &struct{}{}, d.Ledger.CommitMove(ctx, from, b.To)
 }
 
 // awaitCopies waits for a site's lead to spread files that have arrived at one of its nodes.

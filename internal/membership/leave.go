@@ -11,6 +11,7 @@ import (
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
 	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // A Name is a node's, or a whole site's.
@@ -29,6 +30,8 @@ type decree struct {
 	LastJob int64
 	// Heir is the site that takes a draining site's input, if any may.
 	Heir piece.Site
+	// Warrant shows the heir that an administrator named it.
+	Warrant pki.Warrant `cbor:",omitempty"`
 }
 
 // Drain starts to move everything off a node or a site. A site's input moves
@@ -161,8 +164,13 @@ func (d *Desk) checkForce(ctx context.Context, name Name) error {
 }
 
 // decree records a standing, and then spreads it.
-func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site) error {
+func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site) (err error) {
 	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Heir: heir}
+	if heir != "" {
+		if next.Warrant, err = d.Warrant(ctx, isHeir(name.site(), heir)); err != nil {
+			return err
+		}
+	}
 	if name.isSite() && standing == mesh.Draining {
 		jobs, err := d.Ledger.Jobs(ctx)
 		if err != nil {
@@ -178,7 +186,7 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		known = max(known, other.Count)
 	}
 	var now decree
-	err := d.decrees.Update(ctx, string(name), func(old *decree) (*decree, error) {
+	err = d.decrees.Update(ctx, string(name), func(old *decree) (*decree, error) {
 		now = next
 		now.Count = known + 1
 		if old != nil && old.Standing == mesh.Removed {

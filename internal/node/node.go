@@ -73,14 +73,14 @@ func Run(ctx context.Context, c Config) error {
 	}
 	head := site.NewHead(m, book, pool)
 	office := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: head.Ended, Post: head.Post})
+	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
 	desk, err := membership.Open(membership.Config{
-		Mesh: m, Ledger: book, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: head.Ship,
+		Mesh: m, Ledger: book, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: head.Ship,
 	})
 	if err != nil {
 		return err
 	}
 	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
-	gate := auth.NewGate(ctx, book, c.AdminTokenHash)
 	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: office.Docket, Seats: seat.Standings})
 	web.Register(m, gate, surveyor)
 	public := service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs, BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, Ask: driver.Ask})

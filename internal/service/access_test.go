@@ -65,8 +65,8 @@ func TestRevokedTokensStopWorkingAtEveryNode(t *testing.T) {
 	ada := c.connect(c.profile("b", token))
 	must(ada.Tables(c.ctx))
 	for _, stored := range must(ledger.NewShelf[map[string]any](c.ledger, "user").All(c.ctx)) {
-		if stored["TokenHash"] != client.HashToken(token) || len(stored) != 3 {
-			t.Errorf("the ledger holds %v, want only a name, roles and a hash", stored)
+		if stored["TokenHash"] != client.HashToken(token) || len(stored) != 4 {
+			t.Errorf("the ledger holds %v, want only a name, roles, a hash and a warrant", stored)
 		}
 	}
 	must(0, ada.RevokeUser(c.ctx, "admin"))

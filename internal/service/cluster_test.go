@@ -22,7 +22,9 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
+	"braid/internal/ledger/voter"
 	"braid/internal/load"
+	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
 	"braid/internal/piece"
@@ -54,7 +56,7 @@ type cluster struct {
 func start(t *testing.T, nodes ...piece.Node) *cluster {
 	t.Parallel()
 	c := &cluster{Cluster: meshtest.Start(t, nodes...), t: t, nodes: nodes, stores: map[piece.Node]*store.Store{}, token: client.NewToken()}
-	c.ledger = ledgertest.New(t, len(c.Mesh(nodes[0]).Sites()))
+	etcd := ledgertest.Client(t)
 	c.pool = kernel.NewPool(kernel.Config{Slots: 2, Dir: t.TempDir()})
 	t.Cleanup(c.pool.Close)
 	var cancel context.CancelFunc
@@ -64,9 +66,14 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 		c.stores[node] = must(store.Open(t.TempDir()))
 	}
 	for _, node := range nodes {
-		store.Serve(c.Mesh(node), c.stores[node])
-		service.Register(service.Config{Mesh: c.Mesh(node), Ledger: c.ledger, Store: c.stores[node], Pool: c.pool,
-			Gate: auth.NewGate(c.ctx, c.ledger, client.HashToken(c.token)), Survey: survey.New(survey.Config{Mesh: c.Mesh(node), Ledger: c.ledger}), Locate: c.locate, Ask: c.ask})
+		m, dir := c.Mesh(node), t.TempDir()
+		c.ledger = ledgertest.Open(etcd, m.Identity(), len(m.Sites()))
+		gate := auth.NewGate(c.ctx, c.ledger, m.Identity(), client.HashToken(c.token))
+		must(0, c.Authority.Save(dir))
+		desk := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))
+		store.Serve(m, c.stores[node])
+		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Gate: gate, Desk: desk,
+			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, Ask: c.ask})
 	}
 	return c
 }

@@ -192,7 +192,7 @@ func coded(err error) error {
 		code = connect.CodeInvalidArgument
 	case errors.Is(err, ledger.ErrNotFound):
 		code = connect.CodeNotFound
-	case errors.Is(err, ledger.ErrFinished), errors.Is(err, ledger.ErrFenced):
+	case errors.Is(err, ledger.ErrFinished), errors.Is(err, ledger.ErrFenced), errors.Is(err, ledger.ErrForged):
 		code = connect.CodeFailedPrecondition
 	case errors.Is(err, ledger.ErrChanged):
 		code = connect.CodeAborted

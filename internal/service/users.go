@@ -15,13 +15,13 @@ func (s *Service) Users(ctx context.Context, _ *api.UsersRequest) (*api.UsersRes
 	defer cancel()
 	users, err := s.Gate.Users(ctx)
 	return &api.UsersResponse{Users: each(users, func(u auth.User) *api.User {
-		return &api.User{Name: u.Name, Roles: each(u.Roles, text)}
+		return &api.User{Name: u.Name, Roles: each(u.Roles, text), Site: string(u.Site)}
 	})}, err
 }
 
 // SetUser adds a user, or replaces a user's token and roles.
 func (s *Service) SetUser(ctx context.Context, req *api.SetUserRequest) (*api.Done, error) {
-	user := auth.User{Name: req.User.GetName(), TokenHash: req.TokenHash}
+	user := auth.User{Name: req.User.GetName(), TokenHash: req.TokenHash, Site: piece.Site(req.User.GetSite())}
 	for _, role := range req.User.GetRoles() {
 		if !slices.Contains(auth.Roles, auth.Role(role)) {
 			return nil, invalid("there is no role %q; the roles are %v", role, auth.Roles)
@@ -45,7 +45,13 @@ func (s *Service) setUser(ctx context.Context, act string, user auth.User) (*api
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	err := s.Gate.Set(ctx, user)
-	auth.Audit(ctx, act, err, "name", user.Name, "roles", user.Roles)
+	var err error
+	if user.TokenHash != "" { // a revocation must not wait for a signer
+		user.Warrant, err = s.Desk.Warrant(ctx, user.Statement())
+	}
+	if err == nil {
+		err = s.Gate.Set(ctx, user)
+	}
+	auth.Audit(ctx, act, err, "name", user.Name, "roles", user.Roles, "site", user.Site)
 	return new(api.Done), err
 }

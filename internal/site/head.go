@@ -252,7 +252,7 @@ func (t *term) resolve(r lead.Resolve) {
 	for t.ctx.Err() == nil {
 		ctx, cancel := context.WithTimeout(t.ctx, 10*time.Second)
 		splits, err := t.splits(ctx, r.Attempt, r.Feed)
-		if err == nil || errors.As(err, new(*plan.Refusal)) {
+		if err == nil || errors.As(err, new(*plan.Refusal)) || errors.Is(err, ledger.ErrForged) {
 			cancel()
 			t.with(func(l *lead.Lead) { l.Resolved(r, splits, err) })
 			return

@@ -12,14 +12,15 @@ import (
 	"go.uber.org/zap"
 
 	"braid/internal/ledger"
+	"braid/internal/pki"
 )
 
-// New starts an empty ledger for a cluster of so many sites. It ends with the test.
-func New(t testing.TB, sites int) *ledger.Ledger {
-	return ledger.New(One{Client(t)}, func() int { return sites })
+// Open gives a node its handle on the member, in a cluster of so many sites.
+func Open(member *clientv3.Client, self *pki.Identity, sites int) *ledger.Ledger {
+	return ledger.New(one{member}, self, func() int { return sites })
 }
 
-// Client starts an etcd member that opens no socket.
+// Client starts an etcd member that opens no socket. It ends with the test.
 func Client(t testing.TB) *clientv3.Client {
 	t.Helper()
 	cfg := embed.NewConfig()
@@ -41,11 +42,8 @@ func Client(t testing.TB) *clientv3.Client {
 	return client
 }
 
-// One is a choice of one voter.
-type One struct{ Client *clientv3.Client }
+// one is a choice of one voter.
+type one struct{ client *clientv3.Client }
 
-// Pick returns the one client.
-func (o One) Pick(context.Context) (*clientv3.Client, error) { return o.Client, nil }
-
-// Urge does nothing, since there is no other voter.
-func (One) Urge() {}
+func (o one) Pick(context.Context) (*clientv3.Client, error) { return o.client, nil }
+func (one) Urge()                                            {}

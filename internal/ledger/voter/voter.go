@@ -84,7 +84,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	v := &Voter{config: config, mesh: m, roll: roll}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
-	v.ledger = ledger.New(v.finder, func() int { return len(m.Sites()) })
+	v.ledger = ledger.New(v.finder, m.Identity(), func() int { return len(m.Sites()) })
 	if seat != 0 {
 		v.sit(seat, false)
 	}

@@ -1,0 +1,62 @@
+package ledger
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// A site's rows are what its own nodes say they are. The node that commits a load
+// or a listing signs it, and nobody is given the files of one that is not signed
+// by its site. A check at the ledger's door would not hold against a voter.
+
+// statement has the load's key, so that a copy cannot count twice or in another table.
+func (l Load) statement() pki.Statement {
+	return pki.State("load", l.key, string(l.Site), l.Splits.Hash.String(), l.Sources.Hash.String())
+}
+
+// putCommitted writes a load that this node vouches for.
+func (t *txn) putCommitted(table string, load Load) Load {
+	load.key = loadKey(table, load.ID)
+	load.Signature = t.self.Sign(load.statement())
+	t.put(load.key, load)
+	return load
+}
+
+func (l *Ledger) checkLoad(load Load) error {
+	if !l.signed(load.statement(), load.Site, load.Signature) {
+		return fmt.Errorf("%w: no node of %s signed %s; see docs/security.md, and drop its partitions", ErrForged, load.Site, load.ID)
+	}
+	return nil
+}
+
+func (a Attachment) statement(table string) pki.Statement {
+	words := []string{table, string(a.Site), a.Location}
+	for _, column := range slices.Sorted(maps.Keys(a.Types)) {
+		words = append(words, column, a.Types[column])
+	}
+	return pki.State("attachment", words...)
+}
+
+// CheckAttachment must pass before a site lists the files that a table's record names.
+func (l *Ledger) CheckAttachment(table string, a Attachment) error {
+	if !l.signed(a.statement(tableID(table)), a.Site, a.Signature) {
+		return fmt.Errorf("%w: no node of %s attached %s to table %s; see docs/security.md, and detach it", ErrForged, a.Site, a.Location, table)
+	}
+	return nil
+}
+
+// signed remembers what has passed, since every job asks about every load.
+func (l *Ledger) signed(s pki.Statement, site piece.Site, by pki.Signature) bool {
+	if l.proven.Contains(s) {
+		return true
+	}
+	if !l.self.Signed(s, site, by) {
+		return false
+	}
+	l.proven.Add(s, struct{}{})
+	return true
+}

@@ -1,0 +1,110 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"braid/internal/auth"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+const warrantMethod = "membership.Warrant"
+
+// A petition asks a signer for what only an administrator may have. The signer
+// checks the token itself, so a node's own key gets it nothing.
+type petition[T any] struct {
+	Token string
+	For   T
+}
+
+// grant serves petitions.
+func grant[T, Res any](d *Desk, method string, give func(T) (Res, error)) {
+	mesh.Serve(d.Mesh, method, func(ctx context.Context, p *petition[T]) (*Res, error) {
+		user, err := d.Gate.Check(ctx, p.Token)
+		if err == nil {
+			err = user.Need(auth.Administer)
+		}
+		if errors.Is(err, auth.ErrStranger) || errors.Is(err, auth.ErrForbidden) {
+			auth.Audit(auth.With(ctx, user), "refuse to sign", err, "what", method, "through", mesh.Caller(ctx))
+			return nil, connect.NewError(connect.CodeUnauthenticated, err)
+		} else if err != nil {
+			return nil, err
+		}
+		granted, err := give(p.For)
+		return &granted, err
+	})
+}
+
+// plead petitions a signer in the name of the context's user.
+func plead[T, Res any](ctx context.Context, d *Desk, method string, what T) (granted Res, err error) {
+	answer, err := askSigner[petition[T], Res](ctx, d, method, &petition[T]{auth.Token(ctx), what})
+	if err != nil {
+		return granted, err
+	}
+	return *answer, nil
+}
+
+// Warrant has a signer vouch for a statement of the context's administrator.
+func (d *Desk) Warrant(ctx context.Context, s pki.Statement) (pki.Warrant, error) {
+	return plead[pki.Statement, pki.Warrant](ctx, d, warrantMethod, s)
+}
+
+// Signers are shown tokens, so each proves that it is one.
+func isSigner(node piece.Node) pki.Statement { return pki.State("signer", string(node)) }
+
+// announce tells the ledger that this node is a signer.
+func (d *Desk) announce(ctx context.Context) {
+	if d.authority == nil {
+		return
+	}
+	self := d.Mesh.Self()
+	if err := d.signers.Put(ctx, string(self), d.authority.Warrant(isSigner(self))); err != nil && ctx.Err() == nil {
+		slog.Warn("cannot record that this node holds the authority's key", "err", err)
+	}
+}
+
+// listSigners puts those of this site first.
+func (d *Desk) listSigners(ctx context.Context) ([]piece.Node, error) {
+	all, err := d.signers.All(ctx)
+	var near, far []piece.Node
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		switch node := piece.Node(name); {
+		case d.Mesh.Standing(node) == mesh.Removed, !d.Mesh.Identity().Warranted(isSigner(node), all[name]):
+		case node.Site() == d.Mesh.Self().Site():
+			near = append(near, node)
+		default:
+			far = append(far, node)
+		}
+	}
+	return append(near, far...), err
+}
+
+// askSigner calls one signer after another, until one answers or refuses.
+func askSigner[Req, Res any](ctx context.Context, d *Desk, method string, request *Req) (response *Res, err error) {
+	signers := []piece.Node{d.Mesh.Self()}
+	if d.authority == nil {
+		if signers, err = d.listSigners(ctx); err != nil {
+			return nil, err
+		}
+	}
+	err = errors.New("the ledger knows of none")
+	for _, signer := range signers {
+		attempt, cancel := context.WithTimeout(ctx, askLimit)
+		response, err = mesh.Call[Req, Res](attempt, d.Mesh, signer, method, request)
+		cancel()
+		if refusal := asRefusal(err); refusal != nil {
+			return nil, refusal
+		} else if err == nil {
+			return response, nil
+		}
+	}
+	return nil, fmt.Errorf("no node that holds %s could answer; start one of %v: %w", pki.AuthorityKeyFile, signers, err)
+}
