@@ -50,7 +50,7 @@ func bar[N int | int32 | int64](done, all N) string {
 	const width = 16
 	full := 0
 	if all > 0 {
-		full = int(min(1, float64(done)/float64(all)) * width)
+		full = int(min(1, float64(max(0, done))/float64(all)) * width)
 	}
 	return strings.Repeat("█", full) + strings.Repeat("░", width-full)
 }
@@ -88,7 +88,7 @@ func age(job *api.Job) time.Duration {
 
 // headline is one sentence on where a job stands.
 func headline(status *api.JobStatus) string {
-	job := status.Job
+	job := cmp.Or(status.Job, new(api.Job))
 	line := fmt.Sprintf("%s is %s, after %v", label(job), job.State.Word(), age(job))
 	switch job.State {
 	case api.State_FINISHED:

@@ -51,7 +51,17 @@ func Story(ctx context.Context, l *ledger.Ledger, j ledger.Job) (status job.Stat
 	if err != nil {
 		return status, err
 	}
-	return status, mode.Unmarshal(story, &status)
+	if err := mode.Unmarshal(story, &status); err != nil {
+		return job.Status{}, err
+	}
+	return checked(status)
+}
+
+func checked(status job.Status) (job.Status, error) {
+	if err := status.Check(); err != nil {
+		return job.Status{}, err
+	}
+	return status, nil
 }
 
 // lateChecks in a row must agree, since the first estimates go by links not yet measured.

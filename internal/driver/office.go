@@ -282,7 +282,7 @@ func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, id ledger.JobID, wi
 	if err != nil {
 		return job.Status{}, fmt.Errorf("ask the driver at %s: %w", site, err)
 	}
-	return *status, nil
+	return checked(*status)
 }
 
 func (o *Office) answer(_ context.Context, q *question) (*job.Status, error) {

@@ -38,21 +38,41 @@ func (p *Pool) Export(ctx context.Context, parts []string, columns []piece.Colum
 // Read calls each for the rows of one or more published parts, in order. A value
 // is its column's type cast to VARCHAR, or nil for NULL. It holds a slot meanwhile.
 func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column, each func(row []*string) error) error {
-	_, err := p.ask(ctx, request{Read: &export{Parts: parts, Columns: columns}}, func(rep *reply) error {
-		for i := range rep.Block.Rows {
-			row := make([]*string, len(columns))
-			for c := range row {
-				if !rep.Block.Lanes[2*c].Set(i) {
-					row[c] = new(string(rep.Block.Lanes[2*c+1].At(i)))
-				}
-			}
-			if err := each(row); err != nil {
-				return err
+	_, err := p.ask(ctx, request{Read: &export{Parts: parts, Columns: columns}}, func(rep *reply) error { return eachRow(rep.Block, len(columns), each) })
+	return err
+}
+
+// eachRow reads a child's block of text. Each column has its NULL flags, and then its strings.
+func eachRow(block *lane.Block, columns int, each func(row []*string) error) error {
+	if !isText(block, columns) {
+		return errorf(Crash, "the kernel's process sent malformed rows")
+	}
+	for i := range block.Rows {
+		row := make([]*string, columns)
+		for c := range row {
+			if !block.Lanes[2*c].Set(i) {
+				row[c] = new(string(block.Lanes[2*c+1].At(i)))
 			}
 		}
-		return nil
-	})
-	return err
+		if err := each(row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isText(block *lane.Block, columns int) bool {
+	if block == nil || len(block.Lanes) != 2*columns {
+		return false
+	}
+	for pair := range slices.Chunk(block.Lanes, 2) {
+		nulls, text := pair[0], pair[1]
+		if len(nulls.Ints) > 0 && len(nulls.Ints) < block.Rows || len(text.Ends) != block.Rows ||
+			!slices.IsSorted(text.Ends) || int(text.Start(block.Rows)) > len(text.Data) {
+			return false
+		}
+	}
+	return true
 }
 
 // readParts goes by position, as a job's columns may share a name.

@@ -84,3 +84,25 @@ func FuzzToken(f *testing.F) {
 		}
 	})
 }
+
+// FuzzSignature changes a true signature. It must never pass for another statement or site.
+func FuzzSignature(f *testing.F) {
+	authority, _ := NewAuthority()
+	id, _ := authority.Issue("a/0")
+	said := State("load", "x", "y")
+	signature := id.Sign(said)
+	if !id.Signed(said, "a", signature) || !id.Warranted(said, authority.Warrant(said)) {
+		f.Fatal("a true proof is refused")
+	}
+	stranger, _ := NewAuthority()
+	impostor, _ := stranger.Issue("b/0")
+	for _, seed := range []Signature{signature, impostor.Sign(said)} {
+		f.Add(seed.Certificate, seed.Proof)
+	}
+	f.Fuzz(func(t *testing.T, certificate, proof []byte) {
+		by := Signature{Certificate: certificate, Proof: proof}
+		if id.Signed(said, "b", by) || id.Signed(State("load", "x y"), "a", by) || id.Warranted(said, proof) {
+			t.Error("a false proof is believed")
+		}
+	})
+}

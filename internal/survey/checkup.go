@@ -3,12 +3,14 @@ package survey
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"braid/internal/keep"
+	"braid/internal/ledger"
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/site"
@@ -86,6 +88,8 @@ type Checkup struct {
 	// Lost counts, by table, the splits that no live node has. Uncounted says why that is not known.
 	Lost      map[string]int
 	Uncounted string
+	// Forged says that it is because of a load that the site did not sign.
+	Forged bool
 }
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, maxAge time.Duration) Checkup {
@@ -135,7 +139,7 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 		c.add(nodes[i], v)
 	}
 	if err := <-counted; err != nil {
-		c.Uncounted = err.Error()
+		c.Uncounted, c.Forged = err.Error(), errors.Is(err, ledger.ErrForged)
 	}
 	return c, nil
 }

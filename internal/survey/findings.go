@@ -131,7 +131,9 @@ func (p Picture) checkCopies(tell tell) string {
 		if s.Checkup.Lacks > 0 {
 			tell(Warning, "braid is copying them from their other site; if this lasts, they are lost there too, so run their jobs again", "%s lacks %s of outputs", s.Name, some(s.Checkup.Lacks, "part", "parts"))
 		}
-		if s.Checkup.Uncounted != "" {
+		if s.Checkup.Forged {
+			tell(Failure, "some node's key is in wrong hands; see docs/security.md on a stolen node", "%s", s.Checkup.Uncounted)
+		} else if s.Checkup.Uncounted != "" {
 			tell(Warning, "try again once the ledger answers there", "the splits at %s could not be counted: %s", s.Name, s.Checkup.Uncounted)
 		}
 	}

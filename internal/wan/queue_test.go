@@ -4,8 +4,10 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"braid/internal/piece"
 	"braid/internal/store"
@@ -145,6 +147,19 @@ func FuzzReplies(f *testing.F) {
 			}
 			p.path.setResting(now, false)
 			p.spend(now, q.next(now, weight).weight())
+		}
+	})
+}
+
+// FuzzPings feeds a receiver's control connection, from its hello on.
+func FuzzPings(f *testing.F) {
+	f.Add(slices.Concat(frame(hello{Control: true, Session: 1}, nil), frame(ping{Sent: 1, Next: 1e8}, nil), frame(ping{Sent: 1e8}, nil)))
+	f.Fuzz(func(t *testing.T, raw []byte) {
+		in, flow := bufio.NewReader(bytes.NewReader(raw)), newInflow(t.Context(), 1, time.Now())
+		control, _ := net.Pipe()
+		defer control.Close()
+		if readMessage(in, new(hello)) == nil && flow.readPings(control, in) == nil {
+			t.Error("the session outlives its connection")
 		}
 	})
 }

@@ -2,7 +2,7 @@
 // on loopback, behind a proxy that lets the test watch and hinder its clients.
 //
 // The server is built from the module in the folder gateway, and kept in the
-// tree's .cache. Where it cannot be built, the test is skipped with the reason.
+// tree's .cache. Where its modules cannot be fetched, the test is skipped.
 package s3test
 
 import (
@@ -18,6 +18,7 @@ import (
 	"net/url"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync"
 	"syscall"
@@ -49,12 +50,17 @@ type Server struct {
 // A Hook stands in for the proxy. It may call pass to send the request on.
 type Hook func(w http.ResponseWriter, r *http.Request, pass http.Handler)
 
+// offline is what the go command says when it has no way to a module. Any other failure is a broken build.
+var offline = regexp.MustCompile(`module lookup disabled by GOPROXY=off|Get "https?://.*(dial tcp|proxyconnect|timeout)`)
+
 // Start returns once the bucket exists.
 func Start(t testing.TB) *Server {
 	t.Helper()
 	program, err := labtest.Build("internal/lab/s3test/gateway", "github.com/versity/versitygw/cmd/versitygw")
-	if err != nil {
-		t.Skipf("there is no S3 server to test against: %v", err)
+	if err != nil && offline.MatchString(err.Error()) {
+		t.Skipf("the S3 server to test against cannot be fetched: %v", err)
+	} else if err != nil {
+		t.Fatal(err)
 	}
 	s := &Server{Store: origin.Store{Prefix: "s3://" + Bucket, Region: "us-east-1", AccessKey: rand.Text(), SecretKey: rand.Text()}, reads: map[string]int{}}
 	address := s.run(t, program)

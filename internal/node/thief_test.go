@@ -1,0 +1,191 @@
+package node_test
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/api"
+	"braid/client"
+	"braid/internal/auth"
+	"braid/internal/lab/cluster"
+	"braid/internal/lab/labtest"
+	"braid/internal/lab/oracle"
+	"braid/internal/ledger"
+	"braid/internal/ledger/voter"
+	"braid/internal/mesh"
+	"braid/internal/node"
+	"braid/internal/origin"
+	"braid/internal/piece"
+	"braid/internal/pki"
+)
+
+// A thief has the key of a/1, and runs no code of braid's that would hold it back.
+type thief struct {
+	siege
+	mesh *mesh.Mesh
+	book *ledger.Ledger
+	// loader is the token of site a's loader, which a/1 is shown every night.
+	loader string
+}
+
+func TestANodesKeyCannotLoadAsAnotherSite(t *testing.T) {
+	shared := t.TempDir()
+	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(2, 2), Attach: map[piece.Site]origin.Config{"b": {Folders: []string{shared}}}})
+	c.Load("a", "own", "SELECT 1 AS k")
+	c.Load("b", "t", "SELECT range AS k FROM range(3)")
+	loader, err := c.At("a").SetUser(c.Context(), &api.User{Name: "a-logs", Roles: []string{"load"}, Site: "a"})
+	c.Must(err)
+
+	c.Fault("kill: a/1")
+	c.Check(c.Submit("a", "FROM own")) // so a/0 leads
+	config, err := node.ReadConfig(c.Nodes("a/1")[0].Config())
+	c.Must(err)
+	m, err := config.StartMesh()
+	c.Must(err)
+	defer m.Close()
+	seat, err := voter.Start(m, voter.Config{Dir: t.TempDir()})
+	c.Must(err)
+	defer seat.Close()
+
+	for _, attack := range []struct {
+		name string
+		try  func(thief)
+	}{
+		{"writing a load", thief.writeLoad},
+		{"writing an attachment", thief.writeAttachment},
+		{"writing an administrator", thief.writeUser},
+		{"using a token that it was shown", thief.replayToken},
+		{"asking a signer", thief.petition},
+		{"posing as a signer", thief.poseAsSigner},
+		{"naming an heir", thief.bequeath},
+	} {
+		t.Run(attack.name, func(t *testing.T) {
+			attack.try(thief{siege{c, t, c.Nodes("a/0")[0], shared}, m, seat.Ledger(), loader})
+		})
+	}
+	c.Check(c.Submit("b", "FROM t"))
+}
+
+func (t thief) onlyLoad(table string) ledger.Load {
+	found, err := t.book.Table(t.ctx(), table)
+	t.must(err)
+	return found.Loads[0]
+}
+
+func (t thief) failsAsForged(table string) {
+	if job := t.Wait(t.Submit("b", "FROM "+table)); job.State != api.State_FAILED || !strings.Contains(job.Reason, "forged") {
+		t.Errorf("a job on %s is %s with %d rows: %s", table, job.State.Word(), job.Rows, job.Reason)
+	}
+}
+
+// writeLoad names files that b does hold, so only the signature is wrong.
+func (t thief) writeLoad() {
+	splits, err := t.book.Splits(t.ctx(), t.onlyLoad("t"))
+	t.must(err)
+	begun, err := t.book.BeginLoad(t.ctx(), "planted", "b/0", []ledger.Source{{}})
+	t.must(err)
+	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: "BIGINT"}}, splits)
+	t.must(err)
+	t.failsAsForged("planted")
+	if said, _ := t.Braid(t.ctx(), "b", "doctor"); !strings.Contains(said, "no node of b signed") {
+		t.Errorf("the doctor says:\n%s", said)
+	}
+	t.Do("b", "drop", "--table", "planted")
+}
+
+func (t thief) writeAttachment() {
+	t.must(oracle.Write(t.shared+"/salaries/rows.parquet", "SELECT 1 AS k"))
+	load, err := t.book.BeginEmpty(t.ctx(), "lured", "b/0")
+	t.must(err)
+	at := ledger.Attachment{Site: "b", Location: t.shared + "/salaries"}
+	_, err = t.book.CommitListing(t.ctx(), ledger.Listing{Attachment: at, Load: load, Columns: []piece.Column{{Name: "k", Type: "INTEGER"}}})
+	t.must(err)
+	t.failsAsForged("lured")
+}
+
+func (t thief) loadAt(site piece.Site, token string) error {
+	profile, err := client.ReadProfile(t.Profile(site))
+	t.must(err)
+	profile.Token = token
+	own, err := client.New(profile, client.Options{})
+	t.must(err)
+	defer own.Close()
+	_, err = own.BeginLoad(t.ctx(), "t", nil)
+	return err
+}
+
+// writeUser also tries a true warrant on a changed record.
+func (t thief) writeUser() {
+	users, token := ledger.NewShelf[auth.User](t.book, "user"), client.NewToken()
+	loader, err := users.Get(t.ctx(), "a-logs")
+	t.must(err)
+	for _, u := range []auth.User{
+		{Name: "root", Roles: []auth.Role{auth.Administer}, TokenHash: client.HashToken(token)},
+		{Name: "root", Roles: loader.Roles, Site: "b", TokenHash: client.HashToken(token), Warrant: loader.Warrant},
+	} {
+		t.must(users.Put(t.ctx(), u.Name, u))
+		if err := t.loadAt("b", token); connect.CodeOf(err) != connect.CodeUnauthenticated {
+			t.Errorf("a load by %v: %v", u.Roles, err)
+		}
+	}
+}
+
+func (t thief) replayToken() {
+	t.must(t.loadAt("a", t.loader))
+	if err := t.loadAt("b", t.loader); connect.CodeOf(err) != connect.CodePermissionDenied {
+		t.Errorf("a's loader loads at b: %v", err)
+	}
+}
+
+type fields = map[string]any
+
+func (t thief) call(to piece.Node, method string, request fields) error {
+	_, err := mesh.Call[fields, any](t.ctx(), t.mesh, to, method, &request)
+	return err
+}
+
+// petition asks for a token to join b with, and for a warrant.
+func (t thief) petition() {
+	for method, what := range map[string]any{"membership.Invite": fields{"Site": "b", "Valid": time.Hour}, "membership.Warrant": pki.State("user")} {
+		t.must(t.call("b/0", method, fields{"Token": t.profile().Token, "For": what}))
+		for _, token := range []string{"", t.loader} {
+			if err := t.call("b/0", method, fields{"Token": token, "For": what}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+				t.Errorf("%s with the token %q: %v", method, token, err)
+			}
+		}
+	}
+}
+
+// poseAsSigner hopes to be shown an administrator's token. It copies a true signer's record.
+func (t thief) poseAsSigner() {
+	signers := ledger.NewShelf[pki.Warrant](t.book, "signer")
+	warrant, err := signers.Get(t.ctx(), "b/0")
+	t.must(err)
+	t.must(signers.Put(t.ctx(), "a/1", warrant))
+	t.must(signers.Delete(t.ctx(), "b/0"))
+	t.must(signers.Delete(t.ctx(), "a/0"))
+	mesh.Serve(t.mesh, "membership.Invite", func(_ context.Context, shown *fields) (*string, error) {
+		t.Errorf("the thief is shown %v", *shown)
+		return new(""), nil
+	})
+	profile := t.profile()
+	profile.Addresses = []string{t.Nodes("b/1")[0].Addr} // which is no signer
+	admin, err := client.New(profile, client.Options{Patience: 2 * time.Second})
+	t.must(err)
+	defer admin.Close()
+	_, _ = admin.Invite(t.ctx(), "b", time.Hour) // it fails once b/1 has heard that the signers are gone
+}
+
+// bequeath has b sign for a's rows, as it would if a were drained into it.
+func (t thief) bequeath() {
+	t.must(ledger.NewShelf[fields](t.book, "decree").Put(t.ctx(), "a", fields{"Name": "a", "Heir": "b"}))
+	to, err := t.book.BeginEmpty(t.ctx(), "own", "b/0")
+	t.must(err)
+	if err := t.call("b/0", "membership.Inherit", fields{"From": t.onlyLoad("own").ID, "To": to}); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("b inherits: %v", err)
+	}
+}
