@@ -31,6 +31,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
 - [Attacking the claims](attacks.md): eight holes closed; messages are checked as they arrive, and only for what a reader cannot follow
+- [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
 - [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor

@@ -36,17 +36,34 @@ that is well formed and false can still spoil a job. The model itself stumbles o
 
 ## Decoders
 
-All 18 targets ran for 15 s on two busy cores, which is little. `FuzzBlobs` found a manifest with a negative number of shares, on
-which `Check` panicked.
+The first 18 targets ran for 15 s on two busy cores, which is little. `FuzzBlobs` found a manifest with a negative number of shares,
+on which `Check` panicked. A search of the tree for every `Unmarshal`, `Decode` and handler then gave 11 more targets.
 
 | Reads | Fuzzed by |
 |---|---|
-| Streams, gossip, the peers file | `mesh`: `FuzzStreamBytes`, `FuzzNews`, `FuzzPeersFile` |
+| Every procedure of the API, joins, calls between nodes, the store's and the dashboard's paths, Postgres after login | `node`: `FuzzDoors`, against a whole node in the fuzzer's process |
+| Streams, tunnels, gossip, the peers file | `mesh`: `FuzzStreamBytes`, `FuzzNews`, `FuzzPeersFile` |
 | Orders, reports, bulletins, news | `sim`: `FuzzPeers` |
-| Parcels | `wan`: `FuzzBatches`, `FuzzReplies` |
+| Directives | `site`: `FuzzDirectives`, with a real store and kernel |
+| A job's status or story, a site's report and checkup | `survey`: `FuzzStory`, `FuzzReports`; and as the command line prints it, `FuzzAnswers` |
+| Parcels | `wan`: `FuzzBatches`, `FuzzReplies`, `FuzzPings` |
 | Files of rows, lists, packed parts | `lane`: `FuzzIndex`, `FuzzDecode`, `FuzzUnpack`, `FuzzPatch` |
-| Ledger records, blobs, seats | `ledger`: `FuzzDecode`, `FuzzBlobs`; `voter`: `FuzzMarks` |
-| Postgres, SQL values, join tokens, configuration | `FuzzNoSessionBeginsWithoutTLS`, `FuzzAParameterStaysOneValue`, `FuzzAValueStaysInItsLiteral`, `FuzzToken`, `FuzzConfig` |
+| The pipe from the kernel | `kernel`: `FuzzReplies` |
+| Ledger records, blobs, seats, rolls, backups | `ledger`: `FuzzDecode`, `FuzzBlobs`; `voter`: `FuzzMarks`, `FuzzRolls`, `FuzzBackup` |
+| Configuration, certificates, keys, profiles, the data folder's label | `node`: `FuzzConfig`, `FuzzFolders` |
+| Join tokens, signatures | `pki`: `FuzzToken`, `FuzzSignature` |
+| Postgres before login, SQL values | `FuzzNoSessionBeginsWithoutTLS`, `FuzzAParameterStaysOneValue`, `FuzzAValueStaysInItsLiteral` |
 
-**Not fuzzed:** directives to a node (only checked); the API's, joins' and nodes' single calls and a job's story, whose handlers
-`net/http` recovers; backups, profiles and the data folder's label; the pipe to the kernel; Parquet, CSV and JSON, which DuckDB reads in a child.
+**Changing bytes was not enough.** I could see by reading that a story or a block of rows with lists of unequal length would panic.
+In 40 s each, 69,000 and 275,000 inputs found neither: nearly every change breaks the encoding first. Changing *fields*
+(`lab/garble`, from `FuzzPeers`) found both within the first 17 draws.
+
+| Found | Would have | Now |
+|---|---|---|
+| A story or status whose stage lacks a site, or whose market lacks a group | stopped the node that showed it, since the dashboard reads stories outside any handler | `job.Status.Check` |
+| Rows from the kernel without their block, or with short lanes | stopped the node that served a Postgres client | they count as the child's crash |
+| A status without its job; a negative count of groups | stopped the command line | printed as empty |
+
+**Left to their libraries:** TLS, HTTP, etcd's log, database and peer traffic (a backup is checked against its hash first), an
+S3 store's answers, and Parquet, CSV and JSON, which DuckDB reads in a child. A child reads its parent's requests unfuzzed: it can
+only lose itself. The parent trusts the shape of the child's answers to its own planning queries.
