@@ -184,21 +184,21 @@ func (p Picture) checkCertificates(tell tell) string {
 
 func (p Picture) checkJobs(tell tell) string {
 	var held, late []string
-	open := 0
+	open, why := 0, ""
 	for _, j := range p.Jobs {
 		name := cmp.Or(j.Name, string(j.ID))
 		switch {
 		case j.State.Ended():
 			continue
 		case j.Held:
-			held = append(held, fmt.Sprintf("%s (%s)", name, j.Note))
+			held, why = append(held, name), cmp.Or(why, j.Note)
 		case j.Late > 0:
 			late = append(late, name)
 		}
 		open++
 	}
 	if len(held) > 0 {
-		tell(Warning, "provide what is missing, or `braid cancel JOB`", "%s held up: %s", some(len(held), "job is", "jobs are"), few(held))
+		tell(Warning, "provide what is missing, or `braid cancel JOB`", "%s held up: %s; for %s, %s", some(len(held), "job is", "jobs are"), few(held), held[0], why)
 	}
 	if len(late) > 0 {
 		tell(Warning, "`braid status JOB` names what is slowest; cancelling other jobs frees links", "%s: %s", some(len(late), "job is expected to miss its deadline", "jobs are expected to miss their deadlines"), few(late))

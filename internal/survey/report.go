@@ -90,6 +90,9 @@ func (s *Surveyor) report(ctx context.Context, _ *struct{}) (*report, error) {
 	}
 	planned := map[[2]piece.Site]int64{}
 	for id, b := range s.Docket() {
+		if b.Pace == "" && b.Done > 0.9 {
+			b.Pace = "it waits for its output to be confirmed and published"
+		}
 		r.Jobs[id] = brief{Left: b.Left, Percent: int(100 * b.Done), Held: b.Waiting != "", Note: cmp.Or(b.Waiting, b.Pace)}
 		for link, size := range b.Unsent {
 			planned[link] += size

@@ -211,6 +211,7 @@ func (p *Picture) addJobs(past history, reports []report) {
 			b := brief{Held: true, Note: "its driver's site " + string(r.Driver) + " is dark, and another has yet to take over"}
 			if i := slices.IndexFunc(p.Sites, func(s Site) bool { return s.Name == r.Driver && !s.Dark }); i >= 0 {
 				b = reports[i].Jobs[r.ID]
+				b.Note = cmp.Or(b.Note, "it waits for its driver: "+string(r.Driver)+" has yet to take it up, or has just ended it")
 			}
 			j.Done, j.Held, j.Note, j.Late = float64(b.Percent)/100, b.Held, b.Note, r.Late(p.Now, b.Left).Seconds()
 			if b.Left > 0 && !b.Held {

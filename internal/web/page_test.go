@@ -91,6 +91,13 @@ func TestAHardNightShowsItsTroubleFirst(t *testing.T) {
 	b.do(chromedp.Click(`[data-bar="3"]`))
 	b.shows(".range", "^Keys from 3 up to 4 .* may still move")
 
+	b.has(200, ".outline a")
+	b.shows(".causes", "^Waiting:1 site lagos is dark1 for the link from osaka to sydney$")
+	b.do(chromedp.Click(".causes button"))
+	b.has(1, "a.row")
+	b.do(chromedp.Click(".causes button"))
+	b.has(200, "a.row")
+
 	b.do(chromedp.SendKeys("#filter", "failed"))
 	b.has(1, "a.row")
 	b.do(chromedp.Click("a.row"))

@@ -2,13 +2,13 @@
 
 import {h, meter, table} from './dom.js';
 import {nameOf, standing} from './night.js';
-import {bytes, clock, colourOf, count, percent, sentence, span, sum, when} from './words.js';
+import {bytes, clock, colourOf, count, percent, roughly, sentence, sum, when} from './words.js';
 
 function verdict(job, run) {
   if (job.state === 'finished') {
     return run?.sql ? `Finished. Its output is ${count(run.rows, 'row')}, or ${bytes(run.bytes)}.` : 'Finished.';
   }
-  return sentence(job.note) || (job.ended ? `It was ${job.state}.` : job.done > 0.9 ? 'Its output is being confirmed and published.' : 'It is just beginning, or just ending.');
+  return sentence(job.note) || `It was ${job.state}.`;
 }
 
 function facts(job) {
@@ -64,7 +64,7 @@ function reasons(stage) {
 function moves(stage) {
   return h('div', {}, h('h4', {}, 'What moved, and when', stage.moved > 0 && ` (${count(stage.moved, 'group')} to another site)`),
     stage.moves ?
-      h('div', {class: 'moves'}, stage.moves.map(m => h('p', {}, h('b', {}, `After ${span(m.after).replace('.0', '')}: ${m.from === m.to ? `a new route to ${m.to}` : `${m.from} → ${m.to}`}`), `, ${count(m.groups, 'group')}: ${m.why}`))) :
+      h('div', {class: 'moves'}, stage.moves.map(m => h('p', {}, h('b', {}, `After ${roughly(m.after)}: ${m.from === m.to ? `a new route to ${m.to}` : `${m.from} → ${m.to}`}`), `, ${count(m.groups, 'group')}: ${m.why}`))) :
       h('p', {class: 'quiet'}, stage.moved ? 'None of them has been sent yet.' : 'Nothing has left its first match.'));
 }
 
@@ -97,6 +97,7 @@ export function jobView(night, job, run, pointed) {
     h('div', {class: 'title'}, h('h2', {}, nameOf(job), h('span', {class: `badge ${kind}`}, words)), h('span', {class: 'quiet'}, facts(job))),
     h('p', {class: `verdict ${kind}`}, verdict(job, run)),
     h('p', {class: 'bad'}, run?.error && `Its stages cannot be read just now: ${run.error}`),
+    h('p', {class: 'quiet'}, !run && 'Asking for its stages…'),
     h('div', {}, run?.stages?.map((stage, i) => stageView(stage, i, run.sites, colour, pointed))),
     run?.sql && h('details', {}, h('summary', {}, 'SQL'), h('pre', {}, run.sql)),
   ];

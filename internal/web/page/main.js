@@ -4,12 +4,12 @@
 import {h, show} from './dom.js';
 import {jobView} from './job.js';
 import {mapView} from './map.js';
-import {byUrgency, nightView, troubled} from './night.js';
+import {byUrgency, nightView, troubled, urgency} from './night.js';
 import {clock, count, sentence, sum, when} from './words.js';
 
 const every = 1500;
 const element = id => document.getElementById(id);
-const state = {night: null, lost: '', run: null, pointed: null};
+const state = {night: null, lost: '', run: null, pointed: null, featured: ''};
 
 async function get(path) {
   // A page's own address may carry a password, which fetch refuses.
@@ -18,11 +18,14 @@ async function get(path) {
   return response.json();
 }
 
-// chosen is the job in the address, or else the one that most needs a look.
-function chosen() {
-  const {jobs} = state.night;
-  const id = location.hash.slice(1);
-  return id ? jobs.find(job => job.id === id) : byUrgency(jobs)[0];
+// chosen is the job in the address, or else the one that the page features.
+const chosen = () => state.night.jobs.find(job => job.id === (location.hash.slice(1) || state.featured));
+
+// feature keeps to one job until another needs a look more. Among 200, the first
+// changes faster than its stages can be fetched.
+function feature(jobs) {
+  const first = byUrgency(jobs)[0], old = jobs.find(job => job.id === state.featured);
+  if (!old || old.ended || urgency(first) < urgency(old)) state.featured = first?.id;
 }
 
 async function loadNight() {
@@ -30,6 +33,7 @@ async function loadNight() {
     const night = await get('night.json');
     for (const list of ['jobs', 'links', 'seats']) night[list] ??= [];
     Object.assign(state, {night, lost: ''});
+    feature(night.jobs);
   } catch (error) {
     state.lost = error.message;
   }
@@ -103,6 +107,12 @@ async function repeat(load) {
 
 element('filter').addEventListener('input', draw);
 element('span').addEventListener('change', draw);
+element('night').addEventListener('click', ({target}) => {
+  const cause = target.closest('[data-cause]')?.dataset.cause, filter = element('filter');
+  if (!cause) return;
+  filter.value = filter.value === cause ? '' : cause;
+  draw();
+});
 element('job').addEventListener('pointerover', ({target}) => {
   const pointed = target.closest('[data-bar]')?.dataset;
   if (!pointed) return;

@@ -13,7 +13,7 @@ const wait = link => (link.rate ? link.backlog / link.rate : 0);
 function positions(sites) {
   return new Map(sites.map((site, i) => {
     const angle = 2 * Math.PI * i / sites.length - Math.PI / 2;
-    return [site.name, {x: width / 2 + 165 * Math.cos(angle), y: height / 2 + 6 + 138 * Math.sin(angle)}];
+    return [site.name, {x: width / 2 + 155 * Math.cos(angle), y: height / 2 + 6 + 138 * Math.sin(angle)}];
   }));
 }
 
@@ -58,8 +58,8 @@ function siteMark(night, site, {x, y}) {
 }
 
 function busiest(links) {
-  const busy = links.filter(link => link.backlog > 0 || use(link) > 0.03).sort((a, b) => wait(b) - wait(a) || b.flow - a.flow);
-  if (busy.length === 0) return h('p', {class: 'quiet'}, 'No link has anything to carry.');
+  const busy = links.filter(link => wait(link) > 0.5 || use(link) > 0.03).sort((a, b) => wait(b) - wait(a) || b.flow - a.flow);
+  if (busy.length === 0) return h('p', {class: 'quiet'}, 'No link has much to carry.');
   return table(['Longest backlogs', 'Rate', 'In use', 'To carry'], busy.slice(0, 4).map(link => [
     `${link.from} → ${link.to}`, link.rate ? rate(link.rate) : 'not measured', [meter(use(link)), percent(use(link))],
     `${bytes(link.backlog)}, ${span(wait(link))}`,

@@ -1,17 +1,23 @@
 // The night: every job on one timeline.
 
-import {h, legend} from './dom.js';
-import {clock, count, percent, sentence, span, when} from './words.js';
+import {h, legend, svg} from './dom.js';
+import {clock, count, percent, roughly, sentence, span, when} from './words.js';
 
 export const troubled = job => job.held || job.late > 0;
 
 export const nameOf = job => job.name || job.id;
 
-// byUrgency keeps the newest first among equals.
+// urgency is the lower, the more a job needs a look.
+export const urgency = job => (troubled(job) ? 0 : !job.ended ? 1 : job.state === 'failed' ? 2 : 3);
+
+// byUrgency has the latest first among the late. Other open jobs keep their places, the oldest first.
 export function byUrgency(jobs) {
-  const urgency = job => (troubled(job) ? 0 : !job.ended ? 1 : job.state === 'failed' ? 2 : 3);
-  return jobs.toSorted((a, b) => urgency(a) - urgency(b));
+  const order = (a, b) => (a.ended ? when(b.ended) - when(a.ended) : when(a.submitted) - when(b.submitted));
+  return jobs.toSorted((a, b) => urgency(a) - urgency(b) || b.late - a.late || order(a, b));
 }
+
+// causeOf is a job's note without its figures, so that jobs with one cause have one text.
+const causeOf = job => job.note.replace(/^it (is|waits( most)?) /, '').replace(/ has been dark for .*/, ' is dark').replace(/[,:;] .*/, '');
 
 // standing gives a job's kind, and a few words on it.
 export function standing(job, now) {
@@ -22,8 +28,9 @@ export function standing(job, now) {
   }
   if (ended) return [job.state, job.state];
   if (job.held) return [job.late > 0 ? 'late' : 'held', job.late > 0 ? 'held up, overdue' : 'held up'];
-  if (job.late > 0) return ['late', `will be ${span(job.late)} late`];
-  return ['running', job.expected ? `about ${span(Math.max(1, when(job.expected) - now)).replace(/\.\d/, '')} left` : job.done > 0 ? `${percent(job.done)} done` : job.state];
+  if (job.late > 0) return ['late', `will be ${roughly(job.late)} late`];
+  if (job.expected) return ['running', `about ${roughly(when(job.expected) - now)} left`];
+  return job.done > 0 ? ['running', `${percent(job.done)} done`] : ['queued', 'nothing done yet'];
 }
 
 // scaleOf lets neither far deadlines nor wild estimates squeeze the past away.
@@ -58,17 +65,43 @@ function row(job, scale, now, chosen) {
     h('span', {class: 'words'}, words));
 }
 
+// mostRows is about what the panel shows without scrolling.
+const mostRows = 18;
+
+// outline draws all the rows again as hairlines, so that the whole night is in sight.
+function outline(jobs, scale, now) {
+  const line = (job, y) => {
+    const stretch = (name, from, to) => svg('rect', {class: name, x: scale.at(from), width: Math.max(0.3, scale.at(to) - scale.at(from)), y, height: 1});
+    return svg('a', {class: standing(job, now)[0], href: `#${job.id}`}, svg('title', {}, nameOf(job)),
+      stretch('past', when(job.submitted), when(job.ended) || now), job.expected && stretch('coming', now, when(job.expected)));
+  };
+  const last = Math.max(0, ...jobs.filter(job => job.expected).map(job => when(job.expected)));
+  return h('div', {class: 'row outline'}, h('b', {}, `All ${count(jobs.length, 'job')}`),
+    h('span', {class: 'track'}, svg('svg', {viewBox: `0 0 100 ${jobs.length}`, preserveAspectRatio: 'none', 'aria-hidden': 'true'}, jobs.map(line)),
+      h('i', {class: 'now', style: `left:${scale.at(now)}%`})),
+    h('span', {class: 'words'}, last > 0 && `done by ${clock(last)} at the earliest`));
+}
+
+// causes counts what the open jobs wait for, trouble first. Choosing one finds its jobs.
+function causes(jobs, wanted) {
+  const all = [...Map.groupBy(jobs.filter(job => !job.ended && job.note), causeOf)].map(([cause, some]) => ({cause, n: some.length, held: some.some(job => job.held)}));
+  return h('p', {class: 'causes'}, all.length > 0 && 'Waiting:', all.sort((a, b) => b.held - a.held || b.n - a.n).slice(0, 4).map(({cause, n, held}) =>
+    h('button', {class: held ? 'held' : 'finished', 'data-cause': cause, 'aria-pressed': String(cause.toLowerCase() === wanted)}, h('b', {}, String(n)), ` ${cause}`)));
+}
+
 export function nightView(night, chosen, filter, seconds) {
-  const now = when(night.now), wanted = filter.trim().toLowerCase();
-  const jobs = night.jobs.filter(job => [job.name, job.id, job.user, job.state].join(' ').toLowerCase().includes(wanted) &&
+  const now = when(night.now), wanted = filter.trim().toLowerCase(), crowded = night.jobs.length > mostRows;
+  const jobs = byUrgency(night.jobs).filter(job => [job.name, job.id, job.user, job.state, causeOf(job)].join(' ').toLowerCase().includes(wanted) &&
     !(seconds && when(job.ended) < now - seconds));
   if (jobs.length === 0) {
     return h('p', {class: 'quiet'}, night.jobs.length ? 'No job matches.' : 'No job has run in the last day. Start one with braid submit.');
   }
   const scale = scaleOf(jobs, now, seconds);
   return [
-    h('div', {class: 'rows'}, axis(scale, now), byUrgency(jobs).map(job => row(job, scale, now, chosen)),
+    crowded && causes(night.jobs, wanted),
+    h('div', {class: 'rows'}, h('div', {class: 'head'}, axis(scale, now), jobs.length > mostRows && outline(jobs, scale, now)),
+      jobs.map(job => row(job, scale, now, chosen)),
       night.omitted > 0 && h('p', {class: 'quiet'}, `braid jobs lists ${count(night.omitted, 'older job')}.`)),
-    legend([['running', 'running'], ['coming', 'expected'], ['deadline', 'deadline'], ['late', 'late or failed'], ['held', 'held up'], ['finished', 'finished']]),
+    legend([['queued', 'not begun'], ['running', 'running'], ['coming', 'expected'], ['deadline', 'deadline'], ['late', 'late or failed'], ['held', 'held up'], ['finished', 'finished']]),
   ];
 }

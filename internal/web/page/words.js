@@ -21,6 +21,9 @@ export function span(seconds) {
   return minutes < 60 ? `${minutes} min` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
+// roughly is for estimates, which have no tenths.
+export const roughly = seconds => span(Math.max(1, Math.round(seconds))).replace('.0', '');
+
 // when is a time from the server, in seconds, or undefined.
 export const when = text => text && Date.parse(text) / 1000;
 
