@@ -130,3 +130,24 @@ func TestAJobThatWaitsForASecondCopyOutlivesThatSite(t *testing.T) {
 	c.Do("a", "remove", "b", "--force")
 	c.Check(job)
 }
+
+func TestADrainingSiteIsGivenNoOutput(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("c", "t", "SELECT hash(range) AS k FROM range(300_000)")
+	_, err := c.At("a").Drain(c.Context(), "c", "")
+	c.Must(err)
+	for _, placement := range []string{"priced", "matching", "single", "hash"} {
+		// Until the driver has heard of the drain, c is the cheapest place for every part.
+		labtest.Eventually(t, func() error {
+			job, err := c.At("a").Submit(c.Context(), &api.SubmitRequest{Sql: "FROM t ORDER BY k", Placement: placement})
+			c.Must(err)
+			c.Check(job)
+			output, err := c.At("a").Output(c.Context(), job.Id)
+			if slices.ContainsFunc(output.GetParts(), func(p *api.Part) bool { return slices.Contains(p.Sites, "c") }) {
+				return fmt.Errorf("under %s, the parts are %v", placement, output.Parts)
+			}
+			return err
+		})
+	}
+}
