@@ -83,16 +83,17 @@ func (p *Profile) Run(t *lead.Task, at piece.Site) []lead.Product {
 func (st *Stage) mapped(t *lead.Task, site int) lead.Product {
 	side, label := st.Sides[t.Side], t.Outputs[0]
 	flow := min(site, len(side.Flows)-1)
-	f, share := side.Flows[flow], float64(t.Bytes())/max(1, side.read[flow])
-	c := content{id: mix(idOf(label.Of), uint64(t.Share), uint64(label.Batch)), sites: piece.Share(site), last: places - 1, apart: share * f.Pieces.Bytes}
+	f, batch := side.Flows[flow], float64(t.Bytes())/max(1, side.read[flow])
+	c := content{id: mix(idOf(label.Of), uint64(t.Share), uint64(label.Batch)), sites: piece.Share(site), last: places - 1, apart: batch * f.Pieces.Bytes}
 	// However large a batch is, it has no more keys than its site.
-	share = min(share, f.Pieces.Rows/max(1, f.Mapped.Rows))
+	share := min(batch, f.Pieces.Rows/max(1, f.Mapped.Rows))
 	product := lead.Product{
 		Label: label, File: c.file(share * f.Mapped.Bytes), Sum: piece.Fingerprint(c.id),
 		Rows: int64(math.Ceil(share * f.Mapped.Rows)), Tight: int64(math.Ceil(share * f.Tight)),
 	}
 	if product.Rows > 0 {
-		marks := min(max(product.Tight>>14, 32), 1024, product.Rows) // as kernel.Result says
+		// As many as kernel.Result says, less those that a lead would thin out at once.
+		marks := min(max(min(product.Tight>>14, 1024, int64(batch*(1<<19))), 32), product.Rows)
 		product.Sample = side.keys.sample(flow, label.Batch, max(1, f.Pieces.Rows/float64(product.Rows)), int(marks))
 	}
 	return product
