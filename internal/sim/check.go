@@ -253,8 +253,8 @@ func (w *world) leftover(n *node) string {
 			}
 		}
 	}
-	if len(n.process.products) > 0 {
-		return fmt.Sprintf("%s still remembers the labels of %s", n.name, n.process.products[0].Label.Attempt)
+	if left := n.process.labels.inOrder(); len(left) > 0 {
+		return fmt.Sprintf("%s still remembers the labels of %s", n.name, left[0].Label.Attempt)
 	}
 	return ""
 }

@@ -26,33 +26,6 @@ type node struct {
 	killed, paused, isolated, slow, full, draining int
 }
 
-type disk map[piece.Hash]*stored
-
-type stored struct {
-	piece.File
-	holds   []lead.Hold
-	corrupt bool
-}
-
-func (d disk) sorted() []*stored {
-	return slices.SortedFunc(maps.Values(d), func(a, b *stored) int { return slices.Compare(a.Hash[:], b.Hash[:]) })
-}
-
-func (s *stored) find(owner piece.Owner) int {
-	return slices.IndexFunc(s.holds, func(h lead.Hold) bool { return h.Owner == owner })
-}
-
-// synced is what a restart would find.
-func (d disk) synced() disk {
-	kept := disk{}
-	for hash, s := range d {
-		if holds := slices.DeleteFunc(slices.Clone(s.holds), func(h lead.Hold) bool { return !h.Durable }); len(holds) > 0 {
-			kept[hash] = &stored{s.File, holds, s.corrupt}
-		}
-	}
-	return kept
-}
-
 // keeps reports whether a good copy is synced for the owner.
 func (n *node) keeps(owner piece.Owner, hash piece.Hash) bool {
 	s := n.disk[hash]
@@ -106,10 +79,10 @@ type process struct {
 	dead   bool
 	parked []func() // what came due while it was paused
 
-	products []lead.Product
-	changed  []lead.Hold
-	news     lead.News
-	telling  bool
+	labels  labels
+	changed []lead.Hold
+	news    lead.News
+	telling bool
 
 	shift *shift
 	term  *term
@@ -123,7 +96,7 @@ type shift struct {
 	carries map[piece.Site]bool
 }
 
-func (n *node) start() { n.process = &process{node: n} }
+func (n *node) start() { n.process = &process{node: n, labels: labels{}} }
 
 // stop kills the process. Only a kill that leaves the machine up closes streams.
 func (n *node) stop(closing bool) {
@@ -189,7 +162,7 @@ func (p *process) serve(t *term) {
 		}
 	}
 	t.acceptNode(far, s)
-	p.shift, p.changed, p.news = s, nil, lead.News{Slots: p.slots, Products: slices.Clone(p.products)}
+	p.shift, p.changed, p.news = s, nil, lead.News{Slots: p.slots, Products: p.labels.inOrder()}
 	for _, file := range p.disk.sorted() {
 		p.changed = append(p.changed, file.holds...)
 	}
@@ -205,7 +178,8 @@ func (p *process) note(h lead.Hold) {
 }
 
 func (p *process) announce(product lead.Product) {
-	p.products, p.news.Products = append(p.products, product), append(p.news.Products, product)
+	p.labels.add(product, p.now)
+	p.news.Products = append(p.news.Products, product)
 	p.tell()
 }
 
@@ -253,8 +227,8 @@ func (s *shift) obey(d lead.Directive) {
 }
 
 func (p *process) discard(holds []lead.Hold) {
-	p.products = lead.Surviving(p.products, holds)
 	for _, h := range holds {
+		p.labels.discard(h)
 		p.checkDiscard(p.node, h)
 		p.reach("a spent file was discarded")
 		p.drop(h)
@@ -272,7 +246,7 @@ func (p *process) drop(h lead.Hold) {
 }
 
 func (p *process) release(r lead.Release) {
-	p.products = slices.DeleteFunc(p.products, func(q lead.Product) bool { return q.Label.Attempt == r.Owner })
+	delete(p.labels, r.Owner)
 	for _, h := range r.Holds {
 		if file := p.disk[h.File.Hash]; file != nil && slices.Contains(file.holds, h) {
 			p.checkRelease(p.node, h)

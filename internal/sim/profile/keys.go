@@ -16,7 +16,7 @@ func placeOf(key piece.Key) uint32 { return binary.BigEndian.Uint32(key) }
 // A spread has the share of some bytes that lie before each slab, and then 1.
 type spread []float64
 
-func spreads(slabs [][]float64) (bySite []spread, blend spread) {
+func spreads(slabs [][]float64) (bySite []spread) {
 	var all []float64
 	for _, sizes := range slabs {
 		all = append(all, make([]float64, max(0, len(sizes)-len(all)))...)
@@ -24,11 +24,11 @@ func spreads(slabs [][]float64) (bySite []spread, blend spread) {
 			all[i] += size
 		}
 	}
-	blend = newSpread(all, spread{0, 1})
+	blend := newSpread(all, spread{0, 1})
 	for _, sizes := range slabs {
 		bySite = append(bySite, newSpread(sizes, blend))
 	}
-	return bySite, blend
+	return bySite
 }
 
 func newSpread(sizes []float64, ifEmpty spread) spread {
@@ -103,16 +103,16 @@ func newKeys(st *Stage, side int) *keys {
 	return k
 }
 
-// sample gives the marks of a batch that has one in so many of a flow's keys.
+// sample gives the marks of a site's batch that has one in so many of its flow's keys.
 // Batches take turns, so that between them they have all.
-func (k *keys) sample(flow, batch int, oneIn float64, n int) []piece.Mark {
+func (k *keys) sample(site, batch int, oneIn float64, n int) []piece.Mark {
 	marks, bytes := make([]piece.Mark, n), make([]byte, 0, 8*n)
-	turns, offset := k.turns[flow], batch%int(math.Ceil(oneIn))
+	turns, offset := k.turns[min(site, len(k.turns)-1)], batch%int(math.Ceil(oneIn))
 	for i := range marks {
 		nth := int(float64(i)*oneIn) + offset
 		turn := turns[nth%len(turns)]
 		number := nth/len(turns)*period + turn
-		name, spread := mix(uint64(number), uint64(k.side)), k.stage.blend
+		name, spread := mix(uint64(number), uint64(k.side)), k.stage.spread[site]
 		if len(k.turns) > 1 {
 			spread = k.stage.spread[k.owners[turn]]
 		}

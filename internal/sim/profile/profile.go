@@ -54,9 +54,7 @@ type Stage struct {
 	// Costs are by the name of the op, but for a map's.
 	Costs map[string]Cost
 
-	number int
 	spread []spread // by site
-	blend  spread   // of all sites
 }
 
 // An Overlap is the share of a stage's keys that lie at exactly these sites.
@@ -104,12 +102,12 @@ func Read(path string) (*Profile, error) {
 // Prepare must be called once on a profile that Read did not make.
 func (p *Profile) Prepare() error {
 	p.byID = map[piece.ID]*Stage{}
-	for i, st := range p.Stages {
+	for _, st := range p.Stages {
 		if len(st.Sides) != len(st.Spec.Sides) || len(st.Slabs) != len(p.Sites) {
 			return fmt.Errorf("the profile of %q lacks a side or a site; write it again with bench/model.py", st.Spec.Title)
 		}
-		st.number, p.byID[st.Spec.ID] = i, st
-		st.spread, st.blend = spreads(st.Slabs)
+		p.byID[st.Spec.ID] = st
+		st.spread = spreads(st.Slabs)
 		for s := range st.Sides {
 			side, spec := &st.Sides[s], st.Spec.Sides[s]
 			if spec.Scan == nil {

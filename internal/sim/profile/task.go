@@ -94,7 +94,7 @@ func (st *Stage) mapped(t *lead.Task, site int) lead.Product {
 	if product.Rows > 0 {
 		// As many as kernel.Result says, less those that a lead would thin out at once.
 		marks := min(max(min(product.Tight>>14, 1024, int64(batch*(1<<19))), 32), product.Rows)
-		product.Sample = side.keys.sample(flow, label.Batch, max(1, f.Pieces.Rows/float64(product.Rows)), int(marks))
+		product.Sample = side.keys.sample(site, label.Batch, max(1, f.Pieces.Rows/float64(product.Rows)), int(marks))
 	}
 	return product
 }
