@@ -7,6 +7,8 @@ from collections import defaultdict
 from datetime import datetime
 from pathlib import Path
 
+import waits
+
 TASK = re.compile(r"time=(\S+)Z.*msg=task op=(\w+) .* took=(\S+) err=(\S+)")
 UNITS = {"m": 60, "s": 1, "ms": 1e-3, "µs": 1e-6, "ns": 1e-9}
 STEP = 3  # seconds a column
@@ -32,12 +34,7 @@ def main(out):
         busy = [sum(max(0, min(e - zero, t + STEP) - max(s - zero, t)) for s, e in zip(starts, ends)) / STEP for t in columns]
         print(f"{op} {len(ends)} {sum(stopped)} {sum(ends) - sum(starts):.0f} {min(starts) - zero:.1f}..{max(ends) - zero:.1f} |", *map(round, busy))
     print("MB/s |", *(round(sum(sum(link["bytes_by_second"][t:t + STEP]) for link in report["links"]) / STEP / 1e6) for t in columns))
-    waits = defaultdict(list)
-    for job in report["jobs"]:
-        waits[job["name"].split("-")[0]].append(job["ended_s"] - job["submitted_s"])
-    for kind, all_waits in waits.items():
-        all_waits.sort()
-        print(kind, "waits: median %.1f, p95 %.1f, p99 %.1f, worst %.1f" % tuple(all_waits[int(len(all_waits) * q)] for q in (.5, .95, .99, .9999)))
+    waits.show(report)
     print("last:", *(f"{job['name']}@{job['ended_s']:.1f}" for job in sorted(report["jobs"], key=lambda job: job["ended_s"])[-4:]))
     print("cpu_s", round(report["cpu_s"]))
 

@@ -54,6 +54,7 @@ func (n *night) play(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	n.report.Faults = faults.begun
 	if n.report.SiteKilled, err = loseSite(n.cluster); err != nil {
 		return err
 	}
@@ -190,6 +191,7 @@ type faults struct {
 	running sync.WaitGroup
 	mu      sync.Mutex
 	errs    []error
+	begun   []FaultReport
 	pending []func() error // ends those whose time had not come when the night was over
 }
 
@@ -215,6 +217,9 @@ func (n *night) inject(ctx context.Context, event scenario.Event, f *faults) {
 	kind, target := event.What()
 	if kind != scenario.Reshape {
 		slog.Info("event", "at", event.At, string(kind), target)
+		f.mu.Lock()
+		f.begun = append(f.begun, FaultReport{fmt.Sprint(kind, " ", target), secondsSince(n.zero)})
+		f.mu.Unlock()
 	}
 	undo, err := n.cluster.Inject(event)
 	if err != nil {
