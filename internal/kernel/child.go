@@ -73,6 +73,7 @@ func (c *child) start(memory int64) error {
 	// None of the node's environment, which may hold secrets. With one processor,
 	// Go would hand it to another thread at every call of DuckDB.
 	c.cmd.Env = []string{fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=2"}
+	c.cmd.Env = append(c.cmd.Env, allocators...)
 	c.cmd.ExtraFiles = []*os.File{theirRequests, theirReplies}
 	c.cmd.Stderr = &c.stderr
 	return c.cmd.Start()

@@ -13,6 +13,13 @@ const exitMemory = 97
 // memorySlack keeps a very small limit from failing tasks that would spill.
 const memorySlack = 512 << 20
 
+// allocators have DuckDB and the C library keep freed pages for the next task.
+// Taking them from the system afresh was a tenth of the kernel's time.
+var allocators = []string{
+	"DUCKDB_JE_MALLOC_CONF=dirty_decay_ms:10000,muzzy_decay_ms:0",
+	"GLIBC_TUNABLES=glibc.malloc.mmap_threshold=33554432:glibc.malloc.trim_threshold=67108864:glibc.malloc.top_pad=4194304",
+}
+
 // duckMemory is DuckDB's share of a slot. The rest is for lanes, and for what
 // DuckDB does not count.
 func duckMemory(slot int64) int64 { return max(slot/2, slot-400<<20, 64<<20) }

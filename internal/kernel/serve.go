@@ -93,6 +93,7 @@ type worker struct {
 	memory   int64
 	replies  *gob.Encoder
 	session  *duck.DB
+	marked   bool // the session may have left something in it
 	engine   *engine
 	unlocked *duck.DB
 }

@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"context"
+	"strings"
 
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
@@ -71,12 +72,17 @@ func (s *Session) KeySQL(ctx context.Context, side piece.Side) (string, error) {
 	return rep.Text, nil
 }
 
+func (s *statement) onlyReads() bool {
+	return !s.Script && !s.Describe && strings.HasPrefix(s.SQL, "SELECT ")
+}
+
 func (w *worker) execute(s *statement, rep *reply) (err error) {
 	if w.session == nil {
 		if err := w.openSession(); err != nil {
 			return err
 		}
 	}
+	defer func() { w.marked = w.marked || err != nil || !s.onlyReads() }()
 	switch {
 	case s.Script:
 		err = w.session.Exec(s.SQL)
@@ -96,8 +102,10 @@ func (w *worker) openSession() (err error) {
 }
 
 // renewSession opens the next session's instance while nobody waits for it.
+// One that has only read will do again, and opening costs more than most questions.
 func (w *worker) renewSession() {
-	if w.session != nil {
+	if w.session != nil && w.marked {
+		w.marked = false
 		w.session.Close()
 		_ = w.openSession() // the next statement tries again, and reports
 	}
