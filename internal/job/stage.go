@@ -347,20 +347,31 @@ func (d *Driver) observe(st *stage, seen piece.Observed) {
 	})
 }
 
-// rerank sets the job's rank by the bytes that it has left to exchange. A job
-// begins as a small one, until its first maps show otherwise; and it gains on
-// smaller ones as it waits.
+// rerank sets the job's rank by the work that it has left, counted in bytes to
+// exchange. It gains on smaller jobs as it waits.
 func (d *Driver) rerank() {
-	left := int64(4 << 20) // all jobs below this are alike, and go in their order
+	const (
+		// Mapping a batch takes about as long as so many bytes take to exchange.
+		batchWork = 128 << 10
+		// A plan's guess may be far too large, so it never makes a job a large one.
+		guessedWork = 32 << 20
+	)
+	left := int64(2 << 20) // all jobs below this are alike, and go in their order
+	var guessed int64
 	for _, st := range d.stages {
 		if st.layout != nil {
 			left += st.sizes.total / int64(len(st.groups)) * int64(len(st.groups)-st.done)
 			continue
 		}
+		var seen int64
 		for _, sh := range st.shares {
-			left += sh.Bytes / int64(max(sh.Mapped, 1)) * int64(sh.Batches)
+			seen += sh.Bytes/int64(max(sh.Mapped, 1))*int64(sh.Batches) + batchWork*int64(sh.Batches-sh.Mapped)
+		}
+		if left += seen; seen == 0 {
+			guessed = min(guessed+st.spec.Bytes, guessedWork)
 		}
 	}
+	left += guessed
 	d.rank = d.Rank
 	d.rank.Work = bits.Len64(uint64(left)) - bits.Len64(uint64((d.now-d.began)/(2*time.Minute)))
 }

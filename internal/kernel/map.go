@@ -2,7 +2,6 @@ package kernel
 
 import (
 	"fmt"
-	"strings"
 
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
@@ -46,7 +45,7 @@ func (e *engine) mapRows(t *Task, side *piece.Side, k keyed, flush func() error)
 }
 
 func (e *engine) mapScope(t *Task, side *piece.Side) (*scope, error) {
-	if strings.Contains(fmt.Sprint(side.Map, side.Key), "braid_") {
+	if side.IsTagged() {
 		if err := e.db.Exec(fmt.Sprintf(`CREATE OR REPLACE TEMP MACRO braid_share() AS %d;
 			CREATE OR REPLACE TEMP MACRO braid_batch() AS %d`, t.Share, t.Batch)); err != nil {
 			return nil, err

@@ -42,6 +42,8 @@ func (t Task) sound() bool {
 		return computable
 	case Pack, Unpack:
 		return computable && t.Product != nil && (t.Op == Pack || len(t.Product.Recipe) > 0)
+	case Recall:
+		return computable && t.Recipe != nil
 	case Send, Copy:
 		return len(t.Inputs) > 0
 	}

@@ -22,8 +22,6 @@ const (
 	// patience is how long a task waits for a node that has its input. Fetching
 	// a split costs more than a small job's whole map of it.
 	patience = 300 * time.Millisecond
-	// One task in so many goes to the oldest job, so that no rank starves.
-	fairShare = 16
 )
 
 // Work is a task that is wanted, and whose inputs all exist.
@@ -54,6 +52,7 @@ type tries struct {
 	crashes   int
 	failedOn  *node
 	runs      []*run
+	recipe    *piece.ID // of a map, once it has been worked out
 }
 
 // A run is a task on a node.
@@ -64,6 +63,7 @@ type run struct {
 	started   time.Duration
 	cancelled bool
 	attempt   *attempt
+	quota     *quota // that it counts against, if any
 	ended     func(*run, Outcome)
 }
 
@@ -97,51 +97,58 @@ func (l *Lead) sortedRuns(match func(*run) bool) (runs []*run) {
 	return runs
 }
 
-// dispatch fills free slots by rank, starts every send, and then races
+// dispatch starts every send, fills free slots by turns, and then races
 // stragglers on the slots that are left.
-func (l *Lead) dispatch() {
-	free := slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return n.busy >= n.slots || l.spared(n) })
-	if l.sinceFair >= fairShare && len(free) > 0 {
-		l.sinceFair = 0
-		waiting := slices.DeleteFunc(slices.Clone(l.attempts), func(a *attempt) bool { return len(a.wanted) == 0 })
-		if len(waiting) > 0 {
-			oldest := slices.MinFunc(waiting, func(a, b *attempt) int { return cmp.Compare(a.rank.Seq, b.rank.Seq) })
-			free = append(l.offer(oldest, slices.Clone(free[:1]), l.anyNode), free[1:]...)
+func (l *Lead) dispatch(elapsed time.Duration) {
+	var free []*node
+	slots := 0
+	for _, n := range l.nodes {
+		if slots += n.slots; n.busy < n.slots && !l.spared(n) {
+			free = append(free, n)
 		}
 	}
+	l.forLinks.accrue(slots, elapsed)
+	l.forOldest.accrue(slots, elapsed)
 	for _, a := range l.attempts {
 		l.startSends(a)
 	}
+	l.holdBack()
+	if len(free) == 0 {
+		return
+	}
 	for _, t := range l.turns() {
 		if t.stepsOnly {
-			free = l.offer(t.attempt, free, l.stepNode)
+			free = l.offer(t, free, l.stepNode)
 			continue
 		}
-		free = l.offer(t.attempt, free, l.localNode)
-		free = l.offer(t.attempt, free, l.anyNode)
+		free = l.offer(t, free, l.localNode)
+		free = l.offer(t, free, l.anyNode)
 	}
 	for _, a := range l.attempts {
-		free = l.offer(a, free, l.rival)
+		free = l.offer(turn{attempt: a}, free, l.rival)
 	}
 }
 
 // offer starts each of the attempt's tasks for which choose finds a node, and
 // returns the nodes that are still free.
-func (l *Lead) offer(a *attempt, free []*node, choose func(work, *tries, []*node) *node) []*node {
+func (l *Lead) offer(to turn, free []*node, choose func(work, *tries, []*node) *node) []*node {
+	a := to.attempt
 	for _, w := range a.wanted {
-		if len(free) == 0 {
+		if len(free) == 0 || to.quota.spent() {
 			break
 		}
-		if !w.key.op.Computes() {
+		if !w.key.op.Computes() || a.heldBack && w.key.op == Map {
 			continue
 		}
 		t := l.triesOf(a, w)
-		if l.now < t.notBefore {
+		if l.now < t.notBefore || !to.stepsOnly && l.recall(a, w, t) {
 			continue
 		}
 		if n := choose(w, t, free); n != nil {
-			l.startWork(a, w, t, n)
-			l.sinceFair++
+			if r := l.startWork(a, w, t, n, l.task(a, w)); to.quota != nil {
+				r.quota = to.quota
+				r.quota.running++
+			}
 			if n.busy >= n.slots {
 				free = slices.DeleteFunc(free, func(m *node) bool { return m == n })
 			}
@@ -199,8 +206,11 @@ func (l *Lead) rival(w work, t *tries, free []*node) *node {
 	if len(t.runs) == 0 || len(t.runs) > 2 {
 		return nil
 	}
-	usual := w.stage.took[w.key.op].usual()
-	if l.now-t.runs[len(t.runs)-1].started < time.Duration(len(t.runs))*(1500*time.Millisecond+3*usual) {
+	last, usual := t.runs[len(t.runs)-1], w.stage.took[w.key.op].usual()
+	if last.op == Recall {
+		usual = 0
+	}
+	if l.now-last.started < time.Duration(len(t.runs))*(1500*time.Millisecond+3*usual) {
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(free), func(n *node) bool {
@@ -227,21 +237,31 @@ func (l *Lead) startSends(a *attempt) {
 	for _, w := range a.sends {
 		t, carrier := l.triesOf(a, w), l.links.carriers[w.key.to]
 		if len(t.runs) == 0 && l.now >= t.notBefore && carrier != nil {
-			l.startWork(a, w, t, carrier)
+			l.startWork(a, w, t, carrier, l.task(a, w))
 		}
 	}
 }
 
-func (l *Lead) startWork(a *attempt, w work, t *tries, n *node) {
-	task := Task{Op: w.key.op, Owner: a.owner, Inputs: l.catalog.inputs(w.inputs), Rank: a.rank, Again: t.started > 0}
+func (l *Lead) task(a *attempt, w work) Task {
+	task := Task{Op: w.key.op, Owner: a.owner, Inputs: l.catalog.inputs(w.inputs), Rank: a.rank}
 	if task.Op.Computes() {
 		task.Stage = w.stage.feed.Stage
 	}
 	w.fill(&task)
-	task.Again = task.Again || l.familiar(&task)
+	return task
+}
+
+func (l *Lead) startWork(a *attempt, w work, t *tries, n *node, task Task) *run {
+	task.Again = t.started > 0 || l.familiar(&task)
+	if t.recipe != nil && *t.recipe != (piece.ID{}) {
+		task.Recipe = t.recipe
+	}
 	t.started++
-	t.runs = append(t.runs, l.start(n, task, a, func(r *run, o Outcome) {
+	r := l.start(n, task, a, func(r *run, o Outcome) {
 		t.runs = slices.DeleteFunc(t.runs, func(s *run) bool { return s == r })
+		if o.Remembered && task.Recipe != nil {
+			l.hints.add(*task.Recipe, n.name)
+		}
 		if !r.cancelled {
 			l.judge(w, t, r, o)
 		}
@@ -249,7 +269,9 @@ func (l *Lead) startWork(a *attempt, w work, t *tries, n *node) {
 			w.done()
 		}
 		t.notBefore = max(t.notBefore, a.standsUntil)
-	}))
+	})
+	t.runs = append(t.runs, r)
+	return r
 }
 
 // judge decides what the end of a task means for its work. Success needs no
@@ -257,6 +279,11 @@ func (l *Lead) startWork(a *attempt, w work, t *tries, n *node) {
 func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
 	t.notBefore = l.now + retryAfter
 	switch {
+	case r.op == Recall:
+		if o.Fault != None {
+			t.notBefore = l.now
+		}
+		return
 	case o.Fault == None && r.op == Send:
 		t.notBefore = l.now + resendAfter
 	case o.Fault == None:
@@ -304,6 +331,9 @@ func (l *Lead) finish(r *run, o Outcome) {
 	delete(l.runs, r.id)
 	if r.op.Computes() {
 		r.node.busy--
+	}
+	if r.quota != nil {
+		r.quota.ended++
 	}
 	if o.Fault == Full {
 		l.spare(r.node)

@@ -61,7 +61,9 @@ type Lead struct {
 	catalog   catalog
 	runs      map[uint64]*run
 	lastRun   uint64
-	sinceFair int // tasks started since the oldest job last had its turn
+	forLinks  quota
+	forOldest quota
+	hints     hints
 	repairs   repairs
 	links     links
 	shelf     shelf
@@ -69,27 +71,30 @@ type Lead struct {
 }
 
 type node struct {
-	name      piece.Node
-	slots     int
-	busy      int // tasks that take a slot
-	copying   int
-	lastRun   uint64
-	fullUntil time.Duration
-	draining  bool
-	holds     map[holdKey]bool
-	labelled  map[piece.Owner]bool // whose labels it remembers
-	directive Directive
+	name         piece.Node
+	slots        int
+	busy         int // tasks that take a slot
+	copying      int
+	lastRun      uint64
+	fullUntil    time.Duration
+	crowdedUntil time.Duration
+	draining     bool
+	holds        map[holdKey]bool
+	labelled     map[piece.Owner]bool // whose labels it remembers
+	directive    Directive
 }
 
 // New returns a lead that knows of no node and no job.
 func New(c Config) *Lead {
 	return &Lead{
-		Config:  c,
-		byOwner: map[piece.Owner]*attempt{},
-		catalog: newCatalog(),
-		runs:    map[uint64]*run{},
-		repairs: repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
-		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
+		Config:    c,
+		forLinks:  quota{share: linksShare},
+		forOldest: quota{share: oldestShare},
+		byOwner:   map[piece.Owner]*attempt{},
+		catalog:   newCatalog(),
+		runs:      map[uint64]*run{},
+		repairs:   repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
+		links:     links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
 	}
 }
 
@@ -127,6 +132,9 @@ func (l *Lead) Heard(name piece.Node, news News) {
 		if r := l.runs[o.Task]; r != nil && r.node == n {
 			l.finish(r, o)
 		}
+	}
+	if news.Crowded {
+		n.crowdedUntil = l.now + crowdedFor
 	}
 	if news.Full {
 		l.spare(n)
@@ -171,6 +179,7 @@ func (l *Lead) Ended(owner piece.Owner) {
 
 // Decide returns what to do now. Time is counted from any fixed moment.
 func (l *Lead) Decide(now time.Duration) Decisions {
+	elapsed := now - l.now
 	l.now = now
 	l.chooseCarriers()
 	slices.SortStableFunc(l.attempts, func(a, b *attempt) int { return a.rank.Compare(b.rank) })
@@ -179,7 +188,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 			l.reconcile(a)
 		}
 	}
-	l.dispatch()
+	l.dispatch(elapsed)
 	l.repair()
 	l.probe()
 

@@ -27,6 +27,9 @@ type attempt struct {
 	report order.Report // not yet sent
 
 	standsUntil time.Duration // the last plan does, whatever is made meanwhile
+
+	wantedAt time.Duration // when it last had anything to do here
+	heldBack bool          // from mapping, for want of disk
 }
 
 // A stage is one feed and, later, its layout.
@@ -38,6 +41,8 @@ type stage struct {
 	plans  map[int]groupPlan
 	// standing has, by group, how far the driver says that it has come.
 	standing []order.Standing
+
+	meets []map[piece.Hash]uint64 // by side and split, as Split.Meets
 
 	resolved bool
 	batches  []*batch
@@ -172,6 +177,7 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 	if err != nil {
 		a.report.Failure = err.Error()
 	} else if st := a.stage(r.Feed.Stage.ID); st != nil && st.feed.ID == r.Feed.ID && !st.resolved {
+		st.noteTerms(splits)
 		st.divide(splits)
 	}
 }

@@ -62,10 +62,11 @@ const (
 	Send                  // one file over a link
 	Copy                  // one file onto this node, synced
 	Confirm               // that files are on this node, synced
+	Recall                // what a Map of the same recipe wrote
 )
 
 func (op Op) String() string {
-	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm"}[op]
+	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "recall"}[op]
 }
 
 // Computes reports whether the task runs in the kernel.
@@ -83,6 +84,9 @@ type Task struct {
 
 	// InPlace are a Map's splits that no node holds. The node fetches them from where they lie.
 	InPlace []piece.Split `cbor:",omitempty"`
+
+	// Recipe is the same for Maps that give the same rows, whatever their job.
+	Recipe *piece.ID `cbor:",omitempty"`
 
 	Stage   *piece.Stage `cbor:",omitempty"`
 	Wholes  []Whole      `cbor:",omitempty"`
@@ -137,6 +141,8 @@ type Outcome struct {
 	Task  uint64
 	Fault Fault  `cbor:",omitempty"`
 	Error string `cbor:",omitempty"`
+	// Remembered says that the node can Recall the task's recipe.
+	Remembered bool `cbor:",omitempty"`
 }
 
 // News is what a node tells its lead. The first on a connection has Slots, and
@@ -144,6 +150,7 @@ type Outcome struct {
 type News struct {
 	Slots    int                       `cbor:",omitempty"`
 	Full     bool                      `cbor:",omitempty"` // its disk is, just now
+	Crowded  bool                      `cbor:",omitempty"` // its scratch files are more than the space that is left
 	Gained   []Hold                    `cbor:",omitempty"`
 	Dropped  []Hold                    `cbor:",omitempty"`
 	Products []Product                 `cbor:",omitempty"`

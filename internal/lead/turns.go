@@ -1,42 +1,85 @@
 package lead
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
 
-// smallWork is the rank of a job whose exchange is over in a moment.
-const smallWork = 24
+// This file says who is offered free slots, in what order. Rank alone would map
+// the largest job last, and leave the links idle until then and the processors
+// idle after; and it could starve a job. So two quotas go before it.
+
+const (
+	// linksShare is for large jobs, to keep the links full.
+	linksShare = 0.5
+	// oldestShare is for the oldest job, whatever its rank.
+	oldestShare = 1.0 / 16
+	// largeWork is the least Rank.Work of a job that keeps links busy for long.
+	largeWork = 27
+)
+
+// A quota is a share of the site's slots. It counts time, not tasks: a large
+// job's tasks are far longer than a small one's, and a small site has no whole
+// slot to give.
+type quota struct {
+	share   float64
+	slots   float64 // that share of the present ones
+	running int
+	ended   int     // since the last decision, but still counted as running
+	credit  float64 // slot-seconds
+}
+
+func (q *quota) accrue(slots int, elapsed time.Duration) {
+	const most = 0.5 // what goes unused is not saved up
+	q.slots = q.share * float64(slots)
+	q.credit = min(most, q.credit+(q.slots-float64(q.running))*elapsed.Seconds())
+	q.running, q.ended = q.running-q.ended, 0
+}
+
+// spent reports whether it may start no more tasks for now. No quota is no limit.
+func (q *quota) spent() bool {
+	return q != nil && (q.credit <= 0 || float64(q.running) >= math.Ceil(q.slots))
+}
 
 // A turn is one attempt's chance at the free slots.
 type turn struct {
 	*attempt
+	quota     *quota
 	stepsOnly bool
 }
 
-// turns says who is offered slots, in order. It goes by rank, but for this: among
-// jobs of one priority and deadline, least work first would map the largest job
-// last, and leave the links idle until then and the processors idle after. So
-// when the small jobs have had their turn, slots go to what keeps the links full:
-// the groups under way, and then the job with the most to exchange.
 func (l *Lead) turns() (turns []turn) {
-	rest := slices.DeleteFunc(slices.Clone(l.attempts), func(a *attempt) bool { return len(a.wanted) == 0 && a.rank.Work <= smallWork })
-	for len(rest) > 0 {
-		if rest[0].rank.Work <= smallWork {
-			turns, rest = append(turns, turn{attempt: rest[0]}), rest[1:]
-			continue
-		}
+	waiting := slices.DeleteFunc(slices.Clone(l.attempts), func(a *attempt) bool { return len(a.wanted) == len(a.sends) })
+	if len(waiting) > 1 {
+		oldest := slices.MinFunc(waiting, func(a, b *attempt) int { return cmp.Compare(a.rank.Seq, b.rank.Seq) })
+		turns = append(turns, turn{attempt: oldest, quota: &l.forOldest})
+	}
+	for len(waiting) > 0 {
 		n := 1
-		for n < len(rest) && rest[n].rank.Priority == rest[0].rank.Priority && rest[n].rank.Deadline == rest[0].rank.Deadline {
+		for n < len(waiting) && waiting[n].rank.Priority == waiting[0].rank.Priority && waiting[n].rank.Deadline == waiting[0].rank.Deadline {
 			n++
 		}
-		peers := rest[:n]
-		for _, a := range peers {
-			turns = append(turns, turn{a, true})
-		}
-		largest := slices.MaxFunc(peers, func(a, b *attempt) int { return a.rank.Work - b.rank.Work })
-		turns = append(turns, turn{attempt: largest})
-		for _, a := range peers {
-			turns = append(turns, turn{attempt: a})
-		}
-		rest = rest[n:]
+		turns, waiting = append(turns, l.turnsAmong(waiting[:n])...), waiting[n:]
+	}
+	return turns
+}
+
+// turnsAmong orders jobs of one priority and deadline. The links' quota goes to
+// the groups that are under way, and then to the largest job. Every lead sees
+// the same ranks, so all work on the same one.
+func (l *Lead) turnsAmong(peers []*attempt) (turns []turn) {
+	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return a.rank.Work < largeWork })
+	for _, a := range large {
+		turns = append(turns, turn{a, &l.forLinks, true})
+	}
+	slices.SortStableFunc(large, func(a, b *attempt) int { return b.rank.Work - a.rank.Work })
+	for _, a := range large {
+		turns = append(turns, turn{attempt: a, quota: &l.forLinks})
+	}
+	for _, a := range peers {
+		turns = append(turns, turn{attempt: a})
 	}
 	return turns
 }

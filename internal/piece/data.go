@@ -16,6 +16,8 @@ type Split struct {
 	Partition string  // such as "day=2027-01-04/region=eu", or empty
 	Stats     []Stats // for the columns that have them
 	Origin    *Origin `cbor:",omitempty"` // if it is from an attached file
+	// Meets has a bit for each of one scan's Terms that all its rows meet. Pruning sets it.
+	Meets uint64 `cbor:"-" json:"-"`
 }
 
 // An Origin is one version of a file in a site's own store or shared folder.

@@ -1,5 +1,10 @@
 package piece
 
+import (
+	"fmt"
+	"strings"
+)
+
 // A Stage is one map, combine and reduce over one key. It is all that a node
 // needs to know of a job's SQL.
 type Stage struct {
@@ -45,6 +50,10 @@ type Side struct {
 	Columns []Column // of Map
 }
 
+// IsTagged reports whether the side's SQL may ask where its rows lie, by
+// braid_share() or braid_batch().
+func (s Side) IsTagged() bool { return strings.Contains(fmt.Sprint(s.Map, s.Key), "braid_") }
+
 // A Scan reads a table's pinned splits.
 type Scan struct {
 	Table   string
@@ -52,6 +61,16 @@ type Scan struct {
 	// Keep is a condition on a split's statistics, for plan.Prune. If it is false
 	// then Map would find no row there. If empty, every split must be read.
 	Keep string
+	// Terms are conditions of Map's filter on the table. There are at most 64.
+	Terms []Term `json:",omitempty"`
+}
+
+// A Term is a condition that statistics can settle for a whole split. Jobs that
+// differ only in terms which a split meets share their map of it.
+type Term struct {
+	SQL string // as Map spells it
+	// Always is a condition on a split's statistics, as Keep is. If it is true then every row meets the term.
+	Always string
 }
 
 // A KeyTerm is one column of a key, over the columns of a side's Map. The sides

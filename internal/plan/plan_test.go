@@ -138,6 +138,28 @@ func TestPrune(t *testing.T) {
 	}
 }
 
+func TestPruneSaysWhichTermsEveryRowMeets(t *testing.T) {
+	hours := func(low, high string, nulls int64) piece.Split {
+		return piece.Split{Rows: 10, Stats: []piece.Stats{{Column: "hour", Min: low, Max: high, Nulls: nulls}, {Column: "load", Min: "0", Max: "1"}}}
+	}
+	splits := []piece.Split{hours("0", "9", 0), hours("5", "9", 0), hours("5", "10", 0), hours("5", "9", 1), {Rows: 10}}
+	for filter, want := range map[string][]uint64{
+		"hour >= 5 AND hour < 10": {2, 3, 1, 0, 0},
+		"hour BETWEEN 5 AND 9":    {0, 1, 0, 0, 0},
+		"hour IN (0, 5, 9)":       {0, 0, 0, 0, 0},
+		"hour <> 7 AND hour >= 0": {1, 1, 1, 0, 0},
+		"load < 5 AND hour > 4":   {0, 1, 1, 0, 0}, // statistics do not show NaN
+	} {
+		p, err := planLogs(t, "SELECT count(*) FROM logs WHERE "+filter)
+		check(t, err)
+		kept, err := plan.Prune(t.Context(), pool, p.Stages[0].Sides[0].Scan, splits)
+		check(t, err)
+		if got := rel.Each(kept, func(s piece.Split) uint64 { return s.Meets }); !slices.Equal(got, want) {
+			t.Errorf("%s: the splits meet %v, want %v", filter, got, want)
+		}
+	}
+}
+
 func TestPartitionsThatNeedSeals(t *testing.T) {
 	for _, c := range []struct{ sql, by, begun, want string }{
 		{"FROM logs", "day", "day=2027-01-02 day=2027-01-03", "day=2027-01-02 day=2027-01-03"},

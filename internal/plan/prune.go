@@ -17,59 +17,76 @@ import (
 	"braid/internal/plan/syntax"
 )
 
-// Prune drops the splits in which the scan's filter can find no row.
+// Prune drops the splits in which the scan's filter can find no row, and says
+// which of its terms each of the others meets.
 func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []piece.Split) (kept []piece.Split, err error) {
 	if scan.Keep == "" || len(splits) == 0 {
 		return splits, nil
 	}
 	err = consult(ctx, pool, func(d *duck) error {
-		kept = rel.Each(survivors(d, scan, splits), func(i int) piece.Split { return splits[i] })
+		kept = survivors(d, scan, splits)
 		return nil
 	})
 	return kept, err
 }
 
-// survivors gives the places of the splits that the scan must read. If DuckDB
-// cannot tell, that is all of them, and the scan itself will say what is wrong.
-func survivors(d *duck, scan *piece.Scan, splits []piece.Split) (places []int) {
+// statistics are the names that split.Bound takes, in the order of bounds.
+var statistics = []string{"min", "max", "some", "single", "full"}
+
+// survivors gives the splits that the scan must read. If DuckDB cannot tell,
+// that is all of them, and the scan itself will say what is wrong.
+func survivors(d *duck, scan *piece.Scan, splits []piece.Split) (kept []piece.Split) {
+	verdicts := []string{"(" + scan.Keep + ") IS FALSE"}
+	for _, term := range scan.Terms {
+		verdicts = append(verdicts, term.Always)
+	}
+	asked := "(" + strings.Join(verdicts, ")::VARCHAR, (") + ")::VARCHAR"
 	columns := rel.Keep(scan.Columns, func(c piece.Column) bool {
-		return strings.Contains(scan.Keep, split.Bound("min", c.Name)) || strings.Contains(scan.Keep, split.Bound("max", c.Name))
+		return strings.Contains(asked, split.Bound("min", c.Name)) || strings.Contains(asked, split.Bound("max", c.Name))
 	})
 	selected := []string{"place"}
-	for i, c := range columns {
-		for j, statistic := range []string{"min", "max", "some", "single"} {
-			typ := []string{c.Type, c.Type, "BOOLEAN", "BOOLEAN"}[j]
-			selected = append(selected, fmt.Sprintf("TRY_CAST(facts[%d] AS %s) AS %s", 4*i+j+1, typ, split.Bound(statistic, c.Name)))
+	for _, c := range columns {
+		for j, statistic := range statistics {
+			typ := "BOOLEAN"
+			if j < 2 {
+				typ = c.Type
+			}
+			selected = append(selected, fmt.Sprintf("TRY_CAST(facts[%d] AS %s) AS %s", len(selected), typ, split.Bound(statistic, c.Name)))
 		}
 	}
 	facts, _ := json.Marshal(rel.Each(splits, func(s piece.Split) []*string { // strings cannot fail
 		return slices.Concat(rel.Each(columns, func(c piece.Column) []*string { return bounds(s, c.Name) })...)
 	}))
-	rows, err := d.ask(fmt.Sprintf(`SELECT place - 1 FROM (SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]'))
-		WITH ORDINALITY splits(facts, place)) WHERE (%s) IS FALSE`, strings.Join(selected, ", "), scan.Keep), string(facts))
-	dropped := map[string]bool{}
-	for _, row := range rows {
-		dropped[row[0]] = err == nil
+	rows, err := d.ask(fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]'))
+		WITH ORDINALITY splits(facts, place)) ORDER BY place`, asked, strings.Join(selected, ", ")), string(facts))
+	if err != nil || len(rows) != len(splits) {
+		return splits
 	}
-	for i := range splits {
-		if !dropped[strconv.Itoa(i)] {
-			places = append(places, i)
+	for i, s := range splits {
+		for bit, verdict := range rows[i][1:] {
+			if verdict == "true" {
+				s.Meets |= 1 << bit
+			}
+		}
+		if rows[i][0] != "true" {
+			kept = append(kept, s)
 		}
 	}
-	return places
+	return kept
 }
 
 // bounds gives a split's statistics of a column as piece.Scan.Keep reads them.
 func bounds(s piece.Split, column string) []*string {
 	i := slices.IndexFunc(s.Stats, func(st piece.Stats) bool { return syntax.Fold(st.Column) == syntax.Fold(column) })
 	if i < 0 {
-		return make([]*string, 4)
+		return make([]*string, len(statistics))
 	}
 	st := s.Stats[i]
 	if st.Nulls >= s.Rows {
-		return []*string{nil, nil, new("false"), new("true")}
+		return []*string{nil, nil, new("false"), new("true"), new("false")}
 	}
-	return []*string{&st.Min, &st.Max, new("true"), new(strconv.FormatBool(st.Nulls == 0 && st.Min == st.Max))}
+	full := st.Nulls == 0
+	return []*string{&st.Min, &st.Max, new("true"), new(strconv.FormatBool(full && st.Min == st.Max)), new(strconv.FormatBool(full))}
 }
 
 // maxNamed bounds the partitions that a filter can name: ten years of days.
@@ -90,7 +107,7 @@ func Partitions(ctx context.Context, pool *kernel.Pool, plan *Plan, table string
 			candidates := slices.Concat(begun, named(d, n, by, begun))
 			scan := &piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}
 			if scan.Keep != "" && len(candidates) > 0 {
-				candidates = rel.Each(survivors(d, scan, rel.Each(candidates, asSplit)), func(i int) string { return candidates[i] })
+				candidates = rel.Each(survivors(d, scan, rel.Each(candidates, asSplit)), func(s piece.Split) string { return s.Partition })
 			}
 			needed = append(needed, candidates...)
 		}
@@ -102,7 +119,7 @@ func Partitions(ctx context.Context, pool *kernel.Pool, plan *Plan, table string
 
 // asSplit describes a partition as a split of one row.
 func asSplit(partition string) piece.Split {
-	s := piece.Split{Rows: 1}
+	s := piece.Split{Rows: 1, Partition: partition}
 	for part := range strings.SplitSeq(partition, "/") {
 		column, value, _ := strings.Cut(part, "=")
 		if plain, err := url.PathUnescape(value); err == nil {

@@ -79,6 +79,7 @@ type process struct {
 	dead   bool
 	parked []func() // what came due while it was paused
 
+	memo    map[piece.ID]*content // by recipe
 	labels  labels
 	changed []lead.Hold
 	news    lead.News
@@ -96,7 +97,9 @@ type shift struct {
 	carries map[piece.Site]bool
 }
 
-func (n *node) start() { n.process = &process{node: n, labels: labels{}} }
+func (n *node) start() {
+	n.process = &process{node: n, labels: labels{}, memo: map[piece.ID]*content{}}
+}
 
 // stop kills the process. Only a kill that leaves the machine up closes streams.
 func (n *node) stop(closing bool) {

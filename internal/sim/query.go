@@ -81,6 +81,9 @@ func (w *world) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 		}
 		for _, from := range s.sides {
 			side := piece.Side{Wholes: ids(from.wholes), Combine: "sum"}
+			if !s.shakyMap { // all that mapRows goes by; the lead shares only maps that have SQL
+				side.Map = fmt.Sprint(s.number, s.keys)
+			}
 			if from.table != "" {
 				side.Scan = &piece.Scan{Table: from.table}
 			} else {

@@ -71,6 +71,7 @@ func mustReach() []string {
 		"a site had two leads", "a stale driver was refused", "pieces were merged on the way", "a piece was relayed",
 		"a whole was taken from the shelf",
 		"a relay died with a piece under way", "a group moved from a site that stayed dark", "links shared an uplink",
+		"a map was recalled", "a map had been forgotten",
 		"aimed at: relay", "aimed at: confirm", "aimed at: publish", "fault: crash a kernel",
 		"a cut read several batches", "rows were cut a second time", "rows were cut a third time", "a spent file was discarded",
 		"for good: a cut link", "for good: a dead node", "for good: a full disk",

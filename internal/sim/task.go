@@ -29,6 +29,8 @@ func (s *shift) begin(task lead.Task) {
 	}
 	if task.Op == lead.Confirm {
 		r.then(time.Millisecond, r.confirm)
+	} else if task.Op == lead.Recall {
+		r.then(time.Millisecond, r.recall)
 	} else if wait, fault := r.gather(); fault != lead.None {
 		r.then(wait, func() { r.finish(fault) })
 	} else {
@@ -69,7 +71,7 @@ func (r *run) finish(fault lead.Fault) {
 		r.site.links[r.byName[r.To].number].serve()
 	}
 	if r.process.shift == r.shift {
-		outcome := lead.Outcome{Task: r.ID, Fault: fault}
+		outcome := lead.Outcome{Task: r.ID, Fault: fault, Remembered: r.Recipe != nil && r.process.memo[*r.Recipe] != nil}
 		if fault == lead.Refused {
 			outcome.Error = badRow
 		}
@@ -171,6 +173,25 @@ func (toys) run(r *run) lead.Fault {
 	}
 }
 
+// recall stands for the node's memo, which forgets now and then.
+func (r *run) recall() {
+	known := r.process.memo[*r.Recipe]
+	switch {
+	case known == nil || r.chance(10):
+		r.reach("a map had been forgotten")
+		r.finish(lead.Lost)
+	case r.full > 0:
+		r.finish(lead.Full)
+	default:
+		r.reach("a map was recalled")
+		s := r.audit.steps[r.Stage.ID]
+		r.Op = lead.Map
+		r.checkMapped(r, known.rows)
+		r.keep(s, r.Outputs[0], known.rows, s.rowBytes)
+		r.finish(lead.None)
+	}
+}
+
 func (r *run) confirm() {
 	fault := lead.None
 	for _, in := range r.Inputs {
@@ -264,6 +285,9 @@ func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
 		salt = r.rng.Uint64N(3)
 	}
 	file := r.write(rows, rowBytes, salt)
+	if r.Recipe != nil {
+		r.process.memo[*r.Recipe] = file
+	}
 	product := lead.Product{Label: label, File: file.File, Rows: int64(len(rows)) * s.scale}
 	if r.Op == lead.Map || r.Op == lead.Reduce {
 		product.Sum = fingerprint(rows)

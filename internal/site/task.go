@@ -41,15 +41,17 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	case lead.Confirm:
 		err = w.confirm(t)
 		crash.PartsConfirmed.Reach()
+	case lead.Recall:
+		err = w.recall(t)
 	default:
 		err = w.compute(ctx, t, borrower)
 	}
 	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
 	if err == nil {
-		return lead.Outcome{Task: t.ID}
+		return lead.Outcome{Task: t.ID, Remembered: t.Recipe != nil && w.memo.has(*t.Recipe)}
 	}
 	// A link that is down says so once, and not for each try of each of its parcels.
-	if ctx.Err() == nil && !errors.Is(err, wan.ErrDown) {
+	if ctx.Err() == nil && !errors.Is(err, wan.ErrDown) && !errors.Is(err, errForgotten) {
 		slog.Warn("task failed", "op", t.Op.String(), "owner", t.Owner, "err", err)
 	}
 	return lead.Outcome{Task: t.ID, Fault: faultOf(err), Error: err.Error()}
@@ -57,8 +59,9 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 
 var (
 	// errThere marks a fault of another site's, which says nothing of this node.
-	errThere  = errors.New("send")
-	errUnlike = errors.New("the unpacked part is not the one that was packed")
+	errThere     = errors.New("send")
+	errForgotten = errors.New("the node no longer remembers that map")
+	errUnlike    = errors.New("the unpacked part is not the one that was packed")
 )
 
 func faultOf(err error) lead.Fault {
@@ -172,6 +175,8 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Tight: result.Tight, Sample: result.Sample}
 	}
 	switch p := &products[0]; t.Op {
+	case lead.Map:
+		w.remember(t, *p)
 	case lead.Pack:
 		p.Rows, p.Sum = t.Product.Rows, t.Product.Sum
 		for _, in := range t.Inputs {

@@ -43,6 +43,7 @@ type Worker struct {
 	pool    *kernel.Pool
 	places  *origin.Places
 	carrier *wan.Carrier
+	memo    memo
 	slots   int
 	kick    chan struct{}
 
@@ -50,6 +51,7 @@ type Worker struct {
 
 	mu       sync.Mutex
 	holds    map[holdKey]lead.Hold
+	scratch  int64 // bytes of the holds that are not synced
 	products map[piece.Owner][]lead.Product
 	// The rest is what the lead has yet to hear.
 	changed map[holdKey]lead.Hold
@@ -64,7 +66,7 @@ type holdKey struct {
 // NewWorker makes a worker, which takes in parcels from other sites at once.
 func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, places *origin.Places, slots int) *Worker {
 	w := &Worker{
-		mesh: m, store: s, pool: pool, places: places, slots: slots, kick: make(chan struct{}, 1),
+		mesh: m, store: s, pool: pool, places: places, slots: slots, memo: memo{limit: slots * memoBytes}, kick: make(chan struct{}, 1),
 		holds: map[holdKey]lead.Hold{}, changed: map[holdKey]lead.Hold{}, products: map[piece.Owner][]lead.Product{},
 	}
 	now, _ := s.Watch(w.holdChanged)
@@ -134,7 +136,7 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 		}
 		news := s.takeNews()
 		news.Links = s.links.changes()
-		if news.Full || news.Slots+len(news.Gained)+len(news.Dropped)+len(news.Products)+len(news.Outcomes)+len(news.Links) > 0 {
+		if news.Full || news.Crowded || news.Slots+len(news.Gained)+len(news.Dropped)+len(news.Products)+len(news.Outcomes)+len(news.Links) > 0 {
 			stream.Send(news)
 		}
 		select {
@@ -144,7 +146,9 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 		case <-s.kick:
 		case <-s.links.due():
 		case <-disk.C:
-			s.note(func(news *lead.News) { news.Full = s.store.Free() <= 0 })
+			s.memo.age()
+			free := s.store.Free()
+			s.note(func(news *lead.News) { news.Full, news.Crowded = free <= 0, s.scratch > free })
 		}
 	}
 }
@@ -228,6 +232,12 @@ func (w *Worker) holdChanged(h store.Hold, held bool) {
 	key, hold := holdKey{h.Owner, h.Hash}, lead.Hold{Owner: h.Owner, File: h.File, Durable: h.Durable}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if was, ok := w.holds[key]; ok && !was.Durable {
+		w.scratch -= was.File.Size
+	}
+	if held && !h.Durable {
+		w.scratch += h.Size
+	}
 	if w.changed[key] = hold; held {
 		w.holds[key] = hold
 	} else {

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )
@@ -11,6 +12,33 @@ func Keep(scan *rel.Node) string {
 		return cond.String()
 	}
 	return ""
+}
+
+// maxTerms is more than most filters have, and keeps a stage small.
+const maxTerms = 8
+
+// terms picks the conditions that admit one unbroken range of a column. All of a
+// split's rows meet such a one if its least and its greatest do.
+func terms(conds []*rel.Expr) (picked []piece.Term) {
+	for _, cond := range conds {
+		used := rel.Uses(cond)
+		if len(used) != 1 || !rel.IsPlain(used[0].Type) || cond.Raises() || cond.Op == rel.InOp || overlaps(cond) == nil {
+			continue
+		}
+		always := rel.SQL("(? AND try(? AND ?))", bound("full", used[0]), at("min", cond), at("max", cond))
+		picked = append(picked, piece.Term{SQL: cond.String(), Always: always.String()})
+	}
+	return picked[:min(len(picked), maxTerms)]
+}
+
+// at tries a condition on a statistic of each of its columns.
+func at(statistic string, cond *rel.Expr) *rel.Expr {
+	return cond.Replace(func(e *rel.Expr) *rel.Expr {
+		if e.Column != nil {
+			return bound(statistic, e.Column)
+		}
+		return nil
+	})
 }
 
 // Bound names a column's statistic in piece.Scan.Keep.
@@ -44,13 +72,7 @@ func mayHold(cond *rel.Expr) *rel.Expr {
 	}
 	// Any condition can be tried on columns that have one value, as a partition's do.
 	single := rel.Each(used, func(c *rel.Column) *rel.Expr { return bound("single", c) })
-	tried := cond.Replace(func(e *rel.Expr) *rel.Expr {
-		if e.Column != nil {
-			return bound("min", e.Column)
-		}
-		return nil
-	})
-	return rel.SQL("(NOT ? OR try(? IS TRUE))", rel.And(single...), tried)
+	return rel.SQL("(NOT ? OR try(? IS TRUE))", rel.And(single...), at("min", cond))
 }
 
 // maxListed keeps a long IN list from tripling the size of a stage.

@@ -140,6 +140,9 @@ func (s *splitter) flow(n *rel.Node) flow {
 	var f flow
 	switch n.Op {
 	case rel.Filter:
+		if n.Inputs[0].Op == rel.Scan {
+			inputs[0].branches[0].scan.Terms = terms(n.Conds)
+		}
 		f = inputs[0].query(n.Out, list(n.Out), " WHERE "+rel.And(n.Conds...).String())
 	case rel.Project:
 		f = inputs[0].query(n.Out, computing(n.Out, n.Computed()), "")

@@ -1,0 +1,92 @@
+package lead
+
+import (
+	"strings"
+
+	"braid/internal/piece"
+)
+
+// Jobs often ask the same of the same splits, such as one rollup over periods
+// that overlap. Nodes remember small map outputs by their recipe, and the lead
+// remembers which node has which. That is only a hint: a node that has forgotten
+// says so, and the batch is mapped after all.
+
+// hintsKept bounds each of the two generations of hints.
+const hintsKept = 1 << 15
+
+type hints struct{ recent, older map[piece.ID]piece.Node }
+
+func (h *hints) add(recipe piece.ID, n piece.Node) {
+	if h.recent == nil || len(h.recent) >= hintsKept {
+		h.recent, h.older = map[piece.ID]piece.Node{}, h.recent
+	}
+	h.recent[recipe] = n
+}
+
+func (h *hints) find(recipe piece.ID) piece.Node {
+	if n, ok := h.recent[recipe]; ok {
+		return n
+	}
+	return h.older[recipe]
+}
+
+// recipe names all that decides a map's output, or is zero if that may be more
+// than its SQL and its files. Terms of the filter that every row meets decide nothing.
+func (st *stage) recipe(t *Task) piece.ID {
+	spec := st.feed.Stage
+	side := spec.Sides[t.Side]
+	if side.Scan == nil || side.Map == "" || spec.Program != nil || len(t.InPlace) > 0 || side.IsTagged() {
+		return piece.ID{}
+	}
+	met := ^uint64(0)
+	var files [][]piece.Hash // the splits, then each whole
+	for _, whole := range append([]Whole{{Parts: t.Inputs}}, t.Wholes...) {
+		var hashes []piece.Hash
+		for _, in := range whole.Parts {
+			hashes = append(hashes, in.File.Hash)
+		}
+		files = append(files, hashes)
+	}
+	for _, split := range files[0] {
+		met &= st.meets[t.Side][split]
+	}
+	sql := side.Map
+	for i, term := range side.Scan.Terms {
+		// If the text is there twice, one may be about other rows, such as an outer join's.
+		if met>>i&1 == 1 && strings.Count(side.Map, term.SQL) == 1 {
+			sql = strings.Replace(sql, term.SQL, "true", 1)
+		}
+	}
+	return piece.Name(t.Side, sql, side.Scan.Columns, side.Key, side.Columns, side.Wholes, files)
+}
+
+// noteTerms keeps, for each side, the terms that each of its splits meets.
+func (st *stage) noteTerms(bySide [][]piece.Split) {
+	st.meets = make([]map[piece.Hash]uint64, len(bySide))
+	for s, splits := range bySide {
+		st.meets[s] = map[piece.Hash]uint64{}
+		for _, split := range splits {
+			if split.Meets != 0 {
+				st.meets[s][split.Hash] = split.Meets
+			}
+		}
+	}
+}
+
+// recall has a node give a map's output from memory, if one has it. It takes no slot.
+func (l *Lead) recall(a *attempt, w work, t *tries) bool {
+	if w.key.op != Map || t.started > 0 {
+		return false
+	}
+	if t.recipe == nil {
+		t.recipe = new(w.stage.recipe(new(l.task(a, w))))
+	}
+	at, ok := l.find(l.hints.find(*t.recipe))
+	if !ok || l.spared(l.nodes[at]) {
+		return false
+	}
+	task := l.task(a, w)
+	task.Op = Recall
+	l.startWork(a, w, t, l.nodes[at], task)
+	return true
+}

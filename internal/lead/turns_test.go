@@ -1,0 +1,97 @@
+package lead_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A race is jobs with no end of maps, on one node.
+type race struct {
+	*lead.Lead
+	now     time.Duration
+	took    map[piece.Owner]time.Duration
+	crowded bool
+}
+
+func newRace(slots int) *race {
+	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }}), took: map[piece.Owner]time.Duration{}}
+	r.Heard("a/0", lead.News{Slots: slots, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
+	return r
+}
+
+func (r *race) enter(job piece.Owner, rank piece.Rank, eachTask time.Duration) {
+	many := make([]piece.Split, 200)
+	for i := range many {
+		many[i] = splits[0]
+	}
+	r.took[job] = eachTask
+	r.Ordered("b", order.Orders{Attempt: job, Fresh: true, Rank: rank, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
+	r.Resolved(lead.Resolve{Attempt: job, Feed: feed}, [][]piece.Split{many}, nil)
+}
+
+// shares runs for a minute, and gives each job's share of the slots' time. No
+// task leaves a file, so each is wanted again.
+func (r *race) shares() map[piece.Owner]float64 {
+	shares, ends, all := map[piece.Owner]float64{}, map[time.Duration][]lead.Outcome{}, 0.0
+	for end := r.now + time.Minute; r.now < end; r.now += lead.Tick {
+		r.Heard("a/0", lead.News{Outcomes: ends[r.now], Crowded: r.crowded})
+		for _, d := range r.Decide(r.now).Directives {
+			for _, task := range d.Start {
+				took := r.took[task.Owner]
+				ends[r.now+took] = append(ends[r.now+took], lead.Outcome{Task: task.ID})
+				shares[task.Owner] += took.Seconds()
+				all += took.Seconds()
+			}
+		}
+	}
+	for job := range shares {
+		shares[job] /= all
+	}
+	return shares
+}
+
+func (r *race) expect(t *testing.T, want map[piece.Owner]float64) {
+	t.Helper()
+	got := r.shares()
+	for job := range r.took {
+		if math.Abs(got[job]-want[job]) > 0.04 {
+			t.Fatalf("the slots were shared as %v, want %v", got, want)
+		}
+	}
+}
+
+func TestTheLargestJobHasHalfTheTimeOfAnySite(t *testing.T) {
+	for _, slots := range []int{1, 3, 16} {
+		r := newRace(slots)
+		r.enter("small", piece.Rank{Work: 22, Seq: 1}, lead.Tick)
+		r.enter("medium", piece.Rank{Work: 25, Seq: 2}, lead.Tick)
+		r.enter("large", piece.Rank{Work: 28, Seq: 3}, time.Second)
+		r.enter("largest", piece.Rank{Work: 31, Seq: 4}, time.Second)
+		r.expect(t, map[piece.Owner]float64{"small": 0.5, "largest": 0.5})
+	}
+}
+
+func TestPriorityAndDeadlineComeFirstButStarveNobody(t *testing.T) {
+	for _, urgent := range []piece.Rank{{Priority: 1, Work: 24, Seq: 2}, {Deadline: 99, Work: 24, Seq: 2}} {
+		r := newRace(3)
+		r.enter("oldest", piece.Rank{Work: 31, Seq: 1}, 10*lead.Tick)
+		r.enter("urgent", urgent, lead.Tick)
+		r.enter("small", piece.Rank{Work: 22, Seq: 3}, lead.Tick)
+		r.expect(t, map[piece.Owner]float64{"urgent": 15.0 / 16, "oldest": 1.0 / 16})
+	}
+}
+
+func TestOnCrowdedDisksOneLargeJobMaps(t *testing.T) {
+	r := newRace(4)
+	r.crowded = true
+	r.enter("first", piece.Rank{Work: 30, Seq: 1}, lead.Tick)
+	r.enter("larger", piece.Rank{Work: 31, Seq: 2}, lead.Tick)
+	r.enter("smaller", piece.Rank{Work: 28, Seq: 3}, lead.Tick)
+	r.enter("small", piece.Rank{Work: 22}, lead.Tick)
+	r.expect(t, map[piece.Owner]float64{"small": 0.5, "first": 0.5})
+}
