@@ -69,10 +69,8 @@ const lateChecks = 2
 
 // watchDeadline logs when a job comes to look late, and when it no longer does.
 func (a *attempt) watchDeadline() {
-	if a.record.Deadline.IsZero() {
-		return
-	}
 	outlook := a.driver.Outlook()
+	slog.Debug("outlook", "job", a.record.ID, "left", outlook.Left.Seconds())
 	by := a.record.Late(time.Now(), outlook.Left)
 	if by == 0 {
 		if a.late >= lateChecks {

@@ -45,12 +45,24 @@ func TestTheOutlookNamesWhatIsSlowest(t *testing.T) {
 	d := New(Config{Self: "a", Atlas: threeSites()}, 0)
 	d.watchSites()
 	d.now = 10 * time.Second
-	d.stages = []*stage{{needed: true, shares: []*share{{site: 2, Progress: order.Progress{Mapped: 10, Batches: 40}}}}}
+	d.stages = []*stage{{spec: &piece.Stage{}, needed: true, shares: []*share{{site: 2, Progress: order.Progress{Mapped: 10, Batches: 40}}}}}
 	if o := d.Outlook(); o.Left != 30*time.Second || o.Pace != "it waits for c to map its input: 10 of 40 batches are done" {
 		t.Errorf("while mapping: %+v", o)
 	}
 	d.owed[0][1], d.owed[1][2] = 1e6, 50e6
 	if o := d.Outlook(); o.Left != 100*time.Second || o.Pace != "it waits most for the link from a to b, which has 1.0 MB of it to carry at 80 kbit/s" {
 		t.Errorf("while sending: %+v", o)
+	}
+}
+
+func TestTheOutlookCountsExchangesThatHaveNotBegun(t *testing.T) {
+	d := New(Config{Self: "a", Atlas: threeSites()}, 0)
+	d.watchSites()
+	d.now = 10 * time.Second
+	mapping := &stage{spec: &piece.Stage{Bytes: 1}, needed: true, shares: []*share{{Progress: order.Progress{Mapped: 10, Batches: 40, Bytes: 75e6}}}}
+	d.stages = []*stage{mapping, {spec: &piece.Stage{Bytes: 150e6, Yield: 1}, needed: true, last: true}}
+	// 30 s of mapping; then two thirds of 300 MB and of 150 MB, and a copy of 150 MB, at 5 MB/s in all.
+	if left := d.Outlook().Left.Round(time.Second); left != 120*time.Second {
+		t.Errorf("it expects %v", left)
 	}
 }

@@ -12,8 +12,8 @@ import (
 
 // An Outlook says how a job is getting on. It decides nothing.
 type Outlook struct {
-	// Left is the time that the stages under way still need, at the present pace.
-	// Stages that have not begun add nothing, so it errs on the early side.
+	// Left is the time that the work under way needs at the present pace, and then
+	// that of the exchanges to come. It knows nothing of jobs yet to be submitted.
 	Left time.Duration
 	// Pace is one sentence on the slowest thing that is going on.
 	Pace string
@@ -26,7 +26,8 @@ type Outlook struct {
 // Outlook costs a look at each stage, share and link, and at no group.
 func (d *Driver) Outlook() Outlook {
 	o := Outlook{Unsent: map[[2]piece.Site]int64{}}
-	carrying, link := d.slowestLink(o.Unsent)
+	net := d.network()
+	carrying, link := d.slowestLink(net, o.Unsent)
 	var mapping, placed time.Duration
 	var mapper, reducers string
 	for _, st := range d.stages {
@@ -44,7 +45,7 @@ func (d *Driver) Outlook() Outlook {
 			reducers = fmt.Sprintf("it waits for sites to combine and reduce: %d of %d groups are done", st.done, len(st.groups))
 		}
 	}
-	switch o.Left = max(mapping, carrying, placed); {
+	switch o.Left = max(mapping, carrying, placed) + d.toCome(net); {
 	case len(d.stages) == 0:
 		o.Pace = "it is being planned"
 	case d.publishing.manifest != nil:
@@ -60,9 +61,53 @@ func (d *Driver) Outlook() Outlook {
 	return o
 }
 
+// toCome guesses the time of the exchanges that are not laid out yet, if they
+// kept every link full.
+func (d *Driver) toCome(net *network) time.Duration {
+	var rate, bytes float64
+	for _, links := range net.links {
+		for _, link := range links {
+			rate += link.Rate
+		}
+	}
+	for _, st := range d.stages {
+		if st.layout != nil || !st.needed {
+			continue
+		}
+		size := st.expected()
+		if !slices.ContainsFunc(st.spec.Sides, piece.Side.IsTagged) { // or else its rows stay where they lie
+			bytes += size * (1 - 1/float64(len(d.sites)))
+		}
+		if st.last {
+			bytes += size * min(st.spec.Yield, 1)
+		}
+	}
+	if rate == 0 {
+		return 0
+	}
+	const year = 365 * 24 * 3600 // a wild guess must not overflow
+	return time.Duration(min(bytes/rate, year) * float64(time.Second))
+}
+
+// expected is the bytes of a stage's pieces: the plan's guess, until maps say better.
+func (st *stage) expected() float64 {
+	var bytes, mapped, batches float64
+	for _, sh := range st.shares {
+		bytes, mapped, batches = bytes+float64(sh.Bytes), mapped+float64(sh.Mapped), batches+float64(sh.Batches)
+	}
+	guess := float64(st.spec.Bytes)
+	switch {
+	case mapped == 0:
+		return guess
+	case isRollup(st.spec): // combining will shrink it, but not below one batch
+		return max(min(bytes/mapped*batches, guess), bytes/mapped)
+	}
+	return bytes / mapped * batches
+}
+
 // slowestLink fills in the unsent bytes, and finds the link that needs longest for its own.
-func (d *Driver) slowestLink(unsent map[[2]piece.Site]int64) (longest time.Duration, sentence string) {
-	for from, links := range d.network().links {
+func (d *Driver) slowestLink(net *network, unsent map[[2]piece.Site]int64) (longest time.Duration, sentence string) {
+	for from, links := range net.links {
 		for to, link := range links {
 			size := d.owed[from][to]
 			for _, st := range d.stages {
