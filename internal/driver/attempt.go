@@ -31,6 +31,8 @@ type attempt struct {
 	inTurn    bool // what it waits for is another job, which is no trouble, any more than a queue
 	query     plan.Query
 	config    *job.Config // once pinned
+	small     bool        // by its first plan
+	overtook  bool        // it has one of the small jobs' places
 	driver    *job.Driver
 	stirred   bool // something has happened since it last decided
 	heldUp    bool
@@ -58,7 +60,17 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 			return
 		}
 		query.Forgo = config.Forgo
-		t.with(func() { a.query, a.config, a.waiting = query, config, "it is queued behind other jobs" })
+		first, ok := a.planned(query)
+		if !ok {
+			return
+		}
+		var guess float64
+		for _, stage := range first.Stages {
+			guess += float64(stage.Bytes)
+		}
+		t.with(func() {
+			a.query, a.config, a.small, a.waiting = query, config, guess <= smallBytes, "it is queued behind other jobs"
+		})
 	})
 	return a
 }
@@ -124,9 +136,12 @@ func (a *attempt) decide() {
 	}
 }
 
+func (a *attempt) planned(query plan.Query) (*plan.Plan, bool) {
+	return persist(a, "plan it", func(ctx context.Context) (*plan.Plan, error) { return plan.Make(ctx, a.term.Pool, query) })
+}
+
 func (a *attempt) plan(query plan.Query) {
-	p, ok := persist(a, "plan it", func(ctx context.Context) (*plan.Plan, error) { return plan.Make(ctx, a.term.Pool, query) })
-	if ok {
+	if p, ok := a.planned(query); ok {
 		slog.Debug("job planned", "job", a.record.ID, "stages", len(p.Stages))
 		a.profile("plan", p.Stages)
 		a.tell(func(d *job.Driver) { d.Planned(p.Stages) })

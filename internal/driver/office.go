@@ -10,12 +10,10 @@
 package driver
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"hash/fnv"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -30,9 +28,6 @@ import (
 )
 
 const (
-	// maxRunning bounds the scratch space and memory that a burst of jobs can
-	// take. The rest wait their turn by rank.
-	maxRunning = 48
 	// claimAfter is how long a site may be silent before its jobs are taken. Each
 	// later heir waits heirGap longer, in case the one before is gone too.
 	claimAfter = 4 * time.Second
@@ -242,29 +237,6 @@ func (t *term) claim(e *entry) {
 			}
 		})
 	})
-}
-
-// admit lets pinned jobs run, the best ranked first, while there is room. Jobs
-// that wait for a dark site do not count, or they could hold up all others.
-func (t *term) admit() {
-	var queued []*attempt
-	room := maxRunning
-	for a := range maps.Values(t.running) {
-		if a.driver != nil && !a.heldUp {
-			room--
-		} else if a.driver == nil && a.config != nil {
-			queued = append(queued, a)
-		}
-	}
-	if room <= 0 {
-		return
-	}
-	slices.SortFunc(queued, func(a, b *attempt) int {
-		return cmp.Or(a.config.Rank.Compare(b.config.Rank), cmp.Compare(a.record.ID, b.record.ID))
-	})
-	for _, a := range queued[:min(room, len(queued))] {
-		a.driver, a.stirred = job.New(*a.config, t.now()), true
-	}
 }
 
 type question struct {
