@@ -134,13 +134,13 @@ type network struct {
 }
 
 func (d *Driver) network() *network {
-	n := &network{}
+	n, usualQueue := &network{}, d.usualQueue()
 	var known []float64
 	for _, from := range d.sites {
 		b, site, links := d.Atlas.bulletin(from.name), place.Site{Up: from.live, Leaving: d.Atlas.draining(from.name)}, make([]place.Link, len(d.sites))
 		site.Out, site.In = d.Atlas.Uplink(from.name, d.now)
 		if !b.Full {
-			site.Compute = float64(max(b.Slots, 1)) * slotRate
+			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate, max(0, b.Queue-usualQueue)
 		}
 		for j, to := range d.sites {
 			links[j].Rate, links[j].Shaky = d.Atlas.gauge.Rate(d.now, from.name, to.name)
@@ -170,6 +170,17 @@ func (d *Driver) network() *network {
 		}
 	}
 	return n
+}
+
+// usualQueue is the queue of the average slot. Waiting that long is no reason to shun a site.
+func (d *Driver) usualQueue() time.Duration {
+	var all, slots time.Duration
+	for _, s := range d.sites {
+		if b := d.Atlas.bulletin(s.name); s.live {
+			all, slots = all+b.Queue*time.Duration(b.Slots), slots+time.Duration(b.Slots)
+		}
+	}
+	return all / max(slots, 1)
 }
 
 // addBacklog counts the jobs that go before this one, and those of about its

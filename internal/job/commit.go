@@ -220,6 +220,24 @@ func (d *Driver) review(st *stage, view func() *network) {
 			ahead[h.from][h.to] += h.size
 		}
 	}
+	d.relieve(st, net, moving, usual)
+}
+
+// relieve takes the latest groups back from a site whose processors are so far
+// behind that they would end after the links. It takes few at a time, since the
+// site's queue is heard of a little late.
+func (d *Driver) relieve(st *stage, net *network, moving []*group, linksEnd float64) {
+	for i, site := range net.sites {
+		if site.Queue.Seconds() <= max(2*horizon.Seconds(), linksEnd) {
+			continue
+		}
+		waiting := slices.DeleteFunc(slices.Clone(moving), func(g *group) bool {
+			return g.route == nil || g.reducer != i || d.now < g.committed+settle
+		})
+		for _, g := range waiting[len(waiting)-(len(waiting)+4)/8:] {
+			d.uncommit(st, g, fmt.Sprintf("the processors at %s would have made it late", d.sites[i].name))
+		}
+	}
 }
 
 // usualEnd is the seconds until the links that the placement still chooses are

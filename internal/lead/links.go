@@ -100,6 +100,10 @@ func (l *Lead) Bulletin() order.Bulletin {
 			b.Slots += n.slots
 		}
 	}
+	for _, a := range l.attempts {
+		b.Queue += a.load
+	}
+	b.Queue = (b.Queue / time.Duration(max(b.Slots, 1))).Truncate(time.Second)
 	b.Full = b.Slots == 0 && len(l.nodes) > 0
 	return b
 }

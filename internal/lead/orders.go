@@ -23,6 +23,7 @@ type attempt struct {
 	wake   time.Duration // when to look again, though nothing has changed
 	wanted []work        // the most pressing first
 	sends  []work        // those of them that take no slot
+	load   time.Duration // of the others, as far as their like have been timed
 	tries  map[workKey]*tries
 	report order.Report // not yet sent
 

@@ -41,10 +41,12 @@ func (l *Lead) reconcile(a *attempt) {
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
 	wanted := make(map[workKey]bool, len(a.wanted))
-	a.sends = a.sends[:0]
+	a.sends, a.load = a.sends[:0], 0
 	for _, w := range a.wanted {
 		if wanted[w.key] = true; w.key.op == Send {
 			a.sends = append(a.sends, w)
+		} else {
+			a.load += w.stage.took[w.key.op].median
 		}
 	}
 	var unwanted []*run

@@ -74,6 +74,7 @@ func newNetwork(p *Problem) *network {
 		}
 		net.pace[net.out(s)], net.pace[net.in(s)] = inverse(site.Out), inverse(site.In)
 		net.pace[net.compute(s)] = inverse(max(site.Compute, 1))
+		net.backlog[net.compute(s)] = site.Queue.Seconds() * site.Compute
 	}
 	for from := range net.up.all() {
 		for to := range (net.up &^ only(from)).all() {

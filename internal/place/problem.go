@@ -61,6 +61,8 @@ type Site struct {
 	// Leaving says that no output should be kept there, if another site can take it.
 	Leaving bool
 	Compute float64 // bytes of pieces that it reduces in a second
+	// Queue is how much longer than other sites it needs for the tasks that it has already.
+	Queue time.Duration
 	// Out and In are the bytes a second that all its links share; 0 is no limit.
 	Out, In float64
 }

@@ -172,7 +172,7 @@ func (t *term) post() {
 	now, was := t.decider.Bulletin(), t.bulletin
 	now.Loads = t.loads
 	same := maps.EqualFunc(was.Links, now.Links, func(a, b order.Link) bool { return !b.Differs(a, 0.06) })
-	if same && now.Slots == was.Slots && now.Full == was.Full && (len(now.Loads)+len(was.Loads) == 0 || time.Since(t.postedAt) < time.Second) {
+	if same && now.Slots == was.Slots && now.Queue == was.Queue && now.Full == was.Full && (len(now.Loads)+len(was.Loads) == 0 || time.Since(t.postedAt) < time.Second) {
 		return
 	}
 	t.bulletin, t.postedAt = now, time.Now()
