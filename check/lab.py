@@ -30,7 +30,7 @@ class Lab:
     def __init__(self, braid, world, folder):
         self.braid, self.world, self.folder = str(braid), world, folder
         self.scratch = Path(tempfile.mkdtemp(prefix="chk"))  # A short path: sockets lie deep below it.
-        self.env = os.environ | {"TMPDIR": str(self.scratch), "BRAID_LAB": self.scratch.name}
+        self.env = os.environ | {"TMPDIR": str(self.scratch), "BRAID_LAB": self.scratch.name, "BRAID_LOG": "debug"}
         self.zero, self.entries, self.lock = time.monotonic(), [], threading.Lock()
         self.serial, self.joiners = itertools.count(1), {}
         (folder / "received").mkdir()

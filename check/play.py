@@ -71,7 +71,7 @@ class Run:
                 time.sleep(self.client.draw.uniform(1, 3))
                 self.siege(*self.nemesis.siege())
                 cut, blow = self.nemesis.detour()
-                self.siege(cut, "sort", blow)
+                self.siege(cut, "sort", blow, ["priced", "priced,cramped", "hash"])
                 operator = Operator(self.lab, self.shift, self.nemesis)
                 changes = pool.submit(operator.carry_out)
                 self.nemesis.rounds(faults - 2, only, lambda: not changes.done())
@@ -85,31 +85,32 @@ class Run:
             for client in crew:
                 client.result()
 
-    def siege(self, fault, query, blow=None):
-        """Holds one fault until a job that was submitted under it has finished. A short blow may fall meanwhile."""
+    def siege(self, fault, query, blow=None, placements=(None,)):
+        """Holds one fault until the jobs that were submitted under it have finished. A short blow may fall meanwhile."""
         shift = Shift(site for site in self.world.sites if [site] != fault.targets)
         shift.give_up = self.lab.now() + PATIENCE
         client = Client(self.lab, shift, f"siege {query}")
 
-        def run_job():
-            job = client.submit(client.salted(query))
+        def run_job(placement):
+            job = client.submit(client.salted(query), placement=placement)
             return job if job and client.wait(job) else None
 
         is_link = len(fault.targets) == 2
         fault.seconds = None if is_link else fault.seconds
         began = self.lab.now()
         self.nemesis.inject(fault)
-        with ThreadPoolExecutor(1) as pool:
-            job = pool.submit(run_job)
+        with ThreadPoolExecutor() as pool:
+            runs = [pool.submit(run_job, placement) for placement in placements]
             if blow:
                 time.sleep(client.draw.uniform(0.5, 3))
                 self.nemesis.inject(blow)
-            while not job.done():
+            while not all(run.done() for run in runs):
                 self.nemesis.send(fault)
                 time.sleep(0.7)
-        self.lab.record("siege", began, kind=fault.kind, links=fault.links, finished=bool(job.result()))
-        if job.result():
-            self.lab.explain(client.site(), job.result()["id"])
+        jobs = [run.result() for run in runs]
+        self.lab.record("siege", began, kind=fault.kind, links=fault.links, finished=all(jobs))
+        for job in filter(None, jobs):
+            self.lab.explain(client.site(), job["id"])
         if is_link:
             mbps = self.world.links[tuple(sorted(fault.targets))]["mbps"]
             self.lab.command("event", f"link: [{', '.join(fault.targets)}], mbps: {mbps}")
