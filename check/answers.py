@@ -102,6 +102,12 @@ HEAVY = {
         "SELECT md5(id::TEXT) AS tag, units + {salt} AS units FROM scans WHERE units < 200 ORDER BY tag",
         EXACT | in_order("tag"),
     ),
+    "parcels tagged": Query(
+        """SELECT tag[:3] AS bin, count(*) + {salt} AS tags, sum(n * n) AS pairs, sum(ids) AS ids
+        FROM (SELECT md5((id % 150001)::TEXT) AS tag, count(*) AS n, sum(id) AS ids FROM scans WHERE units < 300 GROUP BY 1)
+        GROUP BY bin""",
+        EXACT,
+    ),
     "parcels distinct": Query(
         "SELECT parcel % 5000 AS bin, count(DISTINCT units % 40) + {salt} AS n, sum(id) AS ids FROM scans GROUP BY bin",
         EXACT,

@@ -138,6 +138,11 @@ class Client:
     def heavy_job(self):
         self.collect(self.submit(self.salted(self.draw.choice(list(HEAVY)))))
 
+    def bulk_job(self):
+        """Exchanges megabytes in many groups, so that shares are cut in rounds and groups have time to move."""
+        ask = self.salted(self.draw.choice(["parcels sorted", "parcels tagged"]))
+        self.collect(self.submit(ask, placement=self.draw.choice(["priced", "priced,cramped", "priced,cramped"])))
+
     def program_job(self):
         query = self.draw.choice([*PROGRAMS, "fickle mapper", "fickle reducer"])
         if (job := self.submit(self.salted(query))) and query == "broken mapper":
@@ -281,7 +286,7 @@ class Client:
 
 # Each row is one client, and the tasks that it draws from.
 CREW = [
-    [Client.plain_job, Client.plain_job, Client.read_files],
+    [Client.plain_job, Client.twins, Client.read_files],
     [Client.plain_job, Client.chain],
     [Client.meddle],
     [Client.meddle, Client.replace_output],
@@ -290,7 +295,7 @@ CREW = [
     [Client.read_name],
     [Client.feed],
     [Client.late_logs],
-    [Client.heavy_job, Client.twins],
+    [Client.heavy_job, Client.bulk_job, Client.bulk_job],
     [Client.program_job, Client.program_job, Client.read_files],
     [Client.reload],
     [Client.postgres, Client.overstep],

@@ -9,6 +9,7 @@ from clients import CREW, ENDED, Client, Shift
 from faults import Nemesis
 from history import History
 from lab import POLICY, Lab
+from reach import TRACES
 from upkeep import Operator, done
 from world import World
 
@@ -29,9 +30,13 @@ def play(braid, seed, folder, faults, only):
                     step()
         finally:
             run.nemesis.wires.close()
-        for log in lab.root.glob("logs/**/*.log"):
-            for line in CRASH.findall(log.read_text(errors="replace")):
+        logs = {log: log.read_text(errors="replace") for log in lab.root.glob("logs/**/*.log")}
+        for log, text in logs.items():
+            for line in CRASH.findall(text):
                 lab.record("crash", lab.now(), log=str(log.relative_to(lab.root)), error=line)
+        for path, pattern in TRACES.items():
+            attempts = {attempt for text in logs.values() for attempt in re.findall(pattern, text)}
+            lab.record("trace", lab.now(), path=path, attempts=sorted(attempts))
 
 
 def restart_configured(lab):

@@ -4,6 +4,12 @@ from datetime import datetime
 
 from answers import PROGRAMS
 
+# Paths that only the nodes' logs show. Each pattern finds the job's attempt.
+TRACES = {
+    "whose share was cut in rounds": r"msg=task op=cut owner=(\S+) inputs=(?:[2-9]|\d\d)",
+    "that found a small table at a site already": r'an offered file is at this site already" owner=(\S+)',
+}
+
 
 def reached(history):
     """Yields a phrase for each time that a finished job, or a change of members, provably took a rarer path."""
@@ -12,9 +18,9 @@ def reached(history):
         groups = [group for stage in stages for group in stage["groups"]]
         facts = {
             "jobs with a relay around a cut link": went_around(history, job, stages),
+            "jobs with a relay, in a group that never moved": any(g.get("via") and not g["moves"] for g in groups),
             "jobs with a group that moved": any(group["moves"] for group in groups),
             "joins of several stages": len(stages) > 1 and any("join" in stage["title"] for stage in stages),
-            "cramped jobs of several groups": "cramped" in job.sightings[0].get("placement", "") and len(groups) > 4,
             "jobs with a share of several batches": any(at["batches"] > 1 for s in stages for at in s["sites"]),
         }
         yield from (fact for fact, holds in facts.items() if holds)
@@ -38,6 +44,7 @@ def reached(history):
     for job in history.jobs.values():
         if job.seen("failed") and job.ask["query"] in ("gates", "fickle mapper", "fickle reducer", "broken mapper"):
             yield f"jobs that failed as documented ({job.ask['query']})"
+    yield from (f"jobs {trace['path']}" for trace in history.all("trace") for _ in trace["attempts"])
     yield from changes(history)
 
 
