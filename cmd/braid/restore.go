@@ -14,7 +14,7 @@ func init() { verbs = append(verbs, restoreVerb) }
 
 func restoreVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restore FILE|--own-copy --config NODE.yaml",
+		Use:   "restore FILE|--own-copy",
 		Short: "Replace the ledger with a backup",
 		Long: `Replace the ledger with a backup. This is the last resort, for when most voters
 have lost their disks: a cluster replaces fewer than that by itself.
@@ -26,12 +26,11 @@ What was loaded, published or revoked after the backup is forgotten.
 
 With --own-copy, the ledger goes on from the copy that this node kept as a member.
 That is usually newer than any backup, but may lack the last writes.`,
-		Example: "  braid restore ledger-2027-01-04.backup --config /etc/braid/node.yaml",
+		Example: "  runuser -u braid -- braid restore /var/lib/braid/ledger-2027-01-04.backup",
 		Args:    cobra.MaximumNArgs(1),
 	}
-	path := cmd.Flags().String("config", "", "the configuration of the stopped node")
+	path := cmd.Flags().String("config", defaultConfig, "the configuration of the stopped node")
 	own := cmd.Flags().Bool("own-copy", false, "restore from this node's copy of the ledger, not from a file")
-	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		if *own == (len(args) == 1) {
 			return usageError("name either a backup's file, or --own-copy")

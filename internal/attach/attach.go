@@ -13,7 +13,6 @@ package attach
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -64,17 +63,9 @@ type Answer struct {
 
 // Ask puts a question to a site's lead.
 func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, q Question) (Answer, error) {
-	lead, ok := m.Lead(site)
-	if !ok {
-		return Answer{}, fmt.Errorf("it has no lead: %w", mesh.ErrUnreachable)
-	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	answer, err := mesh.Call[Question, Answer](ctx, m, lead, listMethod, &q)
-	if err != nil {
-		return Answer{}, err
-	}
-	return *answer, nil
+	return mesh.CallLead[Question, Answer](ctx, m, site, listMethod, q)
 }
 
 // Config is what a node lends to its desk.

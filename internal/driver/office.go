@@ -246,15 +246,11 @@ type question struct {
 
 // Ask gets a running job's status from the site that drives it.
 func Ask(ctx context.Context, m *mesh.Mesh, site piece.Site, id ledger.JobID, withGroups bool) (job.Status, error) {
-	to, ok := m.Lead(site)
-	if !ok {
-		return job.Status{}, fmt.Errorf("site %s has no lead: %w", site, mesh.ErrUnreachable)
-	}
-	status, err := mesh.Call[question, job.Status](ctx, m, to, askMethod, &question{id, withGroups})
+	status, err := mesh.CallLead[question, job.Status](ctx, m, site, askMethod, question{id, withGroups})
 	if err != nil {
 		return job.Status{}, fmt.Errorf("ask the driver at %s: %w", site, err)
 	}
-	return checked(*status)
+	return checked(status)
 }
 
 func (o *Office) answer(_ context.Context, q *question) (*job.Status, error) {

@@ -76,16 +76,16 @@ func (t *term) audit(ctx context.Context, _ Policy) error {
 // survey asks every site's lead what it lacks.
 func (t *term) survey(ctx context.Context, policy Policy) map[piece.Site]peer {
 	names := t.Mesh.Sites()
-	answers := make([]*[]piece.Hash, len(names))
+	answers, failures := make([][]piece.Hash, len(names)), make([]error, len(names))
 	var asking sync.WaitGroup
 	for i, site := range names {
-		asking.Go(func() { answers[i], _ = ask[struct{}, []piece.Hash](ctx, t.Mesh, site, lacksMethod, struct{}{}) })
+		asking.Go(func() { answers[i], failures[i] = Lacks(ctx, t.Mesh, site) })
 	}
 	asking.Wait()
 	var silent []piece.Site
 	for i, site := range names {
-		if answers[i] == nil {
-			silent, answers[i] = append(silent, site), new([]piece.Hash)
+		if failures[i] != nil {
+			silent = append(silent, site)
 		}
 	}
 	now := time.Now()
@@ -96,7 +96,7 @@ func (t *term) survey(ctx context.Context, policy Policy) map[piece.Site]peer {
 			serving: t.Mesh.SiteStanding(site) == mesh.Serving, linked: site != t.site && t.Mesh.LinkUp(site),
 			silent: slices.Contains(silent, site), lost: t.silent.length(now, site) >= policy.DarkSite, lacks: map[piece.Hash]bool{},
 		}
-		for _, hash := range *answers[i] {
+		for _, hash := range answers[i] {
 			s.lacks[hash] = true
 		}
 		sites[site] = s

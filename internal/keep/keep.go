@@ -95,21 +95,13 @@ func Renew(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner)
 
 // Lacks asks a site's lead for the parts of outputs that it should hold, and does not.
 func Lacks(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]piece.Hash, error) {
-	lacks, err := ask[struct{}, []piece.Hash](ctx, m, site, lacksMethod, struct{}{})
-	if err != nil {
-		return nil, err
-	}
-	return *lacks, nil
+	return ask[struct{}, []piece.Hash](ctx, m, site, lacksMethod, struct{}{})
 }
 
-func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string, question Q) (*A, error) {
-	lead, ok := m.Lead(site)
-	if !ok {
-		return nil, mesh.ErrUnreachable
-	}
+func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string, question Q) (A, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return mesh.Call[Q, A](ctx, m, lead, method, &question)
+	return mesh.CallLead[Q, A](ctx, m, site, method, question)
 }
 
 // Run keeps the site until the context ends.

@@ -131,17 +131,9 @@ func (d *Desk) peersOf(ctx context.Context, site piece.Site) ([]mesh.Member, err
 	if site == d.Mesh.Self().Site() || !slices.Contains(d.Mesh.Sites(), site) {
 		return d.Mesh.Peers(), nil
 	}
-	lead, ok := d.Mesh.Lead(site)
-	if !ok {
-		return nil, fmt.Errorf("site %s has no lead: %w", site, mesh.ErrUnreachable)
-	}
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
-	peers, err := mesh.Call[struct{}, []mesh.Member](ctx, d.Mesh, lead, peersMethod, &struct{}{})
-	if err != nil {
-		return nil, err
-	}
-	return *peers, nil
+	return mesh.CallLead[struct{}, []mesh.Member](ctx, d.Mesh, site, peersMethod, struct{}{})
 }
 
 func (d *Desk) joinedAt(ctx context.Context, site piece.Site) (members []mesh.Member, err error) {

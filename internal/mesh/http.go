@@ -114,3 +114,16 @@ func Call[Req, Res any](ctx context.Context, m *Mesh, node piece.Node, method st
 	}
 	return response.Msg, nil
 }
+
+// CallLead calls whichever node leads a site now, once.
+func CallLead[Req, Res any](ctx context.Context, m *Mesh, site piece.Site, method string, request Req) (response Res, err error) {
+	lead, ok := m.Lead(site)
+	if !ok {
+		return response, fmt.Errorf("site %s has no lead: %w", site, ErrUnreachable)
+	}
+	answer, err := Call[Req, Res](ctx, m, lead, method, &request)
+	if err != nil {
+		return response, err
+	}
+	return *answer, nil
+}

@@ -92,3 +92,17 @@ func FuzzConfig(f *testing.F) {
 		}
 	})
 }
+
+func TestRootLeavesNoFilesInAnotherUsersFolders(t *testing.T) {
+	dir := t.TempDir()
+	if err := os.Chown(dir, 65534, 65534); err != nil {
+		t.Skip("only root could do the harm")
+	}
+	c := Config{Peer: Peer{Name: "a/0", Address: "10.0.0.1:7400"}, Identity: dir, Data: dir}
+	_, err := Init(filepath.Join(dir, "node.yaml"), c, filepath.Join(dir, "admin.yaml"))
+	for _, err := range []error{err, Restore(c, nil)} {
+		if left, _ := os.ReadDir(dir); err == nil || !strings.Contains(err.Error(), "runuser -u") || len(left) > 0 {
+			t.Errorf("got %v, and the files %v", err, left)
+		}
+	}
+}

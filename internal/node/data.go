@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"os/user"
 	"path/filepath"
 
 	"golang.org/x/sys/unix"
@@ -44,6 +45,19 @@ func (c Config) claimData() (io.Closer, error) {
 		return nil, fmt.Errorf("data: %w", err)
 	}
 	return folder, nil
+}
+
+// checkOwner stops root from leaving files that the node's own user could not read.
+func checkOwner(dir string) error {
+	var folder unix.Stat_t
+	if os.Geteuid() != 0 || unix.Stat(dir, &folder) != nil || folder.Uid == 0 {
+		return nil
+	}
+	owner := fmt.Sprint(folder.Uid)
+	if known, err := user.LookupId(owner); err == nil {
+		owner = known.Username
+	}
+	return fmt.Errorf("%s belongs to %s, who could not read what root wrote there: put `runuser -u %[2]s --` before this command", dir, owner)
 }
 
 func (c Config) checkLabel() error {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"io"
 
 	"braid/internal/ledger/voter"
@@ -9,7 +10,7 @@ import (
 // Restore makes a stopped node the one voter of a ledger with a backup's records,
 // or, if that is nil, with those of its own copy.
 func Restore(c Config, backup io.Reader) error {
-	if err := c.Check(); err != nil {
+	if err := errors.Join(c.Check(), checkOwner(c.Data)); err != nil {
 		return err
 	}
 	lock, err := c.claimData()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -94,7 +95,7 @@ func (c Config) checkNew(path string) (dir string, err error) {
 		return "", fmt.Errorf("data: %s has been used: name another folder, or empty this one", c.Data)
 	}
 	c.Identity = filepath.Dir(path)
-	return c.Identity, c.Check()
+	return c.Identity, errors.Join(c.Check(), checkOwner(c.Identity))
 }
 
 // writeIdentity gives a node its certificate and, if it is a founder, the

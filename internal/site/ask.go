@@ -28,24 +28,12 @@ type View struct {
 
 // Locate asks a site's lead which live nodes hold each file.
 func Locate(ctx context.Context, m *mesh.Mesh, site piece.Site, files []piece.Hash) ([][]piece.Node, error) {
-	return ask[[]piece.Hash, [][]piece.Node](ctx, m, site, locateMethod, files)
+	return mesh.CallLead[[]piece.Hash, [][]piece.Node](ctx, m, site, locateMethod, files)
 }
 
 // Overview asks a site's lead about its nodes and links.
 func Overview(ctx context.Context, m *mesh.Mesh, site piece.Site) (View, error) {
-	return ask[struct{}, View](ctx, m, site, overviewMethod, struct{}{})
-}
-
-func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string, question Q) (answer A, err error) {
-	to, ok := m.Lead(site)
-	if !ok {
-		return answer, fmt.Errorf("site %s has no lead: %w", site, mesh.ErrUnreachable)
-	}
-	got, err := mesh.Call[Q, A](ctx, m, to, method, &question)
-	if err != nil {
-		return answer, fmt.Errorf("ask the lead of %s: %w", site, err)
-	}
-	return *got, nil
+	return mesh.CallLead[struct{}, View](ctx, m, site, overviewMethod, struct{}{})
 }
 
 func (h *Head) serveQuestions() {

@@ -3,7 +3,6 @@ package survey
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"time"
 
 	"braid/internal/ledger"
@@ -106,18 +105,6 @@ func (s *Surveyor) report(ctx context.Context, _ *struct{}) (*report, error) {
 
 func askLead[T any](s *Surveyor, site piece.Site, method string) func(context.Context, T) (T, error) {
 	return func(ctx context.Context, _ T) (T, error) {
-		return callLead[struct{}, T](ctx, s.Mesh, site, method, struct{}{})
+		return mesh.CallLead[struct{}, T](ctx, s.Mesh, site, method, struct{}{})
 	}
-}
-
-func callLead[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string, question Q) (answer A, err error) {
-	lead, ok := m.Lead(site)
-	if !ok {
-		return answer, fmt.Errorf("site %s has no lead: %w", site, mesh.ErrUnreachable)
-	}
-	got, err := mesh.Call[Q, A](ctx, m, lead, method, &question)
-	if err != nil {
-		return answer, err
-	}
-	return *got, nil
 }

@@ -11,6 +11,7 @@ import (
 	"braid/internal/driver"
 	"braid/internal/job"
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 	"braid/internal/piece"
 )
 
@@ -115,7 +116,7 @@ func (s *Surveyor) Run(ctx context.Context, id ledger.JobID) (run Run, err error
 		run = last
 	default:
 		run, err = m.get(ctx, last.goodFor(), func(ctx context.Context, _ Run) (Run, error) {
-			return callLead[ledger.JobID, Run](ctx, s.Mesh, j.Driver, runMethod, id)
+			return mesh.CallLead[ledger.JobID, Run](ctx, s.Mesh, j.Driver, runMethod, id)
 		})
 	}
 	run.SQL, run.Rows, run.Bytes = j.SQL, j.Output.Rows, j.Output.Bytes
