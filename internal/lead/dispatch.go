@@ -31,6 +31,7 @@ type work struct {
 	inputs []piece.File
 	fill   func(*Task)
 	done   func() // if it is set, follows a task that succeeds
+	tries  *tries
 }
 
 type workKey struct {
@@ -46,7 +47,9 @@ type workKey struct {
 
 // tries is the history of some work, for as long as it is wanted.
 type tries struct {
-	since     time.Duration
+	plan      int // the last that wanted it
+	offered   bool
+	since     time.Duration // it first was
 	notBefore time.Duration
 	started   int
 	crashes   int
@@ -140,7 +143,10 @@ func (l *Lead) offer(to turn, free []*node, choose func(work, *tries, []*node) *
 		if !w.key.op.Computes() || a.heldBack && w.key.op == Map {
 			continue
 		}
-		t := l.triesOf(a, w)
+		t := w.tries
+		if !t.offered {
+			t.offered, t.since = true, l.now
+		}
 		if l.now < t.notBefore || !to.stepsOnly && l.recall(a, w, t) {
 			continue
 		}
@@ -155,15 +161,6 @@ func (l *Lead) offer(to turn, free []*node, choose func(work, *tries, []*node) *
 		}
 	}
 	return free
-}
-
-func (l *Lead) triesOf(a *attempt, w work) *tries {
-	t := a.tries[w.key]
-	if t == nil {
-		t = &tries{since: l.now}
-		a.tries[w.key] = t
-	}
-	return t
 }
 
 // localNode picks a free node that holds the task's largest input.
@@ -235,7 +232,7 @@ func (l *Lead) idlest(nodes []*node, but *node) (best *node) {
 
 func (l *Lead) startSends(a *attempt) {
 	for _, w := range a.sends {
-		t, carrier := l.triesOf(a, w), l.links.carriers[w.key.to]
+		t, carrier := w.tries, l.links.carriers[w.key.to]
 		if len(t.runs) == 0 && l.now >= t.notBefore && carrier != nil {
 			l.startWork(a, w, t, carrier, l.task(a, w))
 		}

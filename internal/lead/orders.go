@@ -25,6 +25,7 @@ type attempt struct {
 	sends  []work        // those of them that take no slot
 	load   time.Duration // of the others, as far as their like have been timed
 	tries  map[workKey]*tries
+	plans  int          // made so far
 	report order.Report // not yet sent
 
 	standsUntil time.Duration // the last plan does, whatever is made meanwhile

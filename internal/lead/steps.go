@@ -40,18 +40,22 @@ func (l *Lead) reconcile(a *attempt) {
 	}
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
-	wanted := make(map[workKey]bool, len(a.wanted))
-	a.sends, a.load = a.sends[:0], 0
-	for _, w := range a.wanted {
-		if wanted[w.key] = true; w.key.op == Send {
-			a.sends = append(a.sends, w)
+	a.sends, a.load, a.plans = a.sends[:0], 0, a.plans+1
+	for i := range a.wanted {
+		w := &a.wanted[i]
+		if w.tries = a.tries[w.key]; w.tries == nil {
+			w.tries = new(tries)
+			a.tries[w.key] = w.tries
+		}
+		if w.tries.plan = a.plans; w.key.op == Send {
+			a.sends = append(a.sends, *w)
 		} else {
 			a.load += w.stage.took[w.key.op].median
 		}
 	}
 	var unwanted []*run
 	for key, t := range a.tries {
-		if !wanted[key] {
+		if t.plan != a.plans {
 			unwanted = append(unwanted, t.runs...)
 			delete(a.tries, key)
 		}
