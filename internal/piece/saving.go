@@ -11,8 +11,7 @@ const (
 	LateColumns Saving = "late-columns" // wide ones, only for the rows that match
 	KeyOrder    Saving = "key-order"    // the column that follows the sites goes first
 	Bars        Saving = "bars"         // for top-k and HAVING
-	HomeKeys    Saving = "home-keys"    // those that only one site has
 )
 
 // Savings lists them all.
-var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, Bars, HomeKeys}
+var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, Bars}

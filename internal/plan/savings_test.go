@@ -42,7 +42,6 @@ func TestSavings(t *testing.T) {
 		{"top", "SELECT shelf, sum(price) AS total, max(note) FROM orders GROUP BY ALL ORDER BY total DESC, 1 LIMIT 10", "could qualify", 60},
 		{"top with losses", "SELECT shelf, sum(price - 5000) AS total, max(note) FROM orders GROUP BY ALL ORDER BY total DESC, 1 LIMIT 10", "find a bar", 160},
 		{"having", "SELECT shelf, max(note) FROM orders GROUP BY ALL HAVING count(*) >= 50", "could qualify", 60},
-		{"keys at home", "SELECT note, max(price), min(id) FROM orders GROUP BY ALL", "keys that two sites have", 150},
 		{"latest of each", "SELECT DISTINCT ON (item) item, note FROM orders ORDER BY item, id DESC", "compute windows", 10},
 		{"key follows sites", "SELECT price, region, max(note) FROM orders GROUP BY ALL", "group by", 300},
 		{"one exchange", `SELECT id, max(note), max(receipt), rank() OVER (PARTITION BY id ORDER BY max(note)) FROM orders JOIN bills USING (id)

@@ -63,9 +63,6 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 	}
 	all = rel.Each(all, func(b bundle) bundle { return s.fill(n, b, f) })
 	if len(all) == 1 {
-		if atHome, ok := s.homeKeys(n, all[0], f); ok {
-			return atHome
-		}
 		if totals, ok := s.contenders(n, all[0]); ok {
 			all[0].flow = totals
 		}
