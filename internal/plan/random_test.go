@@ -307,6 +307,9 @@ func (g *generator) correlated(scope []column, depth int) (inner relation) {
 	if g.chance(55) {
 		conds = append(conds, g.equality(scope, inner.columns))
 	}
+	if k := one(g, integer, date, text); conds != nil && g.chance(25) {
+		conds = append(conds, g.value(scope, k)+one(g, " <> ", " >= ", " IS DISTINCT FROM ")+g.value(inner.columns, k))
+	}
 	if g.chance(40) {
 		conds = append(conds, g.condition(inner.columns, depth-1))
 	}

@@ -42,6 +42,7 @@ func TestSavings(t *testing.T) {
 		{"top", "SELECT shelf, sum(price) AS total, max(note) FROM orders GROUP BY ALL ORDER BY total DESC, 1 LIMIT 10", "could qualify", 60},
 		{"top with losses", "SELECT shelf, sum(price - 5000) AS total, max(note) FROM orders GROUP BY ALL ORDER BY total DESC, 1 LIMIT 10", "find a bar", 160},
 		{"having", "SELECT shelf, max(note) FROM orders GROUP BY ALL HAVING count(*) >= 50", "could qualify", 60},
+		{"distinct below a join", "SELECT DISTINCT shelf FROM orders WHERE shelf NOT IN (SELECT amount * 2 FROM bills)", "join on shelf, then group by shelf", 30},
 		{"latest of each", "SELECT DISTINCT ON (item) item, note FROM orders ORDER BY item, id DESC", "compute windows", 10},
 		{"key follows sites", "SELECT price, region, max(note) FROM orders GROUP BY ALL", "group by", 300},
 		{"one exchange", `SELECT id, max(note), max(receipt), rank() OVER (PARTITION BY id ORDER BY max(note)) FROM orders JOIN bills USING (id)

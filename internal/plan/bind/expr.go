@@ -117,6 +117,7 @@ func (k *block) column(path []string) *rel.Expr {
 	for scope := k; scope != nil; scope = scope.outer {
 		found, rest := lookup(scope.fields, "", path[0]), path[1:]
 		if len(path) > 1 {
+			found = rel.Keep(found, func(f field) bool { return !rel.IsPlain(f.column.Type) }) // the others have no fields
 			if qualified := lookup(scope.fields, path[0], path[1]); len(qualified) > 0 {
 				found, rest = qualified, path[2:]
 			}

@@ -132,17 +132,32 @@ func (k *block) mergeUsing(pair [2]field, how string) {
 	k.fields = slices.Insert(k.fields, l, merged)
 }
 
-// unnest binds "FROM t, unnest(t.list) u(item)", which needs no join.
+// unnest binds "FROM t, unnest(t.list) u(item)" and its like, which need no join.
 func (b *binder) unnest(ref syntax.Node, left relation, ctes *cte) (relation, bool) {
-	right := ref.Child("right")
+	right, how := ref.Child("right"), ref.Text("join_type")
 	call, names := right.Child("function"), right.Texts("column_name_alias")
-	if ref.Text("ref_type") != "CROSS" || syntax.Fold(call.Text("function_name")) != "unnest" || len(names) != 1 ||
-		len(call.List("arguments")) != 1 || right.Text("with_ordinality") != "WITHOUT_ORDINALITY" || right["sample"] != nil {
+	function, numbered := syntax.Fold(call.Text("function_name")), right.Text("with_ordinality") == "WITH_ORDINALITY"
+	isSeries := (function == "range" || function == "generate_series") && call.Any(func(n syntax.Node) bool { return n.Text("class") == "COLUMN_REF" })
+	always := ref.Text("ref_type") == "CROSS" || ref.Text("ref_type") == "REGULAR" && ref.Child("condition").Child("literal").Text("text") == "true"
+	if !always || how != "INNER" && (how != "LEFT" || numbered) || len(names) == 0 || len(names) > 2 || len(names) == 2 != numbered ||
+		!isSeries && (function != "unnest" || len(call.List("arguments")) != 1) || right["sample"] != nil {
 		return relation{}, false
 	}
 	k := &block{binder: b, ctes: ctes, node: left.node, fields: left.fields}
-	item := field{table: right.Text("alias"), name: names[0], column: k.compute(k.expr(call))[0]}
-	return relation{k.node, append(slices.Clone(left.fields), item)}, true
+	list := k.expr(call)
+	if !isSeries {
+		list = list.Args[0]
+	}
+	if how == "LEFT" {
+		list = rel.SQL("CASE WHEN len(?) > 0 THEN ? ELSE [NULL] END", list, list)
+	}
+	r := relation{fields: slices.Clone(left.fields)}
+	items := []*rel.Expr{rel.Call("unnest", list), rel.Call("unnest", rel.SQL("generate_series(1, len(?))", list))}
+	for i, c := range k.compute(items[:len(names)]...) {
+		r.fields = append(r.fields, field{table: right.Text("alias"), name: names[i], column: c})
+	}
+	r.node = k.node
+	return r, true
 }
 
 // lookup finds the fields that a name may mean. The table may be empty.

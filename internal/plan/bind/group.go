@@ -12,6 +12,9 @@ import (
 // maxSetKeys is as many keys as GROUPING() has bits for.
 const maxSetKeys = 62
 
+// maxQuantiles of one list are found apart. Each may cost two scans.
+const maxQuantiles = 6
+
 // readGroups reads GROUP BY, and returns its sets as places in k.groups.
 func (k *block) readGroups() (sets [][]int) {
 	if k.tree.Text("aggregate_handling") == "FORCE_AGGREGATES" {
@@ -67,7 +70,29 @@ func (k *block) aggregate(n syntax.Node, name string) *rel.Expr {
 	if filter := n.Child("filter"); filter != nil {
 		a.Filter = rel.Cast(k.expr(filter), "BOOLEAN")
 	}
+	if quantiles[name] {
+		return k.quantile(a)
+	}
 	return k.register(a)
+}
+
+var quantiles = syntax.Set("quantile quantile_cont quantile_disc")
+
+// quantile reads the other ways to ask for quantiles as calls with a value and one
+// fraction, which can be found without sending all values.
+func (k *block) quantile(a *rel.Aggregate) *rel.Expr {
+	if len(a.Args) == 1 && len(a.Order) == 1 && !a.Order[0].Descending { // WITHIN GROUP
+		a.Args, a.Order = []*rel.Expr{a.Order[0].Expr, a.Args[0]}, nil
+	}
+	if len(a.Args) != 2 || len(a.Order) > 0 || a.Args[1].Op != "list_value" || len(a.Args[1].Args) == 0 || len(a.Args[1].Args) > maxQuantiles {
+		return k.register(a)
+	}
+	each := rel.Each(a.Args[1].Args, func(fraction *rel.Expr) *rel.Expr {
+		one := *a
+		one.Args = []*rel.Expr{a.Args[0], fraction}
+		return k.register(&one)
+	})
+	return rel.SQL("CASE WHEN ? IS NOT NULL THEN ? END", each[0], rel.Call("list_value", each...))
 }
 
 func (k *block) register(a *rel.Aggregate) *rel.Expr {

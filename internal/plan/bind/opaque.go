@@ -37,7 +37,30 @@ func (b *binder) opaque(n syntax.Node, ctes *cte, reason string) relation {
 		}
 		o.cutFrom(o.tree.Child("from_table"), conds)
 	}
-	return o.finish(reason)
+	r := o.finish(reason)
+	r.node.RowByRow = len(r.node.Views) == 1 && isRowByRow(o.tree)
+	return r
+}
+
+// isRowByRow reports whether each row of a query's one table gives its output rows
+// by itself, whatever else the table holds.
+func isRowByRow(n syntax.Node) bool {
+	ref := n.Child("from_table")
+	for {
+		if how, form := ref.Text("join_type"), ref.Text("ref_type"); (how == "INNER" || how == "LEFT") && (form == "REGULAR" || form == "CROSS") {
+			ref = ref.Child("left")
+		} else if len(ref.List("unpivot_names")) > 0 {
+			ref = ref.Child("source")
+		} else {
+			break
+		}
+	}
+	return n.Text("type") == "SELECT_NODE" && ref.Text("type") == "BASE_TABLE" && n["having"] == nil && n.Text("aggregate_handling") == "STANDARD_HANDLING" &&
+		len(n.List("modifiers"))+len(n.List("group_sets"))+len(n.Child("cte_map").List("map")) == 0 &&
+		!n.Any(func(m syntax.Node) bool {
+			name := syntax.Fold(m.Text("function_name"))
+			return m["sample"] != nil || m.Text("class") == "WINDOW" || rel.Aggregators[name] || aggregateMacros[name]
+		})
 }
 
 // cutFrom makes inputs of the tables and subqueries in a FROM. The conditions

@@ -113,10 +113,17 @@ func (k *block) where(clause syntax.Node) {
 	}
 }
 
+// filter applies conditions. Those with subqueries come last, since a subquery
+// may read the block's rows again as they then are.
 func (k *block) filter(conds ...*rel.Expr) {
-	conds = rel.Each(conds, k.resolve)
-	need(k.node.Out, conds...)
-	k.node = rel.NewFilter(k.node, conds...)
+	last, first := rel.Part(conds, func(cond *rel.Expr) bool {
+		return slices.ContainsFunc(rel.Uses(cond), func(c *rel.Column) bool { return k.postponed[c] != nil })
+	})
+	for _, conds := range [][]*rel.Expr{first, last} {
+		conds = rel.Each(conds, k.resolve)
+		need(k.node.Out, conds...)
+		k.node = rel.NewFilter(k.node, conds...)
+	}
 }
 
 func (k *block) compute(exprs ...*rel.Expr) (columns []*rel.Column) {

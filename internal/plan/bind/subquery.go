@@ -188,7 +188,7 @@ func (k *block) scalar(n syntax.Node) *rel.Expr {
 	if len(sub.aggregates) == 0 {
 		value = sub.onlyRow(value, m)
 	}
-	s = sub.groupByCorrelation(k.node.Out)
+	s = sub.groupByCorrelation(k)
 	k.joinInner(rel.Left, s, nil)
 	value = value.Replace(func(e *rel.Expr) *rel.Expr {
 		// An outer row without partners has no group, and counts nothing.
@@ -218,24 +218,53 @@ func (k *block) onlyRow(value *rel.Expr, m modifiers) *rel.Expr {
 }
 
 // groupByCorrelation aggregates a correlated block once for all outer rows.
-func (k *block) groupByCorrelation(outer []*rel.Column) (s inner) {
-	for _, cond := range rel.Each(k.correlated, k.resolve) {
-		if cond.Within(outer) {
-			s.conds = append(s.conds, cond)
-			continue
-		}
+func (k *block) groupByCorrelation(outer *block) (s inner) {
+	var ties []*rel.Expr
+	s.conds, ties = rel.Part(rel.Each(k.correlated, k.resolve), within(outer.node.Out))
+	keys, conds, ok := k.equalities(ties, outer.node.Out)
+	if !ok {
+		keys, conds = k.joinValues(ties, outer)
+	}
+	k.node, k.groups = rel.Extend(k.node, keys...), rel.Refs(keys)
+	k.group(nil)
+	return inner{node: k.node, conds: append(s.conds, conds...)}
+}
+
+func within(columns []*rel.Column) func(*rel.Expr) bool {
+	return func(e *rel.Expr) bool { return e.Within(columns) }
+}
+
+// equalities gives the block's keys, and their ties to the outer columns, if all the ties are equalities.
+func (k *block) equalities(ties []*rel.Expr, outer []*rel.Column) (keys []*rel.Column, conds []*rel.Expr, ok bool) {
+	for _, tie := range ties {
 		var l, r *rel.Column
-		left, right, ok := cond.Sides(outer, k.node.Out)
+		left, right, ok := tie.Sides(outer, k.node.Out)
 		if ok {
 			l, r, ok = k.Keys(left, right)
 		}
 		if !ok {
-			giveUp("a correlated aggregate whose condition is not an equality")
+			return nil, nil, false
 		}
-		k.node, k.groups = rel.Extend(k.node, r), append(k.groups, rel.Ref(r))
-		s.conds = append(s.conds, rel.Infix(cond.Op, rel.Cast(left, l.Type), rel.Ref(r)))
+		keys, conds = append(keys, r), append(conds, rel.Infix(tie.Op, rel.Cast(left, l.Type), rel.Ref(r)))
 	}
-	k.group(nil)
-	s.node = k.node
-	return s
+	return keys, conds, true
+}
+
+// joinValues serves for any other ties. It joins the block's rows to the distinct
+// values that the ties read of the outer rows, and those values are its keys.
+func (k *block) joinValues(ties []*rel.Expr, outer *block) (keys []*rel.Column, conds []*rel.Expr) {
+	read := rel.Among(outer.node.Out, rel.Uses(ties...))
+	if !rel.All(read, func(c *rel.Column) bool { return rel.IsPlain(c.Type) }) || slices.ContainsFunc(ties, (*rel.Expr).Raises) {
+		giveUp("a correlated aggregate that compares floats or nested values, other than for equality")
+	}
+	values := k.share(relation{outer.node, rel.Each(read, func(c *rel.Column) field { return field{column: c} })})()
+	outer.node = (&rel.Node{Op: rel.Reuse, Shared: values.node.Shared, Out: outer.node.Out, From: [][]*rel.Column{outer.node.Out}}).Sized()
+	keys = values.columns()
+	ties = rel.Each(ties, func(tie *rel.Expr) *rel.Expr { return tie.Rename(read, keys) })
+	k.node = rel.NewJoin(rel.Inner, k.newGroup(values.node, keys), k.node, nil)
+	k.filter(ties...)
+	for i, c := range read {
+		conds = append(conds, rel.Infix(rel.Same, rel.Ref(c), rel.Ref(keys[i])))
+	}
+	return keys, conds
 }

@@ -23,7 +23,7 @@ const (
 	// Inline is SQL that reads no table, so any node can run it for itself.
 	Inline
 	// Opaque is SQL that the planner does not follow. It reads input i as the
-	// view Views[i], and must see all rows at once.
+	// view Views[i], and must see all rows at once unless it is RowByRow.
 	Opaque
 	// Filter keeps the rows that pass all Conds.
 	Filter
@@ -60,10 +60,13 @@ type Node struct {
 	Columns []*Column // that SQL gives, of which Out may be only some
 	Views   []View
 	Reason  string // why the node is Opaque
+	// RowByRow says that Opaque SQL may see its one input's rows in any portions.
+	RowByRow bool
 
 	Kind  Kind
 	Pairs []Pair  // those of Conds that equate two columns of one type
 	Mark  *Column // of a Mark join
+	Set   bool    // nothing that reads the join counts how often a row comes
 
 	Aggregates []*Aggregate
 	Sets       [][]*Column

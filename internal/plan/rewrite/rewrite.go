@@ -41,6 +41,7 @@ func Query(t *rel.Typist, q *rel.Query) {
 		shared.Node = needs.prune(shared.Node, needs[shared])
 	}
 	q.Walk(markBars)
+	markRepeats(q.Root, false)
 	markLoose(q)
 }
 

@@ -120,6 +120,7 @@ func (s *splitter) copyOrShuffle(j join) (flow, bool) {
 		return s.copyOrShuffle(j)
 	}
 	s.sumBelow(&sifted)
+	s.dropRepeats(&sifted)
 	if f, ok := s.narrowFirst(sifted); ok {
 		return f, true
 	}

@@ -113,6 +113,21 @@ func (s *splitter) sumBelow(j *join) {
 	}
 }
 
+// dropRepeats sends each distinct row of an input once, if that is all that counts
+// and they are much fewer.
+func (s *splitter) dropRepeats(j *join) {
+	_, kept := s.align(*j)
+	for x, f := range j.in {
+		plain := rel.All(f.columns, func(c *rel.Column) bool { return rel.IsPlain(c.Type) })
+		if s.forgoes(piece.EarlySums) || !j.Set || !plain || kept[x] || j.combine[x] != "" || x == 1 && j.Kind.Tests() {
+			continue
+		}
+		if distinct, combine := s.condense(f, keyFirst(f.columns, keys(j.Pairs, x)), nil); distinct.bytes() < 0.7*f.bytes() {
+			j.in[x], j.combine[x] = distinct, combine
+		}
+	}
+}
+
 // skipNulls are aggregates to which a row of NULLs adds nothing.
 var skipNulls = syntax.Set("count sum avg min max")
 

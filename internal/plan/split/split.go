@@ -213,17 +213,22 @@ func (s *splitter) union(n *rel.Node, inputs []flow) flow {
 }
 
 func (s *splitter) opaque(n *rel.Node, inputs []flow) flow {
+	over := func(rows ...string) string {
+		var views []string
+		for i, view := range n.Views {
+			views = append(views, view.Over("FROM "+rows[i]))
+		}
+		with := ""
+		if len(views) > 0 {
+			with = "WITH " + strings.Join(views, ", ") + " "
+		}
+		return fmt.Sprintf("%sSELECT %s FROM (%s) q(%s)", with, list(n.Out), n.SQL, rel.List(n.Columns))
+	}
+	if n.RowByRow {
+		return inputs[0].then(n.Out, func(rows string) string { return over(rows) })
+	}
 	f, rows := s.together("run SQL that cannot be split", inputs...)
-	var views []string
-	for i, view := range n.Views {
-		views = append(views, view.Over("FROM "+rows[i]))
-	}
-	with := ""
-	if len(views) > 0 {
-		with = "WITH " + strings.Join(views, ", ") + " "
-	}
-	f = f.reading(n.Out, fmt.Sprintf("(%sSELECT %s FROM (%s) q(%s))", with, list(n.Out), n.SQL, rel.List(n.Columns)))
-	return f.opened().warn(n.Reason) // a sample must be drawn only once
+	return f.reading(n.Out, "("+over(rows...)+")").opened().warn(n.Reason) // a sample must be drawn only once
 }
 
 // output closes the last stage.

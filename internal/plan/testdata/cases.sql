@@ -67,19 +67,19 @@ SELECT id, (SELECT s FROM t2 WHERE t2.j = t1.j ORDER BY d DESC, id LIMIT 1) FROM
 SELECT id, n FROM t1, LATERAL (SELECT count(*) AS n FROM t2 WHERE t2.id < t1.id) WHERE k > 0; -- whole
 SELECT id, unnest([k, j]), unnest(range(j % 3)) FROM t1;
 SELECT part, count(*) FROM t1, unnest(string_split(s, '')) u(part) WHERE part <> 'a' GROUP BY part;
-SELECT unnest({a: id, b: s}) FROM t1; -- whole
+SELECT unnest({a: id, b: s}) FROM t1;
 SELECT p.a, p.inner.b, struct_pack(id, x.s), [y + k FOR y IN [1, 2] IF y > j], list_reduce([k, j], lambda y, z: y + z)
   FROM (SELECT *, {a: id, "inner": {b: s}} AS p FROM t1) x;
 SELECT s.upper(), s[2:], s LIKE 'a%', s SIMILAR TO 'a.', trim(s, 'a'), position('b' IN s), substring(s FROM 2), left(s, 1), nullif(k, 1),
   if(b, 1, 2), CASE k WHEN 1 THEN 'x' END, try_cast(s AS INT), try(s::INT), extract(year FROM d), d + INTERVAL 1 MONTH, b IS TRUE,
   [k]::BIGINT[1], {x: k}::STRUCT(x VARCHAR), MAP {'a': k}, to_json({a: k})->'a', ~k, k ** 2, d::TIMESTAMPTZ, s::BLOB FROM t1 WHERE s <> 'é';
-SELECT t1 FROM t1; -- whole
+SELECT t1 FROM t1;
 SELECT min(COLUMNS('^[kj]$')) FROM t1 WHERE b; -- whole
 SELECT count(*) FROM t1 GROUP BY s COLLATE nocase; -- whole
 WITH c AS (SELECT s COLLATE nocase AS s FROM t1) SELECT count(DISTINCT s) FROM c; -- whole
 SELECT count(*) FROM (SELECT DISTINCT s::VARCHAR COLLATE nocase FROM t1); -- whole
 FROM (SELECT j, b, sum(m) AS m FROM t1 GROUP BY ALL) PIVOT (sum(m) FOR b IN (true, false)); -- whole
-FROM (SELECT id, k, j FROM t1) UNPIVOT (v FOR name IN (k, j)); -- whole
+FROM (SELECT id, k, j FROM t1) UNPIVOT (v FOR name IN (k, j));
 WITH RECURSIVE up(n) AS (SELECT min(id) FROM t1 UNION SELECT id FROM t1 JOIN up ON id = n + 2) SELECT count(*) FROM up JOIN t2 ON n = id; -- whole
 WITH t1 AS (SELECT k + 1 AS k FROM t1), t2(a) AS (FROM t1) SELECT a, count(*) FROM t2 GROUP BY a;
 WITH sums AS (SELECT k, sum(m / 3) AS total FROM t1 GROUP BY k) SELECT count(*) > 0 FROM sums WHERE total = (SELECT max(total) FROM sums);
@@ -98,7 +98,7 @@ SELECT "select", "a ""b" FROM (SELECT id AS "select", s || '?$1' AS "a ""b" FROM
 WITH input AS (FROM t1), side0 AS (SELECT k, count(*) AS n FROM input GROUP BY k) SELECT * FROM side0 a JOIN side0 b USING (n);
 SELECT "count_star()" FROM (SELECT count(*) FROM t1); -- whole
 SELECT a_1 FROM (SELECT id AS a, k AS a FROM t1);
-SELECT x.* FROM (SELECT {a: id} AS x FROM t1); -- whole
+SELECT x.* FROM (SELECT {a: id} AS x FROM t1);
 SELECT id::VARIANT AS v, (id, s) AS pair, union_value(n := id), id::BIGNUM, s::ENUM ('a', 'A'), d::TIMESTAMP_NS FROM t1 WHERE s IN ('a', 'A') ORDER BY 5, id; -- ordered
 SELECT (SELECT max(t1.id + t2.id) FROM t2) FROM t1; -- whole
 SELECT (SELECT sum(t1.id)) FROM t1; -- whole
@@ -108,3 +108,84 @@ SELECT id FROM t1 WHERE EXISTS (FROM t2 WHERE t2.k = t1.k AND EXISTS (FROM t3 WH
 SELECT id, (SELECT count(*) FROM t2 WHERE t1.b) FROM t1;
 VALUES (1, 'a'), (2, NULL) ORDER BY 1 DESC; -- ordered
 SELECT * FROM generate_series(1, 3), (SELECT max(id) FROM t1);
+SELECT DISTINCT k FROM t1 WHERE k NOT IN (SELECT j FROM t2 WHERE j > 0);
+SELECT a.j, count(DISTINCT b.s), max(b.d) FROM t1 a JOIN t2 b USING (k) WHERE a.j < b.j GROUP BY ALL;
+SELECT DISTINCT n FROM (SELECT a.j, count(*) AS n FROM t1 a JOIN t2 b USING (k) GROUP BY ALL);
+SELECT a.j, max(b.j, 3) FROM t1 a JOIN t2 b USING (k) GROUP BY ALL;
+SELECT DISTINCT a.j, count(*) OVER (PARTITION BY b.j) FROM t1 a JOIN t2 b USING (k);
+SELECT id, m / sum(m) OVER (), count(*) OVER (), max(s) FILTER (b) OVER () FROM t1; -- whole
+SELECT id, rank() OVER (ORDER BY m DESC) AS place FROM t1 QUALIFY place <= 5;
+SELECT id, row_number() OVER (ORDER BY id), ntile(4) OVER (ORDER BY id) FROM t1; -- whole
+SELECT time_bucket(INTERVAL 2 DAY, d), date_trunc('week', d) AS week, count(*), count(DISTINCT k) FILTER (b) FROM t1 GROUP BY ALL ORDER BY ALL; -- ordered
+SELECT day::DATE, count(id) FROM generate_series(DATE '2027-01-01', DATE '2027-01-10', INTERVAL 1 DAY) g(day) LEFT JOIN t1 ON d = day::DATE GROUP BY 1;
+WITH born AS (SELECT k, min(d) AS cohort FROM t1 GROUP BY k) SELECT cohort, d - cohort AS age, count(DISTINCT k) FROM t1 JOIN born USING (k) GROUP BY ALL;
+SELECT k, sum(fresh::INT) OVER (PARTITION BY k ORDER BY id) FROM (SELECT *, coalesce(d - lag(d) OVER (PARTITION BY k ORDER BY id) > 1, true) AS fresh FROM t1);
+SELECT k, min(id), max(id) FROM (SELECT *, id - row_number() OVER (PARTITION BY k ORDER BY id) AS run FROM t1) GROUP BY k, run;
+SELECT id, avg(m) OVER (PARTITION BY j ORDER BY d RANGE BETWEEN INTERVAL 2 DAY PRECEDING AND CURRENT ROW), percent_rank() OVER (PARTITION BY j ORDER BY id) FROM t1;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.k = b.k OR a.id = b.id; -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.k = b.k AND a.d BETWEEN b.d AND b.d + 2;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON (a.k, a.j) = (b.k, b.j); -- whole
+SELECT a.id, b.id FROM t1 a, t2 b WHERE lower(trim(a.s)) = lower(b.s) AND a.k::VARCHAR = b.k::VARCHAR;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.k::UUID::VARCHAR = b.s WHERE a.k IS NULL;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON md5(a.s)::UUID = md5(b.s); -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.d::TIMESTAMP_MS = b.d::TIMESTAMP; -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON [a.k] = [b.j]; -- whole
+SELECT id, best FROM t1, LATERAL (SELECT max(m) AS best FROM t2 WHERE t2.k = t1.k); -- whole
+SELECT t1.id, top.id FROM t1 CROSS JOIN LATERAL (SELECT id FROM t2 WHERE t2.k = t1.k ORDER BY id DESC LIMIT 2) top; -- whole
+SELECT id, twice FROM t1, LATERAL (SELECT k * 2 AS twice);
+SELECT id, x FROM t1 LEFT JOIN unnest([k, j]) u(x) ON true;
+SELECT id, x, n FROM t1, unnest([k, j]) WITH ORDINALITY u(x, n);
+SELECT id, x FROM t1, generate_series(1, j) g(x);
+SELECT t1.id, key, value FROM t1, json_each(to_json({a: k, b: s}));
+SELECT id FROM t1 a WHERE m > (SELECT avg(m) * 1.2 FROM t1 b WHERE b.k = a.k AND b.j = a.j);
+SELECT id, (SELECT count(*) FROM t2 WHERE t2.k = t1.k AND t2.d < t1.d) FROM t1;
+SELECT id, (SELECT max(id) FROM t2 WHERE t2.k = t1.k AND t2.id <= t1.id) FROM t1;
+SELECT id FROM t1 WHERE EXISTS (SELECT 1 FROM t2 WHERE t2.k = t1.k GROUP BY k HAVING count(*) > 2); -- whole
+SELECT id, ARRAY(SELECT id FROM t2 WHERE t2.k = t1.k ORDER BY id) FROM t1; -- whole
+SELECT id FROM t1 WHERE (k, d) IN (SELECT k, max(d) FROM t1 GROUP BY k);
+SELECT id FROM t1 WHERE k = ANY ([1, 2]) OR list_contains((SELECT list(DISTINCT j) FROM t2), k); -- whole
+SELECT id FROM t1 WHERE b OR k IN (SELECT k FROM t2) OR EXISTS (FROM t3 WHERE t3.id = t1.id);
+SELECT a.id, b.id FROM t1 a LEFT JOIN t2 b ON a.k = b.k AND b.j IN (SELECT j FROM t3); -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.k = b.k AND b.id = (SELECT max(id) FROM t2 c WHERE c.k = a.k);
+SELECT sum(CASE WHEN k IN (SELECT k FROM t2) THEN m END), count(*) FILTER (WHERE j > (SELECT avg(j) FROM t3)) FROM t1;
+SELECT k FROM t1 GROUP BY k ORDER BY (SELECT count(*) FROM t2 WHERE t2.k = t1.k), k; -- ordered
+SELECT mode(j ORDER BY j), histogram(j), entropy(j) FROM t1; -- whole
+SELECT count(DISTINCT k), count(DISTINCT (k, j)), median(m), quantile_cont(id, [0.5, 0.9]) FROM t1;
+SELECT approx_quantile(id, 0.5) IS NOT NULL, len(approx_top_k(j, 2)) FROM t1; -- whole
+SELECT string_agg(DISTINCT s, ',' ORDER BY s), list(DISTINCT j ORDER BY j) FROM t1; -- whole
+SELECT arg_max(id, id, 3), min(id, 2), max_by(s, (d, id)), fsum(f), favg(m) FROM t1; -- whole
+SELECT j, k, median(m), count(DISTINCT s) FROM t1 GROUP BY CUBE (j, k); -- whole
+SELECT count(*), count(COLUMNS(*)) FROM t1; -- whole
+SELECT j, max(COLUMNS(['k', 'm'])) FROM t1 GROUP BY ALL; -- whole
+SELECT * LIKE '%d' FROM t1;
+SELECT * RENAME (k AS key) FROM t1;
+SELECT count(DISTINCT t1) FROM t1; -- whole
+SELECT id, to_json(t1) FROM t1 WHERE f = f AND f <> 0;
+PIVOT t1 ON b IN (true, false) USING sum(m), count(*) GROUP BY j; -- whole
+UNPIVOT (SELECT id, k, j FROM t1) ON k, j INTO NAME what VALUE amount;
+SELECT id FROM t1 ORDER BY s COLLATE nocase, id; -- whole
+SELECT id FROM t1 WHERE s COLLATE nocase = 'a';
+SELECT id FROM t1 ORDER BY m DESC, id FETCH FIRST 3 ROWS ONLY; -- ordered
+SELECT id FROM t1 ORDER BY id LIMIT 2 + 1 OFFSET (SELECT 1); -- whole
+SELECT total: sum(m), j FROM t1 GROUP BY j;
+WITH c AS MATERIALIZED (FROM t1 WHERE b) SELECT count(*) FROM c a JOIN c b USING (k) JOIN c ON c.id = a.id;
+SELECT regexp_extract(s, '(.)(.*)', ['head', 'tail']).head, strftime(d, '%G-%V'), d::TIMESTAMP AT TIME ZONE 'Asia/Tokyo', count(*) FROM t1 GROUP BY ALL;
+SELECT to_json({k: k, s: s})->>'s' AS s, sum((to_json({k: k})->'k')::INT) FROM t1 GROUP BY 1;
+SELECT e.key, sum(e.value) FROM (SELECT unnest(map_entries(MAP {'k': k, 'j': j})) AS e FROM t1) GROUP BY 1;
+SELECT count(*) FROM (SELECT unnest([{a: k, b: s}], recursive := true) FROM t1) GROUP BY a;
+(FROM t1 EXCEPT ALL FROM t2) UNION ALL (FROM t2 EXCEPT ALL FROM t1);
+SELECT id, fill(m) OVER (PARTITION BY j ORDER BY id), nth_value(s, 2) OVER (PARTITION BY j ORDER BY id) FROM t1;
+SELECT percentile_cont(0.9) WITHIN GROUP (ORDER BY m), percentile_disc([0.2, 1]) WITHIN GROUP (ORDER BY d) FROM t1;
+SELECT k, quantile_cont(m, [0.5, 0.75]), quantile_disc(j, [-0.25, -1]) FILTER (b), quantile_cont(DISTINCT j, [0.1]) FROM t1 GROUP BY k;
+SELECT x, n, count(*) FROM t1 JOIN unnest(string_split(s, '')) WITH ORDINALITY u(x, n) ON true GROUP BY ALL;
+SELECT x, count(*) FROM t1 LEFT JOIN range(j) g(x) ON true GROUP BY x;
+SELECT x, count(*) FROM t1 LEFT JOIN unnest(string_split(s, 'a')) g(x) ON false GROUP BY x; -- whole
+SELECT day, count(*) FROM t1, generate_series(d, DATE '2027-01-05', INTERVAL 1 DAY) g(day) GROUP BY day;
+SELECT a.id FROM t1 a, t2 b WHERE (SELECT count(*) FROM t3 WHERE t3.k = a.k AND t3.d < b.d) < 2 AND a.id = b.id;
+SELECT id, (SELECT s FROM t2 WHERE t2.j = t1.j AND t2.d <= t1.d ORDER BY d DESC, id LIMIT 1), (SELECT sum(m) FROM t2 WHERE t2.j = t1.j AND id > t1.k) FROM t1;
+SELECT k, (SELECT count(*) FROM t2 WHERE t2.k = t1.k AND t2.j <> t1.k) FROM t1 GROUP BY k;
+SELECT id, (SELECT count(*) FROM t2 WHERE t2.k = t1.k AND t2.f < t1.f) FROM t1; -- whole
+SELECT * RENAME (k AS key) FROM (VALUES (1), (2)) v(n) LEFT JOIN t1 ON n = k; -- whole
+SELECT * RENAME (k AS key) FROM t1 RIGHT JOIN (VALUES (1), (200)) v(n) ON n = k; -- whole
+SELECT * RENAME (k AS key) FROM t1 WHERE k IN (SELECT k + 1 FROM t1); -- whole
+SELECT * RENAME (k AS key) FROM (FROM t1 ORDER BY id DESC); -- ordered_whole
