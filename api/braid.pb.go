@@ -3415,13 +3415,15 @@ func (x *Split) GetStats() []*ColumnStats {
 }
 
 type ColumnStats struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Column        string                 `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
-	Min           []byte                 `protobuf:"bytes,2,opt,name=min,proto3" json:"min,omitempty"`
-	Max           []byte                 `protobuf:"bytes,3,opt,name=max,proto3" json:"max,omitempty"`
-	Nulls         int64                  `protobuf:"varint,4,opt,name=nulls,proto3" json:"nulls,omitempty"`
-	Distinct      int64                  `protobuf:"varint,5,opt,name=distinct,proto3" json:"distinct,omitempty"`
-	Bytes         int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Column   string                 `protobuf:"bytes,1,opt,name=column,proto3" json:"column,omitempty"`
+	Min      []byte                 `protobuf:"bytes,2,opt,name=min,proto3" json:"min,omitempty"`
+	Max      []byte                 `protobuf:"bytes,3,opt,name=max,proto3" json:"max,omitempty"`
+	Nulls    int64                  `protobuf:"varint,4,opt,name=nulls,proto3" json:"nulls,omitempty"`
+	Distinct int64                  `protobuf:"varint,5,opt,name=distinct,proto3" json:"distinct,omitempty"`
+	Bytes    int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// A HyperLogLog of 64 bytes over DuckDB's hashes, or empty.
+	Sketch        []byte `protobuf:"bytes,7,opt,name=sketch,proto3" json:"sketch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3496,6 +3498,13 @@ func (x *ColumnStats) GetBytes() int64 {
 		return x.Bytes
 	}
 	return 0
+}
+
+func (x *ColumnStats) GetSketch() []byte {
+	if x != nil {
+		return x.Sketch
+	}
+	return nil
 }
 
 type User struct {
@@ -4724,14 +4733,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12+\n" +
-	"\x05stats\x18\x04 \x03(\v2\x15.braid.v1.ColumnStatsR\x05stats\"\x91\x01\n" +
+	"\x05stats\x18\x04 \x03(\v2\x15.braid.v1.ColumnStatsR\x05stats\"\xa9\x01\n" +
 	"\vColumnStats\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\fR\x03min\x12\x10\n" +
 	"\x03max\x18\x03 \x01(\fR\x03max\x12\x14\n" +
 	"\x05nulls\x18\x04 \x01(\x03R\x05nulls\x12\x1a\n" +
 	"\bdistinct\x18\x05 \x01(\x03R\bdistinct\x12\x14\n" +
-	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\"D\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x16\n" +
+	"\x06sketch\x18\a \x01(\fR\x06sketch\"D\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x12\n" +

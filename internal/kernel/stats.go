@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
@@ -46,12 +47,15 @@ func extremes(column piece.Column) string {
 
 var ordered = regexp.MustCompile(`^(BOOLEAN|U?(TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DOUBLE|DECIMAL\([\d,]+\)|DATE|TIME|TIMESTAMP[A-Z_ ]*|UUID)$`)
 
+// registers is SQL for the state from which DuckDB estimates a column's distinct values.
+const registers = `array_to_string(CAST(approx_count_distinct(%[2]s) EXPORT_STATE AS STRUCT(precision UTINYINT, registers UTINYINT[])).registers, ',')`
+
 func (c clerk) measure(path string, columns []piece.Column, fixed map[string]string) (Converted, error) {
 	paths := literally([]string{path})
 	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
 	query, from := "SELECT count(*)", "FROM read_parquet("+duck.List(paths)+")"
 	for _, column := range columns {
-		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s)", extremes(column), duck.Name(column.Name))
+		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s), "+registers, extremes(column), duck.Name(column.Name))
 		from = readFixed(paths, columns, fixed)
 	}
 	rows, err := c.db.Texts(query + " " + from)
@@ -61,9 +65,14 @@ func (c clerk) measure(path string, columns []piece.Column, fixed map[string]str
 	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + duck.List(paths) + ") GROUP BY 1")
 	split := Converted{Path: path, Rows: number(rows[0][0])}
 	for i, column := range columns {
-		row := rows[0][1+4*i:]
+		row := rows[0][1+5*i:]
 		values := number(row[2])
 		stats := piece.Stats{Column: column.Name, Min: row[0], Max: row[1], Nulls: split.Rows - values, Distinct: min(number(row[3]), values)}
+		var ranks []byte
+		for rank := range strings.SplitSeq(row[4], ",") {
+			ranks = append(ranks, byte(number(rank)))
+		}
+		stats.Sketch = piece.NewSketch(ranks)
 		if j := slices.IndexFunc(sizes, func(size []string) bool { return size[0] == column.Name }); j >= 0 {
 			stats.Bytes = number(sizes[j][1])
 		}

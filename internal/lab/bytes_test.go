@@ -2,9 +2,11 @@ package lab_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"braid/api"
 	"braid/internal/lab/labtest"
 	"braid/internal/piece"
 )
@@ -86,5 +88,32 @@ func TestARollupsBytesFollowItsKeysAndNotItsRowsOrNodes(t *testing.T) {
 	rollupBytes(t, large, "warm_up", rows, keys)
 	if ratio := rollupBytes(t, large, "more_nodes", rows, keys) / plain; ratio > 2 {
 		t.Errorf("four times the nodes sent %.1f times the bytes", ratio)
+	}
+}
+
+func TestExplainForeseesTheBytesAndTheOneReducer(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartShaped(t, labtest.Sites(3, 1), 10, 10)
+	const loads, rows = 8, 40_000 // every load has keys of its own, in the same range as the others'
+	for i, site := range c.Sites {
+		for load := range loads {
+			c.Load(site.Name, "events", fmt.Sprintf("SELECT hash(range, %d, %d) AS k, hash(range, %[2]d, %[1]d, 0) AS v FROM range(%[3]d)", i, load, rows))
+		}
+	}
+	explain := func(sql string) (bytes float64, warnings []string) {
+		explanation, err := c.At("a").Explain(c.Context(), &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}})
+		c.Must(err)
+		for _, link := range explanation.Expected {
+			bytes += float64(link.Bytes)
+		}
+		return bytes, explanation.Warnings
+	}
+	const rollup = "SELECT k, bit_xor(v) FROM events GROUP BY k"
+	expected, warnings := explain(rollup)
+	if sent := jobBytes(t, c, "a", rollup); expected < sent/2 || expected > sent*2 || len(warnings) > 0 {
+		t.Errorf("explain expected %.0f bytes and warned of %q; %.0f crossed", expected, warnings, sent)
+	}
+	if _, warnings := explain("SELECT rank() OVER (ORDER BY v) FROM events"); !strings.Contains(fmt.Sprint(warnings), "one reducer") {
+		t.Errorf("a window over all rows gave the warnings %q", warnings)
 	}
 }

@@ -110,10 +110,14 @@ func mergeStats(columns []piece.Column, files [][]piece.Stats) (merged []piece.S
 		sum, found := piece.Stats{Column: c.Name}, false
 		for _, stats := range files {
 			if i := slices.IndexFunc(stats, func(s piece.Stats) bool { return strings.EqualFold(s.Column, c.Name) }); i >= 0 {
+				if !found {
+					sum.Sketch = stats[i].Sketch
+				}
 				sum, found = addStats(sum, stats[i], numeric(c.Type)), true
 			}
 		}
 		if found {
+			sum.Distinct = max(sum.Distinct, int64(sum.Sketch.Count()))
 			merged = append(merged, sum)
 		}
 	}
@@ -131,6 +135,7 @@ func addStats(sum, s piece.Stats, numbers bool) piece.Stats {
 	}
 	sum.Nulls += s.Nulls
 	sum.Bytes += s.Bytes
+	sum.Sketch = sum.Sketch.With(s.Sketch)
 	switch {
 	case s.Min == "" && s.Max == "":
 		sum.Distinct = max(sum.Distinct, s.Distinct)

@@ -164,8 +164,12 @@ func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.
 // stageLoad sums up a load and stages its lists. The write that commits it must include last.
 func (l *Ledger) stageLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (load Load, last [2]clientv3.Op, err error) {
 	stats := make([][]piece.Stats, len(splits))
+	splits = slices.Clone(splits)
 	for i, s := range splits {
-		stats[i] = s.Stats
+		stats[i], splits[i].Stats = s.Stats, slices.Clone(s.Stats)
+		for j := range s.Stats {
+			splits[i].Stats[j].Sketch = nil // it would double the list, which every job reads
+		}
 	}
 	load = Load{ID: begun.ID, Site: begun.Site, Partitions: partitionsOf(begun.Sources, splits), Stats: mergeStats(columns, stats)}
 	if load.Splits, last[0], err = l.stage(ctx, load.ID, splits); err == nil {

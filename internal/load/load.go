@@ -243,7 +243,7 @@ func (l *loader) put(ctx context.Context, c kernel.Converted, partition string) 
 	defer file.Close()
 	split := &api.Split{Rows: c.Rows, Partition: partition}
 	for _, s := range c.Stats {
-		split.Stats = append(split.Stats, &api.ColumnStats{Column: s.Column, Min: []byte(s.Min), Max: []byte(s.Max), Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes})
+		split.Stats = append(split.Stats, &api.ColumnStats{Column: s.Column, Min: []byte(s.Min), Max: []byte(s.Max), Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes, Sketch: s.Sketch})
 	}
 	split.File, err = l.open.Put(ctx, int(l.dealt.Add(1)), file)
 	return split, err

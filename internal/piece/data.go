@@ -39,6 +39,8 @@ type Stats struct {
 	Nulls    int64
 	Distinct int64 // an estimate
 	Bytes    int64 // as stored
+	// Sketch tells how Distinct adds up. The ledger keeps it only for a whole load.
+	Sketch Sketch `cbor:",omitempty"`
 }
 
 // A Part is one group's final rows, as Parquet.

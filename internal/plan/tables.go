@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 
@@ -39,28 +40,27 @@ func Summarize(site piece.Site, splits []piece.Split) SiteStats {
 // Sum adds up statistics of one table, such as those of a site's loads. The
 // sum has the site of the first.
 func Sum(parts ...SiteStats) (sum SiteStats) {
-	index := map[string]int{}
-	var apart []float64 // distinct values, if no two parts had one in common
+	type tally struct{ distinct, sketched float64 } // if no two parts had a value in common
+	index, apart := map[string]int{}, []tally{}
 	for _, part := range parts {
-		if sum.Site == "" {
-			sum.Site = part.Site
-		}
-		sum.Rows += part.Rows
-		sum.Bytes += part.Bytes
+		sum.Site, sum.Rows, sum.Bytes = cmp.Or(sum.Site, part.Site), sum.Rows+part.Rows, sum.Bytes+part.Bytes
 		for _, s := range part.Stats {
 			i, seen := index[s.Column]
 			if !seen {
 				i, index[s.Column] = len(apart), len(apart)
-				sum.Stats, apart = append(sum.Stats, piece.Stats{Column: s.Column}), append(apart, 0)
+				sum.Stats, apart = append(sum.Stats, piece.Stats{Column: s.Column, Sketch: s.Sketch}), append(apart, tally{})
 			}
 			widen(&sum.Stats[i], s)
-			// The more a part repeats its values, the likelier that others have them too.
-			fresh := min(1, 1.25*float64(s.Distinct)/float64(max(1, part.Rows)))
-			apart[i] += float64(s.Distinct) * fresh
+			apart[i] = tally{apart[i].distinct + float64(s.Distinct), apart[i].sketched + s.Sketch.Count()}
 		}
 	}
-	for i := range sum.Stats {
-		sum.Stats[i].Distinct = max(sum.Stats[i].Distinct, int64(apart[i]))
+	for i, s := range sum.Stats {
+		// Without sketches: the more the parts repeat their values, the likelier that they share them.
+		fresh := 1.25 * apart[i].distinct / float64(max(1, sum.Rows))
+		if all := s.Sketch.Count(); all > 0 {
+			fresh = all / apart[i].sketched
+		}
+		sum.Stats[i].Distinct = max(s.Distinct, int64(apart[i].distinct*min(1, fresh)))
 	}
 	return sum
 }
@@ -74,7 +74,7 @@ func widen(sum *piece.Stats, s piece.Stats) {
 	}
 	sum.Nulls += s.Nulls
 	sum.Bytes += s.Bytes
-	sum.Distinct = max(sum.Distinct, s.Distinct)
+	sum.Distinct, sum.Sketch = max(sum.Distinct, s.Distinct), sum.Sketch.With(s.Sketch)
 }
 
 // less orders numbers by value and all else as text, which suits dates too.
@@ -124,13 +124,13 @@ func (t Table) refine(shape *rel.Shape, c piece.Column, sum piece.Stats) {
 	if sum.Bytes > 0 {
 		shape.Width = float64(sum.Bytes) / max(1, shape.TableRows)
 	}
+	for _, site := range t.Sites {
+		stats, _ := site.of(c.Name)
+		shape.AtSites += float64(stats.Distinct)
+	}
 	distinct := float64(sum.Distinct)
 	if shape.Local = t.isLocal(c.Name); shape.Local {
-		distinct = 0
-		for _, site := range t.Sites {
-			stats, _ := site.of(c.Name)
-			distinct += float64(stats.Distinct)
-		}
+		distinct = shape.AtSites
 	}
 	if distinct > 0 {
 		shape.Distinct = min(shape.Distinct, distinct)

@@ -154,7 +154,7 @@ func parseSplit(s *api.Split) (piece.Split, error) {
 		err = invalid("a split cannot have %d rows", s.Rows)
 	}
 	stats := each(s.Stats, func(c *api.ColumnStats) piece.Stats {
-		return piece.Stats{Column: c.Column, Min: string(c.Min), Max: string(c.Max), Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes}
+		return piece.Stats{Column: c.Column, Min: string(c.Min), Max: string(c.Max), Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes, Sketch: c.Sketch}
 	})
 	return piece.Split{File: file, Rows: s.Rows, Partition: s.Partition, Stats: stats}, cmp.Or(err, checkPartition(s.Partition))
 }

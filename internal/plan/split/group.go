@@ -202,6 +202,9 @@ func (s *splitter) condense(f flow, keys []*rel.Column, states []rel.State) (flo
 func (s *splitter) recondense(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
 	sites := float64(s.sites)
 	f.size = rel.Groups(f.size.Times(rel.Exactly(1/sites)), keys).Times(rel.Exactly(sites))
+	if len(keys) == 1 && keys[0].AtSites > 0 && f.branches[0].scan != nil {
+		f.size = f.size.AtMost(keys[0].AtSites)
+	}
 	if f.draft != nil {
 		size := f.size
 		f = s.close(f).query(f.columns, merging(keys, states), groupBy(keys, nil))
