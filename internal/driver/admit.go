@@ -37,6 +37,7 @@ func (t *term) admit() {
 	for _, a := range queued {
 		if a.overtook = room[false] <= 0; !a.overtook || room[true] > 0 && a.small {
 			room[a.overtook]--
+			a.query.Rate = t.atlas.UsualRate()
 			a.driver, a.stirred = job.New(*a.config, t.now()), true
 		}
 	}

@@ -2,6 +2,7 @@ package job
 
 import (
 	"maps"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -74,6 +75,23 @@ func (a *Atlas) Heard(name piece.Site, b order.Bulletin, now time.Duration) {
 // Uplink is the bytes a second that a site's links have been seen to share, or 0.
 func (a *Atlas) Uplink(name piece.Site, now time.Duration) (out, in float64) {
 	return a.gauge.Uplink(now, name)
+}
+
+// UsualRate is the bytes a second of the middle link, or 0 if none has been measured.
+// It is a power of two, so that a driver that takes over most likely finds the same.
+func (a *Atlas) UsualRate() int64 {
+	var known []int64
+	for _, s := range a.sites {
+		for _, link := range s.Links {
+			if link.Rate > 0 {
+				known = append(known, link.Rate)
+			}
+		}
+	}
+	if slices.Sort(known); len(known) == 0 {
+		return 0
+	}
+	return 1 << (bits.Len64(uint64(known[len(known)/2])) - 1)
 }
 
 // Sites lists the sites by name.

@@ -39,7 +39,7 @@ var freight = []plan.Table{
 	sketch("routes", 2000, "route INTEGER 2000", "corridor VARCHAR 60"),
 }
 
-// TestPlans keeps plans as transcripts. "plan" plans a query, and "mapped"
+// TestPlans keeps plans as transcripts. "plan" plans a query, for links of some mbps, and "mapped"
 // plans it again after one side of a stage has been seen to have so many rows.
 // Refresh them with -rewrite.
 func TestPlans(t *testing.T) {
@@ -48,6 +48,9 @@ func TestPlans(t *testing.T) {
 	datadriven.RunTest(t, "testdata/plans.txt", func(t *testing.T, d *datadriven.TestData) string {
 		if d.Cmd == "plan" {
 			q = plan.Query{SQL: d.Input, Now: now, Tables: freight, Observed: map[piece.ID]piece.Observed{}}
+			var mbps int
+			d.MaybeScanArgs(t, "mbps", &mbps)
+			q.Rate = int64(mbps) * 1e6 / 8
 		} else {
 			var stage, side, rows int
 			d.MaybeScanArgs(t, "side", &side)

@@ -31,6 +31,8 @@ type Query struct {
 	// reason why those plans differ.
 	Observed map[piece.ID]piece.Observed
 	Forgo    []piece.Saving
+	// Rate is a usual link's bytes a second, if it is known.
+	Rate int64
 }
 
 // A Plan is a job's stages, each after those that it reads. The last one's
@@ -80,7 +82,7 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err erro
 		if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
 			return err
 		}
-		plan, err = builder{d, Query{Tables: tables, Observed: q.Observed, Forgo: q.Forgo}, tree, columns}.build()
+		plan, err = builder{d, Query{Tables: tables, Observed: q.Observed, Forgo: q.Forgo, Rate: q.Rate}, tree, columns}.build()
 		return err
 	})
 	return plan, err

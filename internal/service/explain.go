@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/driver"
 	"braid/internal/job"
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -36,21 +37,28 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 	case query.plan == nil:
 		explanation.Warnings = []string{"there is no plan until the columns of all its tables are known"}
 	default:
-		explanation.Stages = each(query.plan.Stages, stageOf)
-		explanation.Columns, explanation.Warnings = each(query.plan.Columns, columnOf), query.plan.Warnings
-		s.foresee(ctx, query.plan, explanation)
+		return explanation, s.foresee(ctx, driver.Query(spec, query.tables), explanation)
 	}
 	return explanation, nil
 }
 
-// foresee adds the expected bytes by link.
-func (s *Service) foresee(ctx context.Context, p *plan.Plan, to *api.Explanation) {
+// foresee adds the plan for the links as they are, and its expected bytes on each.
+func (s *Service) foresee(ctx context.Context, query plan.Query, to *api.Explanation) error {
 	atlas, bulletins := job.NewAtlas(), s.Survey.Bulletins(ctx)
 	for site, bulletin := range bulletins {
 		atlas.Add(site, 0)
 		atlas.Connected(site)
 		atlas.Heard(site, bulletin, 0)
 	}
+	query.Rate = atlas.UsualRate()
+	var p *plan.Plan
+	if err := s.inTurn(ctx, func(ctx context.Context) (err error) {
+		p, err = plan.Make(ctx, s.Pool, query)
+		return err
+	}); err != nil {
+		return err
+	}
+	to.Stages, to.Columns, to.Warnings = each(p.Stages, stageOf), each(p.Columns, columnOf), p.Warnings
 	f := job.Foresee(atlas, s.site, p.Stages, p.Demands)
 	to.ExpectedTime = durationpb.New(f.Time)
 	for i, sender := range f.Sites {
@@ -64,6 +72,7 @@ func (s *Service) foresee(ctx context.Context, p *plan.Plan, to *api.Explanation
 			}
 		}
 	}
+	return nil
 }
 
 func stageOf(stage piece.Stage) *api.Stage {

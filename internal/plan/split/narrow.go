@@ -29,7 +29,7 @@ func (s *splitter) narrowFirst(j join) (flow, bool) {
 		x = 1
 	}
 	narrow := rel.Among(j.in[x].columns, compared)
-	if s.moved(wide(x)) < 4*stageBytes || wide(x) < j.in[x].bytes()/3 ||
+	if s.moved(wide(x)) < 4*s.detourBytes() || wide(x) < j.in[x].bytes()/3 ||
 		!rel.All(narrow, func(c *rel.Column) bool { return rel.IsPlain(c.Type) }) {
 		return flow{}, false
 	}

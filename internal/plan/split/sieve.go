@@ -12,6 +12,14 @@ import (
 // stageBytes must be saved to make up for one more stage's round trips and scan.
 const stageBytes = 2 << 20
 
+// detourBytes is stageBytes for the savings that spare the processors nothing, and so
+// must gain on the links all the time that their stages take. A sieve needs no such
+// test: the rows that it drops are not sorted and coded either.
+func (s *splitter) detourBytes() float64 {
+	const stageSeconds = 2
+	return max(stageBytes, stageSeconds*float64(s.Rate))
+}
+
 // sift drops, before they are exchanged, rows of one input that can have no
 // partner: it copies the other input's keys, as short hashes, to every site.
 // If below is set the input is an open stage, and its sides are sifted. It gives

@@ -29,6 +29,7 @@ type Job struct {
 	Rows     map[string]map[piece.Site]float64 // by table
 	Observed map[piece.ID]piece.Observed
 	Forgo    []piece.Saving
+	Rate     int64 // of a usual link, in bytes a second; 0 if unknown
 	// KeySQL gives the SQL for a row's piece.Key.
 	KeySQL func(piece.Side) string
 }

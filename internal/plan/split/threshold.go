@@ -13,7 +13,7 @@ import (
 // some site, so only such keys are named to all sites and then exchanged.
 // It gives rows of states, or fails if that would save too little.
 func (s *splitter) contenders(n *rel.Node, b bundle) (flow, bool) {
-	if s.forgoes(piece.Bars) || n.Bar == nil || !b.summed || s.moved(b.bytes()) < 3*stageBytes {
+	if s.forgoes(piece.Bars) || n.Bar == nil || !b.summed || s.moved(b.bytes()) < 3*s.detourBytes() {
 		return flow{}, false
 	}
 	states, total := statesOf(n.Aggregates), n.Bar.Aggregate.States[0].Column
