@@ -3,7 +3,6 @@ package plan_test
 import (
 	"flag"
 	"fmt"
-	"slices"
 	"testing"
 )
 
@@ -17,15 +16,12 @@ func TestTPCDS(t *testing.T) {
 	testTPC(t, "CALL dsdgen(sf = %g)", "FROM tpcds_queries()", 4)
 }
 
-// tied queries have an ORDER BY that leaves some rows' order open.
-var tied = []string{}
-
 // testTPC runs one query in every so many, unless -tpc is given.
 func testTPC(t *testing.T, generate, list string, every int) {
 	t.Parallel()
-	factor, scale, groups := 0.01, int64(300), 2
+	factor, scale := 0.01, int64(300)
 	if *tpcScale > 0 {
-		factor, scale, groups, every = *tpcScale, 1, 12, 1
+		factor, scale, every = *tpcScale, 1, 1
 	}
 	w := newWorld(t, 3, fmt.Sprintf(generate, factor))
 	names, err := w.rows("SELECT table_name FROM duckdb_tables() ORDER BY ALL")
@@ -42,8 +38,8 @@ func testTPC(t *testing.T, generate, list string, every int) {
 		t.Run("q"+query[0], func(t *testing.T) {
 			t.Parallel()
 			r := w.newRun(t, uint64(i), scale)
-			r.groups = groups
-			r.verify(t, query[1], !slices.Contains(tied, t.Name()))
+			r.groups, r.steady = 2, *tpcScale > 0
+			r.verify(t, query[1], true)
 			r.report(t)
 		})
 	}
