@@ -21,8 +21,7 @@ One run, with the machine's load near 400 on 32 cores:
 | The busiest link | 18.3 kbit/s | 20.5 kbit/s |
 | Wait for the first picture, and the median wait | | 0.97 s, 0.35 s |
 
-Those jobs all waited for one seal, so their sentences compress well; running jobs will cost more. The run had 14 nodes. The page
-has been tried with 1,000 nodes only on a made-up picture, in which a site is a few numbers whatever its size.
+Those jobs all waited for one seal, so their sentences compress well; running jobs will cost more. The run had 14 nodes.
 
 A dark site takes seconds to time out, and would set the pace of the whole page. So a look waits 0.4 s for a new answer and then
 takes the one before. The doctor alone waits for everything.
@@ -49,6 +48,26 @@ one used the real matching, but did not know which keys stay at home. Now the pl
 - **False alarms.** Each new part is on one node for a moment, and raised "too few copies" in a healthy run. A job that waited for
   slots was said to wait for a link, because that link had the most planned.
 - **A guess that was not needed.** Rows had `content-visibility: auto`, for speed with 200 jobs. One screenshot had a blank timeline, and it went.
+
+## With 1,000 real nodes
+
+The page had met such a night only as a made-up picture, in which trouble was rare and stood still. So Chromium watched a lab of 1,000
+nodes while 200 jobs were submitted at once (`night --seed 5 --scale 0.3`), a site was cut and a node killed. One run of a minute, at a
+load of 400 on 32 cores, which also starved a second site into darkness.
+
+It was quick: the night's answer was at most 8.1 kB and took 0.24 to 0.95 s (1.4 s at first), and no script ran for 50 ms. It was not legible:
+
+| A newcomer saw | Because | Now |
+|---|---|---|
+| No stages, in any of the three pictures that I looked at | The page featured the newest job, which changed before its stages had come | It keeps to one job until another needs a look more |
+| 18 of 200 rows, all alike, all saying "running" | A queued job counted as running, and each sentence took a click | Open jobs are counted by what they wait for. One that has done nothing is pale |
+| No shape of the night, and no end | | All jobs as hairlines, with the last expected finish |
+| A job 0.5 s late above one 53 s late | Among equals, the newest came first | The latest first |
+| "It is just beginning, or just ending", for 27 jobs | Their driver had not taken them up | It says so |
+| From the doctor, one line of 600 characters | It gave the sentences of four held jobs | Their names, and one sentence |
+
+The new page was drawn on the answers recorded in that run, and so is [its picture](../docs/dashboard-crowded.png); the lab was not run again.
+`make demo` took 58 s after the build, at a load of 120.
 
 ## Logging in
 

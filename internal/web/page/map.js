@@ -13,7 +13,7 @@ const wait = link => (link.rate ? link.backlog / link.rate : 0);
 function positions(sites) {
   return new Map(sites.map((site, i) => {
     const angle = 2 * Math.PI * i / sites.length - Math.PI / 2;
-    return [site.name, {x: width / 2 + 155 * Math.cos(angle), y: height / 2 + 6 + 138 * Math.sin(angle)}];
+    return [site.name, {x: width / 2 + 165 * Math.cos(angle), y: height / 2 + 6 + 138 * Math.sin(angle)}];
   }));
 }
 
