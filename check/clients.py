@@ -2,6 +2,7 @@
 
 import math
 import random
+import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -124,8 +125,12 @@ class Client:
         self.load("feed", "batch=0", self.world.holders[0])
         self.load("days", "day=0", self.world.holders[0])
         self.ask("declare", "days", "--sites", ",".join(self.world.holders), "--seal-by", "day")
-        for user, role in [("reader", "read"), ("analyst", "submit")]:
-            self.ask("user", "add", user, "--roles", role, "--out", self.lab.profile(user))
+        for user, role in [("reader", "read"), ("analyst", "submit"), ("loader", "load")]:
+            self.ask("user", "add", user, "--roles", role, "--out", self.lab.profile(user), site=self.world.landlord)
+        # The loader's token, in another site's profile.
+        token = re.search("token: .*", self.lab.profile("loader").read_text())[0]
+        stray = re.sub("token: .*", token, self.lab.profile(self.world.retiree).read_text())
+        self.lab.profile("stray loader").write_text(stray)
         for site in self.world.attachers:
             self.shelve(site, "first.parquet")
             self.ask("attach", "gates", self.world.shelf(site) / "gates", site=site)
@@ -160,6 +165,7 @@ class Client:
         for user, args in [
             ("reader", ["drop", "--table", "trips"]),
             ("reader", ["load", "trips", self.world.folder / "data" / self.world.holders[0] / "trips"]),
+            ("stray loader", ["load", "trips", self.world.folder / "data" / self.world.holders[0] / "trips"]),
             ("analyst", ["cancel", job["id"]]),
             ("analyst", ["drain", self.site()]),
         ]:

@@ -93,6 +93,10 @@ def failures_have_cause(history, _):
     for submit in history.all("submit", exit=3):
         if "lost" not in submit["ask"] and submit["ask"]["query"] != "orphan":
             yield f"submission {submit['request']} was refused: {submit['error']}"
+    for load in history.all("load", exit=3, forbidden=None):
+        sealed = earliest(history.all("seal", site=load["site"], partition=load["partition"]), "began")
+        if min(sealed, history.leaving_from(load["site"])) > load["ended"]:
+            yield f"the load of lot {load['lot']} at {load['site']} was refused: {load['error']}"
 
 
 def finished_is_final(history, _):

@@ -251,6 +251,10 @@ class Doctored(unittest.TestCase):
         self.get("SELECT 0 AS n")
         self.expect("right_answers")
 
+    def test_load_refused_without_cause(self):
+        self.call("load", "feed", exit=3, site="a", lot=1, partition="batch=1")
+        self.expect("failures_have_cause")
+
     def test_user_oversteps(self):
         self.call("drop", "j", exit=3, forbidden="a reader")
         self.expect()

@@ -19,6 +19,10 @@ class Operator(Client):
             if self.may_begin and self.shift.open:
                 getattr(self, change.replace(" ", "_"))()
 
+    def dispensable(self):
+        """All nodes but one signer, without which nothing could join."""
+        return [node for node in self.world.nodes() if node != f"{self.world.landlord}/0"]
+
     def add_node(self):
         self.join(self.site())
 
@@ -27,12 +31,14 @@ class Operator(Client):
             self.join(NEW_SITE)
 
     def replace_voter(self):
-        node = self.draw.choice(sorted(self.nemesis.voters & set(self.world.nodes())) or self.world.nodes())
+        node = self.draw.choice(
+            [node for node in self.dispensable() if node in self.nemesis.voters] or self.dispensable()
+        )
         if self.join(site := node.split("/")[0]) and len(self.world.nodes(site)) > 1:
             self.retire(node, [node])
 
     def retire_node(self):
-        if spare := [node for node in self.world.nodes() if len(self.world.nodes(node.split("/")[0])) > 1]:
+        if spare := [node for node in self.dispensable() if len(self.world.nodes(node.split("/")[0])) > 1]:
             self.retire(node := self.draw.choice(spare), [node])
 
     def retire_site(self):
