@@ -62,6 +62,7 @@ In 40 s each, 69,000 and 275,000 inputs found neither: nearly every change break
 |---|---|---|
 | A story or status whose stage lacks a site, or whose market lacks a group | stopped the node that showed it, since the dashboard reads stories outside any handler | `job.Status.Check` |
 | Rows from the kernel without their block, or with short lanes | stopped the node that served a Postgres client | they count as the child's crash |
+| A task to map a file in place that names no place, after 66,000 inputs | stopped the node | `Directive.Check` |
 | A status without its job; a negative count of groups | stopped the command line | printed as empty |
 
 **Left to their libraries:** TLS, HTTP, etcd's log, database and peer traffic (a backup is checked against its hash first), an

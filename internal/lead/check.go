@@ -3,6 +3,9 @@ package lead
 import (
 	"errors"
 	"fmt"
+	"slices"
+
+	"braid/internal/piece"
 )
 
 // As in package order, these checks refuse only what a reader could not follow.
@@ -36,7 +39,7 @@ func (d Directive) Check() error {
 }
 
 func (t Task) sound() bool {
-	computable := t.Stage != nil && len(t.Outputs) > 0
+	computable := t.Stage != nil && len(t.Outputs) > 0 && !slices.ContainsFunc(t.InPlace, func(s piece.Split) bool { return !s.InPlace() })
 	switch t.Op {
 	case Map, Cut, Combine, Reduce:
 		return computable

@@ -40,13 +40,14 @@ func FuzzDirectives(f *testing.F) {
 	inputs := []lead.Input{{File: file, From: []piece.Node{"a/1"}}}
 	for op := lead.Map; op <= lead.Confirm; op++ {
 		f.Add(ok(mesh.Codec{}.Marshal(lead.Directive{Start: []lead.Task{{
-			ID: 1, Op: op, Owner: owner, Inputs: inputs, To: "b", Outputs: []lead.Label{{Attempt: owner}}, Bounds: piece.Bounds{{1}},
+			ID: 1, Op: op, Owner: owner, Inputs: inputs, To: "b", Outputs: []lead.Label{{Attempt: owner}}, Bounds: piece.Bounds{{1}}, Recipe: new(piece.ID),
 			Stage: &piece.Stage{Sides: make([]piece.Side, 1)}, Wholes: []lead.Whole{{Parts: inputs}}, Product: &lead.Product{Recipe: []piece.File{file}},
 		}}})), uint64(0))
 	}
 	inPlace := []piece.Split{{File: file, Origin: &piece.Origin{Name: "/x", InPlace: true}}}
 	for _, d := range []lead.Directive{
 		{Start: []lead.Task{{Op: lead.Map, Owner: owner, Stage: &piece.Stage{}, Outputs: make([]lead.Label, 1), InPlace: inPlace}}, Cancel: []uint64{1}},
+		{Start: []lead.Task{{Op: lead.Map, Owner: owner, Stage: &piece.Stage{}, Outputs: make([]lead.Label, 1), InPlace: make([]piece.Split, 1)}}},
 		{Start: []lead.Task{{Op: lead.Confirm, Owner: "../..", Inputs: inputs}}},
 		{Release: []lead.Release{{Owner: "../.."}, {Owner: owner, Holds: []lead.Hold{{Owner: owner, File: file}}}}},
 		{Carry: map[piece.Site]order.Link{"b": {Rate: 1, RTT: time.Second}}, Probe: true},
