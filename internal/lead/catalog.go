@@ -156,12 +156,13 @@ func (c *catalog) holders(hash piece.Hash) (nodes []*node) {
 	return nodes
 }
 
-// latestHolders lists the last few nodes that got a file, in that order.
-func (c *catalog) latestHolders(hash piece.Hash, most int) (nodes []*node) {
+// latestHolders names the last few nodes that got a file, in that order.
+func (c *catalog) latestHolders(hash piece.Hash, most int) []piece.Node {
+	nodes := make([]piece.Node, 0, most)
 	if f := c.files[hash]; f != nil {
 		for i := len(f.holders) - 1; i >= 0 && len(nodes) < most; i-- {
-			if !slices.Contains(nodes, f.holders[i].node) {
-				nodes = append(nodes, f.holders[i].node)
+			if name := f.holders[i].node.name; !slices.Contains(nodes, name) {
+				nodes = append(nodes, name)
 			}
 		}
 	}
@@ -185,7 +186,7 @@ func (c *catalog) inputs(files []piece.File) []Input {
 	const sources = 3 // enough to ride out a failure; a popular file has hundreds
 	inputs := make([]Input, len(files))
 	for i, f := range files {
-		inputs[i] = Input{File: f, From: names(c.latestHolders(f.Hash, sources))}
+		inputs[i] = Input{File: f, From: c.latestHolders(f.Hash, sources)}
 	}
 	return inputs
 }

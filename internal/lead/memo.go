@@ -32,23 +32,28 @@ func (h *hints) find(recipe piece.ID) piece.Node {
 
 // recipe names all that decides a map's output, or is zero if that may be more
 // than its SQL and its files. Terms of the filter that every row meets decide nothing.
-func (st *stage) recipe(t *Task) piece.ID {
-	spec := st.feed.Stage
+func (w work) recipe() piece.ID {
+	var t Task
+	for _, f := range w.inputs {
+		t.Inputs = append(t.Inputs, Input{File: f})
+	}
+	w.fill(&t)
+	st, spec := w.stage, w.stage.feed.Stage
 	side := spec.Sides[t.Side]
 	if side.Scan == nil || side.Map == "" || spec.Program != nil || len(t.InPlace) > 0 || side.IsTagged() {
 		return piece.ID{}
 	}
 	met := ^uint64(0)
-	var files [][]piece.Hash // the splits, then each whole
+	var files [][]byte // the hashes of the splits, then of each whole
 	for _, whole := range append([]Whole{{Parts: t.Inputs}}, t.Wholes...) {
-		var hashes []piece.Hash
+		var hashes []byte
 		for _, in := range whole.Parts {
-			hashes = append(hashes, in.File.Hash)
+			hashes = append(hashes, in.File.Hash[:]...)
 		}
 		files = append(files, hashes)
 	}
-	for _, split := range files[0] {
-		met &= st.meets[t.Side][split]
+	for _, split := range t.Inputs {
+		met &= st.meets[t.Side][split.File.Hash]
 	}
 	sql := side.Map
 	for i, term := range side.Scan.Terms {
@@ -79,7 +84,7 @@ func (l *Lead) recall(a *attempt, w work, t *tries) bool {
 		return false
 	}
 	if t.recipe == nil {
-		t.recipe = new(w.stage.recipe(new(l.task(a, w))))
+		t.recipe = new(w.recipe())
 	}
 	at, ok := l.find(l.hints.find(*t.recipe))
 	if !ok || l.spared(l.nodes[at]) {

@@ -11,7 +11,6 @@ package sample
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"slices"
 
 	"braid/internal/piece"
@@ -45,6 +44,7 @@ type Mark struct {
 type tally struct {
 	piece.Mark       // with the most Rows in any one file
 	sum        int64 // Rows in all files
+	priority   float64
 }
 
 func priority(rows int64, lot uint32) float64 {
@@ -129,20 +129,25 @@ func gather(files []File) (keys []tally, floor float64) {
 			floor = max(floor, lowest)
 		}
 	}
-	byKey := map[string]tally{}
+	places := map[string]int{}
 	for _, f := range files {
 		for _, m := range f.Marks {
-			t := byKey[string(m.Key)]
-			if m.Rows > t.Rows {
-				t.Mark = m
+			at, known := places[string(m.Key)]
+			if !known {
+				at, places[string(m.Key)], keys = len(keys), len(keys), append(keys, tally{})
 			}
-			t.sum += m.Rows
-			byKey[string(m.Key)] = t
+			t := &keys[at]
+			if t.sum += m.Rows; m.Rows > t.Rows {
+				t.Mark, t.priority = m, priority(m.Rows, m.Lot)
+			}
 		}
 	}
-	keys = slices.DeleteFunc(slices.Collect(maps.Values(byKey)), func(t tally) bool { return priority(t.Rows, t.Lot) < floor })
+	keys = slices.DeleteFunc(keys, func(t tally) bool { return t.priority < floor })
 	slices.SortFunc(keys, func(a, b tally) int {
-		return cmp.Or(cmp.Compare(priority(b.Rows, b.Lot), priority(a.Rows, a.Lot)), bytes.Compare(a.Key, b.Key))
+		if a.priority != b.priority {
+			return cmp.Compare(b.priority, a.priority)
+		}
+		return bytes.Compare(a.Key, b.Key)
 	})
 	return keys, floor
 }
