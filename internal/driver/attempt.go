@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -78,7 +79,7 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 func (a *attempt) configure(tables []ledger.Table, recall bool) (*job.Config, error) {
 	j := a.record
 	c := &job.Config{
-		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall,
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall, Lot: rand.Uint64(),
 		Holders: map[string][]piece.Site{}, Versions: map[string]int64{},
 		Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq},
 	}

@@ -13,7 +13,7 @@ const (
 //
 // No link has anything to carry until the first tasks end, so the first on each
 // slot is small, and they grow from there.
-func bands(sh *share, slots int, held [][]int64, i int) (edges []int) {
+func bands(bytes int64, batches, slots int, held [][]int64, i int) (edges []int) {
 	var total int64
 	for _, h := range held {
 		total += h[i] + 1
@@ -21,16 +21,16 @@ func bands(sh *share, slots int, held [][]int64, i int) (edges []int) {
 	slots = max(slots, 1)
 	// Every batch makes a slice for every band, so many batches take larger bands.
 	const slice, largest = 32 << 10, 256 << 20
-	least := min(sh.Batches*slice, largest)
+	least := min(batches*slice, largest)
 	size := func(band int) float64 {
 		return float64(max(least, min(usualBand, leastBand<<min(2*(band/slots), 4))))
 	}
-	var filled, left float64 = 0, float64(sh.Bytes)
+	var filled, left float64 = 0, float64(bytes)
 	for g, h := range held {
 		if filled >= size(len(edges)) && left >= leastBand/2 {
 			edges, filled = append(edges, g), 0
 		}
-		mapped := float64(sh.Bytes) * float64(h[i]+1) / float64(total)
+		mapped := float64(bytes) * float64(h[i]+1) / float64(total)
 		filled, left = filled+mapped, left-mapped
 	}
 	return edges

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"braid/internal/place"
-	"braid/internal/sample"
 )
 
 // This file binds groups to routes as late as it can. All uncommitted groups are
@@ -32,27 +31,6 @@ const (
 	longQueue = 500
 )
 
-// groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
-// slow link keeps the later hops of its group waiting, and processors are to spare.
-func (d *Driver) groupsFor(st *stage, total int64) int {
-	const aSecond = 12 // groups
-	net, seconds := d.network(), 0.0
-	for _, sh := range st.shares {
-		var rate float64
-		for _, link := range net.links[sh.site] {
-			rate += link.Rate
-		}
-		if rate > 0 {
-			seconds = max(seconds, float64(sh.sample.Bytes())/rate)
-		}
-	}
-	usual := sample.Groups(total)
-	if slices.ContainsFunc(d.stages, func(later *stage) bool { _, whole := later.reads(st.spec.ID); return whole }) {
-		return usual // whatever the links, so that a small table is the same files for every job
-	}
-	return max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), 2000))
-}
-
 func (g *group) uncommitted() bool { return g.route == nil && g.holders == 0 }
 
 func (d *Driver) commit(st *stage, view func() *network) {
@@ -68,20 +46,25 @@ func (d *Driver) commit(st *stage, view func() *network) {
 	}
 	st.commitAt = d.now + time.Duration(len(st.queue)/longQueue)*Tick/4
 	var gate *place.Gate
+	few, ending := len(st.groups) <= fewGroups, st.ending()
 	st.queue = slices.DeleteFunc(st.queue, func(g *group) bool {
 		if !g.uncommitted() {
 			return true
 		}
 		// Room on the links goes to groups that can use it at once.
-		if g.seen != st.layout.Whole() && len(st.groups) > fewGroups && !st.rested {
+		if whole := st.layout.Whole(); g.seen != whole && !few && !st.rested || g.crumb && !ending || g.offer.cover() != whole {
 			return false
 		}
 		if gate == nil {
-			gate = place.NewGate(place.Problem{Sites: view().sites, Links: d.behindOwed(view(), false)}, min(max(horizon, st.left/7), 3*horizon))
+			gate = d.gate(view(), min(max(horizon, st.left/7), 3*horizon))
 		}
-		due := len(st.groups) <= fewGroups || gate.Admit(g.offer.group, g.offer.Route)
-		return due && d.bind(st, g, view())
+		return (few || gate.Admit(g.offer.group, g.offer.Route)) && d.bind(st, g, g.offer, view())
 	})
+	d.commitEarly(st, view)
+}
+
+func (d *Driver) gate(net *network, ahead time.Duration) *place.Gate {
+	return place.NewGate(place.Problem{Sites: net.sites, Links: d.behindOwed(net, false)}, ahead)
 }
 
 // behindOwed returns the links with the job's committed bytes as their backlog.
@@ -112,11 +95,11 @@ func (d *Driver) place(st *stage, net *network) {
 		if !ok {
 			continue
 		}
-		want := place.Group{Held: make([]int64, len(d.sites)), Out: st.sizes.part(g), Was: g.reducer}
+		want := place.Group{Held: make([]int64, len(d.sites)), Out: st.sizes.part(g), Was: g.toward}
 		if problem.Copy && !d.Unpacked && want.Out > packAbove {
 			want.Out, problem.Packed, problem.Rebate = st.sizes.packed.of(want.Out), true, st.rebate()
 		}
-		if g.offer != nil && g.reducer < 0 {
+		if g.offer != nil && g.toward < 0 {
 			want.Was = g.offer.Reducer
 		}
 		for _, t := range tiles {
@@ -131,6 +114,7 @@ func (d *Driver) place(st *stage, net *network) {
 	}
 	problem.Overlap = st.sizes.presences(st.shares)
 	problem.Links = d.behindOwed(net, true)
+	problem.Sites = d.behindChores(st, net)
 	placement := place.Solve(problem)
 	st.planned, st.left = placement.Load, placement.Time
 	if st.market == nil && placement.Market != nil && len(groups) == len(st.groups) {
@@ -146,13 +130,12 @@ func (d *Driver) place(st *stage, net *network) {
 	}
 }
 
-// bind commits a group to its offer, unless a link on the way has been cut since.
-func (d *Driver) bind(st *stage, g *group, net *network) bool {
-	o := g.offer
+// bind commits a group to an offer, unless a link on the way has been cut since.
+func (d *Driver) bind(st *stage, g *group, o *offer, net *network) bool {
 	hops := o.hops(st, g, net)
 	var copying []hop
 	for _, to := range o.Copy {
-		h := hop{from: o.Reducer, to: to, size: st.sizes.part(g), rate: net.links[o.Reducer][to].Rate, bases: st.basesOf(hops, to, o.Reducer)}
+		h := hop{from: o.Reducer, to: to, size: st.sizes.part(g), rate: net.links[o.Reducer][to].Rate, bases: st.basesOf(g, hops, to, o.Reducer)}
 		h.packed = d.packs(st, net, h)
 		copying = append(copying, st.weigh(g, h))
 	}
@@ -163,17 +146,25 @@ func (d *Driver) bind(st *stage, g *group, net *network) bool {
 	for _, h := range all {
 		st.planned[h.from][h.to] -= h.size
 	}
+	d.committed++
+	g.seq, g.committed = d.committed, d.now
+	g.route, g.spread, g.toward, g.offer = &route{o.cover(), hops}, copying, o.Reducer, nil
+	if st.reducing(g) {
+		d.assign(g, o)
+	}
+	d.owe(g, all)
+	st.touch(g)
+	return true
+}
+
+// assign notes a group's reducer, for those who ask why it went there.
+func (d *Driver) assign(g *group, o *offer) {
 	if g.reducer >= 0 && g.reducer != o.Reducer {
 		g.moves = append(g.moves, Move{d.now - d.began, d.sites[g.reducer].name, d.sites[o.Reducer].name, g.why})
 	} else if g.reducer >= 0 {
 		g.detour = &Detour{d.now - d.began, g.why}
 	}
-	d.committed++
-	g.seq, g.committed = d.committed, d.now
-	g.route, g.spread, g.reducer, g.why, g.offer = &route{hops}, copying, o.Reducer, o.Why, nil
-	d.owe(g, all)
-	st.touch(g)
-	return true
+	g.reducer, g.why = o.Reducer, o.Why
 }
 
 // uncommit sends a group back to be matched again, from wherever its pieces have got to.

@@ -18,6 +18,7 @@ type group struct {
 	seen        piece.Cover     // shares that have been in some piece
 	visited     siteSet         // that have held another site's piece
 	dirty       bool
+	crumb       bool // small, and kept for the end
 
 	// part is the run of the group's output that the job goes by. It is kept even
 	// while no site has it, since later stages may have read it.
@@ -32,7 +33,9 @@ type group struct {
 	owes    []hop  // those of both that have yet to be made
 	ordered []order.Steps
 
-	reducer   int           // of the latest route, or -1
+	reducer   int           // of the latest route for the whole group, or -1
+	toward    int           // where the latest route of any sort led, or -1
+	gathered  piece.Cover   // by the last route that went early
 	seq       int64         // its place among the job's groups, from when it was first committed
 	committed time.Duration // when that was
 	why       string
@@ -47,7 +50,7 @@ func (s siteSet) has(site int) bool { return s&(1<<site) != 0 }
 func (s siteSet) count() int        { return bits.OnesCount64(uint64(s)) }
 
 func newGroup(number, sites int, guess []int64) *group {
-	return &group{number: number, held: make([]order.Holding, sites), guess: guess, real: make([]int64, len(guess)), reducer: -1}
+	return &group{number: number, held: make([]order.Holding, sites), guess: guess, real: make([]int64, len(guess)), reducer: -1, toward: -1}
 }
 
 func (st *stage) touch(g *group) {
@@ -72,8 +75,12 @@ func (st *stage) hold(g *group, site int, h order.Holding) {
 		if g.seen |= p.Cover; p.Cover&^st.own(site) != 0 {
 			g.visited |= 1 << site
 		}
-		if share := bits.TrailingZeros64(uint64(p.Cover)); p.Cover.Len() == 1 && share < len(g.real) && g.real[share] == 0 {
-			g.real[share] = p.Size
+		if !slices.Contains(st.pieces(site, g), p.Cover) {
+			continue
+		}
+		// A share that is combined at once goes under its own number, which is lower than its head's.
+		if share := bits.TrailingZeros64(uint64(p.Cover)); g.real[share] == 0 {
+			g.real[share], st.begun = p.Size, st.begun|piece.Share(share)
 			st.sizes.pieces.add(p.Size, g.guess[share])
 		}
 	}
@@ -121,6 +128,8 @@ func (d *Driver) reconcile(st *stage, view func() *network) {
 			var sound bool
 			if owes, sound = d.unmade(st, g, view()); !sound {
 				d.uncommit(st, g, "its way is cut, or a piece was lost")
+			} else if len(owes) == 0 && !st.reducing(g) {
+				g.gathered, g.route = g.route.cover, nil
 			}
 		}
 		g.spread = d.spread(st, g, view)
@@ -202,7 +211,7 @@ func (d *Driver) order(st *stage, g *group) {
 		return
 	}
 	steps := make([]order.Steps, len(d.sites))
-	if g.route != nil {
+	if st.reducing(g) {
 		steps[g.reducer].Reduce = true
 	}
 	for _, h := range g.owes {

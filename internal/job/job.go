@@ -2,7 +2,7 @@
 // manifest.
 //
 // A Driver feeds each stage once the stages before it are final, cuts it into
-// groups once every site has mapped, commits groups to routes a few seconds
+// groups once it knows how the keys lie, commits groups to routes a few seconds
 // ahead of the links, and asks for the manifest to be published once two sites
 // have confirmed every part. It believes only what sites report, and works out
 // the rest again whenever that changes; so a loss needs no recovery path of its
@@ -44,6 +44,10 @@ type Config struct {
 	Frozen bool
 	// Unpacked sends second copies as they are, likewise.
 	Unpacked bool
+	// Patient sends nothing until every site has mapped, likewise.
+	Patient bool
+	// Lot is a random number. It tells this driver from any other, even of the same epoch.
+	Lot uint64
 	// Forgo is for the planner, likewise.
 	Forgo  []piece.Saving
 	Limits order.Limits
@@ -82,6 +86,7 @@ type Driver struct {
 	recall     *recall
 	owed       matrix // committed bytes that have yet to cross each link
 	committed  int64  // groups so far
+	opened     int    // layouts so far that left a run open
 	rank       piece.Rank
 	reviewAt   time.Duration
 	publishing publishing

@@ -29,11 +29,21 @@ func (st *stage) rebate() float64 {
 	return 0
 }
 
-// basesOf lists the pieces that a route brings straight from a site to its reducer.
-func (st *stage) basesOf(hops []hop, from, reducer int) (bases []piece.Cover) {
+// basesOf lists the pieces that a route brings straight from a site to its reducer,
+// and those that went that way early.
+func (st *stage) basesOf(g *group, hops []hop, from, reducer int) (bases []piece.Cover) {
+	if st.rebate() == 0 {
+		return nil
+	}
+	var known piece.Cover
 	for _, h := range hops {
-		if h.from == from && h.to == reducer && st.rebate() > 0 {
-			bases = append(bases, h.cover)
+		if h.from == from && h.to == reducer {
+			bases, known = append(bases, h.cover), known|h.cover
+		}
+	}
+	for _, cover := range g.covers(reducer) {
+		if cover&known == 0 && g.gathered.Contains(cover) && slices.Contains(g.covers(from), cover) {
+			bases, known = append(bases, cover), known|cover
 		}
 	}
 	return bases

@@ -26,11 +26,11 @@ func (c *Config) Place(text string) error {
 	}
 	switches := map[string]*bool{
 		"no-prices": &c.Without.Prices, "no-relays": &c.Without.Relays, "no-merging": &c.Without.Merging, "no-rematching": &c.Frozen,
-		"no-packing": &c.Unpacked,
+		"no-packing": &c.Unpacked, "no-early-start": &c.Patient,
 	}
 	for _, word := range words[1:] {
 		if word == "cramped" {
-			c.Limits = order.Limits{Batches: 16, Fan: 4, Effort: 8, Window: 32}
+			c.Limits = order.Limits{Batches: 16, Fan: 4, Effort: 8, Window: 32, Early: 1 << 20}
 			continue
 		}
 		if at := slices.IndexFunc(piece.Savings, func(s piece.Saving) bool { return word == "no-"+string(s) }); at >= 0 {

@@ -32,7 +32,7 @@ func (d *Driver) publish() {
 		return
 	}
 	p.round++
-	p.manifest = &piece.Manifest{Columns: st.spec.Columns, Shares: len(st.shares)}
+	p.manifest = &piece.Manifest{Columns: st.spec.Columns, Shares: len(st.layout.Runs)}
 	p.asked = map[int]*order.Confirm{}
 	for _, g := range st.groups {
 		// A lead labels a file as a part only if it reduced the whole cover.

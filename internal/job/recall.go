@@ -65,7 +65,8 @@ func (d *Driver) adopt() {
 				g.part = &order.HeldPart{Sum: source.Sums[i]}
 			}
 		}
-		if at = slices.IndexFunc(r.Layouts, func(l *order.Layout) bool { return l.Cuts(feed) }); at >= 0 {
+		// Only the driver that left a run open may name it (rule 4).
+		if at = slices.IndexFunc(r.Layouts, func(l *order.Layout) bool { return l.Cuts(feed) && l.Open == 0 }); at >= 0 {
 			d.setLayout(st, new(*r.Layouts[at]), evenly(r.Layouts[at]))
 			st.placeAt = d.now + placeEvery // sites are about to say what they hold
 		}

@@ -19,11 +19,15 @@ type hop struct {
 	bases  []piece.Cover
 }
 
-// A route brings a group's pieces to its reducer. A hop comes after those that
-// supply it.
+// A route brings a group's pieces to its reducer, or those of them that can go
+// early. A hop comes after those that supply it.
 type route struct {
-	hops []hop
+	cover piece.Cover
+	hops  []hop
 }
+
+// reducing reports whether the group has a route for all of its pieces.
+func (st *stage) reducing(g *group) bool { return g.route != nil && g.route.cover == st.layout.Whole() }
 
 // A tile is a piece that a route starts from.
 type tile struct {
@@ -39,8 +43,15 @@ type offer struct {
 	place.Route
 }
 
-// tiles picks pieces that add up to the whole group, preferring those that have
-// come furthest. A live site can always make its own piece again.
+func (o *offer) cover() (cover piece.Cover) {
+	for _, t := range o.tiles {
+		cover |= t.cover
+	}
+	return cover
+}
+
+// tiles picks pieces that add up to all of the group that live sites have, preferring
+// those that have come furthest. A live site can always make its own pieces again.
 func (d *Driver) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 	var all []tile
 	for i, s := range d.sites {
@@ -50,32 +61,49 @@ func (d *Driver) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 			}
 		}
 	}
-	atOrigin := func(t tile) bool { return t.cover == st.own(t.site) }
+	atOrigin := func(t tile) bool { return st.own(t.site).Contains(t.cover) }
 	slices.SortStableFunc(all, func(a, b tile) int {
-		return cmp.Or(b.cover.Len()-a.cover.Len(), count(b.site == g.reducer)-count(a.site == g.reducer), count(atOrigin(a))-count(atOrigin(b)))
+		return cmp.Or(b.cover.Len()-a.cover.Len(), count(b.site == g.toward)-count(a.site == g.toward), count(atOrigin(a))-count(atOrigin(b)))
 	})
-	for i, sh := range st.shares {
-		if d.sites[sh.site].live {
-			all = append(all, tile{sh.site, piece.Share(i), st.sizes.own(g, i)})
+	for i, s := range d.sites {
+		for _, own := range st.pieces(i, g) {
+			if s.live {
+				all = append(all, tile{i, own, st.sizes.apart(g, own)})
+			}
 		}
 	}
-	covers := make([]piece.Cover, len(all))
+	covers, reach := make([]piece.Cover, len(all)), piece.Cover(0)
 	for i, t := range all {
-		covers[i] = t.cover
+		covers[i], reach = t.cover, reach|t.cover
 	}
-	picked, ok := st.layout.Whole().Tile(covers)
+	if reach &= st.layout.Whole(); reach != st.layout.Whole() && (g.gathered.Contains(reach) || len(st.groups) <= fewGroups || !d.eager(st)) {
+		return nil, false
+	}
+	picked, ok := reach.Tile(covers)
 	for _, i := range picked {
 		tiles = append(tiles, all[i])
 	}
 	return tiles, ok
 }
 
+func (st *stage) shareAt(site int) int {
+	return slices.IndexFunc(st.shares, func(sh *share) bool { return sh.site == site })
+}
+
 // own is the cover of a site's own share, which is empty if it has none.
 func (st *stage) own(site int) piece.Cover {
-	if i := slices.IndexFunc(st.shares, func(sh *share) bool { return sh.site == site }); i >= 0 {
-		return piece.Share(i)
+	if i := st.shareAt(site); i >= 0 {
+		return st.layout.Own(i)
 	}
 	return 0
+}
+
+// pieces lists the covers of those that a site makes of a group.
+func (st *stage) pieces(site int, g *group) []piece.Cover {
+	if i := st.shareAt(site); i >= 0 {
+		return st.layout.Pieces(i, g.number)
+	}
+	return nil
 }
 
 // hops spells out an offer's tree, from its leaves to the reducer.
@@ -86,6 +114,10 @@ func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
 			if t.site == site {
 				carried = append(carried, t)
 			}
+		}
+		// A head that has not left yet is merged with the rest of its share.
+		if own := st.own(site); len(carried) == 2 && carried[0].cover|carried[1].cover == own && isRollup(st.spec) {
+			carried = []tile{{site, own, st.sizes.apart(g, own)}}
 		}
 		for from, to := range o.Next {
 			if to != site {
@@ -117,7 +149,7 @@ func (d *Driver) unmade(st *stage, g *group, net *network) (hops []hop, sound bo
 		if !d.sites[site].live {
 			return false
 		}
-		covers := append(g.covers(site), st.own(site))
+		covers := append(g.covers(site), st.pieces(site, g)...)
 		here := len(covers)
 		if _, ok := cover.Tile(covers); ok {
 			return true
@@ -138,7 +170,7 @@ func (d *Driver) unmade(st *stage, g *group, net *network) (hops []hop, sound bo
 		}
 		return ok
 	}
-	if !supply(g.reducer, st.layout.Whole()) {
+	if !supply(g.toward, g.route.cover) {
 		return nil, false
 	}
 	slices.SortFunc(hops, func(a, b hop) int { return cmp.Compare(a.cover, b.cover) })
@@ -174,7 +206,7 @@ const lastResort = 1e9
 // already under way are kept.
 func (d *Driver) spread(st *stage, g *group, view func() *network) (hops []hop) {
 	reached := g.holders
-	if g.route != nil {
+	if st.reducing(g) {
 		reached = 1 << g.reducer
 	}
 	if reached == 0 || !st.needed {

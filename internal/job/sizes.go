@@ -36,11 +36,25 @@ func newSizes(layout *order.Layout, spec *piece.Stage) sizes {
 	if isRollup(spec) {
 		yield = max(yield, 1)
 	}
-	s := sizes{overlaps: layout.Overlaps, shrinks: map[piece.Cover]float64{}, pieces: guessed(1), parts: guessed(yield), packed: guessed(0.8)}
-	for _, o := range s.overlaps {
+	s := sizes{parts: guessed(yield), packed: guessed(0.8)}
+	s.revise(layout.Overlaps, nil, nil)
+	return s
+}
+
+// revise goes by a better sample from now on.
+func (s *sizes) revise(overlaps []sample.Overlap, groups []*group, guesses [][]int64) {
+	s.overlaps, s.shrinks, s.pieces, s.total = overlaps, map[piece.Cover]float64{}, guessed(1), 0
+	for _, o := range overlaps {
 		s.total += o.Bytes * int64(o.Cover.Len())
 	}
-	return s
+	for i, g := range groups {
+		g.guess = guesses[i]
+		for share, size := range g.real {
+			if size > 0 {
+				s.pieces.add(size, g.guess[share])
+			}
+		}
+	}
 }
 
 func isRollup(spec *piece.Stage) bool { return len(spec.Sides) == 1 && spec.Sides[0].Combine != "" }
@@ -53,11 +67,16 @@ func (s *sizes) own(g *group, share int) int64 {
 	return s.pieces.of(g.guess[share])
 }
 
-// merged is the size of the group's piece with this cover.
-func (s *sizes) merged(g *group, cover piece.Cover) (size int64) {
+// apart is the size of these shares' own pieces together.
+func (s *sizes) apart(g *group, cover piece.Cover) (size int64) {
 	for share := range cover.Shares() {
 		size += s.own(g, share)
 	}
+	return size
+}
+
+// merged is the size of the group's piece with this cover.
+func (s *sizes) merged(g *group, cover piece.Cover) int64 {
 	shrink, known := s.shrinks[cover]
 	if !known {
 		apart, together := 1.0, 1.0
@@ -69,7 +88,7 @@ func (s *sizes) merged(g *group, cover piece.Cover) (size int64) {
 		shrink = together / apart
 		s.shrinks[cover] = shrink
 	}
-	return max(1, int64(float64(size)*shrink))
+	return max(1, int64(float64(s.apart(g, cover))*shrink))
 }
 
 func (s *sizes) part(g *group) int64 {

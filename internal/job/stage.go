@@ -1,7 +1,6 @@
 package job
 
 import (
-	"fmt"
 	"math/bits"
 	"slices"
 	"time"
@@ -30,6 +29,9 @@ type stage struct {
 	final   int      // groups whose part a live site holds
 	done    int      // groups whose part is everywhere that it is wanted
 	sizes   sizes
+	crumbs  int
+	// late has the shares that others do not wait for, and begun those that have made a piece.
+	late, begun piece.Cover
 
 	queue    []*group // uncommitted, in the order of the last placement
 	planned  matrix   // their bytes
@@ -45,9 +47,10 @@ type share struct {
 	firstRun *piece.Fingerprint // of a program
 	site     int
 	order.Progress
-	sample  sample.Share
-	fed     time.Duration
-	missing time.Duration // since when Missing has been as it is
+	// sample is of its whole map. Until then the layout goes by foresight.
+	sample, foresight sample.Share
+	fed               time.Duration
+	missing           time.Duration // since when Missing has been as it is
 }
 
 func (sh *share) mapped() bool { return sh.Feed != piece.ID{} && sh.Mapped == sh.Batches }
@@ -87,6 +90,8 @@ func (st *stage) hear(from piece.Site, s int, r order.Report, now time.Duration)
 			}
 			if sh.Progress = p; p.Sample != nil {
 				sh.sample = p.Sample
+			} else if len(p.Foresight) == 1 && st.feed.Waves != nil {
+				sh.foresight = p.Foresight
 			}
 		}
 	}
@@ -185,7 +190,8 @@ func (d *Driver) feed(st *stage) {
 	for _, earlier := range sources {
 		feed.Sources = append(feed.Sources, d.source(st, earlier, feed.Sites))
 	}
-	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Limits)
+	feed.Waves = d.waves(st, feed.Sites)
+	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Waves, feed.Limits)
 	d.reset(st)
 	d.setFeed(st, feed)
 }
@@ -237,82 +243,6 @@ func (d *Driver) resetAfter(st *stage) {
 			d.reset(later)
 		}
 	}
-}
-
-// lay cuts a stage into groups once every share is mapped, and again if a share
-// is mapped anew with a different result.
-func (d *Driver) lay(st *stage) {
-	if st.feed == nil || !st.needed || st.isFinal() {
-		return
-	}
-	d.checkReruns(st)
-	if st.layout != nil {
-		d.layAgain(st)
-		return
-	}
-	layout := &order.Layout{Stage: st.spec.ID, Feed: st.feed.ID}
-	var samples []sample.Share
-	var total int64
-	for _, sh := range st.shares {
-		if !sh.mapped() || len(sh.sample) != len(st.spec.Sides) {
-			return
-		}
-		layout.Runs, samples = append(layout.Runs, sh.Run), append(samples, sh.sample)
-		total += sh.sample.Bytes()
-	}
-	if _, seen := d.observed[st.spec.ID]; !seen {
-		sides := sample.Observe(len(st.spec.Sides), samples)
-		// A lone rollup leaves the planner no choice to think over, unless it took it for small.
-		if len(d.stages) > 1 || st.spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
-			d.observe(st, piece.Observed{Sides: sides})
-		}
-	}
-	if d.planning || d.replan {
-		return
-	}
-	groups := d.groupsFor(st, total)
-	if st.spec.Single {
-		groups = 1
-	}
-	var held [][]int64
-	layout.Bounds, held = sample.Cut(samples, groups)
-	layout.Overlaps = sample.Overlaps(st.spec, samples)
-	for i, sh := range st.shares {
-		layout.Bands = append(layout.Bands, bands(sh, d.Atlas.bulletin(st.feed.Sites[i]).Slots, held, i))
-		layout.First = append(layout.First, sparse(layout.Bands[i], held, i))
-	}
-	d.setLayout(st, layout, held)
-}
-
-func (d *Driver) layAgain(st *stage) {
-	runs := slices.Clone(st.layout.Runs)
-	for i, sh := range st.shares {
-		if sh.mapped() {
-			runs[i] = sh.Run
-		}
-	}
-	if slices.Equal(runs, st.layout.Runs) {
-		return
-	}
-	layout := *st.layout
-	layout.Runs, layout.Again = runs, true
-	var held [][]int64
-	for _, g := range st.groups {
-		held = append(held, g.guess)
-	}
-	d.unlay(st)
-	d.setLayout(st, &layout, held)
-}
-
-// setLayout takes the bytes that each share is expected to hold of each group.
-func (d *Driver) setLayout(st *stage, layout *order.Layout, held [][]int64) {
-	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands)
-	st.layout, st.sizes = layout, newSizes(layout, st.spec)
-	for i := range layout.Groups() {
-		st.groups = append(st.groups, newGroup(i, len(d.sites), held[i]))
-	}
-	st.touchAll()
-	d.tellAll(func(o *order.Orders) { o.Layouts = append(o.Layouts, layout) })
 }
 
 // conclude notes, once, that a stage is final.
@@ -374,23 +304,4 @@ func (d *Driver) rerank() {
 	left += guessed
 	d.rank = d.Rank
 	d.rank.Work = bits.Len64(uint64(left)) - bits.Len64(uint64((d.now-d.began)/(2*time.Minute)))
-}
-
-// checkReruns fails a program that maps the same rows to different lines. SQL
-// may have several right answers; a program's author should know of it.
-func (d *Driver) checkReruns(st *stage) {
-	for _, sh := range st.shares {
-		if st.spec.Program == nil || !sh.mapped() {
-			continue
-		}
-		if sh.firstRun == nil {
-			sh.firstRun = new(sh.Run)
-		} else if *sh.firstRun != sh.Run {
-			d.out.Fail = fickle("mapper or combiner", d.sites[sh.site].name)
-		}
-	}
-}
-
-func fickle(step string, site piece.Site) string {
-	return fmt.Sprintf("the %s answered differently on a rerun at %s; it must not depend on chance or the clock", step, site)
 }

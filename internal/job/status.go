@@ -28,7 +28,7 @@ type StageStatus struct {
 	Title  string
 	Single bool
 	Sites  []SiteProgress
-	// Total counts the groups, and is 0 until every site has mapped.
+	// Total counts the groups, and is 0 until the stage is laid out.
 	Total  int
 	Groups []GroupStatus
 	Done   int // groups that are final and, in the last stage, copied
@@ -131,7 +131,7 @@ func (d *Driver) stageStatus(st *stage, withGroups bool) StageStatus {
 	for _, g := range st.groups {
 		gs := GroupStatus{Range: st.layout.Bounds.Range(g.number), Held: make([]int64, len(d.sites)), Why: g.why, Moves: g.moves, Detour: g.detour, Done: g.done}
 		for i, sh := range st.shares {
-			gs.Held[sh.site] = st.sizes.own(g, i)
+			gs.Held[sh.site] = st.sizes.apart(g, st.layout.Own(i))
 			status.Sites[sh.site].Held += gs.Held[sh.site]
 		}
 		reducer := g.reducer

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"braid/internal/order"
 	"braid/internal/piece"
 )
 
@@ -78,17 +77,7 @@ func (d *Driver) holdUp(st *stage) (why string, hopeless bool) {
 // lacksPieces reports whether some live share has no piece for a group that
 // needs one, so that the stage may have to read its input again.
 func (d *Driver) lacksPieces(st *stage) bool {
-	return slices.ContainsFunc(st.groups, func(g *group) bool {
-		var held piece.Cover
-		for i, s := range d.sites {
-			for _, p := range g.held[i].Pieces {
-				if s.live {
-					held |= p.Cover
-				}
-			}
-		}
-		return g.holders == 0 && held != st.layout.Whole()
-	})
+	return slices.ContainsFunc(st.groups, func(g *group) bool { return g.holders == 0 && d.reach(g) != st.layout.Whole() })
 }
 
 type darkShare struct {
@@ -102,7 +91,7 @@ func (d *Driver) darkShares(st *stage) (dark []darkShare) {
 		if d.sites[sh.site].live {
 			continue
 		}
-		if st.layout == nil {
+		if st.layout == nil || st.layout.Open.Contains(piece.Share(i)) {
 			if !sh.mapped() {
 				dark = append(dark, darkShare{sh.site, fmt.Sprintf("its input to %q is not mapped", st.spec.Title)})
 			}
@@ -110,7 +99,7 @@ func (d *Driver) darkShares(st *stage) (dark []darkShare) {
 		}
 		lacking := 0
 		for _, g := range st.groups {
-			if g.holders == 0 && !d.hasShare(g, i) {
+			if g.holders == 0 && !d.reach(g).Contains(st.layout.Own(i)) {
 				lacking++
 			}
 		}
@@ -121,11 +110,14 @@ func (d *Driver) darkShares(st *stage) (dark []darkShare) {
 	return dark
 }
 
-func (d *Driver) hasShare(g *group, share int) bool {
+// reach is the shares that are in some piece at a live site.
+func (d *Driver) reach(g *group) (cover piece.Cover) {
 	for i, s := range d.sites {
-		if s.live && slices.ContainsFunc(g.held[i].Pieces, func(p order.HeldPiece) bool { return p.Cover.Contains(piece.Share(share)) }) {
-			return true
+		for _, p := range g.held[i].Pieces {
+			if s.live {
+				cover |= p.Cover
+			}
 		}
 	}
-	return false
+	return cover
 }

@@ -1,22 +1,17 @@
 package job
 
 import (
-	"cmp"
 	"slices"
 
 	"braid/internal/place"
 )
-
-// usualWindow is the most groups that are matched at once: minutes of any link,
-// and enough to show every kind of group that a stage has.
-const usualWindow = 2048
 
 // window picks the uncommitted groups to match, and says for how many each stands.
 // Of too many it takes every so-manyth, other ones each time. The first few would
 // not do, for a stretch of keys may lie mostly at one site.
 func (d *Driver) window(st *stage) (groups []*group, standsFor float64) {
 	all := slices.DeleteFunc(slices.Clone(st.groups), func(g *group) bool { return !g.uncommitted() })
-	most := cmp.Or(d.Limits.Window, usualWindow)
+	most := st.feed.Limited().Window
 	if len(all) <= most {
 		return all, 1
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"braid/internal/order"
-	"braid/internal/piece"
 )
 
 // A job gives up its own scratch files once they have served: a cut's inputs when
@@ -21,12 +20,12 @@ func (p planner) discardSpent(groups []int) {
 		case !st.feed.Publish:
 			// Such a part is on one node only. Without the site's own piece and slices,
 			// losing it would have the whole share mapped again.
-			p.discard(p.label(Piece, g), func(q *Product) bool { return st.share >= 0 && q.Label.Cover == piece.Share(st.share) })
+			p.discard(p.label(Piece, g), func(q *Product) bool { return st.share >= 0 && st.layout.Own(st.share).Contains(q.Label.Cover) })
 		default:
 			p.discard(p.label(Piece, g), nil)
 			p.discard(p.label(Packed, g), nil)
-			if len(st.rounds) > 0 && st.bandOf(g) != cleared {
-				cleared = st.bandOf(g)
+			if len(st.piles) > 0 && st.layout.Band(st.share, g) != cleared {
+				cleared = st.layout.Band(st.share, g)
 				p.discardBand(cleared)
 			}
 		}
@@ -40,14 +39,17 @@ func (st *stage) spent(group int) bool {
 
 // discardBand gives up a band's slices, if all its groups are spent.
 func (p planner) discardBand(band int) {
-	st, last := p.stage, len(p.stage.rounds)-1
+	st := p.stage
 	for g, hi := st.band(band); g < hi; g++ {
 		if !st.spent(g) {
 			return
 		}
 	}
-	for s := range st.rounds[last].sheaves {
-		p.discard(p.place(last, s, band), nil)
+	for _, pl := range st.piles {
+		last := len(pl.rounds) - 1
+		for s := range pl.rounds[last].sheaves {
+			p.discard(p.place(pl, last, s, band), nil)
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ type work struct {
 	stage  *stage
 	inputs []piece.File
 	fill   func(*Task)
+	eager  bool   // all else waits for it, so it does not wait for a node that has its input
 	done   func() // if it is set, follows a task that succeeds
 	tries  *tries
 }
@@ -41,6 +42,7 @@ type workKey struct {
 	round int
 	run   piece.Fingerprint
 	cover piece.Cover
+	own   piece.Cover // the piles that a cut or a band reads
 	file  piece.Hash
 	to    piece.Site
 }
@@ -164,12 +166,15 @@ func (l *Lead) offer(to turn, free []*node, choose func(work, *tries, []*node) *
 }
 
 // localNode picks a free node that holds the task's largest input.
-func (l *Lead) localNode(w work, t *tries, _ []*node) *node {
-	if len(t.runs) > 0 || len(w.inputs) == 0 || w.key.op > Cut {
+func (l *Lead) localNode(w work, t *tries, free []*node) *node {
+	if len(t.runs) > 0 || len(w.inputs) == 0 || w.key.op > Cut && !w.eager {
 		return nil
 	}
 	largest := slices.MaxFunc(w.inputs, func(a, b piece.File) int { return cmp.Compare(a.Size, b.Size) })
-	return l.idlest(l.catalog.holders(largest.Hash), t.failedOn)
+	if n := l.idlest(l.catalog.holders(largest.Hash), t.failedOn); n != nil || !w.eager {
+		return n
+	}
+	return l.idlest(free, t.failedOn)
 }
 
 func (l *Lead) anyNode(w work, t *tries, free []*node) *node {
@@ -192,7 +197,7 @@ func (l *Lead) anyNode(w work, t *tries, free []*node) *node {
 
 // stepNode is anyNode for the tasks of groups that are under way.
 func (l *Lead) stepNode(w work, t *tries, free []*node) *node {
-	if w.key.op > Combine || w.key.cover != 0 {
+	if w.key.op > Combine || w.key.op == Combine && w.eager || w.key.cover != 0 {
 		return l.anyNode(w, t, free)
 	}
 	return nil

@@ -89,17 +89,21 @@ func (st *stage) large() bool {
 	if st.layout != nil {
 		return !st.resting && st.layout.Groups() > 4
 	}
-	return slices.ContainsFunc(st.batches, func(b *batch) bool { return b.output != nil && b.output.Tight > probeAbove })
+	return st.resolved && st.headBatches() > 0 || slices.ContainsFunc(st.batches, func(b *batch) bool { return b.output != nil && b.output.Tight > probeAbove })
+}
+
+func (l *Lead) slots() (slots int) {
+	for _, n := range l.nodes {
+		if !l.spared(n) {
+			slots += n.slots
+		}
+	}
+	return slots
 }
 
 // Bulletin describes the site to drivers.
 func (l *Lead) Bulletin() order.Bulletin {
-	b := order.Bulletin{Links: maps.Clone(l.links.measured)}
-	for _, n := range l.nodes {
-		if !l.spared(n) {
-			b.Slots += n.slots
-		}
-	}
+	b := order.Bulletin{Links: maps.Clone(l.links.measured), Slots: l.slots()}
 	for _, a := range l.attempts {
 		b.Queue += a.load
 	}

@@ -1,7 +1,6 @@
 package lead
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -49,7 +48,8 @@ type stage struct {
 	resolved bool
 	batches  []*batch
 	all      sheaf // of every batch
-	rounds   []*round
+	head     sheaf // of the first few
+	piles    []pile
 	effort   int   // the share's tasks that the last plan looked at
 	bands    []int // in the order to make them
 	// made has the bands that were whole once. They are made again only if a
@@ -64,10 +64,6 @@ type stage struct {
 	unreportedAll bool
 	reported      map[int]order.Holding
 }
-
-var usualLimits = order.Limits{Batches: 4096, Fan: 256, Effort: 512}
-
-func (st *stage) limits() order.Limits { return cmp.Or(st.feed.Limits, usualLimits) }
 
 // Ordered takes orders from the driver at a site.
 func (l *Lead) Ordered(from piece.Site, o order.Orders) {
@@ -185,19 +181,17 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 }
 
 func (st *stage) lay(layout *order.Layout) {
+	if st.layout != nil && st.layout.ID == layout.ID {
+		st.layout = layout // with more runs named
+		return
+	}
 	st.layout, st.resting = layout, false
 	st.reported, st.unreported, st.unreportedAll = map[int]order.Holding{}, map[int]bool{}, true
-	st.plain, st.rounds, st.standing = map[int]bool{}, nil, make([]order.Standing, layout.Groups())
+	st.plain, st.piles, st.standing = map[int]bool{}, nil, make([]order.Standing, layout.Groups())
 	st.plans = map[int]groupPlan{}
 	clear(st.steps)
 	if st.share >= 0 {
-		st.made = make([]bool, len(layout.Bands[st.share])+1)
-		st.bands = slices.Clone(layout.First[st.share])
-		for band := range st.made {
-			if _, first := slices.BinarySearch(layout.First[st.share], band); !first {
-				st.bands = append(st.bands, band)
-			}
-		}
+		st.made, st.bands = make([]bool, len(layout.Bands[st.share])+1), layout.Order(st.share)
 	}
 }
 

@@ -31,7 +31,7 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 	label, recipe := p.label(Packed, steps.Group), []piece.File{part.File}
 	for _, cover := range steps.Bases {
 		label.Cover |= cover
-		if at := slices.IndexFunc(pieces, func(q *Product) bool { return q.Label.Cover == cover }); at >= 0 {
+		if at := slices.IndexFunc(pieces, covering(cover)); at >= 0 {
 			recipe = append(recipe, pieces[at].File)
 		}
 	}

@@ -51,10 +51,17 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 	run, known := st.run()
 	now.Run = run
 	// A layout that names this run has no more use for the sample.
-	laid := st.layout != nil && st.layout.Runs[st.share] == run
+	laid := st.layout != nil && st.layout.Names(st.share, run)
+	if st.headBatches() > 0 && st.head.unmapped == 0 {
+		now.Head = new(st.head.run)
+	}
 	switch {
 	case known && !laid && (p.told.Sample == nil || p.told.Run != run):
 		now.Sample = st.sample()
+	case now.Head != nil && (p.told.Head == nil || *p.told.Head != *now.Head):
+		if st.layout == nil && !known {
+			now.Foresight = st.foresee()
+		}
 	case !sameMissing(now.Missing, p.told.Missing):
 		if known && !laid {
 			now.Sample = p.told.Sample
@@ -79,15 +86,28 @@ func sameMissing(a, b *order.Missing) bool {
 func (st *stage) sample() sample.Share {
 	share := make(sample.Share, len(st.feed.Stage.Sides))
 	for s, side := range st.feed.Stage.Sides {
-		var files []sample.File
-		for _, b := range st.batches {
-			if b.side == s {
-				files = append(files, sample.File{Rows: b.output.Rows, Bytes: b.output.Tight, Marks: b.output.Sample})
-			}
-		}
-		share[s] = sample.Merge(files, side.Combine != "")
+		share[s] = sample.Merge(sampled(st.batches, s), side.Combine != "")
 	}
 	return share
+}
+
+// foresee returns the sample to expect of the whole share, unless its head
+// is too small for that to be of use, or no guide to the rest.
+func (st *stage) foresee() sample.Share {
+	files := sampled(st.batches[:st.headBatches()], 0)
+	if st.head.bytes < st.feed.Limited().Early/128 || !sample.Alike(files) {
+		return nil
+	}
+	return sample.Share{sample.Merge(files, st.feed.Stage.Sides[0].Combine != "")}.Times(float64(len(st.batches)) / float64(len(files)))
+}
+
+func sampled(batches []*batch, side int) (files []sample.File) {
+	for _, b := range batches {
+		if b.side == side {
+			files = append(files, sample.File{Rows: b.output.Rows, Bytes: b.output.Tight, Marks: b.output.Sample})
+		}
+	}
+	return files
 }
 
 func (l *Lead) reportHoldings(a *attempt, st *stage) {

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"slices"
 
 	"braid/internal/order"
@@ -17,7 +18,36 @@ import (
 // enough, another round of cuts reads more batches and fewer bands. Every task
 // handles about one band's bytes, and two rounds make 2·K·√K files for K bands.
 
-// A round is the files that one pass over the share writes: one for each sheaf
+// A pile is batches that are cut together: the whole share, or else its head and
+// its rest, which a band may combine apart.
+type pile struct {
+	cover       piece.Cover
+	first, size int // in batches
+	rounds      []*round
+}
+
+func (st *stage) newPiles() (piles []pile) {
+	add := func(share, first, end int) {
+		piles = append(piles, pile{piece.Share(share), first, end - first, newRounds(st.batches[first:end], len(st.made), st.feed.Limited().Fan)})
+	}
+	rest := 0
+	if head, has := st.layout.Head(st.share); has {
+		rest = st.headBatches()
+		add(head, 0, rest)
+	}
+	add(st.share, rest, len(st.batches))
+	return piles
+}
+
+func (pl pile) replace(batch int, was, now *Product) {
+	if batch -= pl.first; batch >= 0 && batch < pl.size {
+		for _, r := range pl.rounds {
+			r.replace(batch, was, now)
+		}
+	}
+}
+
+// A round is the files that one pass over a pile writes: one for each sheaf
 // and span. The map is round 0, with a sheaf for each batch and one span.
 type round struct {
 	width, span int // batches in a sheaf, and bands in a span
@@ -75,31 +105,17 @@ func (r *round) replace(batch int, was, now *Product) {
 
 // doubt has a slice looked up again.
 func (st *stage) doubt(slice Label) {
-	if slice.Round > 0 && slice.Round < len(st.rounds) {
-		r := st.rounds[slice.Round]
-		if at := slice.Group*len(r.sheaves) + slice.Batch; at >= 0 && at < len(r.held) {
-			r.held[at] = false
+	for _, pl := range st.piles {
+		if s := slice.Batch - pl.first; slice.Round > 0 && slice.Round < len(pl.rounds) && s >= 0 && s < pl.size {
+			r := pl.rounds[slice.Round]
+			if at := slice.Group*len(r.sheaves) + s; at >= 0 && at < len(r.held) {
+				r.held[at] = false
+			}
 		}
 	}
 }
 
-// band returns the groups that one combine task makes: from lo, before hi.
-func (st *stage) band(i int) (lo, hi int) {
-	edges := st.layout.Bands[st.share]
-	hi = st.layout.Groups()
-	if i > 0 {
-		lo = edges[i-1]
-	}
-	if i < len(edges) {
-		hi = edges[i]
-	}
-	return lo, hi
-}
-
-func (st *stage) bandOf(group int) int {
-	i, _ := slices.BinarySearch(st.layout.Bands[st.share], group+1)
-	return i
-}
+func (st *stage) band(i int) (lo, hi int) { return st.layout.Span(st.share, i) }
 
 // A cut is one task: it writes a sheaf's slices of one span of the round before.
 // In round 0 it is a batch's map.
@@ -109,32 +125,75 @@ type cut struct{ round, sheaf, parent int }
 // what is nearest to being a piece goes first.
 func (p planner) planBands(needed []bool) {
 	st := p.stage
-	if st.rounds == nil {
-		st.rounds = newRounds(st.batches, len(st.made), st.limits().Fan)
+	if st.piles == nil {
+		st.piles = st.newPiles()
 	}
-	last := len(st.rounds) - 1
-	var lacking []cut
+	lacking := make([][]cut, len(st.piles))
 	for _, band := range st.bands {
-		if (needed[band] || !st.made[band] && !st.resting) && !p.bandIsMade(band, needed[band]) {
-			st.effort++
-			// Rule 2 inside a site: every batch once. Rule 4: the run that the layout names.
-			inputs, whole := p.gather(last, band, 0, len(st.rounds[last].sheaves), &lacking)
-			if whole && st.all.run == st.layout.Runs[st.share] {
-				p.planBand(band, inputs)
-			}
+		if needed[band] || !st.made[band] && !st.resting {
+			p.planBand(band, needed[band], lacking)
 		}
 	}
+	for i, pl := range st.piles {
+		from := len(p.attempt.wanted)
+		p.planCuts(pl, lacking[i])
+		// Nothing of an open share can be combined before its last map ends, so the short tasks go last.
+		if st.layout.Open.Contains(pl.cover) {
+			slices.SortStableFunc(p.attempt.wanted[from:], func(a, b work) int { return cmp.Compare(a.key.op, b.key.op) })
+		}
+	}
+}
+
+// planBand wants the band's pieces, and adds the tasks that they wait for to lacking, by pile.
+func (p planner) planBand(band int, needed bool, lacking [][]cut) {
+	st, made := p.stage, true
+	lo, _ := st.band(band)
+	for _, cover := range st.layout.Pieces(st.share, lo) {
+		if p.isMade(band, cover, needed) {
+			continue
+		}
+		made = false
+		st.effort++
+		// Rule 2 inside a site: every batch once. Rule 4: the runs that the layout names.
+		var inputs []piece.File
+		whole := st.isNamed(cover)
+		for i, pl := range st.piles {
+			if last := len(pl.rounds) - 1; cover.Contains(pl.cover) {
+				files, all := p.gather(pl, last, band, 0, len(pl.rounds[last].sheaves), &lacking[i])
+				if whole = whole && all; whole {
+					inputs = append(inputs, files...)
+				}
+			}
+		}
+		if whole {
+			p.planCombine(band, cover, inputs)
+		}
+	}
+	st.made[band] = st.made[band] || made
+}
+
+// isNamed reports whether the layout names the site's run of its share, its head, or both.
+// A share's run includes its head's, so the rest is the run meant only if both are.
+func (st *stage) isNamed(cover piece.Cover) bool {
+	if head, has := st.layout.Head(st.share); has && (st.head.unmapped > 0 || !st.layout.Names(head, st.head.run)) {
+		return false
+	}
+	run, known := st.run()
+	return !cover.Contains(piece.Share(st.share)) || known && st.layout.Names(st.share, run)
+}
+
+func (p planner) planCuts(pl pile, lacking []cut) {
 	for i := 0; i < len(lacking); i++ {
 		if c := lacking[i]; c.round == 0 {
-			p.planMap(c.sheaf)
+			p.planMap(pl.first + c.sheaf)
 		} else {
-			p.planCut(c, &lacking)
+			p.planCut(pl, c, &lacking)
 		}
 	}
 	for _, c := range lacking {
-		*st.rounds[c.round].ask(c) = false
+		*pl.rounds[c.round].ask(c) = false
 	}
-	st.effort += len(lacking)
+	p.stage.effort += len(lacking)
 }
 
 func (r *round) ask(c cut) *bool { return &r.asked[c.parent*len(r.sheaves)+c.sheaf] }
@@ -144,10 +203,10 @@ func (r *round) ask(c cut) *bool { return &r.asked[c.parent*len(r.sheaves)+c.she
 //
 // There are too many slices to look up at each decision. So those that were found
 // are remembered, and none is looked for whose task is wanted already.
-func (p planner) gather(n, span, lo, hi int, lacking *[]cut) (files []piece.File, whole bool) {
-	r, parent := p.stage.rounds[n], 0
+func (p planner) gather(pl pile, n, span, lo, hi int, lacking *[]cut) (files []piece.File, whole bool) {
+	r, parent := pl.rounds[n], 0
 	if n > 0 {
-		parent = span * r.span / p.stage.rounds[n-1].span
+		parent = span * r.span / pl.rounds[n-1].span
 	}
 	whole = true
 	first := span * len(r.sheaves)
@@ -157,7 +216,7 @@ func (p planner) gather(n, span, lo, hi int, lacking *[]cut) (files []piece.File
 			continue
 		} else if *r.ask(maker) {
 			whole = false
-		} else if found := p.find(n, s, span); found != nil {
+		} else if found := p.find(pl, n, s, span); found != nil {
 			r.files[first+s], r.held[first+s] = found.File, n > 0
 		} else {
 			whole, *r.ask(maker), *lacking = false, true, append(*lacking, maker)
@@ -166,12 +225,12 @@ func (p planner) gather(n, span, lo, hi int, lacking *[]cut) (files []piece.File
 	return r.files[first+lo : first+hi], whole
 }
 
-func (p planner) find(n, s, span int) *Product {
+func (p planner) find(pl pile, n, s, span int) *Product {
 	if n == 0 {
-		return p.mapped(s)
+		return p.mapped(pl.first + s)
 	}
-	if sheaf := p.stage.rounds[n].sheaves[s]; sheaf.unmapped == 0 {
-		for _, slice := range p.catalog.held(p.place(n, s, span)) {
+	if sheaf := pl.rounds[n].sheaves[s]; sheaf.unmapped == 0 {
+		for _, slice := range p.catalog.held(p.place(pl, n, s, span)) {
 			if slice.Label.Run == sheaf.run {
 				return slice
 			}
@@ -181,66 +240,71 @@ func (p planner) find(n, s, span int) *Product {
 }
 
 // place labels a round's file, but for its run.
-func (p planner) place(n, sheaf, span int) Label {
+func (p planner) place(pl pile, n, sheaf, span int) Label {
 	if n == 0 {
-		return p.mappedLabel(sheaf)
+		return p.mappedLabel(pl.first + sheaf)
 	}
 	label := p.label(Slice, span)
-	label.Round, label.Batch = n, sheaf
+	label.Round, label.Batch = n, pl.first+sheaf
 	return label
 }
 
-// bandIsMade passes over groups that are reduced, unless a step is waiting.
-func (p planner) bandIsMade(band int, needed bool) bool {
+// isMade passes over groups that are reduced, unless a step is waiting.
+func (p planner) isMade(band int, cover piece.Cover, needed bool) bool {
 	st := p.stage
-	isOwn := func(q *Product) bool { return q.Label.Cover == piece.Share(st.share) }
 	for g, hi := st.band(band); g < hi; g++ {
 		_, stepping := st.steps[g]
-		if (needed && stepping || st.standing[g] == order.Open) && !slices.ContainsFunc(p.catalog.held(p.label(Piece, g)), isOwn) {
+		if (needed && stepping || st.standing[g] == order.Open) && !slices.ContainsFunc(p.catalog.held(p.label(Piece, g)), covering(cover)) {
 			return false
 		}
 	}
-	st.made[band] = true
 	return true
 }
 
-func (p planner) planBand(band int, inputs []piece.File) {
+func (p planner) planCombine(band int, cover piece.Cover, inputs []piece.File) {
 	st := p.stage
 	lo, hi := st.band(band)
-	p.want(workKey{op: Combine, of: st.layout.ID, index: band}, inputs, func(t *Task) {
+	p.want(workKey{op: Combine, of: st.layout.ID, index: band, own: cover}, inputs, func(t *Task) {
 		t.Bounds = st.layout.Bounds[lo : hi-1]
 		for g := lo; g < hi; g++ {
 			label := p.label(Piece, g)
-			label.Cover = piece.Share(st.share)
+			label.Cover = cover
 			t.Outputs = append(t.Outputs, label)
 		}
-	})
+	}).eager = st.awaited(cover)
 }
 
-func (p planner) planCut(c cut, lacking *[]cut) {
+// awaited reports whether links are idle for want of a head's pieces.
+func (st *stage) awaited(cover piece.Cover) bool {
+	return st.layout.Open.Contains(piece.Share(st.share)) && !cover.Contains(piece.Share(st.share))
+}
+
+func (p planner) planCut(pl pile, c cut, lacking *[]cut) {
 	st, layout := p.stage, p.stage.layout
-	from, to := st.rounds[c.round-1], st.rounds[c.round]
+	from, to := pl.rounds[c.round-1], pl.rounds[c.round]
 	lo := c.sheaf * to.width / from.width
 	hi := min(lo+to.width/from.width, len(from.sheaves))
-	inputs, whole := p.gather(c.round-1, c.parent, lo, hi, lacking)
+	inputs, whole := p.gather(pl, c.round-1, c.parent, lo, hi, lacking)
 	if !whole {
 		return
 	}
-	key := workKey{op: Cut, of: layout.ID, round: c.round, index: c.parent*len(to.sheaves) + c.sheaf, run: to.sheaves[c.sheaf].run}
-	p.want(key, inputs, func(t *Task) {
+	key := workKey{op: Cut, of: layout.ID, round: c.round, index: c.parent*len(to.sheaves) + c.sheaf, own: pl.cover, run: to.sheaves[c.sheaf].run}
+	w := p.want(key, inputs, func(t *Task) {
 		t.Keyed = to.span > 1
 		for band := c.parent * from.span; band < min((c.parent+1)*from.span, len(st.made)); band += to.span {
 			if len(t.Outputs) > 0 {
 				g, _ := st.band(band)
 				t.Bounds = append(t.Bounds, layout.Bounds[g-1])
 			}
-			label := p.place(c.round, c.sheaf, band/to.span)
+			label := p.place(pl, c.round, c.sheaf, band/to.span)
 			label.Run = key.run
 			t.Outputs = append(t.Outputs, label)
 		}
-	}).done = func() {
-		for s := lo; s < hi && st.layout == layout && !layout.Again; s++ {
-			p.discard(p.place(c.round-1, s, c.parent), nil)
+	})
+	w.eager = st.awaited(pl.cover)
+	w.done = func() {
+		for s := lo; s < hi && st.layout != nil && st.layout.ID == layout.ID && !layout.Again; s++ {
+			p.discard(p.place(pl, c.round-1, s, c.parent), nil)
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (st *stage) divide(splits [][]piece.Split) {
 	for s, side := range st.feed.Stage.Sides {
 		var enough, rows int64
 		expect := func(total int64) {
-			enough = min(max(batchRows, total/int64(st.limits().Batches)), mostBatchRows)
+			enough = min(max(batchRows, total/int64(st.feed.Limited().Batches)), mostBatchRows)
 			rows = enough
 		}
 		next := func(n int64) *batch {
@@ -99,7 +99,33 @@ func (st *stage) divide(splits [][]piece.Split) {
 			}
 		}
 	}
-	st.resolved, st.all = true, sheaf{unmapped: len(st.batches)}
+	st.batches = spreadHead(st.batches, st.headBatches())
+	st.resolved, st.all, st.head = true, sheaf{unmapped: len(st.batches)}, sheaf{unmapped: st.headBatches()}
+}
+
+func (st *stage) headBatches() int { return st.feed.Head(st.share, len(st.batches)) }
+
+// spreadHead brings batches from all over the share to the front, since logs lie in order of time.
+func spreadHead(batches []*batch, n int) []*batch {
+	var head, rest []*batch
+	for i, b := range batches {
+		if len(head) < n && i == (2*len(head)+1)*len(batches)/(2*n) {
+			head = append(head, b)
+		} else {
+			rest = append(rest, b)
+		}
+	}
+	return append(head, rest...)
+}
+
+// strays reports whether the site goes by another run than the layout names.
+func (st *stage) strays() bool {
+	l := st.layout
+	if head, has := l.Head(st.share); has && st.head.unmapped == 0 && !l.Names(head, st.head.run) {
+		return true
+	}
+	run, known := st.run()
+	return known && !l.Open.Contains(piece.Share(st.share)) && !l.Names(st.share, run)
 }
 
 // run fingerprints the whole share, if every batch has been mapped.
@@ -115,8 +141,7 @@ func (st *stage) run() (sum piece.Fingerprint, known bool) {
 func (p planner) planShare(needed []bool) {
 	st := p.stage
 	p.adoptOutputs()
-	run, known := st.run()
-	if st.layout == nil || known && run != st.layout.Runs[st.share] {
+	if st.layout == nil || st.strays() {
 		p.mapAll() // the driver is waiting for a sample of one whole run
 		return
 	}
@@ -167,8 +192,11 @@ func (st *stage) adopt(i int, output *Product) {
 	}
 	output.Sample = sample.Thin(output.Sample, max(leastMarks, shareMarks/len(st.batches)))
 	st.all.replace(b.output, output)
-	for _, r := range st.rounds {
-		r.replace(i, b.output, output)
+	if i < st.headBatches() {
+		st.head.replace(b.output, output)
+	}
+	for _, pl := range st.piles {
+		pl.replace(i, b.output, output)
 	}
 	b.output = output
 }
@@ -205,7 +233,7 @@ func (p planner) planMap(i int) {
 		t.InPlace = b.inPlace
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
 		t.Outputs = []Label{p.mappedLabel(i)}
-	})
+	}).eager = i < st.headBatches()
 }
 
 // sourcePart finds a part of an earlier stage, of the very run that the feed names.

@@ -22,7 +22,7 @@ type planner struct {
 // times what making it took. Its tasks are long, and most are waiting for a slot.
 func (a *attempt) stands() (d time.Duration) {
 	for _, st := range a.stages {
-		if most := st.limits().Effort; st.effort > most {
+		if most := st.feed.Limited().Effort; st.effort > most {
 			d += 10 * time.Millisecond * time.Duration(st.effort) / time.Duration(most)
 		}
 	}
@@ -38,6 +38,7 @@ func (l *Lead) reconcile(a *attempt) {
 			planner{&l.catalog, a, st}.plan()
 		}
 	}
+	a.feedLinks(ceil(l.slots(), 3))
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
 	a.sends, a.load, a.plans = a.sends[:0], 0, a.plans+1
@@ -67,6 +68,19 @@ func (l *Lead) reconcile(a *attempt) {
 	l.report(a)
 }
 
+// feedLinks puts a few bands before all steps. A group can go nowhere until every
+// site has combined it, so a site that is busy reducing would let all links run dry.
+func (a *attempt) feedLinks(bands int) {
+	front := 0
+	for i := 0; i < len(a.wanted) && front < bands; i++ {
+		if w := a.wanted[i]; w.key.op == Combine && w.key.own != 0 && len(w.stage.steps) > 0 {
+			copy(a.wanted[front+1:], a.wanted[front:i])
+			w.eager = true
+			a.wanted[front], front = w, front+1
+		}
+	}
+}
+
 // plan puts steps before the share, so that groups under way are finished
 // before more are begun.
 func (p planner) plan() {
@@ -77,7 +91,7 @@ func (p planner) plan() {
 	if st.layout != nil {
 		for _, steps := range slices.SortedFunc(maps.Values(st.steps), bySeq) {
 			if lacksOwn := p.planGroup(steps); lacksOwn {
-				needed[st.bandOf(steps.Group)] = true
+				needed[st.layout.Band(st.share, steps.Group)] = true
 			}
 		}
 	}
@@ -117,9 +131,10 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 	pieces := p.catalog.held(p.label(Piece, steps.Group))
 	gather := func(cover piece.Cover) ([]*Product, bool) {
 		tiles, ok := tile(pieces, cover)
-		if !ok && st.share >= 0 && cover.Contains(piece.Share(st.share)) {
-			_, hasOwn := tile(pieces, piece.Share(st.share))
-			lacksOwn = lacksOwn || !hasOwn
+		if !ok && st.share >= 0 {
+			lacksOwn = lacksOwn || slices.ContainsFunc(st.layout.Pieces(st.share, steps.Group), func(own piece.Cover) bool {
+				return cover.Contains(own) && !slices.ContainsFunc(pieces, covering(own))
+			})
 		}
 		return tiles, ok
 	}
@@ -143,6 +158,10 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 		p.planUnpack(steps.Group, parts)
 	}
 	return lacksOwn
+}
+
+func covering(cover piece.Cover) func(*Product) bool {
+	return func(q *Product) bool { return q.Label.Cover == cover }
 }
 
 // tile picks as few pieces as it readily can that add up to exactly the cover.

@@ -48,7 +48,10 @@ func (m Memo) check() error {
 }
 
 func (f *Feed) sound() bool {
-	if l := f.Limits; l != (Limits{}) && (l.Batches < 1 || l.Fan < 2 || l.Effort < 1) {
+	if l := f.Limits; l != (Limits{}) && (l.Batches < 1 || l.Fan < 2 || l.Effort < 1 || l.Window < 1) {
+		return false
+	}
+	if len(f.Waves) > 0 && (len(f.Waves) != len(f.Sites) || slices.Min(f.Waves) < 1 || len(f.Stage.Sides) != 1) {
 		return false
 	}
 	read := slices.Clone(f.Stage.Wholes)
@@ -66,8 +69,15 @@ func (f *Feed) sound() bool {
 }
 
 func (l *Layout) sound() bool {
-	if len(l.Runs) > piece.MaxShares || len(l.Bands) != len(l.Runs) || len(l.First) != len(l.Runs) {
+	if len(l.Runs) > piece.MaxShares || len(l.Bands)+len(l.Heads) != len(l.Runs) || len(l.First) != len(l.Bands) || !piece.Whole(len(l.Bands)).Contains(l.Open) {
 		return false
+	}
+	least := 0
+	for _, h := range l.Heads {
+		if h.Share < least || h.Share >= len(l.Bands) || !rises(h.Bands, 0, len(l.Bands[h.Share])+1) {
+			return false
+		}
+		least = h.Share + 1
 	}
 	for share, edges := range l.Bands {
 		if !rises(edges, 1, l.Groups()) || !rises(l.First[share], 0, len(edges)+1) {
@@ -94,4 +104,4 @@ func rises(numbers []int, least, end int) bool {
 }
 
 // Cuts reports whether the layout is one of this feed.
-func (l *Layout) Cuts(f *Feed) bool { return l.Feed == f.ID && len(l.Runs) == len(f.Sites) }
+func (l *Layout) Cuts(f *Feed) bool { return l.Feed == f.ID && len(l.Bands) == len(f.Sites) }

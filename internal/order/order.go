@@ -10,8 +10,9 @@
 package order
 
 import (
+	"cmp"
+
 	"braid/internal/piece"
-	"braid/internal/sample"
 )
 
 // Orders are the changes to what one attempt wants of one site.
@@ -58,16 +59,25 @@ type Feed struct {
 	Sources []Source `cbor:",omitempty"`
 	// Publish marks the last stage, whose parts are the job's output.
 	Publish bool
-	Limits  Limits `cbor:",omitzero"` // zero for the usual ones
+	// Waves, if set, asks each site to map its head first, and to say what that foretells.
+	// It has, by share, the batches that the site can map at once.
+	Waves  []int  `cbor:",omitempty"`
+	Limits Limits `cbor:",omitzero"` // zero for the usual ones
 }
 
 // Limits keep what is held and done for a stage from growing with its square.
 // Low ones let a test reach, with little data, what otherwise takes terabytes.
 type Limits struct {
-	Batches int // of a side, beyond which they grow instead
-	Fan     int // the most files that one cut writes
-	Effort  int // tasks in a plan, beyond which it is not made again for all news
-	Window  int // groups that the driver matches at once
+	Batches int   // of a side, beyond which they grow instead
+	Fan     int   // the most files that one cut writes
+	Effort  int   // tasks in a plan, beyond which it is not made again for all news
+	Window  int   // groups that the driver matches at once: enough to show every kind that a stage has
+	Early   int64 // the least bytes of a stage that is laid out before all is mapped
+}
+
+// Limited returns the limits that apply.
+func (f *Feed) Limited() Limits {
+	return cmp.Or(f.Limits, Limits{Batches: 4096, Fan: 256, Effort: 512, Window: 2048, Early: 32 << 20})
 }
 
 // A Source is one run of an earlier stage's output.
@@ -88,31 +98,6 @@ func (f *Feed) Source(stage piece.ID) *Source {
 	}
 	return nil
 }
-
-// A Layout cuts one run of a feed into groups.
-type Layout struct {
-	// ID is derived from Feed, Bounds, Runs and Bands. A rerun that differs makes
-	// a new layout, so its pieces never meet the old ones (rule 4).
-	ID     piece.ID
-	Stage  piece.ID
-	Feed   piece.ID
-	Bounds piece.Bounds
-	Runs   []piece.Fingerprint // by share, of all that its map wrote
-	// Bands has, for each share, the first group of each combine task but the first.
-	Bands [][]int
-	// First has, for each share, the bands to combine before the others.
-	First    [][]int
-	Overlaps []sample.Overlap `cbor:",omitempty"`
-	// Again says that a rerun has differed. No file is then discarded early, or
-	// making it again could change the layout for ever.
-	Again bool `cbor:",omitempty"`
-}
-
-// Groups counts the groups.
-func (l *Layout) Groups() int { return len(l.Bounds) + 1 }
-
-// Whole is the cover of a final group.
-func (l *Layout) Whole() piece.Cover { return piece.Whole(len(l.Runs)) }
 
 // Steps are all that one site should do for one group. They replace that
 // group's earlier steps, and wait until what they need is there.

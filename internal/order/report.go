@@ -27,9 +27,13 @@ type Progress struct {
 	Mapped, Batches int
 	Bytes           int64 // written so far
 	// Run and Sample are set once all batches are mapped.
-	Run     piece.Fingerprint `cbor:",omitempty"`
-	Sample  sample.Share      `cbor:",omitempty"`
-	Missing *Missing          `cbor:",omitempty"`
+	Run    piece.Fingerprint `cbor:",omitempty"`
+	Sample sample.Share      `cbor:",omitempty"`
+	// Head is the head's run once that is mapped, if it has one. Foresight,
+	// sent once, is the sample that the head leads the site to expect.
+	Head      *piece.Fingerprint `cbor:",omitempty"`
+	Foresight sample.Share       `cbor:",omitempty"`
+	Missing   *Missing           `cbor:",omitempty"`
 }
 
 // Missing names a split that no live node holds.

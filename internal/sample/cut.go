@@ -21,6 +21,14 @@ func (s Share) Bytes() (n int64) {
 	return n
 }
 
+// Mapped is the size of what the share's map wrote.
+func (s Share) Mapped() (n int64) {
+	for _, side := range s {
+		n += side.Mapped
+	}
+	return n
+}
+
 // Smallest is the bytes of a group below which a task's fixed cost outweighs its work.
 const Smallest = 384 << 10
 
@@ -32,44 +40,52 @@ func Groups(size int64) int {
 	return int(max(1, min(size/Smallest, balanced), size/largest))
 }
 
-// Cut returns the bounds of at most n groups, and the bytes that each share is
-// expected to hold of each group.
-func Cut(shares []Share, n int) (bounds piece.Bounds, held [][]int64) {
-	type entry struct {
-		Mark
-		share int
-	}
-	var all []entry
-	var left int64
-	for i, share := range shares {
+// Cut returns the bounds of groups whose bytes are in proportion to the weights.
+// If the marks are few, so are the groups.
+func Cut(shares []Share, weights []int64) (bounds piece.Bounds) {
+	var all []Mark
+	var left, weight int64
+	for _, share := range shares {
 		for _, side := range share {
-			for _, m := range side.Marks {
-				all = append(all, entry{m, i})
-				left += m.Bytes
-			}
+			all = append(all, side.Marks...)
 		}
 	}
-	slices.SortStableFunc(all, func(a, b entry) int { return bytes.Compare(a.Key, b.Key) })
-
-	held = [][]int64{make([]int64, len(shares))}
-	target := left / int64(n)
-	var filled int64
-	for len(all) > 0 {
+	slices.SortFunc(all, func(a, b Mark) int { return bytes.Compare(a.Key, b.Key) })
+	for _, m := range all {
+		left += m.Bytes
+	}
+	for _, w := range weights {
+		weight += w
+	}
+	unit, filled := left/weight, int64(0)
+	for len(all) > 0 && len(weights) > 1 {
 		same, size := 0, int64(0)
 		for ; same < len(all) && bytes.Equal(all[same].Key, all[0].Key); same++ {
 			size += all[same].Bytes
 		}
-		if filled > 0 && filled+size/2 > target && len(held) < n {
+		if filled > 0 && filled+size/2 > unit*weights[0] {
+			weight, weights = weight-weights[0], weights[1:]
 			// With few marks to a group most may come out short, and the last would get all the rest.
-			target = max(target, left/int64(n-len(held)))
-			bounds, held, filled = append(bounds, all[0].Key), append(held, make([]int64, len(shares))), 0
-		}
-		for _, e := range all[:same] {
-			held[len(held)-1][e.share] += e.Bytes
+			bounds, unit, filled = append(bounds, all[0].Key), max(unit, left/weight), 0
 		}
 		all, filled, left = all[same:], filled+size, left-size
 	}
-	return bounds, held
+	return bounds
+}
+
+// Held returns the bytes that each share is expected to hold of each group.
+func Held(shares []Share, bounds piece.Bounds) (held [][]int64) {
+	for range len(bounds) + 1 {
+		held = append(held, make([]int64, len(shares)))
+	}
+	for i, share := range shares {
+		for _, side := range share {
+			for _, m := range side.Marks {
+				held[bounds.Group(m.Key)][i] += m.Bytes
+			}
+		}
+	}
+	return held
 }
 
 // An Overlap is the bytes of the keys that lie in exactly these shares, once

@@ -39,6 +39,11 @@ func span(from, before uint64) sample.File {
 	return mapped(rows)
 }
 
+func cutEvenly(share sample.Share, groups int) (piece.Bounds, [][]int64) {
+	bounds := sample.Cut([]sample.Share{share}, slices.Repeat([]int64{1}, groups))
+	return bounds, sample.Held([]sample.Share{share}, bounds)
+}
+
 func near(t *testing.T, what string, got, want int64, share float64) {
 	t.Helper()
 	if math.Abs(float64(got-want)) > share*float64(want) {
@@ -59,7 +64,7 @@ func TestANarrowHotRangeBecomesManyGroups(t *testing.T) {
 		rows[random.Uint64()] = 1
 	}
 	share := sample.Share{sample.Merge([]sample.File{mapped(rows), span(hot, hot+60_000)}, true)}
-	bounds, held := sample.Cut([]sample.Share{share}, 20)
+	bounds, held := cutEvenly(share, 20)
 	near(t, "groups in the hot 30%", int64(bounds.Group(key(hot+60_000))-bounds.Group(key(hot))), 6, 0.2)
 	for _, h := range held[:len(held)-1] {
 		near(t, "a group", h[0], share.Bytes()/20, 0.1)
@@ -71,7 +76,7 @@ func TestFewMarksToAGroupDoNotSwellTheLast(t *testing.T) {
 	for k := range uint64(1400) {
 		side.Marks = append(side.Marks, sample.Mark{Key: key(k), Rows: 1, Bytes: 100})
 	}
-	_, held := sample.Cut([]sample.Share{{side}}, 1000)
+	_, held := cutEvenly(sample.Share{side}, 1000)
 	for g, h := range held {
 		if h[0] > 200 {
 			t.Errorf("group %d of %d has %d bytes, where the mean is 140", g, len(held), h[0])

@@ -25,13 +25,18 @@ const (
 // that leads treat it as they would terabytes.
 const Cramped = 1_000_000_000
 
+// Hasty is the first seed of cramped worlds whose maps are long, and whose jobs are
+// large lone rollups: there pieces leave while others are still being mapped.
+const Hasty = 2 * Cramped
+
 // Chaos draws a small cluster, a few jobs and a storm of faults from the seed,
 // and plays them out. It writes all that happens to trace, unless that is nil.
 func Chaos(seed uint64, trace io.Writer) Result {
 	w := newWorld(seed, trace)
 	if seed >= Cramped {
-		w.limits = order.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4}), Window: pick(w, []int{3, 8})}
+		w.limits = order.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4}), Window: pick(w, []int{3, 8}), Early: 1}
 	}
+	w.hasty = seed >= Hasty
 	return w.play(w.chaos)
 }
 
@@ -99,6 +104,11 @@ func (w *world) drawSplit(t *table, at *site) {
 	for range 1 + w.rng.IntN(10) {
 		rows = append(rows, row{key: w.rng.Uint32N(40), value: w.rng.Uint64()})
 	}
+	if w.hasty && w.chance(10) { // a hot range, which a head is likely to miss
+		for key := range uint32(30) {
+			rows = append(rows, row{key: 1000 + key, value: w.rng.Uint64()})
+		}
+	}
 	w.load(t, at, w.write(rows, 200e3, 0), pick(w, []int64{1e5, 5e5}))
 }
 
@@ -115,6 +125,9 @@ func (w *world) drawStorm() {
 			return !strings.HasSuffix(f.name, "a site") && !strings.HasSuffix(f.name, "a lead") && f.name != "kill a node"
 		})
 		s.kinds, s.aims, s.until = []fault{pick(w, hiding), pick(w, hiding), s.kinds[0]}, []string{"reread", s.aims[0]}, s.until+30*time.Second
+	}
+	if w.hasty {
+		s.aims = append(s.aims, "head")
 	}
 	for range w.rng.IntN(8) {
 		w.after(w.between(0, s.until), func() { s.strike(pick(w, pick(w, w.sites).nodes)) })
@@ -181,7 +194,21 @@ func (w *world) drawJob(name string) {
 	if slices.ContainsFunc(q.steps, func(s *step) bool { return s.wholes != nil }) {
 		w.repeatLater(*q, spec)
 	}
+	if w.hasty {
+		hasten(q)
+		spec.Placement = "priced"
+	}
 	w.submit(q, spec, pick(w, w.sites))
+}
+
+// hasten leaves a query only its first step, as a large rollup of one table.
+func hasten(q *query) {
+	s := q.steps[0]
+	q.steps, q.rethink = q.steps[:1], min(q.rethink, 0)
+	s.sides, s.single, s.rowBytes, s.partBytes = []side{{table: tableNames[0]}}, false, 100e3, s.partBytes*100e3/s.rowBytes
+	if s.keys == 40 {
+		s.keys = 0
+	}
 }
 
 // repeatLater submits the same query again, whose wholes the sites may have by then.

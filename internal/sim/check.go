@@ -20,7 +20,8 @@ type audit struct {
 	layouts map[piece.ID]*order.Layout
 	feeds   map[piece.ID]*order.Feed
 	// mapped has every run of every batch, by share and then batch.
-	mapped map[shareOf]map[int][][]row
+	mapped  map[shareOf]map[int][][]row
+	batches map[shareOf]int // as leads count them
 	// runs has the combined rows of each share that a layout names.
 	runs map[shareOf][]row
 	// lost says when a fault destroyed a site's last synced copy of a file.
@@ -42,7 +43,7 @@ func newAudit() audit {
 	return audit{
 		queries: map[ledger.JobID]*query{}, steps: map[piece.ID]*step{},
 		layouts: map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
-		mapped: map[shareOf]map[int][][]row{}, runs: map[shareOf][]row{}, lost: map[copyAt]time.Duration{},
+		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[shareOf][]row{}, lost: map[copyAt]time.Duration{},
 	}
 }
 
@@ -65,22 +66,55 @@ func (w *world) checkMapped(r *run, rows []row) {
 	w.audit.mapped[share][label.Batch] = append(runs, rows)
 }
 
+// checkNaming is rule 4 for a layout that is sent more than once.
+func (w *world) checkNaming(was, now *order.Layout) {
+	for share := range (was.Whole() &^ was.Open &^ now.Open).Shares() {
+		if was.Runs[share] != now.Runs[share] {
+			w.violate("rule 4: layout %v names two runs of share %d", was.ID, share)
+		}
+	}
+}
+
+// stretch says which batches a number in a cover stands for, and what their runs add up to.
+func (w *world) stretch(layout *order.Layout, number int) (share, from, before int, run piece.Fingerprint) {
+	if share = number; number >= len(layout.Bands) {
+		share = layout.Heads[number-len(layout.Bands)].Share
+	}
+	all := w.audit.batches[shareOf{layout.Feed, share}]
+	edge := w.audit.feeds[layout.Feed].Head(share, all)
+	switch head, has := layout.Head(share); {
+	case !has:
+		return share, 0, all, layout.Runs[share]
+	case number == head:
+		return share, 0, edge, layout.Runs[head]
+	default:
+		return share, edge, all, layout.Runs[share] - layout.Runs[head]
+	}
+}
+
 // share finds the one run of each batch that the layout's fingerprint names.
 func (w *world) share(layout *order.Layout, share int) []row {
 	if rows, known := w.audit.runs[shareOf{layout.ID, share}]; known {
 		return rows
 	}
-	batches := w.audit.mapped[shareOf{layout.Feed, share}]
+	if layout.Open.Contains(piece.Share(share)) {
+		w.violate("rule 4: share %d was combined before layout %v named its run", share, layout.ID)
+	}
+	of, from, before, run := w.stretch(layout, share)
+	batches := w.audit.mapped[shareOf{layout.Feed, of}]
 	var search func(batch int, left piece.Fingerprint) ([]row, bool)
 	search = func(batch int, left piece.Fingerprint) ([]row, bool) {
+		if batch == before {
+			return nil, left == 0
+		}
 		for _, run := range batches[batch] {
 			if rest, ok := search(batch+1, left-fingerprint(run)); ok {
 				return append(rest, run...), true
 			}
 		}
-		return nil, batch == len(batches) && left == 0
+		return nil, false
 	}
-	rows, ok := search(0, layout.Runs[share])
+	rows, ok := search(from, run)
 	if !ok {
 		w.violate("rule 4: layout %v names a run of share %d that never was", layout.ID, share)
 	}

@@ -20,23 +20,42 @@ func (w *world) noteOrders(a *attempt, o job.Orders) {
 		w.audit.feeds[feed.ID] = feed
 	}
 	for _, layout := range o.Layouts {
-		if w.audit.layouts[layout.ID] != nil {
-			continue
-		}
-		for _, other := range w.audit.layouts {
-			if other.Feed == layout.Feed && !slices.Equal(other.Runs, layout.Runs) {
-				w.reach("a rerun differed, and its stage was laid out again")
-				break
-			}
-		}
-		w.audit.layouts[layout.ID] = layout
+		w.noteLayout(a, layout)
 	}
 	if w.trace != nil {
 		w.say("%s orders %s for %s:%s", a.name, o.To, a.record.Name, describeOrders(o.Orders))
 	}
 }
 
+func (w *world) noteLayout(a *attempt, layout *order.Layout) {
+	if last := a.laid; last != nil && last.Open != 0 && last.Feed == layout.Feed && last.ID != layout.ID {
+		w.reach(map[bool]string{false: "an early layout missed a hot range", true: "a rerun differed under an early layout"}[layout.Again])
+	}
+	a.laid = layout
+	if was := w.audit.layouts[layout.ID]; was != nil {
+		if w.checkNaming(was, layout); was.Open.Contains(layout.Open) {
+			w.audit.layouts[layout.ID] = layout
+		}
+		return
+	}
+	if layout.Again {
+		w.reach("a rerun differed, and its stage was laid out again")
+	}
+	if layout.Open != 0 {
+		w.reach("a stage was laid out before all was mapped")
+	}
+	w.audit.layouts[layout.ID] = layout
+}
+
 func (w *world) noteReport(a *attempt, from piece.Site, r *order.Report) {
+	for _, p := range r.Progress {
+		if feed := w.audit.feeds[p.Feed]; feed != nil {
+			w.audit.batches[shareOf{p.Feed, slices.Index(feed.Sites, from)}] = p.Batches
+		}
+	}
+	if r.Recalled != nil && slices.ContainsFunc(r.Recalled.Layouts, func(l *order.Layout) bool { return l.Open != 0 }) {
+		w.reach("a new driver found a run left open")
+	}
 	if r.Recalled != nil && len(r.Recalled.Layouts) > 0 {
 		w.reach("a new driver recalled a layout")
 	}
@@ -63,11 +82,21 @@ func (w *world) noteTask(t lead.Task) {
 // relays reports whether a send passes on another site's piece.
 func (w *world) relays(r *run) bool {
 	label := r.Product.Label
-	own := slices.Index(w.audit.feeds[w.audit.layouts[label.Of].Feed].Sites, r.site.name)
-	return label.Kind == lead.Piece && (own < 0 || label.Cover != piece.Share(own))
+	layout := w.audit.layouts[label.Of]
+	own := slices.Index(w.audit.feeds[layout.Feed].Sites, r.site.name)
+	return label.Kind == lead.Piece && (own < 0 || !layout.Own(own).Contains(label.Cover))
 }
 
 func (w *world) delivered(r *run, to *node) {
+	label := r.Product.Label
+	layout := w.audit.layouts[label.Of]
+	if layout.Open != 0 && label.Cover>>len(layout.Bands) != 0 {
+		w.reach("a head arrived before all was mapped")
+		w.storm.moment(pick(w, pick(w, []*site{r.site, to.site}).nodes), "head")
+	}
+	if layout.Open != 0 && label.Cover&piece.Whole(len(layout.Bands)) != 0 {
+		w.reach("a share arrived before another was mapped")
+	}
 	if w.relays(r) {
 		w.reach("a piece was relayed")
 		w.storm.moment(r.node, "relay")
@@ -134,7 +163,7 @@ func describeOrders(o order.Orders) string {
 		fmt.Fprintf(&b, " | feed %v of %v (%s) at %v", f.ID, f.Stage.ID, f.Stage.Title, f.Sites)
 	}
 	for _, l := range o.Layouts {
-		fmt.Fprintf(&b, " | layout %v of feed %v, %d groups", l.ID, l.Feed, l.Groups())
+		fmt.Fprintf(&b, " | layout %v of feed %v, %d groups, open %v, heads %v", l.ID, l.Feed, l.Groups(), l.Open, l.Heads)
 	}
 	for _, s := range o.Steps {
 		fmt.Fprintf(&b, " | %v/%d send=%v reduce=%t part=%v standing=%d", s.Stage, s.Group, s.Sends, s.Reduce, s.PartTo, s.Standing)

@@ -204,6 +204,7 @@ type attempt struct {
 	query   *query
 	record  ledger.Job // as it was when this driver began
 	driver  *job.Driver
+	laid    *order.Layout // the last that it sent
 	stirred bool
 }
 
@@ -232,8 +233,9 @@ func (a *attempt) persist(write func(ledger.Job) (ledger.Job, error), then func(
 
 func (a *attempt) start(pins []ledger.Pin, recall bool) {
 	j := a.record
+	a.lots++
 	c := job.Config{
-		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Limits: a.limits,
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Limits: a.limits, Lot: a.lots,
 		Holders: map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq},
 	}
 	if !j.Deadline.IsZero() {

@@ -50,6 +50,8 @@ type world struct {
 
 	kernel kernel
 	pace   pace
+	hasty  bool
+	lots   uint64 // drawn so far, one for each driver
 	limits order.Limits
 	sites  []*site
 	byName map[piece.Site]*site

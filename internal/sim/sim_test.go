@@ -16,7 +16,7 @@ import (
 var (
 	replay = flag.Int64("seed", -1, "play this one seed, and print all that happens")
 	first  = flag.Uint64("first", 0, "the first seed")
-	seeds  = flag.Uint64("seeds", 1000, "how many seeds to play, and half as many cramped ones")
+	seeds  = flag.Uint64("seeds", 1000, "how many seeds to play, with half as many cramped ones and a quarter as many hasty")
 )
 
 func TestChaos(t *testing.T) {
@@ -32,9 +32,11 @@ func TestChaos(t *testing.T) {
 	reached := map[string]int{}
 	for range min(runtime.GOMAXPROCS(0), 6) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds+*seeds/2; i = next.Add(1) - 1 {
+			for i := next.Add(1) - 1; i < *seeds+*seeds/2+*seeds/4; i = next.Add(1) - 1 {
 				seed := *first + i
-				if i >= *seeds {
+				if hasty := *seeds + *seeds/2; i >= hasty {
+					seed += Hasty - hasty
+				} else if i >= *seeds {
 					seed += Cramped - *seeds
 				}
 				result := Chaos(seed, nil)
@@ -73,6 +75,8 @@ func mustReach() []string {
 		"a relay died with a piece under way", "a group moved from a site that stayed dark", "links shared an uplink",
 		"a map was recalled", "a map had been forgotten",
 		"aimed at: relay", "aimed at: confirm", "aimed at: publish", "fault: crash a kernel",
+		"a stage was laid out before all was mapped", "a head arrived before all was mapped", "a new driver found a run left open",
+		"a share arrived before another was mapped", "an early layout missed a hot range", "a rerun differed under an early layout", "aimed at: head",
 		"a cut read several batches", "rows were cut a second time", "rows were cut a third time", "a spent file was discarded",
 		"for good: a cut link", "for good: a dead node", "for good: a full disk",
 	}
@@ -83,8 +87,8 @@ func mustReach() []string {
 }
 
 func TestASeedReplaysExactly(t *testing.T) {
-	for seed := range uint64(30) {
-		seed += seed / 20 * Cramped
+	for seed := range uint64(35) {
+		seed += (seed/20 + seed/30) * Cramped
 		var once, again strings.Builder
 		Chaos(seed, &once)
 		if Chaos(seed, &again); once.String() != again.String() {

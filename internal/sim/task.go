@@ -131,11 +131,15 @@ func (r *run) duration() time.Duration {
 func (toys) duration(r *run) time.Duration {
 	// One slot's bytes of input a second.
 	rate := [...]float64{lead.Map: 8e6, lead.Cut: 30e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
+	least := 30 * time.Millisecond
+	if r.hasty && r.Op == lead.Map && r.Stage.Sides[r.Side].Scan != nil {
+		least = 500 * time.Millisecond // so that a head has time to cross a link
+	}
 	var size float64
 	for _, in := range r.allInputs() {
 		size += float64(in.File.Size)
 	}
-	return 30*time.Millisecond + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
+	return least + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
 }
 
 func (r *run) work() {

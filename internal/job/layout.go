@@ -1,0 +1,215 @@
+package job
+
+import (
+	"fmt"
+	"slices"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+	"braid/internal/sample"
+)
+
+// lay cuts a stage into groups as soon as enough is known of its keys, names each
+// share's run as its map ends, and starts again if a rerun differs.
+func (d *Driver) lay(st *stage) {
+	if st.feed == nil || !st.needed || st.isFinal() {
+		return
+	}
+	d.checkReruns(st)
+	if st.layout != nil {
+		if d.layAgain(st); st.layout.Open == 0 {
+			return
+		}
+	}
+	open := st.unsampled()
+	if open == 0 {
+		d.observeSides(st)
+	}
+	switch {
+	case d.planning || d.replan:
+	case st.layout == nil && (open == 0 || d.ripe(st, open)):
+		d.cut(st, open)
+	case st.layout != nil && open != st.layout.Open:
+		d.name(st, open)
+	}
+}
+
+// unsampled is the shares whose run cannot be named yet.
+func (st *stage) unsampled() (open piece.Cover) {
+	for i, sh := range st.shares {
+		named := st.layout != nil && !st.layout.Open.Contains(piece.Share(i))
+		if !named && (!sh.mapped() || len(sh.sample) != len(st.spec.Sides)) {
+			open |= piece.Share(i)
+		}
+	}
+	return open
+}
+
+func (d *Driver) observeSides(st *stage) {
+	if _, seen := d.observed[st.spec.ID]; !seen {
+		sides := sample.Observe(len(st.spec.Sides), st.samples(0))
+		// A lone rollup leaves the planner no choice to think over, unless it took it for small.
+		if len(d.stages) > 1 || st.spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
+			d.observe(st, piece.Observed{Sides: sides})
+		}
+	}
+}
+
+func (d *Driver) cut(st *stage, open piece.Cover) {
+	samples := st.samples(open)
+	layout := &order.Layout{Stage: st.spec.ID, Feed: st.feed.ID, Open: open, Overlaps: sample.Overlaps(st.spec, samples)}
+	layout.Bounds = d.bounds(st, samples)
+	held := sample.Held(samples, layout.Bounds)
+	for i, sh := range st.shares {
+		edges := bands(samples[i].Mapped(), sh.Batches, d.Atlas.bulletin(st.feed.Sites[i]).Slots, held, i)
+		layout.Runs, layout.Bands, layout.First = append(layout.Runs, sh.Run), append(layout.Bands, edges), append(layout.First, sparse(edges, held, i))
+	}
+	d.chooseHeads(st, layout, samples, held)
+	d.setLayout(st, d.identified(layout), st.guesses(layout, held))
+}
+
+func (d *Driver) bounds(st *stage, samples []sample.Share) piece.Bounds {
+	if st.spec.Single {
+		return nil
+	}
+	return sample.Cut(samples, weights(d.groupsFor(st, samples)))
+}
+
+// groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
+// slow link keeps the later hops of its group waiting, and processors are to spare.
+func (d *Driver) groupsFor(st *stage, samples []sample.Share) int {
+	const aSecond = 12 // groups
+	total, seconds := bytesOf(samples), slices.Max(append(d.sendingTimes(st, samples), 0))
+	usual := sample.Groups(total)
+	if d.readWhole(st) {
+		return usual // whatever the links, so that a small table is the same files for every job
+	}
+	return max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), 2000))
+}
+
+func (d *Driver) readWhole(st *stage) bool {
+	return slices.ContainsFunc(d.stages, func(later *stage) bool { _, whole := later.reads(st.spec.ID); return whole })
+}
+
+// sendingTimes is the seconds that each share would take to leave its site by all links at once.
+func (d *Driver) sendingTimes(st *stage, samples []sample.Share) []float64 {
+	net, times := d.network(), make([]float64, len(samples))
+	for i, sh := range st.shares {
+		var rate float64
+		for _, link := range net.links[sh.site] {
+			rate += link.Rate
+		}
+		if rate > 0 {
+			times[i] = float64(samples[i].Bytes()) / rate
+		}
+	}
+	return times
+}
+
+func bytesOf(samples []sample.Share) (total int64) {
+	for _, s := range samples {
+		total += s.Bytes()
+	}
+	return total
+}
+
+// identified gives a new layout its ID (rule 4).
+func (d *Driver) identified(layout *order.Layout) *order.Layout {
+	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands, layout.Heads)
+	if layout.Open != 0 {
+		d.opened++
+		layout.ID = piece.Name(layout.ID, d.Lot, d.opened)
+	}
+	return layout
+}
+
+// name closes the shares that have been mapped since, unless their samples show
+// that the layout was cut amiss. Then all that was done under it is given up.
+func (d *Driver) name(st *stage, open piece.Cover) {
+	layout, samples := *st.layout, st.samples(open)
+	held := sample.Held(samples, layout.Bounds)
+	if d.amiss(st, samples, held) {
+		d.unlay(st)
+		d.lay(st)
+		return
+	}
+	layout.Runs = slices.Clone(layout.Runs)
+	for i := range (layout.Open &^ open).Shares() {
+		layout.Runs[i] = st.shares[i].Run
+	}
+	layout.Open, layout.Overlaps = open, sample.Overlaps(st.spec, samples)
+	st.layout = &layout
+	st.sizes.revise(layout.Overlaps, st.groups, st.guesses(&layout, held))
+	d.tellAll(func(o *order.Orders) { o.Layouts = append(o.Layouts, &layout) })
+}
+
+// amiss reports whether some group is far larger than any would be if the stage were cut now.
+func (d *Driver) amiss(st *stage, samples []sample.Share, held [][]int64) bool {
+	const beyondChance = 6
+	largest := func(held [][]int64) (most int64) {
+		for _, group := range held {
+			var size int64
+			for _, h := range group {
+				size += h
+			}
+			most = max(most, size)
+		}
+		return most
+	}
+	return largest(held) > beyondChance*max(sample.Smallest, largest(sample.Held(samples, d.bounds(st, samples))))
+}
+
+// layAgain makes a new layout if a share or a head that was named has been mapped
+// anew, with a different result.
+func (d *Driver) layAgain(st *stage) {
+	runs := slices.Clone(st.layout.Runs)
+	for i, sh := range st.shares {
+		if sh.mapped() && !st.layout.Open.Contains(piece.Share(i)) {
+			runs[i] = sh.Run
+		}
+		if head, has := st.layout.Head(i); has && sh.Head != nil {
+			runs[head] = *sh.Head
+		}
+	}
+	if slices.Equal(runs, st.layout.Runs) {
+		return
+	}
+	layout := *st.layout
+	layout.Runs, layout.Again = runs, true
+	var guesses [][]int64
+	for _, g := range st.groups {
+		guesses = append(guesses, g.guess)
+	}
+	d.unlay(st)
+	d.setLayout(st, d.identified(&layout), guesses)
+}
+
+// setLayout takes the bytes that each share and head is expected to hold of each group.
+func (d *Driver) setLayout(st *stage, layout *order.Layout, guesses [][]int64) {
+	st.layout, st.sizes = layout, newSizes(layout, st.spec)
+	for i := range layout.Groups() {
+		st.groups = append(st.groups, newGroup(i, len(d.sites), guesses[i]))
+	}
+	st.markCrumbs()
+	st.touchAll()
+	d.tellAll(func(o *order.Orders) { o.Layouts = append(o.Layouts, layout) })
+}
+
+// checkReruns fails a program that maps the same rows to different lines. SQL
+// may have several right answers; a program's author should know of it.
+func (d *Driver) checkReruns(st *stage) {
+	for _, sh := range st.shares {
+		if st.spec.Program == nil || !sh.mapped() {
+			continue
+		}
+		if sh.firstRun == nil {
+			sh.firstRun = new(sh.Run)
+		} else if *sh.firstRun != sh.Run {
+			d.out.Fail = fickle("mapper or combiner", d.sites[sh.site].name)
+		}
+	}
+}
+
+func fickle(step string, site piece.Site) string {
+	return fmt.Sprintf("the %s answered differently on a rerun at %s; it must not depend on chance or the clock", step, site)
+}

@@ -1,0 +1,118 @@
+package order
+
+import (
+	"slices"
+
+	"braid/internal/piece"
+	"braid/internal/sample"
+)
+
+// A Layout cuts one run of a feed into groups.
+//
+// Its ID stands for one run of each share, so pieces of different runs never meet
+// (rule 4). If all runs are known when it is cut, the ID is derived from them. If
+// some are open, the ID is one that only its driver can have made. That driver
+// names each run once, by sending the layout again, and no other driver ever does.
+type Layout struct {
+	ID     piece.ID
+	Stage  piece.ID
+	Feed   piece.ID
+	Bounds piece.Bounds
+	// Runs has, by share and then by head, the fingerprint of all that its map wrote.
+	Runs []piece.Fingerprint
+	// Open has the shares whose run is not named yet. They may be cut, but not combined.
+	Open  piece.Cover `cbor:",omitempty"`
+	Heads []Head      `cbor:",omitempty"`
+	// Bands has, for each share, the first group of each combine task but the first.
+	Bands [][]int
+	// First has, for each share, the bands to combine before the others.
+	First    [][]int
+	Overlaps []sample.Overlap `cbor:",omitempty"`
+	// Again says that a rerun has differed. No file is then discarded early, or
+	// making it again could change the layout for ever.
+	Again bool `cbor:",omitempty"`
+}
+
+// A Head is the first batches of a share, counted apart so that they can leave
+// while the others are mapped. In covers the heads follow the shares, and a share's
+// own number then stands for the rest of it.
+type Head struct {
+	Share int
+	// Bands lists those in which it makes pieces of its own. In the others the
+	// site combines its whole share at once.
+	Bands []int
+}
+
+// Head says how many of a share's batches are its head: about an eighth in whole
+// waves, and never more than a quarter.
+func (f *Feed) Head(share, batches int) int {
+	if len(f.Waves) == 0 {
+		return 0
+	}
+	wave := f.Waves[share]
+	return min(max(1, batches/8/wave)*wave, (batches+2)/4)
+}
+
+// Groups counts the groups.
+func (l *Layout) Groups() int { return len(l.Bounds) + 1 }
+
+// Whole is the cover of a final group.
+func (l *Layout) Whole() piece.Cover { return piece.Whole(len(l.Runs)) }
+
+// Names reports whether pieces of this run of a share or a head belong to the layout.
+func (l *Layout) Names(share int, run piece.Fingerprint) bool {
+	return !l.Open.Contains(piece.Share(share)) && l.Runs[share] == run
+}
+
+// Head returns the number in covers of a share's head, if it has one.
+func (l *Layout) Head(share int) (number int, has bool) {
+	at := slices.IndexFunc(l.Heads, func(h Head) bool { return h.Share == share })
+	return len(l.Bands) + at, at >= 0
+}
+
+// Own is the cover of all that lies at a share's site.
+func (l *Layout) Own(share int) piece.Cover {
+	if head, has := l.Head(share); has {
+		return piece.Share(share) | piece.Share(head)
+	}
+	return piece.Share(share)
+}
+
+// Band finds the combine task that makes a share's pieces of a group.
+func (l *Layout) Band(share, group int) int {
+	band, _ := slices.BinarySearch(l.Bands[share], group+1)
+	return band
+}
+
+// Span returns the groups of a band: from lo, before hi.
+func (l *Layout) Span(share, band int) (lo, hi int) {
+	edges, hi := l.Bands[share], l.Groups()
+	if band > 0 {
+		lo = edges[band-1]
+	}
+	if band < len(edges) {
+		hi = edges[band]
+	}
+	return lo, hi
+}
+
+// Order lists a share's bands as they are to be combined.
+func (l *Layout) Order(share int) []int {
+	bands := slices.Clone(l.First[share])
+	for band := range len(l.Bands[share]) + 1 {
+		if _, first := slices.BinarySearch(l.First[share], band); !first {
+			bands = append(bands, band)
+		}
+	}
+	return bands
+}
+
+// Pieces lists the covers of the pieces that a share's site makes of a group.
+func (l *Layout) Pieces(share, group int) []piece.Cover {
+	if head, has := l.Head(share); has {
+		if _, apart := slices.BinarySearch(l.Heads[head-len(l.Bands)].Bands, l.Band(share, group)); apart {
+			return []piece.Cover{piece.Share(head), piece.Share(share)}
+		}
+	}
+	return []piece.Cover{l.Own(share)}
+}
