@@ -105,16 +105,20 @@ func (o *Office) Run(ctx context.Context) {
 	ticker := time.NewTicker(job.Tick)
 	defer ticker.Stop()
 	for {
+		ticked := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-changed:
 			changed = t.connect()
 		case <-t.kick:
-			t.decide(false)
 		case <-ticker.C:
-			t.decide(true)
+			ticked = true
 		}
+		began := time.Now()
+		t.decide(ticked)
+		// A large job's reports never stop, and deciding after each would take a whole core.
+		pause(ctx, min(4*time.Since(began), job.Tick/2))
 	}
 }
 

@@ -211,7 +211,7 @@ func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 			releases[n] = nil // it may have only labels to forget
 		}
 	}
-	for _, hash := range slices.SortedFunc(maps.Keys(l.catalog.owners[owner]), compareHashes) {
+	for hash := range l.catalog.owners[owner] { // a kept load has many, and is asked about again and again
 		f := l.catalog.files[hash]
 		for _, h := range f.holders {
 			if h.owner == owner && (!h.durable || !keeps(hash)) && !l.shelf.has(holdKey{owner, hash}) {
@@ -220,6 +220,7 @@ func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 		}
 	}
 	for n, holds := range releases {
+		slices.SortFunc(holds, func(a, b Hold) int { return compareHashes(a.File.Hash, b.File.Hash) })
 		n.directive.Release = append(n.directive.Release, Release{owner, holds})
 	}
 }

@@ -181,11 +181,7 @@ func (l *Lead) anyNode(w work, t *tries, free []*node) *node {
 	if len(t.runs) > 0 {
 		return nil
 	}
-	var size int64
-	for _, f := range w.inputs {
-		size += f.Size
-	}
-	if w.key.op <= Cut && size > 1<<20 && l.now-t.since < patience {
+	if w.key.op <= Cut && l.now-t.since < patience && w.bytes() > 1<<20 {
 		return nil
 	}
 	// A task that failed on a node goes back there only if no other comes free.
@@ -212,13 +208,30 @@ func (l *Lead) rival(w work, t *tries, free []*node) *node {
 	if last.op == Recall {
 		usual = 0
 	}
-	if l.now-last.started < time.Duration(len(t.runs))*(1500*time.Millisecond+3*usual) {
+	late := func(usual time.Duration) bool {
+		return l.now-last.started >= time.Duration(len(t.runs))*(1500*time.Millisecond+3*usual)
+	}
+	if !late(usual) || !late(w.least()) {
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(free), func(n *node) bool {
 		return slices.ContainsFunc(t.runs, func(r *run) bool { return r.node == n })
 	})
 	return l.idlest(others, nil)
+}
+
+// least is the time that a huge task takes whatever its fellows did. Those that
+// end first are the small ones, and would have all the others run three times.
+func (w work) least() time.Duration {
+	const huge, rate = 64 << 20, 16 << 20
+	return time.Duration(w.bytes()-huge) / rate * time.Second
+}
+
+func (w work) bytes() (size int64) {
+	for _, f := range w.inputs {
+		size += f.Size
+	}
+	return size
 }
 
 // idlest picks the node with the most free slots, and of those the one that has

@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/order"
+)
+
+// thrifty plays one large rollup without faults.
+func thrifty(seed uint64, tamper func(*world, any)) Result {
+	w := newWorld(seed, nil)
+	w.limits = order.Limits{Batches: 100, Fan: 2, Effort: 4, Window: 8}
+	w.tamper = func(decision any) { tamper(w, decision) }
+	return w.play(func() {
+		w.drawCluster()
+		q := &query{rethink: -1, scale: 50_000, steps: []*step{{sides: []side{{table: "scans"}}, keys: 1000, rowBytes: 300e3, partBytes: 300e3}}}
+		w.after(3*time.Second, func() { w.submit(q, ledger.Spec{Name: "rollup"}, w.sites[0]) })
+		if !w.runUntil(endWithin, func() bool { return len(w.queries) > 0 && w.allEnded() }) {
+			w.violate("jobs do not end: %s", w.stuck())
+		}
+	})
+}
+
+func TestAJobHasGivenUpItsScratchBeforeItEnds(t *testing.T) {
+	var written, left int64
+	for seed := range uint64(30) {
+		result := thrifty(seed, func(w *world, decision any) {
+			switch d := decision.(type) {
+			case *lead.Product:
+				written += d.File.Size
+			case *publication:
+				for _, n := range w.nodes {
+					for _, file := range n.disk.sorted() {
+						for _, h := range file.holds {
+							if !h.Durable {
+								left += h.File.Size
+							}
+						}
+					}
+				}
+			}
+		})
+		if result.Violation != "" || result.Reached["a batch was mapped again"] > 0 {
+			t.Errorf("seed %d: %d batches were mapped again; %s", seed, result.Reached["a batch was mapped again"], result.Violation)
+		}
+	}
+	if t.Logf("%d of %d MB are left", left>>20, written>>20); left > written/8 {
+		t.Error("that is over an eighth")
+	}
+}
+
+func TestASliceLeftOutOfALaterCutIsCaught(t *testing.T) {
+	dropOne := inTasks(lead.Cut, func(t *lead.Task) {
+		if t.Outputs[0].Round > 1 {
+			t.Inputs = t.Inputs[1:]
+		}
+	})
+	for seed := range uint64(30) {
+		if strings.Contains(thrifty(seed, func(_ *world, decision any) { dropOne(decision) }).Violation, "each once") {
+			return
+		}
+	}
+	t.Error("no seed showed anything")
+}
