@@ -9,7 +9,7 @@ import (
 )
 
 func TestABurstIsAdmittedByRankAndSmallJobsOvertake(t *testing.T) {
-	office := &term{running: map[piece.Owner]*attempt{}}
+	office := &term{atlas: job.NewAtlas(), running: map[piece.Owner]*attempt{}}
 	var jobs []*attempt
 	for i := range 2000 {
 		a := &attempt{config: &job.Config{Atlas: job.NewAtlas(), Rank: piece.Rank{Seq: int64(i)}}, small: i >= 1000}
