@@ -22,7 +22,6 @@ import make
 
 LINE = re.compile(r'msg="profile (\w+)" (.*)')
 FIELD = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|\S+)')
-PIECE = 3  # lead.Piece
 SITES = [name for name, _, _ in make.SITES]
 # The planner keeps a stage in one group while it is small. This one it would have cut.
 TOO_LARGE_FOR_ONE_GROUP = 8 << 20
@@ -48,7 +47,7 @@ class Stage:
     """What a run showed of one stage of one job."""
 
     def __init__(self):
-        self.spec, self.sites, self.overlaps, self.scans, self.tasks = None, [], [], {}, {}
+        self.spec, self.layout, self.sites, self.heads, self.overlaps, self.scans, self.tasks = None, None, [], [], [], {}, {}
 
     def hear(self, what, line):
         if what == "scan":
@@ -59,12 +58,17 @@ class Stage:
             self.sites = [SITES.index(site) for site in line.json["Sites"]]
         else:
             self.layout, self.overlaps = short(line.json["ID"]), line.json["Overlaps"] or []
+            self.heads = [head["Share"] for head in line.json.get("Heads") or []]
 
     def ran(self, op):
         return [t for t in self.tasks.values() if t.op == op and (op == "map" or t.of == self.layout)]
 
     def own_combines(self):
-        return [t for t in self.ran("combine") if t.kind == PIECE and int(t.cover).bit_count() == 1]
+        """The tasks that made each site's own pieces, of its head or its rest or both; but not those that then merged the two."""
+        owners = [*self.sites, *(self.sites[share] for share in self.heads)]
+        own = [t for t in self.ran("combine") if all(site == t.site for bit, site in enumerate(owners) if int(t.cover) >> bit & 1)]
+        apart = {(t.site, t.group + i) for t in own if int(t.cover).bit_count() == 1 for i in range(len(t.wrote))}
+        return [t for t in own if int(t.cover).bit_count() == 1 or (t.site, t.group) not in apart]
 
     def piece_bytes(self):
         return sum(sum(t.wrote) for t in self.own_combines()) or sum(t.tight for t in self.ran("map"))
@@ -75,7 +79,7 @@ class Stage:
     def slabs(self):
         slabs = np.zeros((len(SITES), max((int(t.group) + len(t.wrote) for t in self.own_combines()), default=0)))
         for t in self.own_combines():
-            slabs[t.site, int(t.group):int(t.group) + len(t.wrote)] = t.wrote
+            slabs[t.site, int(t.group):int(t.group) + len(t.wrote)] += t.wrote
         return slabs
 
     def flows(self, site):

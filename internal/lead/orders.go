@@ -45,6 +45,8 @@ type stage struct {
 
 	meets []map[piece.Hash]uint64 // by side and split, as Split.Meets
 
+	wholeIsHere map[piece.ID]bool // as the present plan has found
+
 	resolved bool
 	batches  []*batch
 	all      sheaf // of every batch
@@ -154,7 +156,7 @@ func (l *Lead) feed(a *attempt, feed *order.Feed) {
 		return
 	}
 	a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool { return st.feed.Stage.ID == feed.Stage.ID })
-	st := &stage{feed: feed, share: slices.Index(feed.Sites, l.Site), steps: map[int]order.Steps{}}
+	st := &stage{feed: feed, share: slices.Index(feed.Sites, l.Site), steps: map[int]order.Steps{}, wholeIsHere: map[piece.ID]bool{}}
 	a.stages = append(a.stages, st)
 	scans := slices.ContainsFunc(feed.Stage.Sides, func(s piece.Side) bool { return s.Scan != nil })
 	if st.share >= 0 && scans {
@@ -221,7 +223,7 @@ func (l *Lead) touch(label Label, gone bool) {
 	for _, st := range a.stages {
 		switch {
 		case label.Kind == Mapped && label.Of == st.feed.ID && label.Batch >= 0 && label.Batch < len(st.batches):
-			st.batches[label.Batch].stale = true
+			st.batches[label.Batch].stale, st.batches[label.Batch].unheard = true, false
 		case st.layout == nil || st.layout.ID != label.Of:
 		case label.Kind == Slice:
 			st.doubt(label)

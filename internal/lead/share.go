@@ -34,6 +34,8 @@ type batch struct {
 	// if it is needed, and lost, and a rerun differs.
 	output *Product
 	stale  bool // its file may be gone
+	// unheard says that no output was found, and none has been announced since.
+	unheard bool
 }
 
 // A sheaf sums up some batches that follow each other.
@@ -153,8 +155,9 @@ func (p planner) planShare(needed []bool) {
 func (p planner) adoptOutputs() {
 	st := p.stage
 	for i := 0; i < len(st.batches) && st.all.unmapped > 0; i++ {
-		if st.batches[i].output == nil && p.mapped(i) == nil {
-			if past := p.catalog.labelled(p.mappedLabel(i)); len(past) > 0 {
+		if b := st.batches[i]; b.output == nil && !b.unheard && p.mapped(i) == nil {
+			past := p.catalog.labelled(p.mappedLabel(i))
+			if b.unheard = len(past) == 0; !b.unheard {
 				st.adopt(i, past[len(past)-1])
 			}
 		}
@@ -173,6 +176,9 @@ func (p planner) mapAll() {
 // mapped returns the batch's output if a node holds one, and goes by that run.
 func (p planner) mapped(i int) *Product {
 	b := p.stage.batches[i]
+	if b.unheard {
+		return nil
+	}
 	held := p.catalog.held(p.mappedLabel(i))
 	if b.stale = len(held) == 0; b.stale {
 		return nil
@@ -246,13 +252,20 @@ func (p planner) sourcePart(source *order.Source, group int) *Product {
 	return nil
 }
 
+// hasWholes is asked for every batch, so it looks at a whole's parts once in a plan.
 func (p planner) hasWholes(stages []piece.ID) bool {
 	for _, id := range stages {
-		source := p.stage.feed.Source(id)
-		for g := range source.Sums {
-			if p.sourcePart(source, g) == nil {
-				return false
+		here, known := p.stage.wholeIsHere[id]
+		if !known {
+			source := p.stage.feed.Source(id)
+			here = true
+			for g := 0; g < len(source.Sums) && here; g++ {
+				here = p.sourcePart(source, g) != nil
 			}
+			p.stage.wholeIsHere[id] = here
+		}
+		if !here {
+			return false
 		}
 	}
 	return true

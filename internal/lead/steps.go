@@ -86,6 +86,7 @@ func (a *attempt) feedLinks(bands int) {
 func (p planner) plan() {
 	st := p.stage
 	st.progress.missing, st.effort = nil, 0
+	clear(st.wholeIsHere)
 	needed := make([]bool, len(st.made))
 	bySeq := func(a, b order.Steps) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Group, b.Group)) }
 	if st.layout != nil {

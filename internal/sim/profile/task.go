@@ -104,7 +104,7 @@ func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
 	all, spread := gathered(t), st.spread[site]
 	size := float64(t.Bytes())
 	if t.Outputs[0].Kind == lead.Piece {
-		size = all.apart * st.shrink(all.sites)
+		size = all.apart * st.shrink(all.sites) * st.repeats(all, site)
 	}
 	products := make([]lead.Product, len(t.Outputs))
 	for i, label := range t.Outputs {
@@ -122,6 +122,17 @@ func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
 		products[i] = lead.Product{Label: label, File: c.file(share * size), Rows: 1}
 	}
 	return products
+}
+
+// repeats is how much more than its share of a site's keys is in some of its
+// batches, such as its head, because each key is in several.
+func (st *Stage) repeats(c content, site int) float64 {
+	if len(st.Sides) != 1 || st.Spec.Sides[0].Scan == nil || c.sites != piece.Share(site) || c.apart == 0 {
+		return 1
+	}
+	f, spread := st.Sides[0].Flows[site], st.spread[site]
+	share := min(1, c.apart/f.Pieces.Bytes/(spread.before(c.last)-spread.before(c.first)))
+	return (1 - math.Pow(1-share, max(1, f.Mapped.Rows/f.Pieces.Rows))) / share
 }
 
 // shrink is what merging leaves of these sites' pieces.
