@@ -941,7 +941,7 @@ func (x *StageStatus) GetMarket() *Market {
 // their place in the stage's sites.
 type Market struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By group.
+	// By group. Of many thousands only some are matched at once; the rest have no wishes.
 	Bids []*Bid `protobuf:"bytes,1,rep,name=bids,proto3" json:"bids,omitempty"`
 	// By kind of group.
 	Seats []*Seats `protobuf:"bytes,2,rep,name=seats,proto3" json:"seats,omitempty"`

@@ -87,7 +87,7 @@ func (d *Driver) place(st *stage, net *network) {
 	if d.Frozen && len(st.queue) > 0 {
 		return
 	}
-	problem := place.Problem{Rule: d.Rule, Without: d.Without, Sites: net.sites, Copy: st.last && len(d.sites) > 1, Home: d.number(d.Self)}
+	problem := place.Problem{Rule: d.Rule, Without: d.Without, Sites: st.speeds.apply(net.sites), Copy: st.last && len(d.sites) > 1, Home: d.number(d.Self)}
 	var groups []*group
 	window, standsFor := d.window(st)
 	for _, g := range window {
@@ -117,8 +117,8 @@ func (d *Driver) place(st *stage, net *network) {
 	problem.Sites = d.behindChores(st, net)
 	placement := place.Solve(problem)
 	st.planned, st.left = placement.Load, placement.Time
-	if st.market == nil && placement.Market != nil && len(groups) == len(st.groups) {
-		st.market = newMarket(placement)
+	if st.market == nil && placement.Market != nil {
+		st.market = newMarket(placement, groups, len(st.groups))
 	}
 	for i, g := range groups {
 		g.offer.Route = placement.Routes[i]

@@ -29,6 +29,7 @@ type stage struct {
 	final   int      // groups whose part a live site holds
 	done    int      // groups whose part is everywhere that it is wanted
 	sizes   sizes
+	speeds  speeds
 	crumbs  int
 	// late has the shares that others do not wait for, and begun those that have made a piece.
 	late, begun piece.Cover
@@ -98,6 +99,11 @@ func (st *stage) hear(from piece.Site, s int, r order.Report, now time.Duration)
 	if r.Fresh {
 		for _, g := range st.groups {
 			st.hold(g, s, order.Holding{})
+		}
+	}
+	for _, e := range r.Efforts {
+		if st.layout != nil && e.Layout == st.layout.ID && e.Bytes > 0 && e.Took >= 0 {
+			st.speeds.add(s, e)
 		}
 	}
 	for _, h := range r.Holdings {

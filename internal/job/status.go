@@ -2,6 +2,7 @@ package job
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"braid/internal/piece"
@@ -89,17 +90,19 @@ type Market struct {
 	Reducers []int // by group
 }
 
-func newMarket(p place.Placement) *Market {
-	m := &Market{Market: *p.Market}
+// newMarket leaves without a bid the groups that were not among those matched.
+func newMarket(p place.Placement, matched []*group, groups int) *Market {
+	m := &Market{Market: *p.Market, Reducers: slices.Repeat([]int{-1}, groups)}
+	m.Bids = make([]place.Bid, groups)
+	for i, g := range matched {
+		m.Bids[g.number], m.Reducers[g.number] = p.Market.Bids[i], p.Routes[i].Reducer
+	}
 	// A market rides in the write that publishes. Dropping low bits keeps claims in
 	// their order, so it stays stable, and makes it a third of the size.
 	for _, bid := range m.Bids {
 		for i, claim := range bid.Claims {
 			bid.Claims[i] = math.Float64frombits(math.Float64bits(claim) &^ (1<<40 - 1))
 		}
-	}
-	for _, r := range p.Routes {
-		m.Reducers = append(m.Reducers, r.Reducer)
 	}
 	return m
 }
@@ -160,7 +163,7 @@ func (d *Driver) rematching(st *stage, g *group) (offered piece.Site, after time
 	switch {
 	case g.uncommitted() && g.offer != nil && g.offer.Reducer >= 0:
 		offered = d.sites[g.offer.Reducer].name
-	case g.reducer >= 0 && st.market != nil && st.market.Reducers[g.number] != g.reducer:
+	case g.reducer >= 0 && st.market != nil && st.market.Reducers[g.number] >= 0 && st.market.Reducers[g.number] != g.reducer:
 		after = g.committed - d.began
 	}
 	return offered, after

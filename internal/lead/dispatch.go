@@ -302,7 +302,9 @@ func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
 	case o.Fault == None && r.op == Send:
 		t.notBefore = l.now + resendAfter
 	case o.Fault == None:
-		w.stage.took[r.op].add(l.now - r.started)
+		if w.stage.took[r.op].add(l.now - r.started); r.op == Reduce {
+			r.attempt.noteEffort(w, l.now-r.started)
+		}
 	case (r.op == Pack || r.op == Unpack) && o.Fault >= Crashed:
 		w.stage.goPlain(w.key.index)
 	case o.Fault == Refused:

@@ -38,6 +38,15 @@ func (l *Lead) report(a *attempt) {
 	}
 }
 
+// noteEffort rides with the report of the part that was made.
+func (a *attempt) noteEffort(w work, took time.Duration) {
+	effort := order.Effort{Layout: w.key.of, Took: took}
+	for _, in := range w.inputs {
+		effort.Bytes += in.Size
+	}
+	a.report.Efforts = append(a.report.Efforts, effort)
+}
+
 func (l *Lead) reportProgress(a *attempt, st *stage) {
 	p := &st.progress
 	if !p.begun {

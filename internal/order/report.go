@@ -16,6 +16,7 @@ type Report struct {
 	Recalled *Memo      `cbor:",omitempty"`
 	Progress []Progress `cbor:",omitempty"`
 	Holdings []Holding  `cbor:",omitempty"`
+	Efforts  []Effort   `cbor:",omitempty"`
 	// Failure is an error that no rerun can mend, such as a bad row.
 	Failure   string     `cbor:",omitempty"`
 	Confirmed *Confirmed `cbor:",omitempty"`
@@ -57,6 +58,14 @@ type Holding struct {
 	Packed int64
 	// Plain says that packing or unpacking failed, so the part must go as it is.
 	Plain bool
+}
+
+// An Effort is what one reduce read, and how long it kept a slot.
+type Effort struct {
+	_      struct{} `cbor:",toarray"`
+	Layout piece.ID
+	Bytes  int64
+	Took   time.Duration
 }
 
 // A HeldPiece needs no hash: any two with one cover are as good as each other.

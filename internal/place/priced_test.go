@@ -307,6 +307,7 @@ func BenchmarkSolve(b *testing.B) {
 		for _, w := range []workload{common, regional} {
 			b.Run(fmt.Sprintf("sites=%d/groups=%d/%s", size[0], size[1], w), func(b *testing.B) {
 				p := freight(w, 1, size[0], size[1])
+				p.Packed, p.Rebate = true, 0.9
 				for b.Loop() {
 					Solve(p)
 				}

@@ -62,6 +62,15 @@ func TestADarkSiteCostsAboutItsOutage(t *testing.T) {
 	}
 }
 
+func TestAnUplinkIsFilled(t *testing.T) {
+	n := triangle()
+	n.Sites[0].UplinkMbps = 6
+	// Half of a's bytes must leave it, and half of b's enter.
+	if took, least := makespan(t, n).Seconds(), 30/goodput/0.75; took < least || took > least+10 {
+		t.Errorf("took %.1f s, where the uplink needs %.1f s", took, least)
+	}
+}
+
 func TestNodesShareTheirMachinesCores(t *testing.T) {
 	n := triangle()
 	n.Links = scenario.FullMesh(n.Sites, 8000, 1)
