@@ -12,7 +12,7 @@ import make
 # Name, task slots on each of two nodes, share of the data.
 SITES = [("hamburg", 12, .90), ("chicago", 6, .06), ("osaka", 6, .04)]
 LINKS = {("hamburg", "chicago"): (1000, 100), ("hamburg", "osaka"): (700, 200), ("chicago", "osaka"): (900, 140)}
-ROWS, FRAME_WORDS, ROWS_PER_FILE = 2_560_000, 256, 20_000
+ROWS, FRAME_WORDS, ROWS_PER_FILE = 2_660_000, 256, 20_000
 IDEAL_S = 30
 
 
