@@ -15,33 +15,31 @@ const (
 	crowded = 0.85
 	// telling is the least change, as a share of the peak, that is not noise.
 	telling = 0.12
-	// proof is the score that shows an uplink. A trade gains one, and a miss loses two.
-	proof = 3
+	// proof is how many more trades than misses show that there is an uplink.
+	proof = 4
 )
 
 // An uplink is what one site's links share in one direction, if they share anything.
 //
 // Steady traffic cannot show one: six full links look the same with it or without.
-// But braid's own links fall idle and start again, and each time is an experiment.
-// If the links that stayed full took up what the others left, or gave up what
-// they took, that is a trade. If they changed and the sum changed with them, that
-// is a miss. Rates that drift by themselves make many misses and few trades.
+// But braid's own links keep falling idle and starting again, and each time is an
+// experiment. If some links gain what others lose, while their sum is at its peak
+// and most of it is on full links, that is a trade. If the sum changes instead, that
+// is a miss. A full uplink trades half the time, and separate links one time in twelve.
 type uplink struct {
 	links     []*link
 	looks     []look // the latest last
 	peak      int64  // of the sum, among those
-	judged    time.Duration
 	score     int
-	provenAt  time.Duration
+	tradedAt  time.Duration
 	crowdedAt time.Duration
 }
 
 // A look is the links' flows at one moment.
 type look struct {
-	at    time.Duration
-	sum   int64
-	flows []int64
-	full  []bool
+	at        time.Duration
+	flows     []int64
+	sum, full int64 // of all flows, and of those on full links
 }
 
 func join(uplinks map[piece.Site]*uplink, site piece.Site, l *link) *uplink {
@@ -56,8 +54,9 @@ func join(uplinks map[piece.Site]*uplink, site piece.Site, l *link) *uplink {
 func (u *uplink) look(now time.Duration) {
 	latest := look{at: now}
 	for _, l := range u.links {
-		latest.sum += l.Flow
-		latest.flows, latest.full = append(latest.flows, l.Flow), append(latest.full, l.Full)
+		if latest.flows, latest.sum = append(latest.flows, l.Flow), latest.sum+l.Flow; l.Full {
+			latest.full += l.Flow
+		}
 	}
 	u.looks = append(slices.DeleteFunc(u.looks, func(l look) bool { return now-l.at > memory }), latest)
 	// Readings arrive a little apart, so one look alone may count a share twice.
@@ -65,38 +64,30 @@ func (u *uplink) look(now time.Duration) {
 	for i := 1; i < len(u.looks); i++ {
 		u.peak = max(u.peak, min(u.looks[i-1].sum, u.looks[i].sum))
 	}
-	// For the same reason the look just before may have caught a trade halfway.
-	if n := len(u.looks); n >= 3 && u.looks[n-3].at >= u.judged {
-		u.judge(u.looks[n-3], latest)
+	if n := len(u.looks); n >= 2 {
+		u.judge(u.looks[n-2], latest)
 	}
 }
 
 func (u *uplink) judge(before, after look) {
-	var taken int64 // by the links that stayed full
-	for i := range after.flows {
-		if before.full[i] && after.full[i] {
-			taken += after.flows[i] - before.flows[i]
-		}
+	var gained, lost int64
+	for i, flow := range after.flows {
+		gained, lost = gained+max(0, flow-before.flows[i]), lost+max(0, before.flows[i]-flow)
 	}
-	peak, gained := float64(u.peak), after.sum-before.sum
-	if float64(abs(taken)) <= telling*peak || float64(max(before.sum, after.sum)) < crowded*peak {
-		return
+	switch peak, change := float64(u.peak), float64(max(gained, lost)); {
+	case change <= telling*peak, float64(max(before.sum, after.sum)) < crowded*peak, 2*(before.full+after.full) < before.sum+after.sum:
+	case float64(min(gained, lost)) < 0.6*change:
+		u.score = max(u.score-1, 0)
+	case after.at-u.tradedAt > 2*memory:
+		u.score, u.tradedAt = 1, after.at
+	default:
+		u.score, u.tradedAt = min(u.score+1, 2*proof), after.at
 	}
-	if u.judged = after.at; abs(gained) > abs(taken)/3 {
-		u.score = max(u.score-2, 0)
-		return
-	}
-	if after.at-u.provenAt > 2*memory {
-		u.score = 0
-	}
-	u.score, u.provenAt = min(u.score+1, 2*proof), after.at
 }
-
-func abs(n int64) int64 { return max(n, -n) }
 
 // limit is 0 unless there is proof of one.
 func (u *uplink) limit(now time.Duration) int64 {
-	if u == nil || u.score < proof || now-u.provenAt > memory {
+	if u == nil || u.score < proof || now-u.tradedAt > memory {
 		return 0
 	}
 	return u.peak

@@ -193,7 +193,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	l.probe()
 
 	for _, n := range l.nodes {
-		if d := n.directive; len(d.Start)+len(d.Cancel)+len(d.Release)+len(d.Discard)+len(d.Carry) > 0 || d.Probe {
+		if d := n.directive; len(d.Start)+len(d.Cancel)+len(d.Release)+len(d.Discard)+len(d.Carry) > 0 || d.Probe > 0 {
 			d.Node, n.directive = n.name, Directive{}
 			l.out.Directives = append(l.out.Directives, d)
 		}

@@ -14,6 +14,8 @@ const (
 	// probeAbove is the size of a map task's output that announces a large
 	// exchange. Small jobs are over before a probe would be.
 	probeAbove = 1 << 20
+	fewSeconds = 4
+	leastProbe = 2 << 20 // bytes a second
 )
 
 // links has the site's outgoing links. One node carries all of a link's traffic,
@@ -70,26 +72,52 @@ func (l *Lead) chooseCarriers() {
 }
 
 // probe keeps idle links measured while a large exchange is coming or under way.
+// Filling a fast link costs more bytes than a modest job sends, and all links that
+// would be done in a few seconds are as good as each other. So a probe stops there.
 func (l *Lead) probe() {
 	if l.now < l.links.probeAt {
 		return
 	}
+	var expected int64
 	for _, a := range l.attempts {
-		if slices.ContainsFunc(a.stages, (*stage).large) {
-			l.links.probeAt = l.now + probeEvery
-			for _, n := range l.links.carriers {
-				n.directive.Probe = true
-			}
-			return
+		for _, st := range a.stages {
+			expected += st.toExchange(len(l.links.sites))
 		}
+	}
+	if expected == 0 {
+		return
+	}
+	l.links.probeAt = l.now + probeEvery
+	for _, n := range l.links.carriers {
+		n.directive.Probe = max(expected/fewSeconds, leastProbe)
 	}
 }
 
-func (st *stage) large() bool {
-	if st.layout != nil {
-		return !st.resting && st.layout.Groups() > 4
+// toExchange is about the bytes that the site has to send for a large stage, and 0 for a small one.
+func (st *stage) toExchange(sites int) (size int64) {
+	if st.layout != nil && (st.resting || st.layout.Groups() <= 4) {
+		return 0
 	}
-	return st.resolved && st.headBatches() > 0 || slices.ContainsFunc(st.batches, func(b *batch) bool { return b.output != nil && b.output.Tight > probeAbove })
+	if mapped := int64(len(st.batches) - st.all.unmapped); mapped > 0 {
+		size = st.all.bytes / mapped * int64(len(st.batches))
+	} else {
+		for _, b := range st.batches {
+			for _, split := range b.splits {
+				size += split.Size
+			}
+		}
+	}
+	if st.layout != nil {
+		var all int64 // a site with little of its own may relay much
+		for _, o := range st.layout.Overlaps {
+			all += o.Bytes * int64(o.Cover.Len())
+		}
+		return max(size, all/int64(max(sites, 1)), 1)
+	}
+	if st.resolved && st.headBatches() > 0 || slices.ContainsFunc(st.batches, func(b *batch) bool { return b.output != nil && b.output.Tight > probeAbove }) {
+		return max(size, 1)
+	}
+	return 0
 }
 
 func (l *Lead) slots() (slots int) {

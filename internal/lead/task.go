@@ -174,6 +174,6 @@ type Directive struct {
 	Discard []Hold `cbor:",omitempty"`
 	// Carry gives the node links, each with what its last carrier had learned.
 	Carry map[piece.Site]order.Link `cbor:",omitempty"`
-	// Probe asks it to measure those of its links that traffic has not.
-	Probe bool `cbor:",omitempty"`
+	// Probe asks it to measure those of its links that traffic has not, up to so many bytes a second.
+	Probe int64 `cbor:",omitempty"`
 }

@@ -39,13 +39,13 @@ func (k *links) obey(d lead.Directive) {
 			k.carrier.Seed(to, wan.LinkStats{Rate: float64(known.Rate), RTT: known.RTT})
 		}
 	}
-	if !d.Probe {
+	if d.Probe <= 0 {
 		return
 	}
 	stats := k.carrier.Stats()
 	for to := range k.told {
-		if s := stats[to]; s.Rate == 0 || s.Age > staleAfter(s.Rate) {
-			k.carrier.Probe(to)
+		if s := stats[to]; s.Rate < float64(d.Probe) && (s.Rate == 0 || s.AtLeast || s.Age > staleAfter(s.Rate)) {
+			k.carrier.Probe(to, float64(d.Probe))
 		}
 	}
 }

@@ -53,6 +53,8 @@ type pacer struct {
 
 	probeWanted bool
 	probeFrom   stamp
+	enough      float64 // the flow at which a probe may stop
+	sufficed    bool    // one did, so rate is worth telling though it is not known
 
 	credit   float64 // bytes that may go now
 	creditAt stamp
@@ -75,8 +77,8 @@ func (p *pacer) seed(now stamp, rate float64, age time.Duration) {
 	}
 }
 
-func (p *pacer) probe(now stamp) {
-	if !p.probing(now) {
+func (p *pacer) probe(now stamp, enough float64) {
+	if p.enough = enough; !p.probing(now) {
 		p.probeWanted, p.probeFrom = true, now
 		p.dryFor = max(p.dryFor, 2*p.lag())
 	}
@@ -137,6 +139,9 @@ func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
 		p.measure(now, s.flow, weight/2)
 	default:
 		p.rate = max(p.rate, proven)
+	}
+	if p.probeWanted && proven >= p.enough {
+		p.probeWanted, p.sufficed = false, true
 	}
 }
 
@@ -246,8 +251,8 @@ func (p *pacer) spend(now stamp, weight int) {
 
 func (p *pacer) stats(now stamp) LinkStats {
 	stats := LinkStats{RTT: p.path.trip.value(), Delivered: p.earlier + p.path.latest.Received}
-	if p.known {
-		stats.Rate, stats.Age = p.rate, now-p.measuredAt
+	if p.known || p.sufficed {
+		stats.Rate, stats.AtLeast, stats.Age = p.rate, !p.known, now-p.measuredAt
 	}
 	if p.inFlight() > 0 {
 		stats.Flow, stats.Full = p.last.flow, p.last.busy && p.known && stats.Age < 2*p.lag()

@@ -127,7 +127,7 @@ func TestAProbeMeasuresAnIdleLinkAndStops(t *testing.T) {
 		for _, factor := range []float64{1, 1, 0.25, 4} {
 			m.rate *= factor
 			before := s.arrived
-			s.probe(m.now)
+			s.probe(m.now, math.Inf(1))
 			m.run(30 * time.Second)
 			m.requireRate(t, m.rate)
 			if cost := timeFor(float64(s.arrived-before), m.rate); cost > time.Second+8*rtt {
@@ -137,6 +137,21 @@ func TestAProbeMeasuresAnIdleLinkAndStops(t *testing.T) {
 	})
 }
 
+func TestAProbeStopsAtARateThatIsEnough(t *testing.T) {
+	const enough = 4e6
+	m := newModel(2000, 200*time.Millisecond)
+	s := m.senders[0]
+	s.offers = 0
+	s.probe(m.now, enough)
+	m.run(10 * time.Second)
+	if got := s.stats(m.now); !got.AtLeast || got.Rate < enough || s.arrived > 2*enough {
+		t.Errorf("%d bytes of filler found %+v", s.arrived, got)
+	}
+	s.offers = 1e12
+	m.run(4 * time.Second)
+	m.requireRate(t, m.rate)
+}
+
 func TestSparseTrafficSaysNothingOfTheRate(t *testing.T) {
 	m := newModel(50, 100*time.Millisecond)
 	s := m.senders[0]
@@ -144,7 +159,7 @@ func TestSparseTrafficSaysNothingOfTheRate(t *testing.T) {
 	if m.run(10 * time.Second); s.stats(m.now).Rate != 0 {
 		t.Errorf("sparse traffic gave a rate of %.0f", s.stats(m.now).Rate)
 	}
-	s.probe(m.now)
+	s.probe(m.now, math.Inf(1))
 	m.run(5 * time.Second)
 	for range 10 { // not even when others' bursts make a queue
 		m.freeAt = m.now + 300*time.Millisecond
@@ -205,7 +220,7 @@ func TestAnOverestimateOfArrivalsDoesNotHideLaterOnes(t *testing.T) {
 	s.offers = 0
 	for range 12 {
 		m.run(5 * time.Second)
-		s.probe(m.now)
+		s.probe(m.now, math.Inf(1))
 	}
 	m.run(5 * time.Second)
 	m.requireRate(t, m.rate)

@@ -254,7 +254,7 @@ func BenchmarkLinkProbe(b *testing.B) {
 		for i, factor := range []float64{1, 1, 1, 0.25, 1} {
 			rate, before := b.mbps*factor*bytesPerMbit, b.a.Stats()["b"]
 			must(b, b.net.SetRate(network.Link{From: "a", To: "b"}, b.mbps*factor))
-			b.a.Probe("b")
+			b.a.Probe("b", 1e12)
 			took := b.until(func(s LinkStats) bool { return s.Rate > 0 && s.Age < time.Second })
 			time.Sleep(4 * time.Second)
 			after := b.a.Stats()["b"]

@@ -52,9 +52,10 @@ type Parcel struct {
 
 // LinkStats is what one carrier knows of one outgoing link.
 type LinkStats struct {
-	Rate float64       // bytes a second that the link gives braid; 0 if unknown
-	Age  time.Duration // since Rate was last measured
-	RTT  time.Duration // without queues
+	Rate    float64       // bytes a second that the link gives braid; 0 if unknown
+	AtLeast bool          // it has not been filled, and may give far more
+	Age     time.Duration // since Rate was last measured
+	RTT     time.Duration // without queues
 
 	Flow float64 // bytes a second arriving just now
 	Full bool    // Flow is all that the link gives
@@ -145,10 +146,11 @@ func (c *Carrier) send(ctx context.Context, p Parcel) error {
 func (c *Carrier) Open(to piece.Site) { c.link(to) }
 
 // Probe measures a link's rate, by filling it until a queue just begins to
-// form. Parcels take the place of the filler. Probe does not wait.
-func (c *Carrier) Probe(to piece.Site) {
+// form, or until it has given enough bytes a second. Parcels take the place of
+// the filler. Probe does not wait.
+func (c *Carrier) Probe(to piece.Site, enough float64) {
 	l := c.link(to)
-	l.do(func() { l.pacer.probe(l.now()) })
+	l.do(func() { l.pacer.probe(l.now(), enough) })
 }
 
 // Seed hands over the rate that another carrier learned, unless this one knows better.

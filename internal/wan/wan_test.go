@@ -274,5 +274,5 @@ func TestAFileTooLargeForTheReceiverIsRefused(t *testing.T) {
 func TestAProbeFindsARate(t *testing.T) {
 	_, from, _ := pair(t)
 	from.Cap("b", 1e6)
-	meshtest.Eventually(t, "a rate is known", func() bool { from.Probe("b"); return from.Stats()["b"].Rate > 0 })
+	meshtest.Eventually(t, "a rate is known", func() bool { from.Probe("b", 1e12); return from.Stats()["b"].Rate > 0 })
 }
