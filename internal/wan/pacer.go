@@ -10,14 +10,15 @@ const (
 	leastRate = 16_000
 	firstTrip = 400 * time.Millisecond // until one has been timed
 
-	// The queue to keep: enough to ride out a late wake-up, and a few packets. It
+	// The queue to keep: enough to ride out a late wake-up, and most of a packet. It
 	// does not depend on the round trip, or far sites would crowd near ones out of
 	// an uplink that they share.
-	targetDelay = 8 * time.Millisecond
-	targetBytes = 1500
+	targetDelay = 4 * time.Millisecond
+	targetBytes = 1000
 
 	rampGain      = 2.5                   // each round trip, while the rate is unknown
 	leastRampStep = 60 * time.Millisecond // or a near link would overshoot before a sample is in
+	hiccup        = 16 * time.Millisecond
 	leastDip      = 150 * time.Millisecond
 	// When the queue runs dry, the pace goes this much over the rate, and twice as
 	// much with each further round trip.
@@ -173,12 +174,15 @@ func (p *pacer) target() time.Duration {
 }
 
 // shallow is the queue below which the link may have room. It takes more to end
-// the first ramp, since a hiccup that ended it would leave the rate far too low.
+// a probe or the first ramp, since a hiccup that ended it would leave the rate far too low.
 func (p *pacer) shallow() time.Duration {
-	if !p.known {
-		return 2 * p.target()
+	switch {
+	case !p.known:
+		return max(2*p.target(), hiccup)
+	case p.probeWanted:
+		return p.target() * 3 / 4
 	}
-	return p.target() / 3
+	return p.target() / 2
 }
 
 func (p *pacer) roundTrip() time.Duration {
@@ -212,8 +216,12 @@ func (p *pacer) speed() float64 {
 	return p.pace
 }
 
-// batchWeight is 5 ms of sending, in whole packets.
+// batchWeight is 5 ms of sending, in whole packets. Two share their framing and
+// their acknowledgement, but on the slowest links others would wait too long behind them.
 func (p *pacer) batchWeight() int {
+	if timeFor(leastBatch, p.speed()) > 10*time.Millisecond {
+		return segment - framing
+	}
 	return min(maxBatch, max(leastBatch, int(p.speed()/200)/segment*segment-framing))
 }
 
