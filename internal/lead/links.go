@@ -14,6 +14,7 @@ const (
 	// probeAbove is the size of a map task's output that announces a large
 	// exchange. Small jobs are over before a probe would be.
 	probeAbove = 1 << 20
+	calmFor    = 10 * time.Second // between probes that a fall calls for
 	fewSeconds = 4
 	leastProbe = 2 << 20 // bytes a second
 )
@@ -26,11 +27,15 @@ type links struct {
 	carriers map[piece.Site]*node
 	measured map[piece.Site]order.Link
 	probeAt  time.Duration
+	// upset says that a link has fallen since the last probe. Its work needs another way, so the idle ones are looked at at once.
+	upset   bool
+	upsetAt time.Duration
 }
 
 func (k *links) hear(n *node, measured map[piece.Site]order.Link) {
 	for to, link := range measured {
 		if k.carriers[to] == n {
+			k.upset = k.upset || link.Rate > 0 && 2*link.Rate < k.measured[to].Rate
 			k.measured[to] = link
 		}
 	}
@@ -75,21 +80,25 @@ func (l *Lead) chooseCarriers() {
 // Filling a fast link costs more bytes than a modest job sends, and all links that
 // would be done in a few seconds are as good as each other. So a probe stops there.
 func (l *Lead) probe() {
-	if l.now < l.links.probeAt {
+	k := &l.links
+	afresh := k.upset && l.now >= k.upsetAt+calmFor
+	if k.upset = false; l.now < k.probeAt && !afresh {
 		return
 	}
 	var expected int64
 	for _, a := range l.attempts {
 		for _, st := range a.stages {
-			expected += st.toExchange(len(l.links.sites))
+			expected += st.toExchange(len(k.sites))
 		}
 	}
 	if expected == 0 {
 		return
 	}
-	l.links.probeAt = l.now + probeEvery
-	for _, n := range l.links.carriers {
-		n.directive.Probe = max(expected/fewSeconds, leastProbe)
+	if k.probeAt = l.now + probeEvery; afresh {
+		k.upsetAt = l.now
+	}
+	for _, n := range k.carriers {
+		n.directive.Probe, n.directive.Afresh = max(expected/fewSeconds, leastProbe), afresh
 	}
 }
 

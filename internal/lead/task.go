@@ -176,4 +176,6 @@ type Directive struct {
 	Carry map[piece.Site]order.Link `cbor:",omitempty"`
 	// Probe asks it to measure those of its links that traffic has not, up to so many bytes a second.
 	Probe int64 `cbor:",omitempty"`
+	// Afresh says that only the last second's measurements still count.
+	Afresh bool `cbor:",omitempty"`
 }

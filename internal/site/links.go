@@ -44,7 +44,9 @@ func (k *links) obey(d lead.Directive) {
 	}
 	stats := k.carrier.Stats()
 	for to := range k.told {
-		if s := stats[to]; s.Rate < float64(d.Probe) && (s.Rate == 0 || s.AtLeast || s.Age > staleAfter(s.Rate)) {
+		s := stats[to]
+		stale := s.Age > staleAfter(s.Rate) || d.Afresh && s.Age > time.Second
+		if s.Rate < float64(d.Probe) && (s.Rate == 0 || s.AtLeast || stale) {
 			k.carrier.Probe(to, float64(d.Probe))
 		}
 	}
