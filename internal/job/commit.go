@@ -87,7 +87,7 @@ func (d *Driver) place(st *stage, net *network) {
 	if d.Frozen && len(st.queue) > 0 {
 		return
 	}
-	problem := place.Problem{Rule: d.Rule, Without: d.Without, Sites: st.speeds.apply(net.sites), Copy: st.last && len(d.sites) > 1, Home: d.number(d.Self)}
+	problem := place.Problem{Rule: d.Rule, Without: d.Without, Copy: st.last && len(d.sites) > 1, Home: d.number(d.Self)}
 	var groups []*group
 	window, standsFor := d.window(st)
 	for _, g := range window {
