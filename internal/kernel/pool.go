@@ -22,6 +22,7 @@ import (
 
 const (
 	defaultSlotMemory = 2 << 30
+	asideMemory       = 256 << 20
 	// maxSessions bounds the children that plan, which a burst of jobs would
 	// otherwise start by the hundred.
 	maxSessions = 3
@@ -57,6 +58,7 @@ type Pool struct {
 	life     context.Context
 	close    context.CancelFunc
 	children sync.WaitGroup
+	aside    *Pool
 
 	mu   sync.Mutex
 	idle []*child // the most recently used last
@@ -71,10 +73,20 @@ func NewPool(config Config) *Pool {
 	if config.Dir == "" {
 		config.Dir = os.TempDir()
 	}
+	p := emptyPool(config)
+	p.aside = emptyPool(Config{Slots: 1, Memory: min(asideMemory, config.Memory/int64(config.Slots)), Dir: config.Dir})
+	return p
+}
+
+func emptyPool(config Config) *Pool {
 	p := &Pool{config: config, slots: make(chan struct{}, config.Slots), sessions: make(chan struct{}, maxSessions)}
 	p.life, p.close = context.WithCancel(context.Background())
 	return p
 }
+
+// Aside is one more slot, with little memory, for tasks that should not wait for
+// the others. It closes with the pool.
+func (p *Pool) Aside() *Pool { return p.aside }
 
 // Close kills the children, and returns when they and their folders are gone.
 func (p *Pool) Close() {
@@ -82,6 +94,9 @@ func (p *Pool) Close() {
 	p.close()
 	p.mu.Unlock()
 	p.children.Wait()
+	if p.aside != nil {
+		p.aside.Close()
+	}
 }
 
 // with lends a child to use, once there is room in the queue.

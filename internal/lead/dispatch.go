@@ -22,6 +22,8 @@ const (
 	// patience is how long a task waits for a node that has its input. Fetching
 	// a split costs more than a small job's whole map of it.
 	patience = 300 * time.Millisecond
+	// littleInput is fetched without waiting.
+	littleInput = 1 << 20
 )
 
 // Work is a task that is wanted, and whose inputs all exist.
@@ -67,6 +69,8 @@ type run struct {
 	node      *node
 	started   time.Duration
 	cancelled bool
+	aside     bool
+	long      bool // it takes a slot for a job that is not small
 	attempt   *attempt
 	quota     *quota // that it counts against, if any
 	ended     func(*run, Outcome)
@@ -118,6 +122,7 @@ func (l *Lead) dispatch(elapsed time.Duration) {
 		l.startSends(a)
 	}
 	l.holdBack()
+	defer l.overtake()
 	if len(free) == 0 {
 		return
 	}
@@ -181,7 +186,7 @@ func (l *Lead) anyNode(w work, t *tries, free []*node) *node {
 	if len(t.runs) > 0 {
 		return nil
 	}
-	if w.key.op <= Cut && l.now-t.since < patience && w.bytes() > 1<<20 {
+	if w.key.op <= Cut && l.now-t.since < patience && w.bytes() > littleInput {
 		return nil
 	}
 	// A task that failed on a node goes back there only if no other comes free.
@@ -294,7 +299,7 @@ func (l *Lead) startWork(a *attempt, w work, t *tries, n *node, task Task) *run 
 func (l *Lead) judge(w work, t *tries, r *run, o Outcome) {
 	t.notBefore = l.now + retryAfter
 	switch {
-	case r.op == Recall:
+	case r.op == Recall, r.aside && o.Fault == Crashed: // no fault of the work's
 		if o.Fault != None {
 			t.notBefore = l.now
 		}
@@ -329,8 +334,13 @@ func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) 
 	task.ID = l.lastRun
 	r := &run{id: task.ID, op: task.Op, node: n, started: l.now, attempt: a, ended: ended}
 	l.runs[r.id] = r
-	if task.Op.Computes() {
+	if r.aside = task.Aside; r.aside {
+		n.aside = true
+	} else if task.Op.Computes() {
 		n.busy, n.lastRun = n.busy+1, r.id
+		if r.long = a.rank.Work > smallWork; r.long {
+			n.long++
+		}
 	}
 	n.directive.Start = append(n.directive.Start, task)
 	return r
@@ -346,8 +356,13 @@ func (l *Lead) cancel(r *run) {
 
 func (l *Lead) finish(r *run, o Outcome) {
 	delete(l.runs, r.id)
-	if r.op.Computes() {
+	if r.aside {
+		r.node.aside = false
+	} else if r.op.Computes() {
 		r.node.busy--
+	}
+	if r.long {
+		r.node.long--
 	}
 	if r.quota != nil {
 		r.quota.ended++

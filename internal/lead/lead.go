@@ -73,7 +73,9 @@ type Lead struct {
 type node struct {
 	name         piece.Node
 	slots        int
-	busy         int // tasks that take a slot
+	busy         int  // tasks that take a slot
+	long         int  // those of them whose job is not small
+	aside        bool // it runs one more beside them
 	copying      int
 	lastRun      uint64
 	fullUntil    time.Duration

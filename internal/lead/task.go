@@ -79,6 +79,8 @@ type Task struct {
 	Op     Op
 	Owner  piece.Owner
 	Inputs []Input
+	// Aside says to run it beside the slots, with little memory.
+	Aside bool `cbor:",omitempty"`
 	// Durable says that outputs, or the file sent, must be synced.
 	Durable bool `cbor:",omitempty"`
 

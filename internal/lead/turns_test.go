@@ -2,6 +2,7 @@ package lead_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ type race struct {
 	now     time.Duration
 	took    map[piece.Owner]time.Duration
 	crowded bool
+	aside   []lead.Task
 }
 
 func newRace(slots int) *race {
@@ -44,6 +46,10 @@ func (r *race) shares() map[piece.Owner]float64 {
 			for _, task := range d.Start {
 				took := r.took[task.Owner]
 				ends[r.now+took] = append(ends[r.now+took], lead.Outcome{Task: task.ID})
+				if task.Aside {
+					r.aside = append(r.aside, task)
+					continue
+				}
 				shares[task.Owner] += took.Seconds()
 				all += took.Seconds()
 			}
@@ -94,4 +100,16 @@ func TestOnCrowdedDisksOneLargeJobMaps(t *testing.T) {
 	r.enter("smaller", piece.Rank{Work: 28, Seq: 3}, lead.Tick)
 	r.enter("small", piece.Rank{Work: 22}, lead.Tick)
 	r.expect(t, map[piece.Owner]float64{"small": 0.5, "first": 0.5})
+}
+
+func TestASmallJobDoesNotWaitForALongTask(t *testing.T) {
+	r := newRace(1)
+	r.enter("large", piece.Rank{Work: 30, Seq: 1}, time.Hour)
+	r.Decide(r.now)
+	r.enter("medium", piece.Rank{Work: 26, Seq: 2}, lead.Tick)
+	r.enter("small", piece.Rank{Work: 22, Seq: 3}, time.Second)
+	r.shares()
+	if len(r.aside) != 60 || slices.ContainsFunc(r.aside, func(task lead.Task) bool { return task.Owner != "small" }) {
+		t.Errorf("%d tasks ran beside the slot, want 60 of the small job's, one at a time", len(r.aside))
+	}
 }

@@ -144,7 +144,11 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner)
 	} else if err != nil {
 		return err
 	}
-	result, err := w.pool.Run(ctx, task)
+	pool := w.pool
+	if t.Aside {
+		pool = pool.Aside()
+	}
+	result, err := pool.Run(ctx, task)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
