@@ -29,6 +29,9 @@ const Cramped = 1_000_000_000
 // large lone rollups: there pieces leave while others are still being mapped.
 const Hasty = 2 * Cramped
 
+// Crowded is the first seed of cramped worlds whose nodes always say that they are short of disk.
+const Crowded = 3 * Cramped
+
 // Chaos draws a small cluster, a few jobs and a storm of faults from the seed,
 // and plays them out. It writes all that happens to trace, unless that is nil.
 func Chaos(seed uint64, trace io.Writer) Result {
@@ -36,7 +39,7 @@ func Chaos(seed uint64, trace io.Writer) Result {
 	if seed >= Cramped {
 		w.limits = order.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4}), Window: pick(w, []int{3, 8}), Early: 1}
 	}
-	w.hasty = seed >= Hasty
+	w.hasty, w.crowded = seed >= Hasty && seed < Crowded, seed >= Crowded
 	return w.play(w.chaos)
 }
 

@@ -48,15 +48,16 @@ type world struct {
 	events events
 	posted int64
 
-	kernel kernel
-	pace   pace
-	hasty  bool
-	lots   uint64 // drawn so far, one for each driver
-	limits order.Limits
-	sites  []*site
-	byName map[piece.Site]*site
-	nodes  map[piece.Node]*node
-	ends   []*end
+	kernel  kernel
+	pace    pace
+	hasty   bool
+	crowded bool
+	lots    uint64 // drawn so far, one for each driver
+	limits  order.Limits
+	sites   []*site
+	byName  map[piece.Site]*site
+	nodes   map[piece.Node]*node
+	ends    []*end
 
 	tables  map[string]*table
 	queries []*query

@@ -16,7 +16,7 @@ import (
 var (
 	replay = flag.Int64("seed", -1, "play this one seed, and print all that happens")
 	first  = flag.Uint64("first", 0, "the first seed")
-	seeds  = flag.Uint64("seeds", 1000, "how many seeds to play, with half as many cramped ones and a quarter as many hasty")
+	seeds  = flag.Uint64("seeds", 1000, "how many seeds to play, and then half as many of each further kind")
 )
 
 func TestChaos(t *testing.T) {
@@ -26,19 +26,20 @@ func TestChaos(t *testing.T) {
 		}
 		return
 	}
+	var all []uint64
+	for i, from := range []uint64{0, Cramped, Hasty, Crowded} {
+		for n := range *seeds >> i {
+			all = append(all, from+*first+n)
+		}
+	}
 	var next atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
 	reached := map[string]int{}
 	for range min(runtime.GOMAXPROCS(0), 6) {
 		workers.Go(func() {
-			for i := next.Add(1) - 1; i < *seeds+*seeds/2+*seeds/4; i = next.Add(1) - 1 {
-				seed := *first + i
-				if hasty := *seeds + *seeds/2; i >= hasty {
-					seed += Hasty - hasty
-				} else if i >= *seeds {
-					seed += Cramped - *seeds
-				}
+			for i := next.Add(1) - 1; i < uint64(len(all)); i = next.Add(1) - 1 {
+				seed := all[i]
 				result := Chaos(seed, nil)
 				mu.Lock()
 				for what, count := range result.Reached {
@@ -73,7 +74,7 @@ func mustReach() []string {
 		"a site had two leads", "a stale driver was refused", "pieces were merged on the way", "a piece was relayed",
 		"a whole was taken from the shelf",
 		"a relay died with a piece under way", "a group moved from a site that stayed dark", "links shared an uplink",
-		"a map was recalled", "a map had been forgotten",
+		"a task ran beside the slots", "a map was recalled", "a map had been forgotten",
 		"aimed at: relay", "aimed at: confirm", "aimed at: publish", "fault: crash a kernel",
 		"a stage was laid out before all was mapped", "a head arrived before all was mapped", "a new driver found a run left open",
 		"a share arrived before another was mapped", "an early layout missed a hot range", "a rerun differed under an early layout", "aimed at: head",

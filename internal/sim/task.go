@@ -27,6 +27,9 @@ func (s *shift) begin(task lead.Task) {
 	if s.trace != nil {
 		s.say("%s starts task %d: %s", s.name, task.ID, describeTask(task))
 	}
+	if task.Aside {
+		s.reach("a task ran beside the slots")
+	}
 	if task.Op == lead.Confirm {
 		r.then(time.Millisecond, r.confirm)
 	} else if task.Op == lead.Recall {
