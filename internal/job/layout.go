@@ -84,7 +84,31 @@ func (d *Driver) groupsFor(st *stage, samples []sample.Share) int {
 	if d.readWhole(st) {
 		return usual // whatever the links, so that a small table is the same files for every job
 	}
-	return max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), 2000))
+	groups := max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), 2000))
+	// Every reduce reads the wholes anew. That should not dwarf the reading of its own group.
+	if wholes := d.wholeBytes(st); wholes > 0 {
+		groups = min(groups, max(int(4*total/wholes), sample.Fewest(total), 4*d.slots()))
+	}
+	return groups
+}
+
+// wholeBytes is the size of the earlier stages that a stage's reduce reads.
+func (d *Driver) wholeBytes(st *stage) (size int64) {
+	for _, id := range st.spec.Wholes {
+		for _, g := range d.stage(id).groups {
+			if g.part != nil {
+				size += g.part.File.Size
+			}
+		}
+	}
+	return size
+}
+
+func (d *Driver) slots() (slots int) {
+	for _, s := range d.sites {
+		slots += d.Atlas.bulletin(s.name).Slots
+	}
+	return slots
 }
 
 func (d *Driver) readWhole(st *stage) bool {

@@ -35,10 +35,12 @@ const Smallest = 384 << 10
 // Groups says how many groups so many bytes should make. More groups use more
 // paths at once and end with a shorter tail; each costs a few tasks.
 func Groups(size int64) int {
-	const largest = 64 << 20 // above this a reduce strains a small node's memory
 	balanced := int64(math.Sqrt(float64(size) / (8 << 10)))
-	return int(max(1, min(size/Smallest, balanced), size/largest))
+	return max(Fewest(size), int(min(size/Smallest, balanced)))
 }
+
+// Fewest is the groups that so many bytes must make, or a reduce would strain a small node's memory.
+func Fewest(size int64) int { return int(max(1, size/(64<<20))) }
 
 // Cut returns the bounds of groups whose bytes are in proportion to the weights.
 // If the marks are few, so are the groups.
