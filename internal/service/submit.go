@@ -1,11 +1,14 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"braid/api"
 	"braid/internal/auth"
@@ -31,8 +34,13 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		return nil, err
 	}
 	query, err := s.prepare(ctx, spec)
+	var naming errgroup.Group
 	if err == nil {
-		err = s.claimName(ctx, spec.Name)
+		// Finding a name free takes a round too. An administrator cannot be refused it, so need not wait.
+		claim := ctx
+		if naming.Go(func() error { return s.claimName(claim, spec.Name) }); !auth.From(ctx).May(auth.Administer) {
+			err = naming.Wait()
+		}
 	}
 	if err == nil && program != nil {
 		spec.Program, err = s.storeProgram(ctx, spec, *program)
@@ -51,7 +59,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 	spec.Tables, spec.Inputs = query.names, query.inputs
 	j, err := s.Ledger.Submit(ctx, spec, s.driverSite(), query.tables, !slices.ContainsFunc(query.tables, awaited))
 	crash.JobSubmitted.Reach()
-	return jobOf(j), err
+	return jobOf(j), cmp.Or(err, naming.Wait())
 }
 
 func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
