@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -64,15 +65,31 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	if result.Violation != "" {
 		return Prediction{}, errors.New("simulate the night: " + result.Violation)
 	}
-	p := Prediction{Waits: map[string]time.Duration{}}
+	p := Prediction{Waits: map[string]time.Duration{}, WANBytes: w.carried()}
 	for _, q := range w.queries {
+		if q.State == ledger.Failed {
+			slog.Warn("a job failed in the simulation", "job", q.Name, "reason", q.Reason)
+		}
 		p.Makespan, p.Waits[q.Name] = max(p.Makespan, q.ended-warmUp), q.ended-q.submitted
 	}
 	for _, n := range w.nodes {
 		p.CPU += n.worked
 	}
-	w.eachLink(func(l *link) { p.WANBytes += int64(l.carried / goodput) })
 	return p, nil
+}
+
+func (w *world) carried() (bytes int64) {
+	w.eachLink(func(l *link) { bytes += int64(l.carried / goodput) })
+	return bytes
+}
+
+// logProgress is for nights of terabytes, which take many minutes to play.
+func (w *world) logProgress(zero time.Duration) {
+	w.after(5*time.Minute, func() {
+		running := slices.DeleteFunc(slices.Clone(w.queries), func(q *query) bool { return q.State.Ended() })
+		slog.Info("simulated so far", "night", w.now-zero, "submitted", len(w.queries), "running", len(running), "wan_gb", w.carried()/1e9)
+		w.logProgress(zero)
+	})
 }
 
 func (w *world) allEnded() bool {
@@ -103,6 +120,7 @@ func (w *world) build(s Night, zero time.Duration) {
 		})]
 		return l.Mbps * 1e6 / 8 * goodput, seconds(l.RTTms / 1000)
 	})
+	w.after(zero, func() { w.logProgress(zero) })
 	if w.trace != nil {
 		w.chart(map[*link]float64{})
 	}

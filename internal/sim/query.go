@@ -51,11 +51,6 @@ type side struct {
 // epoch is time 0 of every run.
 var epoch = time.Unix(1e9, 0)
 
-// toys is the kernel of toy rows.
-type toys struct{ *world }
-
-func (toys) prune(_ *piece.Stage, _ int, _ *site, all []*split) []*split { return all }
-
 func (w toys) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
 	stages := w.stages(q, len(q.steps))
 	if q.rethink >= 0 {

@@ -1,8 +1,6 @@
 package sim
 
 import (
-	"encoding/binary"
-	"math"
 	"slices"
 	"time"
 
@@ -86,8 +84,6 @@ func (r *run) finish(fault lead.Fault) {
 	}
 }
 
-const badRow = "a row is at fault"
-
 func (r *run) allInputs() []lead.Input {
 	inputs := slices.Clip(r.Inputs)
 	for _, whole := range r.Wholes {
@@ -131,20 +127,6 @@ func (r *run) duration() time.Duration {
 	return r.kernel.duration(r)
 }
 
-func (toys) duration(r *run) time.Duration {
-	// One slot's bytes of input a second.
-	rate := [...]float64{lead.Map: 8e6, lead.Cut: 30e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
-	least := 30 * time.Millisecond
-	if r.hasty && r.Op == lead.Map && r.Stage.Sides[r.Side].Scan != nil {
-		least = 500 * time.Millisecond // so that a head has time to cross a link
-	}
-	var size float64
-	for _, in := range r.allInputs() {
-		size += float64(in.File.Size)
-	}
-	return least + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
-}
-
 func (r *run) work() {
 	good := true
 	for _, in := range r.allInputs() {
@@ -168,37 +150,6 @@ func (r *run) work() {
 	}
 }
 
-func (toys) run(r *run) lead.Fault {
-	switch s := r.audit.steps[r.Stage.ID]; {
-	case r.Op == lead.Reduce && s.poisoned:
-		return lead.Refused
-	case r.Op == lead.Pack, r.Op == lead.Unpack:
-		return r.repack()
-	default:
-		r.compute(s)
-		return lead.None
-	}
-}
-
-// recall stands for the node's memo, which forgets now and then.
-func (r *run) recall() {
-	known := r.process.memo[*r.Recipe]
-	switch {
-	case known == nil || r.chance(10):
-		r.reach("a map had been forgotten")
-		r.finish(lead.Lost)
-	case r.full > 0:
-		r.finish(lead.Full)
-	default:
-		r.reach("a map was recalled")
-		s := r.audit.steps[r.Stage.ID]
-		r.Op = lead.Map
-		r.checkMapped(r, known.rows)
-		r.keep(s, r.Outputs[0], known.rows, s.rowBytes)
-		r.finish(lead.None)
-	}
-}
-
 func (r *run) confirm() {
 	fault := lead.None
 	for _, in := range r.Inputs {
@@ -209,104 +160,4 @@ func (r *run) confirm() {
 		}
 	}
 	r.finish(fault)
-}
-
-// repack stands for the kernel's Pack and Unpack, and now and then gives up.
-func (r *run) repack() lead.Fault {
-	if r.chance(2) {
-		r.reach("a part could not go packed")
-		return lead.Refused
-	}
-	product := lead.Product{Label: r.Outputs[0], Rows: r.Product.Rows, Sum: r.Product.Sum}
-	var file *content
-	if r.Op == lead.Unpack {
-		file = r.files[r.Product.Recipe[0].Hash]
-	} else {
-		for _, in := range r.Inputs {
-			product.Recipe = append(product.Recipe, in.File)
-		}
-		part := r.files[r.Inputs[0].File.Hash]
-		file = r.write(part.rows, r.packedShare()*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
-	}
-	product.File = file.File
-	r.hold(r.Owner, file.File, r.Durable)
-	r.announce(product)
-	return lead.None
-}
-
-// packedShare is what packing leaves of a part. The codec alone saves an eighth,
-// and bases save in proportion to their share of the group's rows.
-func (r *run) packedShare() float64 {
-	label := r.Outputs[0]
-	layout := r.audit.layouts[label.Of]
-	var known, all float64
-	for share := range layout.Runs {
-		rows := float64(len(within(r.share(layout, share), layout.Bounds.Range(label.Group))))
-		if all += rows; len(r.Inputs) > 1 && label.Cover.Contains(piece.Share(share)) {
-			known += rows
-		}
-	}
-	return 0.875 * (1 - 0.95*known/max(all, 1))
-}
-
-// compute stands for the kernel. It sees files and bounds, and no labels.
-func (r *run) compute(s *step) {
-	var wholes, rows []row
-	for _, whole := range r.Wholes {
-		for _, part := range whole.Parts {
-			wholes = append(wholes, r.files[part.File.Hash].rows...)
-		}
-	}
-	heads := r.chance(50)
-	toss := func(uint64) bool { return heads }
-	for _, in := range r.Inputs {
-		if input := r.files[in.File.Hash].rows; r.Op == lead.Map {
-			rows = append(rows, s.mapRows(r.Side, input, digest(wholes), toss)...)
-		} else {
-			rows = append(rows, input...)
-		}
-	}
-	rows = combine(rows)
-	switch r.Op {
-	case lead.Map:
-		r.checkMapped(r, rows)
-		r.keep(s, r.Outputs[0], rows, s.rowBytes)
-	case lead.Reduce:
-		r.checkReduce(r, rows)
-		r.keep(s, r.Outputs[0], s.reduceRows(rows, digest(wholes), toss), s.partBytes)
-	default:
-		if len(r.Outputs) != len(r.Bounds)+1 {
-			r.violate("%s has %d labels for %d files", describeTask(r.Task), len(r.Outputs), len(r.Bounds)+1)
-			return
-		}
-		for i, label := range r.Outputs {
-			r.checkPiece(r, label, within(rows, r.Bounds.Range(i)))
-			r.keep(s, label, within(rows, r.Bounds.Range(i)), s.rowBytes)
-		}
-	}
-}
-
-func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
-	var salt uint64
-	if s.loose && len(rows) > 0 {
-		salt = r.rng.Uint64N(3)
-	}
-	file := r.write(rows, rowBytes, salt)
-	if r.Recipe != nil {
-		r.process.memo[*r.Recipe] = file
-	}
-	product := lead.Product{Label: label, File: file.File, Rows: int64(len(rows)) * s.scale}
-	if r.Op == lead.Map || r.Op == lead.Reduce {
-		product.Sum = fingerprint(rows)
-	}
-	if r.Op == lead.Map {
-		// Each toy row is the one with the lowest lot among the real rows it stands for.
-		product.Tight = file.Size
-		for _, row := range rows {
-			product.Sample = append(product.Sample, piece.Mark{Key: row.Key(), Side: row.side, Lot: uint32(mix(uint64(row.key)) % (math.MaxUint32 / uint64(s.scale))), Rows: 1})
-		}
-	}
-	r.tamper(&product)
-	r.hold(r.Owner, file.File, r.Durable)
-	r.announce(product)
 }

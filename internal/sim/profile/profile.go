@@ -161,7 +161,7 @@ func (p *Profile) Splits(table string, at piece.Site) []piece.Split {
 	n := splits(all)
 	list, name := make([]piece.Split, int(n)), idOf(piece.Name(table, at))
 	for i := range list {
-		list[i] = piece.Split{File: content{id: mix(name, uint64(i))}.file(all.Bytes / n), Rows: int64(all.Rows / n)}
+		list[i] = piece.Split{File: source(mix(name, uint64(i)), all.Bytes/n), Rows: int64(all.Rows / n)}
 	}
 	return list
 }

@@ -14,7 +14,8 @@ type content struct {
 	id          uint64
 	sites       piece.Cover // whose rows it has
 	first, last uint32      // the places of its keys
-	// apart is the bytes of its rows as each site's own pieces.
+	// apart is the bytes of its rows as each site's own pieces. For a split or a
+	// part it is the size, unrounded.
 	apart float64
 }
 
@@ -26,6 +27,8 @@ func (c content) file(size float64) (f piece.File) {
 	f.Size = max(1, int64(size))
 	return f
 }
+
+func source(id uint64, size float64) piece.File { return content{id: id, apart: size}.file(size) }
 
 func contentOf(f piece.File) content {
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(f.Hash[8*i:]) }
@@ -64,7 +67,7 @@ func (p *Profile) Run(t *lead.Task, at piece.Site) []lead.Product {
 		if all := st.pieceBytes(); all > 0 {
 			share = gathered(t).apart / all
 		}
-		product.File, product.Rows, product.Sum = content{id: id}.file(share*st.Parts.Bytes), int64(share*st.Parts.Rows), piece.Fingerprint(id)
+		product.File, product.Rows, product.Sum = source(id, share*st.Parts.Bytes), int64(share*st.Parts.Rows), piece.Fingerprint(id)
 	case lead.Pack:
 		for _, in := range t.Inputs {
 			product.Recipe = append(product.Recipe, in.File)
@@ -83,7 +86,7 @@ func (p *Profile) Run(t *lead.Task, at piece.Site) []lead.Product {
 func (st *Stage) mapped(t *lead.Task, site int) lead.Product {
 	side, label := st.Sides[t.Side], t.Outputs[0]
 	flow := min(site, len(side.Flows)-1)
-	f, batch := side.Flows[flow], float64(t.Bytes())/max(1, side.read[flow])
+	f, batch := side.Flows[flow], gathered(t).apart/max(1e-9, side.read[flow])
 	c := content{id: mix(idOf(label.Of), uint64(t.Share), uint64(label.Batch)), sites: piece.Share(site), last: places - 1, apart: batch * f.Pieces.Bytes}
 	// However large a batch is, it has no more keys than its site.
 	share := min(batch, f.Pieces.Rows/max(1, f.Mapped.Rows))
