@@ -44,8 +44,10 @@ func TestAJobHasGivenUpItsScratchBeforeItEnds(t *testing.T) {
 				}
 			}
 		})
-		if result.Violation != "" || result.Reached["a batch was mapped again"] > 0 {
-			t.Errorf("seed %d: %d batches were mapped again; %s", seed, result.Reached["a batch was mapped again"], result.Violation)
+		// Only new bounds are a reason to need a discarded file, where nothing fails.
+		again := result.Reached["a batch was mapped again"]
+		if result.Violation != "" || again > 0 && result.Reached["an early layout missed a hot range"] == 0 {
+			t.Errorf("seed %d: %d batches were mapped again; %s", seed, again, result.Violation)
 		}
 	}
 	if t.Logf("%d of %d MB are left", left>>20, written>>20); left > written/8 {

@@ -277,15 +277,18 @@ func (w *Worker) arrived(p wan.Parcel) {
 	}
 	product.File, product.Label.Attempt = p.File, p.Owner
 	w.announce(product)
+	wake(w.kick)
 }
 
+// announce leaves the telling to the caller. A task's products go with its outcome,
+// which spares the lead a message, and the cancelling of a task that is over.
 func (w *Worker) announce(products ...lead.Product) {
-	w.note(func(news *lead.News) {
-		news.Products = append(news.Products, products...)
-		for _, p := range products {
-			w.products[p.Label.Attempt] = append(w.products[p.Label.Attempt], p)
-		}
-	})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.news.Products = append(w.news.Products, products...)
+	for _, p := range products {
+		w.products[p.Label.Attempt] = append(w.products[p.Label.Attempt], p)
+	}
 }
 
 func (w *Worker) note(add func(*lead.News)) {
