@@ -47,6 +47,8 @@ func (d *Driver) commit(st *stage, view func() *network) {
 	st.commitAt = d.now + time.Duration(len(st.queue)/longQueue)*Tick/4
 	var gate *place.Gate
 	few, ending := len(st.groups) <= fewGroups, st.ending()
+	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
+	stalled := st.rested && !slices.ContainsFunc(st.groups, st.reducing)
 	st.queue = slices.DeleteFunc(st.queue, func(g *group) bool {
 		if !g.uncommitted() {
 			return true
@@ -58,7 +60,9 @@ func (d *Driver) commit(st *stage, view func() *network) {
 		if gate == nil {
 			gate = d.gate(view(), min(max(horizon, st.left/7), 3*horizon))
 		}
-		return (few || gate.Admit(g.offer.group, g.offer.Route)) && d.bind(st, g, g.offer, view())
+		bound := (few || gate.Admit(g.offer.group, g.offer.Route) || stalled) && d.bind(st, g, g.offer, view())
+		stalled = stalled && !bound
+		return bound
 	})
 	d.commitEarly(st, view)
 }
