@@ -145,17 +145,20 @@ func (st *stage) guesses(layout *order.Layout, held [][]int64) [][]int64 {
 	return held
 }
 
-// commitEarly sends ahead what it can of groups that lack some piece.
+// commitEarly sends ahead what it can of groups that lack some piece: all the
+// others if only late shares are missing, or else those of the sites that have heads.
 func (d *Driver) commitEarly(st *stage, view func() *network) {
 	st.late = (st.late | d.lagging(st, st.layout.Open)) &^ st.begun
-	var late, heads piece.Cover
+	var late, pressed piece.Cover
 	for i, sh := range st.shares {
 		if st.late.Contains(piece.Share(i)) || !d.sites[sh.site].live {
 			late |= st.layout.Own(i)
 		}
-		heads |= st.layout.Own(i) &^ piece.Share(i)
+		if _, has := st.layout.Head(i); has {
+			pressed |= st.layout.Own(i)
+		}
 	}
-	if late|heads == 0 || len(st.groups) <= fewGroups || !d.eager(st) {
+	if late|pressed == 0 || len(st.groups) <= fewGroups || !d.eager(st) {
 		return
 	}
 	ahead := headHorizon
@@ -168,7 +171,7 @@ func (d *Driver) commitEarly(st *stage, view func() *network) {
 		if cover == st.layout.Whole() {
 			return false
 		} else if cover|late != st.layout.Whole() {
-			cover &= heads
+			cover &= pressed
 		}
 		if g.gathered.Contains(cover) {
 			return false
