@@ -168,6 +168,12 @@ func (p planner) planBand(band int, needed bool, lacking [][]cut) {
 		if whole {
 			p.planCombine(band, cover, inputs)
 		}
+		// The run of the rest is known only with the head's, which a new lead may have to map again.
+		for i := 0; len(st.piles) > 1 && st.head.unmapped > 0 && i < st.piles[0].size; i++ {
+			if st.batches[i].output == nil {
+				p.gather(st.piles[0], 0, 0, i, i+1, &lacking[0])
+			}
+		}
 	}
 	st.made[band] = st.made[band] || made
 }

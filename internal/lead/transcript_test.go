@@ -65,10 +65,21 @@ func (s *scene) tell(t *testing.T, command string, words []string) {
 	case "wait":
 		d, _ := time.ParseDuration(words[0])
 		s.now += d
-	case "feed":
+	case "feed": // [early]
+		feed := new(*feed)
+		if len(words) > 0 {
+			feed.Waves = []int{1, 1}
+		}
 		s.Ordered("b", order.Orders{Attempt: "job", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
 		s.Resolved(lead.Resolve{Attempt: "job", Feed: feed}, [][]piece.Split{splits}, nil)
-	case "lay": // one group, of the run in which each batch's fingerprint is 1
+	case "lay": // [open|named] one group, of the run in which each batch's fingerprint is 1; with a word, the head is share 2
+		layout := new(*layout)
+		if len(words) > 0 {
+			layout.Runs, layout.Heads = []piece.Fingerprint{2, 9, 1}, []order.Head{{Bands: []int{0}}}
+		}
+		if slices.Contains(words, "open") {
+			layout.Open = piece.Share(0)
+		}
 		s.Ordered("b", order.Orders{Attempt: "job", Memo: order.Memo{Layouts: []*order.Layout{layout}}})
 	case "reduce":
 		s.Ordered("b", order.Orders{Attempt: "job", Steps: []order.Steps{{Stage: stage.ID, Reduce: true, PartTo: []piece.Site{"b"}}}})
