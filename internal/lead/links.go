@@ -107,14 +107,9 @@ func (st *stage) toExchange(sites int) (size int64) {
 	if st.layout != nil && (st.resting || st.layout.Groups() <= 4) {
 		return 0
 	}
+	size = st.stored
 	if mapped := int64(len(st.batches) - st.all.unmapped); mapped > 0 {
 		size = st.all.bytes / mapped * int64(len(st.batches))
-	} else {
-		for _, b := range st.batches {
-			for _, split := range b.splits {
-				size += split.Size
-			}
-		}
 	}
 	if st.layout != nil {
 		var all int64 // a site with little of its own may relay much
@@ -123,7 +118,7 @@ func (st *stage) toExchange(sites int) (size int64) {
 		}
 		return max(size, all/int64(max(sites, 1)), 1)
 	}
-	if st.resolved && st.headBatches() > 0 || slices.ContainsFunc(st.batches, func(b *batch) bool { return b.output != nil && b.output.Tight > probeAbove }) {
+	if st.resolved && st.headBatches() > 0 || st.widest > probeAbove {
 		return max(size, 1)
 	}
 	return 0

@@ -49,6 +49,8 @@ type stage struct {
 
 	resolved bool
 	batches  []*batch
+	stored   int64 // the bytes of their splits
+	widest   int64 // the largest of their outputs, as a piece
 	all      sheaf // of every batch
 	head     sheaf // of the first few
 	piles    []pile

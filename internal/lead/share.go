@@ -87,7 +87,7 @@ func (st *stage) divide(splits [][]piece.Split) {
 					b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
 					rows += inPlaceRows
 				} else {
-					b.splits = append(b.splits, split.File)
+					b.splits, st.stored = append(b.splits, split.File), st.stored+split.Size
 				}
 			}
 			continue
@@ -204,7 +204,7 @@ func (st *stage) adopt(i int, output *Product) {
 	for _, pl := range st.piles {
 		pl.replace(i, b.output, output)
 	}
-	b.output = output
+	b.output, st.widest = output, max(st.widest, output.Tight)
 }
 
 func (p planner) mappedLabel(i int) Label {
