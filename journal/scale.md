@@ -3,7 +3,7 @@
 Every time here is **simulated** unless it says real; CPU seconds are the simulator's own, on a busy machine.
 
 **In short.** Models of the reference night and of the 5 TB exchange run with the real deciders, but only with the data
-divided by 100 to 840. **At full size braid would not work yet:** see the last section.
+divided by 100 to 840. Full size needed the changes in [terabytes.md](terabytes.md).
 
 ## Is the predictor right?
 
@@ -86,12 +86,6 @@ seed 2 at 311857d. Seed 3 has its own links, jobs and faults, but the sizes of s
 On 1,000 nodes of one slot (`--slow 8`, a clock 105 times too fast, 311857d) seed 1 took 112 s and seed 3 took 187 s: 3.3 and
 5.5 hours. All these come from a predictor that was 94% too slow for the one real night that it was checked against.
 
-## Not designed away
+## What was left
 
-A site still makes a slice for every batch and every band, and its lead keeps each in memory. Batches do not grow, and bands
-stop at 256 MB. By arithmetic, at 5 TB Hamburg has 240,000 batches and at least 5,500 bands: over a billion files. The 50 GB
-exchange already takes the simulator 6.4 GB, for all nodes together. The reference night has 62 million map tasks, and each
-decision on a job still goes through all its batches; the driver would match 75,000 groups every second.
-
-That needs batches that grow with the share, a second level of cutting, and a driver that matches only a window of groups.
-Each changes how much memory a task needs, which only real runs can check, and there was no time for those.
+A site made a slice for every batch and every band: over a billion files at 5 TB. [terabytes.md](terabytes.md) tells how that went.

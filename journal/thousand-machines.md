@@ -70,13 +70,29 @@ is also a worker, and was even a gateway. The busiest five seconds of any node, 
 - **Hamburg to Mumbai, Hamburg's best link, carried nothing from 25 s to the end of the full night.** The kernel's byte counts showed it. Its rate had just fallen from 159 to 40 Mbps,
   and Hamburg's lead died in the same second. The gateway lived, ran tasks and went on sending some 4 kB a second, but logged no flow and no broken session. It did not happen in the quarter.
   I did not find the cause. That traffic looks like a sender that pings but never sends, and reading `wan/link.go` showed that its watchdog could not see one:
-  it was content whenever all that had been *sent* was applied. Now it also demands an empty queue, and otherwise reconnects after 8 s. **That is a guess, and has not been run on these machines.**
+  it was content whenever all that had been *sent* was applied. Now it also demands an empty queue, and otherwise reconnects after 8 s. That was a guess, and wrong: see below.
 - Small jobs at full size, above. Each maps every split of its hours in a task of its own, and links were under 20% full for the first 25 s. Osaka's lead,
   which was also a gateway, fell silent for a moment near 20 s, and some of its nodes reconnected. Leads should not be gateways at a large site.
-- Gateways keep a scratch copy of all that they carry until the job ends. That was harmless here, but it grows with the data and not with the nodes: four gateways could not hold a real night.
+- Gateways keep a scratch copy of all that they carry until the job ends. That was harmless here, but it grows with the data and not with the nodes: four gateways could not hold a real night. ([Since mended](terabytes.md).)
 - After the quarter's outage the ledger added and removed two learners in Santiago within a minute.
 - A map task can find a small table's file on its node for another job, and lose it when that job ends (4 of 11,749 tasks). The task is tried again.
 
 ## Cost
 
 231 core-hours, of which 52 went on a first request for 135 machines that the provider could not fill.
+
+## The idle link, explained
+
+The evidence had been misread. A sender with parcels stuck would have hung some small job for good, and all 200 had finished; so no driver was *using*
+the link, which meant that they took it for useless. And "no flow" is logged only while bytes are in flight, so that count could be zero or less.
+
+The sender adds to the receiver's count a guess at the bytes that wait behind a lost packet: packets times their largest size. These machines' packets may
+have 60 kB, and most had far fewer. When the rate fell and packets were lost, the guess passed all that had been sent, and the count is never allowed to fall. Traffic would
+soon have caught up, but the lead died and took the parcels with it. From then on no probe seemed to arrive, the rate was taken for the least there is,
+16 kB/s, and the 4 kB a second were those probes.
+
+`TestAnOverestimateOfArrivalsDoesNotHideLaterOnes` plays that to the pacer. It gave a rate of 16,000 for 5,000,000, with -5.7 MB in flight. Now the count never passes
+what was sent (`fbb4976`). That reproduces every symptom, but in a model of the link; the first run's logs are gone, so it cannot be proved against them.
+
+**Leads as gateways.** The mesh already spared the lead. But the first node of a site is its only gateway for a moment, and a link kept the session that it opened then.
+Now it leaves a node that is no longer a gateway (the same commit).

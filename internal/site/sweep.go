@@ -15,7 +15,16 @@ const (
 	// keptFor spaces out questions about owners that were kept when last asked.
 	// They are most owners, and change only by a drop.
 	keptFor = 10 * time.Second
+	// An answer lists all of an owner's files. Where those are millions, questions
+	// are spaced out further, to take one part in so many of a core.
+	keptShare = 20
 )
+
+// A question is the latest about an owner that was kept.
+type question struct {
+	at   time.Time
+	took time.Duration
+}
 
 // Ended says that the ledger shows an attempt as over, so that its tasks stop
 // and its files go without waiting for the next sweep.
@@ -34,7 +43,7 @@ func (h *Head) Ended(attempt piece.Owner) {
 // sweep asks the ledger about every owner, over and over, and releases what it
 // says is dead for good (rule 6). Silence from the ledger deletes nothing.
 func (t *term) sweep() {
-	keptAt := map[piece.Owner]time.Time{}
+	kept := map[piece.Owner]question{}
 	ticker := time.NewTicker(sweepEvery)
 	defer ticker.Stop()
 	for {
@@ -47,17 +56,26 @@ func (t *term) sweep() {
 			t.mu.Lock()
 			owners := t.decider.Owners()
 			t.mu.Unlock()
-			still := map[piece.Owner]time.Time{}
-			for _, owner := range owners {
-				if time.Since(keptAt[owner]) < keptFor {
-					still[owner] = keptAt[owner]
-				} else if t.judge(owner) == ledger.Kept {
-					still[owner] = time.Now()
-				}
-			}
-			keptAt = still
+			kept = t.judgeAll(owners, kept)
 		}
 	}
+}
+
+func (t *term) judgeAll(owners []piece.Owner, kept map[piece.Owner]question) map[piece.Owner]question {
+	var round time.Duration
+	for _, q := range kept {
+		round += q.took
+	}
+	still := map[piece.Owner]question{}
+	for _, owner := range owners {
+		if began := time.Now(); began.Sub(kept[owner].at) < max(keptFor, keptShare*round) {
+			still[owner] = kept[owner]
+		} else if t.judge(owner) == ledger.Kept {
+			// A long wait was for the ledger, and no work.
+			still[owner] = question{began, min(time.Since(began), 250*time.Millisecond)}
+		}
+	}
+	return still
 }
 
 func (t *term) judge(owner piece.Owner) ledger.Life {
