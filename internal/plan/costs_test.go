@@ -52,12 +52,14 @@ func TestCosts(t *testing.T) {
 	const spend = "SELECT customer, sum(price) AS spent, count(*) AS n FROM shipments GROUP BY customer"
 	for _, c := range []struct {
 		name, sql string
-		forgo     []piece.Saving // the saving, and those that would take its place
+		forgo     []piece.Saving // the saving, and then rivals that neither run may use
 	}{
 		{"copy", "SELECT corridor, service, sum(grams * km) FROM shipments JOIN routes USING (route) GROUP BY ALL", []piece.Saving{piece.Copies}},
 		{"sieve", "SELECT shipment, card, count(*), max(scanned_at), max(label) FROM payments JOIN scans USING (shipment) WHERE disputed GROUP BY ALL",
 			[]piece.Saving{piece.Sieves, piece.Copies}},
-		{"early sum", "SELECT route, count(*), max(scanned_at) FROM shipments JOIN scans USING (shipment) GROUP BY route", []piece.Saving{piece.EarlySums}},
+		{"early sum", `SELECT service, sum(delta), max(moved_at) FROM stock
+			JOIN (SELECT customer % 400000 AS sku, min(service) AS service FROM shipments GROUP BY 1) USING (sku) GROUP BY service`,
+			[]piece.Saving{piece.EarlySums, piece.Copies}},
 		{"late columns", "SELECT shipment, card, amount, price FROM payments JOIN shipments USING (shipment) WHERE amount <> price", []piece.Saving{piece.LateColumns}},
 		{"key order", "SELECT sku, depot, sum(delta), max(moved_at) FROM stock GROUP BY ALL", []piece.Saving{piece.KeyOrder}},
 		{"top-k bar", spend + " ORDER BY spent DESC, customer LIMIT 1000", []piece.Saving{piece.Bars}},
@@ -65,7 +67,7 @@ func TestCosts(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			logCost(t, measure(t, steady(t, c.forgo...), c.sql), measure(t, steady(t), c.sql))
+			logCost(t, measure(t, steady(t, c.forgo...), c.sql), measure(t, steady(t, c.forgo[1:]...), c.sql))
 		})
 	}
 	for name, sql := range map[string]string{

@@ -147,10 +147,10 @@ func (k *block) grouping(args []*rel.Expr) *rel.Expr {
 	})
 }
 
-// group computes the keys and the aggregates' operands, and groups by them.
-func (k *block) group(sets [][]int) {
-	var operands []**rel.Expr
-	for _, a := range k.aggregates {
+// operandsOf points to the aggregates' operands. Constants are left out, since some
+// arguments must stay constant.
+func operandsOf(aggregates []*rel.Aggregate) (operands []**rel.Expr) {
+	for _, a := range aggregates {
 		for i := range a.Args {
 			operands = append(operands, &a.Args[i])
 		}
@@ -161,8 +161,12 @@ func (k *block) group(sets [][]int) {
 			operands = append(operands, &a.Filter)
 		}
 	}
-	// Constants stay as they are: some arguments must be constant.
-	operands = rel.Keep(operands, func(e **rel.Expr) bool { return !(*e).IsConstant() })
+	return rel.Keep(operands, func(e **rel.Expr) bool { return !(*e).IsConstant() })
+}
+
+// group computes the keys and the aggregates' operands, and groups by them.
+func (k *block) group(sets [][]int) {
+	operands := operandsOf(k.aggregates)
 	columns := k.compute(slices.Concat(k.groups, rel.Each(operands, func(e **rel.Expr) *rel.Expr { return *e }))...)
 	k.keys = columns[:len(k.groups)]
 	for i, operand := range operands {

@@ -230,6 +230,13 @@ func (k *block) groupByCorrelation(outer *block) (s inner) {
 	return inner{node: k.node, conds: append(s.conds, conds...)}
 }
 
+// reread gives some columns of the block's rows a second time.
+func (k *block) reread(columns []*rel.Column) relation {
+	again := k.share(relation{k.node, rel.Each(columns, func(c *rel.Column) field { return field{column: c} })})()
+	k.node = (&rel.Node{Op: rel.Reuse, Shared: again.node.Shared, Out: k.node.Out, From: [][]*rel.Column{k.node.Out}}).Sized()
+	return again
+}
+
 func within(columns []*rel.Column) func(*rel.Expr) bool {
 	return func(e *rel.Expr) bool { return e.Within(columns) }
 }
@@ -257,8 +264,7 @@ func (k *block) joinValues(ties []*rel.Expr, outer *block) (keys []*rel.Column, 
 	if !rel.All(read, func(c *rel.Column) bool { return rel.IsPlain(c.Type) }) || slices.ContainsFunc(ties, (*rel.Expr).Raises) {
 		giveUp("a correlated aggregate that compares floats or nested values, other than for equality")
 	}
-	values := k.share(relation{outer.node, rel.Each(read, func(c *rel.Column) field { return field{column: c} })})()
-	outer.node = (&rel.Node{Op: rel.Reuse, Shared: values.node.Shared, Out: outer.node.Out, From: [][]*rel.Column{outer.node.Out}}).Sized()
+	values := outer.reread(read)
 	keys = values.columns()
 	ties = rel.Each(ties, func(tie *rel.Expr) *rel.Expr { return tie.Rename(read, keys) })
 	k.node = rel.NewJoin(rel.Inner, k.newGroup(values.node, keys), k.node, nil)

@@ -16,6 +16,7 @@ type window struct {
 	partition []*rel.Expr
 	order     []rel.Order
 	frame     *rel.Expr
+	total     *rel.Aggregate // the same call, if its window is all rows
 }
 
 func (k *block) window(n syntax.Node) *rel.Expr {
@@ -34,10 +35,15 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 		form += " IGNORE NULLS"
 	}
 	w := &window{name: name, call: rel.Form("", name+"("+form+")", args...), frame: k.frame(n)}
+	total := &rel.Aggregate{Function: name, Distinct: n.Flag("distinct"), Args: args}
 	if filter := n.Child("filter_expr"); filter != nil {
-		w.call = rel.SQL("? FILTER (WHERE ?)", w.call, k.expr(filter))
+		total.Filter = k.expr(filter)
+		w.call = rel.SQL("? FILTER (WHERE ?)", w.call, total.Filter)
 	}
 	w.partition, w.order = rel.Each(n.Children("partitions"), k.expr), k.order(n.Children("orders"))
+	if rel.Aggregators[name] && !rel.Orderly[name] && total.Call().Equal(w.call) && len(w.partition)+len(w.order)+len(w.frame.String()) == 0 {
+		w.total = total
+	}
 	for _, other := range k.windows {
 		if other.over(other.partition).Equal(w.over(w.partition)) {
 			return rel.Ref(other.out)
@@ -91,6 +97,7 @@ func (k *block) frame(n syntax.Node) *rel.Expr {
 // placeWindows adds one Window node for each different partition, the finest
 // first: rows that were exchanged for it often suit a coarser one too.
 func (k *block) placeWindows() {
+	k.joinTotals()
 	var partitions []*rel.Expr
 	for _, w := range k.windows {
 		partitions = append(partitions, w.partition...)
@@ -119,6 +126,34 @@ func (k *block) placeWindows() {
 		same, rest = rel.Part(rest, func(w *window) bool { return len(keys[w]) == len(key) && len(rel.Without(keys[w], key)) == 0 })
 		k.node = newWindow(k.node, key, outs(same)...)
 	}
+}
+
+// manyRows are more than one reducer should take for the sake of a total.
+const manyRows = 100_000
+
+// joinTotals computes aggregates OVER () by themselves, and adds them to every row.
+func (k *block) joinTotals() {
+	totals, others := rel.Part(k.windows, func(w *window) bool { return w.total != nil })
+	sorted := false // another window may count on a subquery's order
+	k.node.Walk(func(n *rel.Node) { sorted = sorted || n.Op == rel.Sort })
+	if len(totals) == 0 || sorted || k.node.Sized().Size.Rows < manyRows {
+		return
+	}
+	all := &block{binder: k.binder}
+	for _, w := range totals {
+		w.total.Out, all.aggregates = w.out, append(all.aggregates, w.total)
+	}
+	for _, operand := range operandsOf(all.aggregates) {
+		*operand = k.resolve(*operand)
+	}
+	read := rel.Among(k.node.Out, rel.Uses(rel.Each(all.aggregates, (*rel.Aggregate).Call)...))
+	again := k.reread(read)
+	for _, operand := range operandsOf(all.aggregates) {
+		*operand = (*operand).Rename(read, again.columns())
+	}
+	all.node = again.node
+	all.group(nil)
+	k.node, k.windows = rel.NewJoin(rel.Scalar, k.node, all.node, nil), others
 }
 
 func newWindow(input *rel.Node, keys []*rel.Column, columns ...*rel.Column) *rel.Node {

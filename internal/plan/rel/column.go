@@ -109,7 +109,12 @@ func (t *Typist) Keys(left, right *Expr) (l, r *Column, ok bool) {
 		return l, r, true
 	}
 	common := t.Column("key", Call("coalesce", Ref(l), Ref(r)))
-	if family(l.Type) == "" || family(l.Type) != family(r.Type) || t.Type(common) != nil {
+	switch {
+	case l.Type == "VARCHAR" && readsText(r.Type):
+		common.Type = r.Type
+	case r.Type == "VARCHAR" && readsText(l.Type):
+		common.Type = l.Type
+	case family(l.Type) == "" || family(l.Type) != family(r.Type) || t.Type(common) != nil:
 		return nil, nil, false
 	}
 	cast := func(c *Column, e *Expr) *Column {
@@ -122,6 +127,9 @@ func (t *Typist) Keys(left, right *Expr) (l, r *Column, ok bool) {
 	}
 	return cast(l, left), cast(r, right), true
 }
+
+// readsText reports whether text that is compared with a type is cast to it.
+func readsText(typ string) bool { return IsInteger(typ) || typ == "UUID" || typ == "DATE" }
 
 // Name gives the column that e reads, or a new one that e defines.
 func (t *Typist) Name(e *Expr) *Column {

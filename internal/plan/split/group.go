@@ -217,9 +217,8 @@ func (s *splitter) recondense(f flow, keys []*rel.Column, states []rel.State) (f
 func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 	key := s.keyOrder(n.CommonKeys())
 	f, rows := merge(rel.Each(all, func(b bundle) flow { return s.exchange(b.flow, groupStep(n.Keys), key, b.combine) })...)
-	summed := rel.All(all, func(b bundle) bool { return b.summed })
-	if len(key) == 0 && len(n.Sets) > 0 && summed && !s.fits(f) {
-		return s.rollUp(n, all[0])
+	if len(key) == 0 && len(n.Sets) > 0 && rel.All(all, bundle.rollsUp) && !s.fits(f) {
+		return s.rollUp(n, all)
 	}
 	values := map[*rel.Aggregate]*rel.Expr{}
 	for i, b := range all {
@@ -247,19 +246,4 @@ func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 		f = f.edit(func(d *draft) { d.warning = "an aggregate that needs all values, with no key to divide them by" })
 	}
 	return grouped(n, f.reading(nil, unionOf(rows)), func(a *rel.Aggregate) *rel.Expr { return values[a] })
-}
-
-// rollUp computes grouping sets that have no key in common. The finest groups
-// are exchanged first. Each reducer sums its own up into the coarser sets, and
-// a second stage, whose rows mostly lie right already, merges those.
-func (s *splitter) rollUp(n *rel.Node, b bundle) flow {
-	states, keys := statesOf(b.aggregates), append(s.keyOrder(slices.Clone(n.Keys)), n.SetID)
-	f := s.exchange(b.flow, groupStep(n.Keys), keys[:len(n.Keys)], b.combine)
-	selected := merging(n.Keys, states) + ", " + computing([]*rel.Column{n.SetID}, []*rel.Column{n.SetID})
-	f = f.query(slices.Concat(n.Keys, stateColumns(states), keys[len(n.Keys):]), selected, groupBy(n.Keys, n.Sets))
-	size := f.size
-	f = s.close(f).pick(slices.Concat(keys, stateColumns(states)))
-	f.size = size
-	f = s.exchange(f, "merge the grouping sets", keys, "SELECT "+merging(keys, states)+" FROM input"+groupBy(keys, nil))
-	return grouped(&rel.Node{Keys: keys, Aggregates: n.Aggregates, Out: n.Out}, f, (*rel.Aggregate).Merged)
 }

@@ -128,17 +128,19 @@ func (s *splitter) dropRepeats(j *join) {
 	}
 }
 
-// skipNulls are aggregates to which a row of NULLs adds nothing.
 var skipNulls = syntax.Set("count sum avg min max")
+
+// ignoresNulls reports whether a row of NULLs adds nothing to an aggregate.
+func ignoresNulls(a *rel.Aggregate) bool {
+	return skipNulls[a.Function] && len(a.Args) == 1 && a.Args[0].Column != nil
+}
 
 func (j join) canSum(input int) bool {
 	switch {
 	case j.Kind == rel.Inner, input == 0 && j.Kind != rel.Full:
 		return true
 	case j.Kind == rel.Left:
-		return rel.All(j.above.Aggregates, func(a *rel.Aggregate) bool {
-			return skipNulls[a.Function] && len(a.Args) == 1 && a.Args[0].Column != nil
-		})
+		return rel.All(j.above.Aggregates, ignoresNulls)
 	}
 	return false
 }

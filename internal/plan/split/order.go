@@ -29,7 +29,7 @@ func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
 		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.Limit) * float64(s.sites))
 	}
 	f = s.exchange(f, step, s.keyOrder(n.Keys), combine)
-	if len(n.Keys) == 0 {
+	if len(n.Keys) == 0 && !s.fits(f) {
 		return f.warn("a window without PARTITION BY")
 	}
 	return f

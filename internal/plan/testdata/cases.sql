@@ -15,7 +15,7 @@ SELECT * FROM (SELECT id, k FROM t1) NATURAL JOIN (SELECT id, s FROM t2);
 SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b ON a.k = b.k AND a.id >= b.id WHERE b.j > 0;
 SELECT a.id, b.id FROM t1 a ASOF LEFT JOIN t2 b USING (j, id);
 SELECT a.id, b.id FROM t1 a ASOF LEFT JOIN t2 b ON a.id < b.id; -- whole
-SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.id = b.s WHERE b.s IN ('9', '10'); -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.id = b.s WHERE b.s IN ('9', '10');
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.d = b.d::TIMESTAMP AND a.j = b.m;
 SELECT range, count(id) FROM range(6) LEFT JOIN t1 ON k = range GROUP BY ALL;
 SELECT k + 1 AS x, x * 2 AS y FROM t1 WHERE y > 4;
@@ -113,7 +113,7 @@ SELECT a.j, count(DISTINCT b.s), max(b.d) FROM t1 a JOIN t2 b USING (k) WHERE a.
 SELECT DISTINCT n FROM (SELECT a.j, count(*) AS n FROM t1 a JOIN t2 b USING (k) GROUP BY ALL);
 SELECT a.j, max(b.j, 3) FROM t1 a JOIN t2 b USING (k) GROUP BY ALL;
 SELECT DISTINCT a.j, count(*) OVER (PARTITION BY b.j) FROM t1 a JOIN t2 b USING (k);
-SELECT id, m / sum(m) OVER (), count(*) OVER (), max(s) FILTER (b) OVER () FROM t1; -- whole
+SELECT id, m / sum(m) OVER (), count(*) OVER (), max(s) FILTER (b) OVER () FROM t1;
 SELECT id, rank() OVER (ORDER BY m DESC) AS place FROM t1 QUALIFY place <= 5;
 SELECT id, row_number() OVER (ORDER BY id), ntile(4) OVER (ORDER BY id) FROM t1; -- whole
 SELECT time_bucket(INTERVAL 2 DAY, d), date_trunc('week', d) AS week, count(*), count(DISTINCT k) FILTER (b) FROM t1 GROUP BY ALL ORDER BY ALL; -- ordered
@@ -127,7 +127,7 @@ SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.k = b.k AND a.d BETWEEN b.d AND b.d +
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON (a.k, a.j) = (b.k, b.j); -- whole
 SELECT a.id, b.id FROM t1 a, t2 b WHERE lower(trim(a.s)) = lower(b.s) AND a.k::VARCHAR = b.k::VARCHAR;
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.k::UUID::VARCHAR = b.s WHERE a.k IS NULL;
-SELECT a.id, b.id FROM t1 a JOIN t2 b ON md5(a.s)::UUID = md5(b.s); -- whole
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON md5(a.s)::UUID = md5(b.s);
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.d::TIMESTAMP_MS = b.d::TIMESTAMP; -- whole
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON [a.k] = [b.j]; -- whole
 SELECT id, best FROM t1, LATERAL (SELECT max(m) AS best FROM t2 WHERE t2.k = t1.k); -- whole
@@ -189,3 +189,16 @@ SELECT * RENAME (k AS key) FROM (VALUES (1), (2)) v(n) LEFT JOIN t1 ON n = k; --
 SELECT * RENAME (k AS key) FROM t1 RIGHT JOIN (VALUES (1), (200)) v(n) ON n = k; -- whole
 SELECT * RENAME (k AS key) FROM t1 WHERE k IN (SELECT k + 1 FROM t1); -- whole
 SELECT * RENAME (k AS key) FROM (FROM t1 ORDER BY id DESC); -- ordered_whole
+SELECT j, b, grouping(j, b), count(DISTINCT s), sum(DISTINCT k) FILTER (m > 0), count(DISTINCT (k, d)), avg(m) FROM t1 GROUP BY CUBE (j, b);
+SELECT j, count(DISTINCT s), avg(DISTINCT m) FROM t1 WHERE id < 0 GROUP BY ROLLUP (j);
+SELECT j, b, count(DISTINCT f) FROM t1 GROUP BY GROUPING SETS ((j), (b));
+SELECT j, count(DISTINCT j), count(DISTINCT s) FILTER (j > 0) FROM t1 GROUP BY ROLLUP (j); -- whole
+SELECT id, sum(m) / sum(sum(m)) OVER (), count(DISTINCT max(k)) OVER (), rank() OVER (PARTITION BY max(j) ORDER BY id) FROM t1 GROUP BY id;
+SELECT id, count(*) OVER () AS found, sum(1) OVER (), max(k) FILTER (j) OVER () FROM t1 WHERE b QUALIFY id < avg(id) OVER () ORDER BY id LIMIT 5; -- ordered
+SELECT id, count(*) OVER (), row_number() OVER () FROM (FROM t1 ORDER BY id DESC); -- whole
+SELECT a.id, b.id FROM t1 a LEFT JOIN t2 b ON a.d = b.d::VARCHAR AND a.k || '.2' = b.k;
+SELECT a.id, b.id FROM t1 a LEFT JOIN t2 b ON a.s IN ('9', '10') AND a.s = b.id;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.s = b.id JOIN t3 c ON c.id = a.id AND a.s IN ('9', '10');
+SELECT id, (SELECT count(*) FROM t2 WHERE t2.id = t1.s) FROM t1 WHERE s IN ('9', '10');
+SELECT id FROM t1 WHERE s IN ('9', '10') AND 0 < (SELECT count(*) FROM t2 WHERE t2.id = t1.s);
+SELECT id, (SELECT count(*) FROM t2 WHERE t2.s = t1.id AND t2.s IN ('9', '10')) FROM t1;
