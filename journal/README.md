@@ -34,6 +34,10 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
+- [What each saving costs](cost-of-savings.md): bytes against CPU time, and the link rate at which they break even; bars and late columns now go by the rate
+- [Savings at 60 TB](savings-at-size.md): a copy too large for a task is read by ranges; and the planner had counted one split's keys for a whole site's
+- [Keys left at home](keys-at-home.md): 31% fewer bytes and 15 s slower, since the largest site must send its rows once either way; removed
+- [A small table, once](small-tables.md): a finished job's copies stay on a shelf, and senders ask by hash
 - [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor
 - [Against Spark](spark.md): one command plays the benchmark on Spark; 1.2 to 3.6 times faster on an overloaded machine, so five is not yet shown
 - [Scale](scale.md): the lead plans only what changed; the two large runs are simulated reduced

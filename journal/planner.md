@@ -53,3 +53,16 @@ sum and the count travel as plain columns, and the last step rebuilds DuckDB's o
   still left out of the final plan. A trial join is meant to be; I did not look into the others.
 - Warnings were given for joins of one-row totals (TPC-DS 61 and 88). They now need the rows to be many.
 - A few lines of WITH can ask for 2^n copies of a table. Binding now stops after 3,000 steps and runs the query unsplit.
+
+## What analysts write
+
+Sixty-six queries in the manner of reports and notebooks (cohorts, gaps and islands, running totals, percentiles, JSON, pivots) were added to
+`testdata/cases.sql`. None gave a wrong answer or a needless failure, but 32 went through one reducer. The commonest are now split:
+
+- *A correlated aggregate with an inequality* joins the inner rows to the distinct outer values, and groups by those.
+- *SQL that the binder does not follow, but that takes one table row by row* (`* RENAME`, UNPIVOT, `json_each`, a filter with COLLATE), runs in the map.
+- *`count(DISTINCT x)` under ROLLUP or CUBE* is exchanged by `x`. No two reducers share a value, so their counts add up in every set.
+- *`sum(x) OVER ()`* is a total joined back. *A list of quantiles* and `WITHIN GROUP` are single quantiles, which can be bracketed.
+- Joins of text with integers, UUIDs or dates; `unnest` with ORDINALITY or LEFT JOIN; a lateral `generate_series`.
+
+[What is left](../docs/sql.md#what-goes-through-one-reducer) is marked `-- whole` in that file.

@@ -23,9 +23,7 @@ scale factor 1 over three sites. Single runs; bounds are drawn at random, which 
 
 The hot key saves few bytes. Its point is that 30% of the rows no longer go to one site.
 
-**Not measured: CPU time, and whether each saving pays at real link speeds.** The machine was too loaded for either. The planner
-does not know the links; it asks that an extra stage save 2 MB, which suits the benchmark's slow links and will cost fast ones
-a few round trips.
+What each costs in CPU time, and on fast links, is in [cost-of-savings.md](cost-of-savings.md).
 
 ## Copy, sieve or exchange
 
@@ -55,30 +53,22 @@ greatest, count), from which two values that must enclose the median follow. Val
 changes no rank between them, and equal values travel as one row with a count. The answer is exact whatever the data. For
 quantiles other than the median the reducer still expands the counts, so it needs memory for all of that key's values.
 
-## Not built: leaving keys at home by fingerprints
-
-A key that only one site has need not be exchanged, but its output row must still reach a second site. So no site can send
-less than its own part of the output. By `bench/ideal.py`, with output 90% of the partials and the links of seeds 1 to 5, that
-bound is 0.90, 0.77, 0.90, 0.90 and 0.90 of the plain exchange's ideal time: the bottleneck is already one site sending its data
-once. Fingerprints at about 3 bytes on a 21-byte row would take that gain back. This is a model, not a run.
-
-Copying a small table to a site once for all jobs was not built either. Each job gathers it anew.
-
 ## TPC at scale factor 1
 
-Kilobytes between three sites (60, 30 and 10% of every table), by query, at ed808db. No query warns of one reducer.
+Kilobytes between three sites (60, 30 and 10% of every table), by query: `go test ./internal/plan -run TPC -tpc 1 -v` at `b0b8b3f`, which takes
+500 s of CPU. All 121 equal DuckDB. **None of the 22, and none of the 99, warns of one reducer.**
 
-**TPC-H,** 15.5 MB in all, of 316 MB as Parquet: Q1 1, Q2 336, Q3 877, Q4 470, Q5 1863, Q6 0, Q7 2024, Q8 760, Q9 3408,
-Q10 2063, Q11 66, Q12 98, Q13 116, Q14 242, Q15 176, Q16 301, Q17 8, Q18 1115, Q19 6, Q20 148, Q21 1303, Q22 162.
+**TPC-H,** 15.3 MB in all, of 316 MB as Parquet: Q1 1, Q2 336, Q3 802, Q4 465, Q5 1877, Q6 0, Q7 1992, Q8 732, Q9 3350,
+Q10 1919, Q11 66, Q12 87, Q13 114, Q14 227, Q15 175, Q16 288, Q17 6, Q18 1294, Q19 4, Q20 143, Q21 1264, Q22 161.
 
-**TPC-DS,** 84.1 MB in all, of 432 MB: Q1 139, Q2 168, Q3 15, Q4 24370, Q5 1056, Q6 173, Q7 103, Q8 124, Q9 1, Q10 45,
-Q11 13270, Q12 101, Q13 153, Q14 617, Q15 183, Q16 398, Q17 912, Q18 414, Q19 154, Q20 109, Q21 25, Q22 390, Q23 2609,
-Q24 111, Q25 404, Q26 46, Q27 119, Q28 12, Q29 232, Q30 117, Q31 513, Q32 32, Q33 142, Q34 202, Q35 974, Q36 79, Q37 5,
-Q38 998, Q39 506, Q40 1491, Q41 1, Q42 66, Q43 5, Q44 261, Q45 201, Q46 900, Q47 271, Q48 302, Q49 58, Q50 56, Q51 718,
-Q52 90, Q53 25, Q54 215, Q55 97, Q56 131, Q57 195, Q58 163, Q59 202, Q60 251, Q61 580, Q62 6, Q63 24, Q64 1544, Q65 384,
-Q66 118, Q67 981, Q68 270, Q69 289, Q70 4, Q71 22, Q72 2139, Q73 267, Q74 2939, Q75 1847, Q76 280, Q77 158, Q78 4843,
-Q79 351, Q80 8052, Q81 168, Q82 7, Q83 196, Q84 49, Q85 243, Q86 76, Q87 998, Q88 140, Q89 54, Q90 30, Q91 57, Q92 21,
-Q93 40, Q94 121, Q95 332, Q96 11, Q97 646, Q98 121, Q99 6.
+**TPC-DS,** 76.8 MB in all, of 432 MB: Q1 137, Q2 105, Q3 14, Q4 22175, Q5 1029, Q6 173, Q7 55, Q8 123, Q9 1, Q10 42,
+Q11 12163, Q12 100, Q13 148, Q14 549, Q15 183, Q16 366, Q17 756, Q18 397, Q19 150, Q20 108, Q21 26, Q22 303, Q23 2481,
+Q24 103, Q25 369, Q26 30, Q27 69, Q28 12, Q29 221, Q30 117, Q31 371, Q32 32, Q33 141, Q34 200, Q35 920, Q36 62, Q37 3,
+Q38 892, Q39 451, Q40 1445, Q41 1, Q42 64, Q43 2, Q44 261, Q45 201, Q46 639, Q47 250, Q48 292, Q49 52, Q50 54, Q51 698,
+Q52 88, Q53 22, Q54 214, Q55 94, Q56 129, Q57 168, Q58 163, Q59 140, Q60 249, Q61 579, Q62 3, Q63 22, Q64 1463, Q65 377,
+Q66 115, Q67 868, Q68 264, Q69 290, Q70 2, Q71 19, Q72 1781, Q73 266, Q74 2132, Q75 1713, Q76 121, Q77 156, Q78 4631,
+Q79 249, Q80 7783, Q81 167, Q82 5, Q83 196, Q84 60, Q85 245, Q86 61, Q87 892, Q88 130, Q89 50, Q90 29, Q91 57, Q92 21,
+Q93 37, Q94 106, Q95 329, Q96 9, Q97 635, Q98 121, Q99 3.
 
 TPC-DS 4 and 11 are the dearest. They group by seven of a customer's text columns, and sum a computed value. Summing by the
 customer's key below the join would send far less, but the value would then be computed for rows that have no partner,
