@@ -51,12 +51,14 @@ func (l *Lead) repair() {
 	}
 	r.next, r.recount = l.now+time.Second, false
 	var due []holdKey
-	most := staying(l.nodes)
-	for key, at := range r.due {
-		keepers := l.catalog.keepers(key)
-		if n := staying(keepers); len(l.sources(key)) == 0 || n >= l.Copies(key.owner) {
-			delete(r.due, key)
-		} else if !r.running[key] && (l.now >= at || l.byOwner[key.owner] != nil) && n < most {
+	most, suspects := staying(l.nodes), r.due
+	r.due = map[holdKey]time.Duration{} // a map never shrinks, and a new lead's had every split
+	for key, at := range suspects {
+		n := staying(l.catalog.keepers(key))
+		if len(l.sources(key)) == 0 || n >= l.Copies(key.owner) {
+			continue
+		}
+		if r.due[key] = at; !r.running[key] && (l.now >= at || l.byOwner[key.owner] != nil) && n < most {
 			due = append(due, key)
 		}
 	}

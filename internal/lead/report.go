@@ -148,7 +148,9 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 			a.report.Holdings = append(a.report.Holdings, h)
 		}
 	}
-	clear(st.unreported)
+	if len(changed) > 0 {
+		st.unreported = map[int]bool{} // a cleared map would stay as slow to go through as when it had every group
+	}
 	st.unreportedAll = false
 }
 
