@@ -147,12 +147,13 @@ class Nemesis:
         sites = [self.world.nodes(site) for site in self.world.sites]
         return len(self.voters) == self.world.seats() and all(map(self.ledger_outlives, sites))
 
-    def is_survivable(self, fault):
+    def is_survivable(self, fault, moving=()):
         """Whether braid promises to survive the loss of these disks, after the losses so far.
 
         Most voters must keep theirs. Input needs a sound copy on another node. So does output from before the last
         loss, which may have taken its other copy. Newer output gets no such mercy: it must be on two sites.
         A node that is leaving may be the heir: braid must then not let it go before it has passed its files on.
+        Nor does input that is just `moving` here from a draining site need a copy nearby: braid has the one there.
         """
         others = [node for node in self.world.nodes() if node not in fault.nodes]
         if any(not set(self.world.nodes(site)) & set(others) for site in self.world.holders):
@@ -167,7 +168,8 @@ class Nemesis:
             is_input = path.parent.name.startswith("load")
             heirs = [node for node in others if not is_input or node.startswith(site)]
             with contextlib.suppress(FileNotFoundError):
-                needs_heir = is_input or path.stat().st_mtime <= self.last_harm
+                is_old = path.stat().st_mtime <= self.last_harm
+                needs_heir = is_old or (is_input and path.name not in moving)
                 if needs_heir and not any(path.name in sound[node] for node in heirs):
                     return False
         return bool(files) or fault.verb != "corrupt"
@@ -212,6 +214,28 @@ class Nemesis:
                 if not any(fault.verb in DESTRUCTIVE for fault in faults):
                     harm.close()
                 list(pool.map(play, faults, [0, *(self.draw.uniform(0, 1) for _ in faults)]))
+
+    def ambush(self, site, heir, is_draining):
+        """Destroys a disk of a draining site's heir, just as input arrives on it."""
+        seen = set()
+        while is_draining():
+            time.sleep(0.1)
+            theirs = {path.name for node in self.world.nodes(site) for path in self.lab.stored(node, "kept/load*")}
+            node = self.draw.choice(self.world.nodes(heir))
+            moved = theirs & {path.name for path in self.lab.stored(node, "kept/load*")}
+            if moved <= seen or not self.harm.acquire(blocking=False):
+                continue
+            try:
+                seen |= moved
+                self.survey()
+                sound = {name for node in self.world.nodes(site) for name, ok in self.lab.soundness(node).items() if ok}
+                fault = self.make(self.draw.choice(["corrupt node", "wipe node"]), 2, node)
+                if self.is_survivable(fault, sound):
+                    self.inject(fault, ambush=True)
+                    time.sleep(0 if fault.verb == "corrupt" else fault.seconds)
+                    return
+            finally:
+                self.harm.release()
 
     def siege(self):
         """Draws a fault that must stop no job, and the query that can run while it lasts."""

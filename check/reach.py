@@ -76,6 +76,7 @@ def changes(history):
         for node in before[-1]["got"] if before else []:
             if node["name"] in call.get("nodes", []) and "voter" in node["duties"]:
                 yield "voters retired"
+    yield from ("heirs struck as input arrived" for _ in history.all("fault", ambush=True, landed=True))
     yield from ("drains undone" for call in history.all("drain", exit=0) if "--undo" in call["sent"])
     voters = {node["name"] for look in history.all("nodes") for node in look["got"] if "voter" in node["duties"]}
     yield from ("nodes that joined and came to vote" for _ in voters & joined)

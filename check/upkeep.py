@@ -2,6 +2,7 @@
 
 import itertools
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 from clients import Client
 from joiners import Joiner
@@ -44,8 +45,16 @@ class Operator(Client):
     def retire_site(self):
         site = self.world.retiree
         heir = self.draw.choice([holder for holder in self.world.holders if holder != site])
-        if len(self.world.sites) > 3 and self.retire(site, self.world.nodes(site), "--to", heir):
-            self.world.heirs[site] = heir
+        if len(self.world.sites) > 3:
+            with ThreadPoolExecutor(1) as pool:
+                self.retiring = True
+                ambush = pool.submit(self.nemesis.ambush, site, heir, lambda: self.retiring)
+                try:
+                    if self.retire(site, self.world.nodes(site), "--to", heir):
+                        self.world.heirs[site] = heir
+                finally:
+                    self.retiring = False
+            ambush.result()
 
     def join(self, site):
         name, host = f"{site}/j{(port := next(self.ports))}", self.world.host(site)
