@@ -137,7 +137,7 @@ def whole_downloads(history, _):
 def names_and_drops(history, _):
     for get, job in downloads(history):
         if earliest([drop for drop in history.calls_on("drop", job) if drop["exit"] == 0], "ended") < get["began"]:
-            yield f"job {job.id} was read at {get['began']}, after it was dropped"
+            yield f"job {job.id} was read at {get['began']} at {get.get('site')}, after it was dropped"
         for other in history.named(get["sent"][1]):
             if other.finished_by < get["began"] and is_newer(history, other, job):
                 yield f"{job.name} gave job {job.id} at {get['began']}, after {other.id} had replaced it"

@@ -9,7 +9,7 @@ from clients import CREW, ENDED, Client, Shift
 from faults import Nemesis
 from history import History
 from lab import POLICY, Lab
-from reach import TRACES
+from reach import traces
 from upkeep import Operator, done
 from world import World
 
@@ -34,8 +34,7 @@ def play(braid, seed, folder, faults, only):
         for log, text in logs.items():
             for line in CRASH.findall(text):
                 lab.record("crash", lab.now(), log=str(log.relative_to(lab.root)), error=line)
-        for path, pattern in TRACES.items():
-            attempts = {attempt for text in logs.values() for attempt in re.findall(pattern, text)}
+        for path, attempts in traces(logs).items():
             lab.record("trace", lab.now(), path=path, attempts=sorted(attempts))
 
 

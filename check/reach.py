@@ -1,14 +1,37 @@
 """What a history proves that braid was made to do. A check that never reached a path says nothing about it."""
 
+import re
 from datetime import datetime
 
 from answers import PROGRAMS
 
-# Paths that only the nodes' logs show. Each pattern finds the job's attempt.
-TRACES = {
-    "whose share was cut in rounds": r"msg=task op=cut owner=(\S+) inputs=(?:[2-9]|\d\d)",
-    "that found a small table at a site already": r'an offered file is at this site already" owner=(\S+)',
-}
+TASK = re.compile(r'time=(\S+) .*"profile task" owner=(\S+) stage=(\S+) op=(map|combine) side=(\d+) .* batch=(\d+) ')
+
+
+def traces(logs):
+    """The attempts that took paths which only the nodes' logs show. `logs` maps each log's path to its text."""
+
+    def find(pattern):
+        return {attempt for text in logs.values() for attempt in re.findall(pattern, text)}
+
+    return {
+        "whose share was cut in rounds": find(r"msg=task op=cut owner=(\S+) inputs=(?:[2-9]|\d\d)"),
+        "that found a small table at a site already": find(r'is at this site already" owner=(\S+)'),
+        "that used another job's map": find(r"msg=task op=recall owner=(\S+)"),
+        "that made a piece before all had mapped": early_starters(logs),
+    }
+
+
+def early_starters(logs):
+    tasks = sorted((*task, log.parent.name) for log, text in logs.items() for task in TASK.findall(text))
+    combined, mapped, early = set(), set(), set()
+    for _, attempt, stage, op, *batch in tasks:
+        if op == "combine":
+            combined.add((attempt, stage))
+        elif (attempt, stage, *batch) not in mapped:  # A batch that is mapped again after a fault proves nothing.
+            mapped.add((attempt, stage, *batch))
+            early |= {attempt} if (attempt, stage) in combined else set()
+    return early
 
 
 def reached(history):
