@@ -56,8 +56,8 @@ sum and the count travel as plain columns, and the last step rebuilds DuckDB's o
 
 ## What analysts write
 
-Sixty-six queries in the manner of reports and notebooks (cohorts, gaps and islands, running totals, percentiles, JSON, pivots) were added to
-`testdata/cases.sql`. None gave a wrong answer or a needless failure, but 32 went through one reducer. The commonest are now split:
+Sixty-seven queries in the manner of reports and notebooks (cohorts, gaps and islands, running totals, percentiles, JSON, pivots) were added to
+`testdata/cases.sql`. None gave a wrong answer or a needless failure, but 37 went through one reducer. The commonest are now split:
 
 - *A correlated aggregate with an inequality* joins the inner rows to the distinct outer values, and groups by those.
 - *SQL that the binder does not follow, but that takes one table row by row* (`* RENAME`, UNPIVOT, `json_each`, a filter with COLLATE), runs in the map.

@@ -145,3 +145,24 @@ func TestExportAndReadGiveTheJobsTypes(t *testing.T) {
 		}
 	}
 }
+
+func TestSketchesCountTheValuesOfSeveralSplits(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, Config{})
+	var batches [][]Source
+	for i := range 8 { // the ranges of both columns overlap, but only one's values do
+		rows := fmt.Sprintf("SELECT hash(range, %d) AS own, 'k' || range %% 30 AS shared FROM range(5000)", i)
+		batches = append(batches, []Source{r.source(fmt.Sprint(i, ".parquet"), rows)})
+	}
+	_, splits, err := r.load(batches...)
+	check(t, err)
+	for column, want := range []float64{40000, 30} {
+		all := piece.NewSketch(nil)
+		for _, split := range splits {
+			all = all.With(split.Stats[column].Sketch)
+		}
+		if got := all.Count(); len(splits) != 8 || got < 0.7*want || got > 1.3*want {
+			t.Errorf("%d splits have about %.0f values of column %d, want %.0f", len(splits), got, column, want)
+		}
+	}
+}
