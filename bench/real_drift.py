@@ -1,7 +1,10 @@
 #!/usr/bin/env python3
 """Writes a scenario in which a link falls from 1 Gbps to 200 Mbps, halfway through an exchange at real speed.
 
-Filling such links for half a minute takes gigabytes, and one machine must do all three sites' work meanwhile.
+Hamburg has most of the data and an uplink of 1 Gbps. Its other link has room for all that the fallen one loses,
+so the fall costs the ideal nothing, and whatever it costs a run is the run's own doing.
+
+Filling such links for 40 s takes gigabytes, and one machine must do all three sites' work meanwhile.
 So the rows are wide: each has a frame of 2 kB that does not compress.
 """
 import argparse
@@ -11,15 +14,17 @@ import make
 
 # Name, task slots on each of two nodes, share of the data.
 SITES = [("hamburg", 12, .90), ("chicago", 6, .06), ("osaka", 6, .04)]
-LINKS = {("hamburg", "chicago"): (1000, 100), ("hamburg", "osaka"): (700, 200), ("chicago", "osaka"): (900, 140)}
+LINKS = {("hamburg", "chicago"): (1000, 100), ("hamburg", "osaka"): (800, 200), ("chicago", "osaka"): (900, 140)}
 ROWS, FRAME_WORDS, ROWS_PER_FILE = 2_660_000, 256, 20_000
-IDEAL_S = 30
+UPLINK_MBPS = 1000  # Hamburg's
+IDEAL_S = 40
 
 
 class RealDrift(make.Scenario):
     def __init__(self, seed, scale):
         super().__init__(seed, scale, speed=1)
         self.sites = [{"name": name, "nodes": 2, "cores": cores} for name, cores, _ in SITES]
+        self.sites[0]["uplink_mbps"] = UPLINK_MBPS
         self.mbps = {pair: mbps for pair, (mbps, _) in LINKS.items()}
         self.rtt_ms = {pair: rtt_ms for pair, (_, rtt_ms) in LINKS.items()}
         frame = f"unhex(array_to_string([lpad(hex(h(i * {FRAME_WORDS} + j, 2)), 16, '0') FOR j IN range({FRAME_WORDS})], ''))"
@@ -32,7 +37,7 @@ class RealDrift(make.Scenario):
                                    f" FROM range({start}, {min(end, start + ROWS_PER_FILE)}) t(i)"))
             first = end
         self.job("frame-rollup", "SELECT camera, count(*) AS n, sum(grams) AS grams, max(frame) AS frame FROM frames GROUP BY camera")
-        self.event(round(IDEAL_S * scale / 2), link=["hamburg", "chicago"], mbps=200)
+        self.event(int(IDEAL_S * scale / 2), link=["hamburg", "chicago"], mbps=200)
 
 
 if __name__ == "__main__":

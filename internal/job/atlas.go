@@ -182,6 +182,7 @@ func (d *Driver) network() *network {
 			}
 		}
 	}
+	n.markPlain()
 	for _, s := range d.sites {
 		if s.live {
 			d.addBacklog(n, d.Atlas.bulletin(s.name).Loads)

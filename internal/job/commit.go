@@ -101,6 +101,7 @@ func (d *Driver) place(st *stage, net *network) {
 		}
 		want := place.Group{Held: make([]int64, len(d.sites)), Out: st.sizes.part(g), Was: g.toward}
 		if problem.Copy && !d.Unpacked && want.Out > packAbove {
+			problem.Loose = float64(want.Out) / float64(st.sizes.packed.of(want.Out))
 			want.Out, problem.Packed, problem.Rebate = st.sizes.packed.of(want.Out), true, st.rebate()
 		}
 		if g.offer != nil && g.toward < 0 {

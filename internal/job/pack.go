@@ -17,8 +17,17 @@ const (
 
 // packs reports whether a hop of the job's output is worth packing.
 func (d *Driver) packs(st *stage, net *network, h hop) bool {
-	slots := min(net.sites[h.from].Compute, net.sites[h.to].Compute) / slotRate
-	return st.last && !d.Unpacked && h.size > packAbove && h.rate < slots*packRate
+	return st.last && !d.Unpacked && h.size > packAbove && !net.links[h.from][h.to].Plain
+}
+
+// markPlain finds the links that are too fast for that.
+func (n *network) markPlain() {
+	for from, links := range n.links {
+		for to := range links {
+			slots := min(n.sites[from].Compute, n.sites[to].Compute) / slotRate
+			links[to].Plain = links[to].Rate >= slots*packRate
+		}
+	}
 }
 
 // rebate is the placement's: only a rollup's part says what its pieces say.

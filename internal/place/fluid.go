@@ -138,7 +138,7 @@ func (m *model) exploreFunnels(k *kind, paths []*tree, dearest float64) {
 	var leads []lead
 	for root := range k.choices.all() {
 		for site := range (m.live[root] & k.choices).all() {
-			if m.live[site].has(root) && k.held[root] > 0 {
+			if m.live[site].has(root) && k.held[root] > 0 && !m.Links[root][site].Plain {
 				w := m.funnel(root, paths[site])
 				leads = append(leads, lead{w, m.cost(m.posted, &k.demand, w)})
 			}

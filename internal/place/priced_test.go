@@ -101,6 +101,22 @@ func TestSlowComputeLimitsASitesSeats(t *testing.T) {
 	}
 }
 
+func TestACopyOverAPlainLinkIsNotTakenForPacked(t *testing.T) {
+	// Site 0 must send its piece or the copy. Packed, the copy is the smaller; plain, the piece.
+	p := even(Priced, 100, 9, 1, 1)
+	p.Copy, p.Packed, p.Loose = true, true, 2
+	for g := range p.Groups {
+		p.Groups[g].Out = 11 * megabyte / 2
+	}
+	packed := reducedAt(Solve(p), 0)
+	for to := range p.Links[0] {
+		p.Links[0][to].Plain = true
+	}
+	if plain := reducedAt(Solve(p), 0); packed < 80 || plain > 20 {
+		t.Errorf("site 0 reduces %d groups if it packs their copies, and %d if not", packed, plain)
+	}
+}
+
 func TestNoBytesAreSentForNothing(t *testing.T) {
 	p := even(Priced, 100, 1, 1, 1, 1, 1)
 	for s := range 4 {

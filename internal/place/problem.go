@@ -41,6 +41,8 @@ type Problem struct {
 	// Rebate is how much of a copy need not be sent to a site whose pieces went
 	// straight into the reduce, in proportion to their share of all that was held.
 	Rebate float64
+	// Loose is how many times its Out a packed copy grows to on a Plain link.
+	Loose float64
 	// Home is the driver's site. It breaks ties for a lone group, because news
 	// from anywhere else takes a link's Delay to arrive.
 	Home int
@@ -72,6 +74,8 @@ type Link struct {
 	Rate    float64       // bytes a second
 	Backlog int64         // bytes of other work that it must carry first, or alongside
 	Delay   time.Duration // one way
+	// Plain says that it is too fast for a copy to be worth packing.
+	Plain bool
 	// Shaky says that it keeps being cut. It gets work only if there is no other way.
 	Shaky bool
 }

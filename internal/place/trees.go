@@ -47,7 +47,7 @@ func (m *model) finish(t tariff, d *demand, along *tree, merges bool) way {
 	if d.out > 0 {
 		w.copy = m.keepers(m.live[w.root]).least(func(to int) float64 {
 			cost := m.carry(t, w.root, to, m.copySize(d, along, to))
-			if m.Packed {
+			if m.packs(w.root, to) {
 				cost += t(m.compute(to), d.out)
 			}
 			return cost

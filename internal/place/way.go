@@ -126,7 +126,7 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 		}
 	}
 	work := d.held[w.root] + streams[w.root].received
-	if net.Packed && w.copy >= 0 {
+	if w.copy >= 0 && net.packs(w.root, w.copy) {
 		work += d.out
 	}
 	take(net.compute(w.root), work)
@@ -135,7 +135,7 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 		take(net.link(w.root, w.copy), size)
 		take(net.out(w.root), size)
 		streams[w.copy].received += size
-		if net.Packed {
+		if net.packs(w.root, w.copy) {
 			take(net.compute(w.copy), d.out)
 		}
 	}
@@ -145,8 +145,13 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 	return list
 }
 
+func (net *network) packs(from, to int) bool { return net.Packed && !net.Links[from][to].Plain }
+
 // copySize is what the second copy costs, to a site that may know some of it.
 func (net *network) copySize(d *demand, t *tree, to int) float64 {
+	if net.Packed && !net.packs(t.root, to) {
+		return d.out * net.Loose
+	}
 	if net.Rebate == 0 || t.next[to] != t.root {
 		return d.out
 	}
