@@ -38,7 +38,8 @@ The smooth maximum ("strain") is a sum of each resource's fullness to a power, w
 the price. Two small terms matter as much as the steep one: a gentle one, so that the other links are still shared well
 when one is swamped, and a toll on every byte, so that nothing is relayed for nothing.
 
-The model sees kinds of group, not groups, so 100,000 groups on 8 sites take 0.18 to 0.25 s. 600 groups on 30 sites take
+The model sees kinds of group, not groups, so 100,000 groups on 8 sites take 0.18 to 0.25 s (with funnels, at `3054550`
+and a load of 150: 0.5 s). 600 groups on 30 sites take
 80 to 210 ms. A lone group skips the model and is placed for latency, in 25 to 30 µs.
 
 ## Which stability holds
@@ -108,7 +109,15 @@ One link halves and recovers, over and over, under a join (15 meshes; constants 
 | 30% | 1.8% (8.2%) | 1.08 (1.19) |
 | 15%, and no moves until the power is 64 | 0% (3.2%) | 1.11 (1.42) |
 
-Only unsent groups move, so a move wastes no bytes. We took the cheap cost and not the one that stops all moves.
+Only unsent groups move, so a move wastes no bytes. We took the cheap cost and not the one that stops all moves. What stops
+them now is [elsewhere](flapping.md).
+
+## How fast a site reduces
+
+The model first took every slot for 12 MB/s. Real reduces ran from 7 MB/s (narrow rows, a busy machine) to 27 MB/s (wide rows), so the query matters as much as
+the site, and a rate in the site's bulletin would mix all jobs. Each reduce now reports its bytes and its time, and the driver keeps a rate for each site and stage
+(`3054550`). A site counts as average until a second of its own tasks says otherwise: one cold start must not leave it without work, and so without a way to
+show better. Its worth has not been measured by itself; the benchmark's sites all share one machine.
 
 ## What did not work out
 
@@ -131,3 +140,5 @@ were fitted to what the code does: they catch a regression, and prove no promise
   **missed**: fewer bounce. The setting that nearly stops it costs time under drift (above), and we did not take it.
 - **Settling.** Eight seeds were within 1.01 of the joint optimum, one at 1.05 and one at 1.14. The test allows 1.2 at worst. That
   seed is a weakness of the system and not of the test, and is not fixed.
+
+Since then the first has been fixed, and the second tried and not fixed: see [flapping](flapping.md).
