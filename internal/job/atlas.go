@@ -147,8 +147,9 @@ func newMatrix(n int) matrix {
 
 // A network is the atlas as one driver sees it at one moment.
 type network struct {
-	sites []place.Site
-	links [][]place.Link // Backlog is other jobs' alone
+	sites   []place.Site
+	links   [][]place.Link // Backlog is other jobs' alone
+	guessed bool           // some link has yet to be measured
 }
 
 func (d *Driver) network() *network {
@@ -178,7 +179,7 @@ func (d *Driver) network() *network {
 			if link := &n.links[i][j]; i == j || b.Links[to.name].Down || !from.live || !to.live || d.Atlas.bulletin(to.name).Full {
 				*link = place.Link{}
 			} else if link.Rate == 0 {
-				link.Rate = guess
+				link.Rate, n.guessed = guess, true
 			}
 		}
 	}

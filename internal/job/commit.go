@@ -120,6 +120,9 @@ func (d *Driver) place(st *stage, net *network) {
 	problem.Overlap = st.sizes.presences(st.shares)
 	problem.Links = d.behindOwed(net, true)
 	problem.Sites = d.behindChores(st, net)
+	if st.pressed = 0; len(st.layout.Heads) > 0 && !net.guessed {
+		st.pressed = d.pressed(st, st.samples(st.layout.Open))
+	}
 	placement := place.Solve(problem)
 	st.planned, st.left = placement.Load, placement.Time
 	if st.market == nil && placement.Market != nil {

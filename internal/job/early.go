@@ -15,7 +15,8 @@ import (
 // dark or far behind, the others' pieces go on to their reducers without it.
 //
 // Either way a group takes a route for only some of its cover, and is matched
-// again afterwards from wherever that left its pieces.
+// again afterwards from wherever that left its pieces. That sends more bytes in all, so it
+// is only for links that would be idle: with no rival job, or while a dark site holds all up.
 
 const (
 	// lateBy is how far behind a share must be for others to go without it.
@@ -58,10 +59,11 @@ func (d *Driver) ripe(st *stage, open piece.Cover) bool {
 // lagging picks the open shares that are dark or far from done, once most of the stage is mapped.
 func (d *Driver) lagging(st *stage, open piece.Cover) (late piece.Cover) {
 	var ahead, batches int
+	alone := !slices.ContainsFunc(st.shares, func(sh *share) bool { return sh.Rivals })
 	for i, sh := range st.shares {
 		if batches += sh.Batches; !open.Contains(piece.Share(i)) {
 			ahead += sh.Batches
-		} else if waited := d.now - sh.fed; !d.sites[sh.site].live || waited > lateBy && (sh.Mapped < 2 || sh.left(d.now) > lateBy) {
+		} else if waited := d.now - sh.fed; !d.sites[sh.site].live || alone && waited > lateBy && (sh.Mapped < 2 || sh.left(d.now) > lateBy) {
 			late |= piece.Share(i)
 		}
 	}
@@ -93,14 +95,25 @@ func (st *stage) samples(open piece.Cover) []sample.Share {
 	return samples
 }
 
-// chooseHeads counts heads apart at the sites that have the longest to send, in as many
+// pressed is the shares that will take longest to leave their sites.
+func (d *Driver) pressed(st *stage, samples []sample.Share) (cover piece.Cover) {
+	times := d.sendingTimes(st, samples)
+	for i, seconds := range times {
+		if seconds >= slices.Max(times)/2 {
+			cover |= piece.Share(i)
+		}
+	}
+	return cover
+}
+
+// chooseHeads counts heads apart at the sites that are pressed, in as many
 // bands as their links can carry before the rest is ready. Each such band costs a task
 // and a parcel more, and sends twice the keys that are in both.
 func (d *Driver) chooseHeads(st *stage, layout *order.Layout, samples []sample.Share, held [][]int64) {
-	net, times := d.network(), d.sendingTimes(st, samples)
-	for i := range layout.Open.Shares() {
+	net := d.network()
+	for i := range (layout.Open & d.pressed(st, samples)).Shares() {
 		sh := st.shares[i]
-		if sh.Head == nil || sh.foresight == nil || times[i] < slices.Max(times)/2 || len(layout.Runs) == piece.MaxShares {
+		if sh.Head == nil || sh.foresight == nil || len(layout.Runs) == piece.MaxShares {
 			continue
 		}
 		// The rest is mapped at about the head's pace, less the head's start.
@@ -146,7 +159,7 @@ func (st *stage) guesses(layout *order.Layout, held [][]int64) [][]int64 {
 }
 
 // commitEarly sends ahead what it can of groups that lack some piece: all the
-// others if only late shares are missing, or else those of the sites that have heads.
+// others if only late shares are missing, or else those of the sites that have heads and are still pressed.
 func (d *Driver) commitEarly(st *stage, view func() *network) {
 	st.late = (st.late | d.lagging(st, st.layout.Open)) &^ st.begun
 	var late, pressed piece.Cover
@@ -154,7 +167,7 @@ func (d *Driver) commitEarly(st *stage, view func() *network) {
 		if st.late.Contains(piece.Share(i)) || !d.sites[sh.site].live {
 			late |= st.layout.Own(i)
 		}
-		if _, has := st.layout.Head(i); has {
+		if _, has := st.layout.Head(i); has && st.pressed.Contains(piece.Share(i)) {
 			pressed |= st.layout.Own(i)
 		}
 	}

@@ -33,6 +33,7 @@ type stage struct {
 	crumbs  int
 	// late has the shares that others do not wait for, and begun those that have made a piece.
 	late, begun piece.Cover
+	pressed     piece.Cover // by the rates that the last placement went by
 
 	queue    []*group // uncommitted, in the order of the last placement
 	planned  matrix   // their bytes

@@ -13,6 +13,9 @@ import (
 // progressEvery spaces out news of an unfinished map, which only informs.
 const progressEvery = 500 * time.Millisecond
 
+// rivalWork is the least Rank.Work of a job that has a use for links that another leaves idle.
+const rivalWork = 26
+
 // progress is what the driver has been told of a share.
 type progress struct {
 	told    order.Progress
@@ -54,6 +57,7 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 	}
 	now := order.Progress{Feed: st.feed.ID, Batches: len(st.batches), Missing: p.missing}
 	now.Mapped, now.Bytes = len(st.batches)-st.all.unmapped, st.all.bytes
+	now.Rivals = slices.ContainsFunc(l.attempts, func(b *attempt) bool { return b != a && b.rank.Work >= rivalWork })
 	if now.Missing != nil {
 		now.Missing.Absent = l.Absent()
 	}
@@ -68,7 +72,7 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 	case known && !laid && (p.told.Sample == nil || p.told.Run != run):
 		now.Sample = st.sample()
 	case now.Head != nil && (p.told.Head == nil || *p.told.Head != *now.Head):
-		if st.layout == nil && !known {
+		if st.layout == nil && !known && !now.Rivals {
 			now.Foresight = st.foresee()
 		}
 	case !sameMissing(now.Missing, p.told.Missing):

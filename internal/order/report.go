@@ -27,6 +27,8 @@ type Progress struct {
 	Feed            piece.ID
 	Mapped, Batches int
 	Bytes           int64 // written so far
+	// Rivals says that other large jobs are under way at the site, and will use its links.
+	Rivals bool `cbor:",omitempty"`
 	// Run and Sample are set once all batches are mapped.
 	Run    piece.Fingerprint `cbor:",omitempty"`
 	Sample sample.Share      `cbor:",omitempty"`
