@@ -65,7 +65,7 @@ func (d *Driver) holdUp(st *stage) (why string, hopeless bool) {
 		return "no second site can be reached to keep a copy of the output", false
 	}
 	for _, earlier := range d.stages {
-		if st.follows(earlier) && !st.isFinal() && (st.layout == nil || d.lacksPieces(st)) {
+		if st.follows(earlier) && !st.isFinal() && (st.layout == nil || slices.Contains(st.spec.Wholes, earlier.spec.ID) || d.lacksPieces(st)) {
 			if why, hopeless = d.holdUp(earlier); why != "" {
 				return why, hopeless
 			}
