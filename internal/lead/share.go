@@ -165,8 +165,8 @@ func (p planner) adoptOutputs() {
 }
 
 func (p planner) mapAll() {
-	for i, b := range p.stage.batches {
-		if (b.output == nil || b.stale) && p.mapped(i) == nil {
+	for i := range p.stage.batches {
+		if p.mapped(i) == nil {
 			p.stage.effort++
 			p.planMap(i)
 		}
@@ -176,8 +176,8 @@ func (p planner) mapAll() {
 // mapped returns the batch's output if a node holds one, and goes by that run.
 func (p planner) mapped(i int) *Product {
 	b := p.stage.batches[i]
-	if b.unheard {
-		return nil
+	if b.unheard || b.output != nil && !b.stale {
+		return b.output
 	}
 	held := p.catalog.held(p.mappedLabel(i))
 	if b.stale = len(held) == 0; b.stale {
