@@ -135,6 +135,9 @@ func (l *Lead) Heard(name piece.Node, news News) {
 			l.finish(r, o)
 		}
 	}
+	for _, recipe := range news.Recipes {
+		l.hints.add(recipe, name)
+	}
 	if news.Crowded {
 		n.crowdedUntil = l.now + crowdedFor
 	}

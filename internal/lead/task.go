@@ -152,6 +152,7 @@ type Outcome struct {
 type News struct {
 	Slots    int                       `cbor:",omitempty"`
 	Full     bool                      `cbor:",omitempty"` // its disk is, just now
+	Recipes  []piece.ID                `cbor:",omitempty"` // that it can Recall; only in the first
 	Crowded  bool                      `cbor:",omitempty"` // its scratch files are more than the space that is left
 	Gained   []Hold                    `cbor:",omitempty"`
 	Dropped  []Hold                    `cbor:",omitempty"`

@@ -13,7 +13,7 @@ import (
 
 const (
 	// linksShare is for large jobs, to keep the links full.
-	linksShare = 0.5
+	linksShare = 2.0 / 3
 	// oldestShare is for the oldest job, whatever its rank.
 	oldestShare = 1.0 / 16
 	// largeWork is the least Rank.Work of a job that keeps links busy for long.

@@ -71,14 +71,14 @@ func (r *race) expect(t *testing.T, want map[piece.Owner]float64) {
 	}
 }
 
-func TestTheLargestJobHasHalfTheTimeOfAnySite(t *testing.T) {
+func TestTheLargestJobHasItsShareOfAnySite(t *testing.T) {
 	for _, slots := range []int{1, 3, 16} {
 		r := newRace(slots)
 		r.enter("small", piece.Rank{Work: 22, Seq: 1}, lead.Tick)
 		r.enter("medium", piece.Rank{Work: 25, Seq: 2}, lead.Tick)
 		r.enter("large", piece.Rank{Work: 28, Seq: 3}, time.Second)
 		r.enter("largest", piece.Rank{Work: 31, Seq: 4}, time.Second)
-		r.expect(t, map[piece.Owner]float64{"small": 0.5, "largest": 0.5})
+		r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "largest": 2.0 / 3})
 	}
 }
 
@@ -99,7 +99,7 @@ func TestOnCrowdedDisksOneLargeJobMaps(t *testing.T) {
 	r.enter("larger", piece.Rank{Work: 31, Seq: 2}, lead.Tick)
 	r.enter("smaller", piece.Rank{Work: 28, Seq: 3}, lead.Tick)
 	r.enter("small", piece.Rank{Work: 22}, lead.Tick)
-	r.expect(t, map[piece.Owner]float64{"small": 0.5, "first": 0.5})
+	r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "first": 2.0 / 3})
 }
 
 func TestASmallJobDoesNotWaitForALongTask(t *testing.T) {
@@ -111,5 +111,21 @@ func TestASmallJobDoesNotWaitForALongTask(t *testing.T) {
 	r.shares()
 	if len(r.aside) != 60 || slices.ContainsFunc(r.aside, func(task lead.Task) bool { return task.Owner != "small" }) {
 		t.Errorf("%d tasks ran beside the slot, want 60 of the small job's, one at a time", len(r.aside))
+	}
+}
+
+func TestANewLeadLearnsWhatNodesRemember(t *testing.T) {
+	rollup := *feed
+	rollup.Stage = &piece.Stage{ID: stage.ID, Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}, Map: "FROM input"}}}
+	firstTask := func(recipes ...piece.ID) lead.Task {
+		r := newRace(1)
+		r.Heard("a/0", lead.News{Recipes: recipes})
+		r.Ordered("b", order.Orders{Attempt: "job", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{&rollup}}})
+		r.Resolved(lead.Resolve{Attempt: "job", Feed: &rollup}, [][]piece.Split{splits[:1]}, nil)
+		return r.Decide(0).Directives[0].Start[0]
+	}
+	mapped := firstTask()
+	if again := firstTask(*mapped.Recipe); mapped.Op != lead.Map || again.Op != lead.Recall {
+		t.Errorf("it began with %v, and then with %v", mapped.Op, again.Op)
 	}
 }

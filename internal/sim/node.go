@@ -165,7 +165,7 @@ func (p *process) serve(t *term) {
 		}
 	}
 	t.acceptNode(far, s)
-	p.shift, p.changed, p.news = s, nil, lead.News{Slots: p.slots, Products: p.labels.inOrder()}
+	p.shift, p.changed, p.news = s, nil, lead.News{Slots: p.slots, Recipes: slices.Collect(maps.Keys(p.memo)), Products: p.labels.inOrder()}
 	for _, file := range p.disk.sorted() {
 		p.changed = append(p.changed, file.holds...)
 	}

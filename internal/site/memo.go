@@ -2,7 +2,9 @@ package site
 
 import (
 	"bytes"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -76,6 +78,12 @@ func (m *memo) age() {
 
 func (m *memo) turn() {
 	m.recent, m.older, m.bytes, m.began = map[piece.ID]remembered{}, m.recent, 0, time.Now()
+}
+
+func (m *memo) recipes() []piece.ID {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.AppendSeq(slices.Collect(maps.Keys(m.older)), maps.Keys(m.recent))
 }
 
 func (m *memo) has(recipe piece.ID) bool {

@@ -109,7 +109,7 @@ func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.
 	s := &shift{Worker: w, links: links{carrier: w.carrier}}
 	w.mu.Lock()
 	w.changed = maps.Clone(w.holds)
-	w.news = lead.News{Slots: w.slots, Products: slices.Concat(slices.Collect(maps.Values(w.products))...)}
+	w.news = lead.News{Slots: w.slots, Recipes: w.memo.recipes(), Products: slices.Concat(slices.Collect(maps.Values(w.products))...)}
 	w.mu.Unlock()
 	s.tasks.Go(func() { s.tell(ctx, stream) })
 	for {
