@@ -25,7 +25,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Confining programs](confinement.md): namespaces that braid sets up itself, and input from a file
 - [The baseline](baseline.md): the first whole version, and its figures
 - [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
-- [Slots during the night](night-order.md): after small jobs, whatever keeps the links full
+- [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
+- [Work that jobs share](shared-work.md): a map of splits that a filter passes whole is the same for every such filter; whole stages seldom repeat
 - [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
 - [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
 - [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug

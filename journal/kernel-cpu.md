@@ -35,3 +35,23 @@ Two sites of one node, each with `memory_mb: 512` in the scenario (`d0b2e2d`). E
 bytes, so the partials are 10.9 GB in memory, ten times what the cluster has for tasks. They compress to a twentieth on the wire, which is the
 hard case, since groups are cut by wire size. A rollup by key, and a second over its counts, took 185 s with `bad=0` and no failed task. In an
 earlier try, stopped for want of disk, the kernels' resident memory was 480 MiB. Scratch files took over 20 GB.
+
+## Where the night's time goes
+
+`perf record -g` over `night`, seed 11, scale 2, at `723b2ec`: 1,406 s in all.
+
+| Where | Seconds | Of which |
+|---|---|---|
+| DuckDB, with its malloc and zstd | 468 | no function over 37 |
+| The kernel's Go | 361 | tight coding 76 and decoding 60, gathering rows 52, sampling 41, sorting 30 |
+| The system, for the kernel | 180 | page faults 83, returning pages 14, Go's monitor thread 14 |
+| Nodes | 353 | fetching inside a site 60, Go's scheduler and monitor 80, checking files 40, SHA-256 28, TLS's cipher 10 |
+| The lab's delay line | 44 | |
+
+**I had expected fixed costs to rule:** start-up, binding, tiny tasks, the ledger, syncs. None shows. A small job's combine costs 6 to 12 ms and its map
+17 to 62, and 150 small jobs were a fifth of the slots' time. The eight large ones were two thirds, spread over many functions. What was removed:
+
+- Half of the small jobs' maps, by [sharing them](shared-work.md).
+- A new DuckDB for each job's pruning at each site, 16 ms a time. A session that has only read is used again (`dff4679`).
+- Page faults, from 71 s to 51, by having both allocators keep freed pages for longer (`dff4679`). The trial above found no gain in one job's
+  time, and these are single runs.
