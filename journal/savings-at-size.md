@@ -52,7 +52,7 @@ it only for each load, so the lists of splits are no larger. It also gives each 
 bytes are now tested against the links' counters, within a factor of two.
 
 `joins --seed 12 --scale 2` then threw away one map fewer and took 247 s of CPU against 304, for the same bytes (138 and 134 MB). Its time was worse, 32.3 s
-against 18.9. The stages were the same and its maps took longer on less CPU, so I put that down to the machine's load; it was not run again.
+against 18.9. The stages were the same and its maps took longer on less CPU, so I put that down to the machine's load. At `c3a076c`, with others' changes too, it took 17.2 s and 129 MB.
 
 **Left.** An exact quantile of one key still ends at one reducer. For the median that takes about a 64th of the key's values, and for any other quantile all of them, in
 memory. A key with thousands of millions of values would need a second round of brackets.
