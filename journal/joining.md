@@ -23,6 +23,12 @@ can only be dropped at all sites at once, so that left no way out without losing
 load is copied there under a new id, and one ledger write swaps the two, so every version of the table has each row once and
 running jobs keep the old copy.
 
+**That lost input once.** The swap waited until the heir's lead listed enough holders of each split. The independent check spoilt
+one of the heir's two disks during a drain (seed 2106), and four splits were gone for good. The lead's list is by hash: it counted the
+spoilt copy, and one that was held for another owner, such as an abandoned try of the same move. Publishing had always
+read its parts back (rule 5); this path had been written without that. Now the heir's nodes read each split from disk and
+sync a hold for the new load, just before the swap, and a node that is down no longer lowers the number that must.
+
 **Found by thinking the steps through, before any test:**
 
 - Two nodes of a new site that both join before either starts would each lead it for ever. A join now returns the site's

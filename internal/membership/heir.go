@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,12 +19,13 @@ import (
 	"braid/internal/piece"
 	"braid/internal/pki"
 	"braid/internal/site"
+	"braid/internal/store"
 )
 
 const (
 	inheritMethod = "membership.Inherit"
-	// inheritLimit allows for a load whose lists are megabytes.
-	inheritLimit = 10 * time.Minute
+	// inheritLimit allows for copying and reading a large load inside the heir's site.
+	inheritLimit = time.Hour
 	handOverGap  = 2 * time.Second
 	// Enough to fill a long link, and to overlap one load's repair with the next one's transfer.
 	loadsAtOnce, splitsAtOnce = 4, 16
@@ -81,20 +83,18 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	go func() {
 		for sleep(ctx, api.RenewEvery) {
 			_ = keep.Renew(ctx, d.Mesh, heir, owner) // if too many fail, the commit does
+			if now, ok := d.Mesh.Lead(heir); ok && now != heirsLead {
+				cancel() // the old one may be paused, and never answer
+			}
 		}
 	}()
 	shipping, shipCtx := errgroup.WithContext(ctx)
 	shipping.SetLimit(splitsAtOnce)
-	var hashes []piece.Hash
 	for _, split := range splits {
-		hashes = append(hashes, split.Hash)
 		shipping.Go(func() error { return d.Ship(shipCtx, owner, split.File, heir) })
 	}
 	if err := shipping.Wait(); err != nil {
 		return fmt.Errorf("send the splits of %s to %s: %w", load.ID, heir, err)
-	}
-	if err := d.awaitCopies(ctx, heir, hashes); err != nil {
-		return err
 	}
 	asking, stop := context.WithTimeout(ctx, inheritLimit)
 	defer stop()
@@ -122,26 +122,73 @@ func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 	if here := d.Mesh.Self().Site(); !d.Mesh.Identity().Warranted(isHeir(from.Site, here), drained.Warrant) {
 		return nil, refuse("no administrator has made %s the heir of %s", here, from.Site)
 	}
+	splits, err := d.Ledger.Splits(ctx, from)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.awaitCopies(ctx, b.To, splits); err != nil {
+		return nil, err
+	}
 	return &struct{}{}, d.Ledger.CommitMove(ctx, from, b.To)
 }
 
-// awaitCopies waits for a site's lead to spread files that have arrived at one of its nodes.
-func (d *Desk) awaitCopies(ctx context.Context, heir piece.Site, files []piece.Hash) error {
+// awaitCopies returns once this site's lead has spread the splits, and enough nodes have
+// vouched for each. The lead's list alone would not do: it has copies that are spoilt,
+// and copies of other owners', which may go at any time.
+func (d *Desk) awaitCopies(ctx context.Context, owner piece.Owner, splits []piece.Split) error {
 	for sleep(ctx, handOverGap) {
-		asking, cancel := context.WithTimeout(ctx, askLimit)
-		view, viewErr := site.Overview(asking, d.Mesh, heir)
-		holders, err := site.Locate(asking, d.Mesh, heir, files)
-		cancel()
-		if err := errors.Join(viewErr, err); err != nil {
+		byNode, need, err := d.spread(ctx, owner, splits)
+		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(holders, func(nodes []piece.Node) bool { return len(nodes) == 0 }) {
-			return fmt.Errorf("site %s has lost a split that it was sent", heir)
+		copies := map[piece.Hash]int{}
+		for node, holds := range byNode {
+			sound, err := store.Vouch(ctx, d.Mesh, node, holds)
+			if err != nil {
+				return err
+			}
+			for _, h := range sound {
+				copies[h.Hash]++
+			}
 		}
-		able := slices.DeleteFunc(view.Nodes, func(n lead.NodeView) bool { return n.Draining })
-		if !slices.ContainsFunc(holders, func(nodes []piece.Node) bool { return len(nodes) < min(splitCopies, len(able)) }) {
+		if !slices.ContainsFunc(splits, func(s piece.Split) bool { return copies[s.Hash] < need }) {
 			return nil
 		}
 	}
 	return ctx.Err()
+}
+
+// spread says how many copies a split needs, and which staying nodes should have
+// which. It lists none while the lead itself knows of too few.
+func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Split) (byNode map[piece.Node][]store.Hold, need int, err error) {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	sizes := map[piece.Hash]int64{}
+	for _, split := range splits {
+		sizes[split.Hash] = split.Size
+	}
+	here, hashes := d.Mesh.Self().Site(), slices.Collect(maps.Keys(sizes))
+	view, viewErr := site.Overview(ctx, d.Mesh, here)
+	holders, err := site.Locate(ctx, d.Mesh, here, hashes)
+	if err := errors.Join(viewErr, err); err != nil {
+		return nil, 0, err
+	}
+	staying := slices.DeleteFunc(view.Nodes, func(n lead.NodeView) bool { return n.Draining })
+	// A node that is down counts, or a small site would take the rows with one copy.
+	need, byNode = max(1, min(splitCopies, len(staying)+len(view.Absent))), map[piece.Node][]store.Hold{}
+	for i, nodes := range holders {
+		if len(nodes) == 0 {
+			return nil, 0, fmt.Errorf("site %s has lost a split that it was sent", here)
+		}
+		nodes = slices.DeleteFunc(nodes, func(node piece.Node) bool {
+			return !slices.ContainsFunc(staying, func(n lead.NodeView) bool { return n.Node == node })
+		})
+		if len(nodes) < need {
+			return nil, need, nil
+		}
+		for _, node := range nodes {
+			byNode[node] = append(byNode[node], store.Hold{Owner: owner, File: piece.File{Hash: hashes[i], Size: sizes[hashes[i]]}, Durable: true})
+		}
+	}
+	return byNode, need, nil
 }

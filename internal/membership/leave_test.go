@@ -2,10 +2,12 @@ package membership_test
 
 import (
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"braid/api"
 	"braid/internal/lab/labtest"
@@ -149,5 +151,22 @@ func TestADrainingSiteIsGivenNoOutput(t *testing.T) {
 			}
 			return err
 		})
+	}
+}
+
+// The heir has the same bytes on both its nodes already, but for a load that may be dropped at any time.
+func TestRowsMoveOnlyWhenTheHeirKeepsEveryCopyForThem(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 2))
+	c.Load("a", "twin", rows)
+	c.Load("b", "t", rows)
+	for moving := true; moving; time.Sleep(50 * time.Millisecond) {
+		obstacles, err := c.At("a").Drain(c.Context(), "b", "a")
+		c.Must(err)
+		moving = strings.Contains(fmt.Sprint(obstacles), "still to be moved")
+	}
+	kept := slices.Collect(maps.Values(copies(c, "a", "load-", "")))
+	if len(kept) != 1 || kept[0] < 4 {
+		t.Errorf("two loads of one split should be on two nodes each, and the copies are %v", kept)
 	}
 }

@@ -31,6 +31,7 @@ func Serve(m *mesh.Mesh, s *Store) {
 		}
 		return s.servePush(r)
 	}))
+	serveVouch(m, s)
 }
 
 type handler func(http.ResponseWriter, *http.Request) error

@@ -1,0 +1,53 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+)
+
+const (
+	vouchMethod = "store.Vouch"
+	// vouchAtOnce bounds the wait for a node that is paused.
+	vouchAtOnce = 100
+)
+
+// Vouch has a node of this site read the holds' files from its present disk, and
+// hold those that are sound. It returns these.
+func Vouch(ctx context.Context, m *mesh.Mesh, node piece.Node, holds []Hold) (sound []Hold, err error) {
+	for some := range slices.Chunk(holds, vouchAtOnce) {
+		patience := longPatience
+		for _, h := range some {
+			patience += time.Duration(h.Size)*10 + 100*time.Millisecond // a read at 100 MB/s, and a slow sync
+		}
+		asking, cancel := context.WithTimeout(ctx, patience)
+		found, err := mesh.Call[[]Hold, []Hold](asking, m, node, vouchMethod, &some)
+		cancel()
+		if err != nil {
+			return nil, err
+		}
+		sound = append(sound, *found...)
+	}
+	return sound, nil
+}
+
+func serveVouch(m *mesh.Mesh, s *Store) {
+	mesh.Serve(m, vouchMethod, func(ctx context.Context, holds *[]Hold) (*[]Hold, error) {
+		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
+			return nil, fmt.Errorf("%s may have files held only inside its own site", caller)
+		}
+		var sound []Hold
+		for _, h := range *holds {
+			if found, err := s.Link(h); err != nil {
+				return nil, err
+			} else if found {
+				sound = append(sound, h)
+			}
+		}
+		return &sound, nil
+	})
+}
