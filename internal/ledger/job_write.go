@@ -8,6 +8,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"braid/internal/piece"
 )
@@ -151,11 +152,16 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 	}
 	out := outputOf(m)
 	var last [2]clientv3.Op
-	var err error
-	if out.Manifest, last[0], err = l.stage(ctx, attempt, m); err != nil {
-		return Job{}, err
-	}
-	if out.Story, last[1], err = l.stage(ctx, attempt, story); err != nil {
+	var both errgroup.Group // the job is waiting, so they share their rounds
+	both.Go(func() (err error) {
+		out.Manifest, last[0], err = l.stage(ctx, attempt, m)
+		return err
+	})
+	both.Go(func() (err error) {
+		out.Story, last[1], err = l.stage(ctx, attempt, story)
+		return err
+	})
+	if err := both.Wait(); err != nil {
 		return Job{}, err
 	}
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
