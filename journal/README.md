@@ -48,3 +48,4 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 1.03 times the quarter's time; what still grows
 - [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough
 - [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, a dead voter and a late drop
+- [An early start and a short tail](early-start.md): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle

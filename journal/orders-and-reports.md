@@ -23,7 +23,8 @@ site is sent all of them and any site can hand them back (`job/recall.go`). The 
 after every site has mapped, the runs are known by then, so they go into the layout's *name* instead. A piece carries only
 that name. A site whose rerun differs cannot make pieces for the layout; it reports its new run, the driver makes a new
 layout, and the old pieces can never be picked up again. Likewise a feed's name includes the fingerprint of every part that
-it reads. That is stricter than the rule, and costs 12 bytes a piece rather than 8 for each share.
+it reads. That is stricter than the rule, and costs 12 bytes a piece rather than 8 for each share. ([An early start](early-start.md) later let a
+layout name its runs one by one.)
 
 **Wrong guess.** The first protocol had a "forget this stage" order. Thinking through a holding that is in flight while its
 stage is forgotten and then ordered again showed a stall: the driver would believe in a piece that was gone. Taking orders

@@ -11,7 +11,8 @@ on the way would save, before either has happened.
 2. *Sample every map task's whole output.* Nothing can be missed. It costs a second pass (the cut) over the map's output,
    and no piece can leave before the slowest site has mapped.
 
-**Chosen: 2,** by reasoning; option 1 was not built. It removes the need to split groups at all.
+**Chosen: 2,** by reasoning; option 1 was not built. It removes the need to split groups at all. (Later, option 1 was added in front
+of it, with the whole sample as its check: [an early start](early-start.md).)
 
 **One sample does three jobs.** A key is kept if `rows / lot` is high, where the lot is a hash of the key, the same on every
 node (priority sampling with shared randomness). So:

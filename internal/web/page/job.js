@@ -87,7 +87,7 @@ function stageView(stage, number, sites, colour, pointed) {
     begun && !lone && h('div', {class: 'stage'}, h('div', {}, shares(stage, sites, colour)),
       stage.groups ?
         [strip(stage, number, sites, colour, pointed), h('div', {class: 'notes'}, moves(stage), reasons(stage), skew(stage, sites))] :
-        h('p', {class: 'quiet'}, 'Keys are cut into groups once every site has mapped.')));
+        h('p', {class: 'quiet'}, 'Keys are cut into groups once the map has shown how they lie.')));
 }
 
 export function jobView(night, job, run, pointed) {
