@@ -170,7 +170,7 @@ func (p *pacer) gain(now stamp) float64 {
 // target is the queue to keep. It rises above the noise of a busy machine, which
 // would otherwise pass for a queue.
 func (p *pacer) target() time.Duration {
-	return targetDelay + max(timeFor(targetBytes, p.rate), 2*p.path.jitter)
+	return targetDelay + max(timeFor(targetBytes, p.rate), 3*p.path.jitter)
 }
 
 // shallow is the queue below which the link may have room. It takes more to end
