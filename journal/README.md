@@ -28,6 +28,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
 - [Work that jobs share](shared-work.md): a map of splits that a filter passes whole is the same for every such filter; whole stages seldom repeat
 - [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
+- [Behind firewalls, under systemd](behind-firewalls.md): a second set-up with all the upkeep; the doctor now finds a node that should be private
 - [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
 - [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger

@@ -18,6 +18,7 @@ with about 1,000 outputs). Counts and an output were the same afterwards. No com
 | Nothing told how to use a removed machine again | a row under Upkeep |
 
 Not tried: the machines ran no systemd, so the unit has only passed `systemd-analyze verify`. No firewall stood behind `--private`.
+Both were [tried later](behind-firewalls.md).
 
 ## The power cuts
 

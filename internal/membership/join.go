@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -53,7 +54,7 @@ func Join(ctx context.Context, address string, token pki.Token, self mesh.Member
 		return Welcome{}, err
 	}
 	var authority *x509.Certificate
-	transport := &http.Transport{DisableKeepAlives: true, TLSClientConfig: &tls.Config{
+	transport := &http.Transport{DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: askLimit}).DialContext, TLSClientConfig: &tls.Config{
 		MinVersion:         tls.VersionTLS13,
 		InsecureSkipVerify: true, // the token's pin is checked instead
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
@@ -64,7 +65,9 @@ func Join(ctx context.Context, address string, token pki.Token, self mesh.Member
 	client := connect.NewClient[application, admission](&http.Client{Transport: transport, Timeout: joinLimit},
 		"https://"+address+joinPath, connect.WithCodec(mesh.Codec{}), connect.WithReadMaxBytes(mesh.MaxMessage))
 	response, err := client.CallUnary(ctx, connect.NewRequest(&application{Token: token.String(), Member: self, Key: public}))
-	if err != nil {
+	if failed, ok := errors.AsType[*net.OpError](err); ok && failed.Op == "dial" {
+		return Welcome{}, fmt.Errorf("%w: start that node; or, from behind a firewall, name an open node of this site and add --private", failed)
+	} else if err != nil {
 		return Welcome{}, fmt.Errorf("join through %s: %w", address, err)
 	}
 	cert, err := x509.ParseCertificate(response.Msg.Certificate)

@@ -142,3 +142,20 @@ func TestEveryNodeThatHeldTheDataCanBeReplaced(t *testing.T) {
 	o.await("a", "get kept -", "s\n3\n")
 	o.refused("a", joinLine(o.do("a", "invite"))+o.flags("a/1", false)+" --config again/node.yaml --data again/data", "is removed")
 }
+
+func TestTheDoctorFindsANodeThatShouldBePrivate(t *testing.T) {
+	o := newOperator(t, 2)
+	join := o.init("a/1")
+	o.join(join, "b/1", false)
+	o.join(join, "a/2", false)
+	o.await("a", "doctor", "reach +ok +all up: 3 nodes")
+	o.do("b", join+strings.Replace(o.flags("b/2", true), " --private", "", 1))
+	o.start("b/2")
+	labtest.Eventually(t, func() error {
+		if said, _ := o.try("a", "doctor"); !strings.Contains(said, "b/2 is a gateway, but there is no connection between it and a/1, a/2") {
+			return fmt.Errorf("the doctor says:\n%s", said)
+		}
+		return nil
+	})
+	o.refused("b", strings.Replace(join, ":7401", ":7", 1)+o.flags("b/3", false), "add --private")
+}

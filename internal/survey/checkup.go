@@ -20,6 +20,7 @@ import (
 const (
 	vitalsMethod  = "survey.Vitals"
 	checkupMethod = "survey.Checkup"
+	wallsMethod   = "survey.Walls"
 
 	// clockLimit is the difference that shows in deadlines and on the timeline.
 	clockLimit = 2 * time.Second
@@ -73,6 +74,8 @@ type Checkup struct {
 	Failure string
 	// Silent nodes are connected to their lead, but did not answer it.
 	Silent []piece.Node
+	// Walls lists, for each of its gateways, those of other sites that it cannot connect to.
+	Walls map[piece.Node][]piece.Node
 	// Ahead is how far the lead's clock is from the asker's, and Clocks lists the
 	// nodes whose clocks are far from the lead's.
 	Ahead  time.Duration
@@ -94,7 +97,7 @@ type Checkup struct {
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, maxAge time.Duration) Checkup {
 	m := s.checkups.of(name)
-	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Lacks+len(last.Lost)+len(last.Silent) > 0 {
+	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls) > 0 {
 		maxAge = min(maxAge, seatsFor) // such things pass, and should not be shown for long after
 	}
 	c, _ := m.get(ctx, maxAge, func(ctx context.Context, last Checkup) (Checkup, error) {
@@ -131,6 +134,8 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 		c.Lost, err = s.countLost(ctx, here)
 		counted <- err
 	}()
+	walls := make(chan map[piece.Node][]piece.Node)
+	go func() { walls <- s.findWalls(ctx, here) }()
 	var nodes []piece.Node
 	for _, n := range view.Nodes {
 		nodes = append(nodes, n.Node)
@@ -138,10 +143,24 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 	for i, v := range askEach(nodes, func(n piece.Node) (Vitals, error) { return s.vitalsOf(ctx, n) }) {
 		c.add(nodes[i], v)
 	}
+	c.Walls = <-walls
 	if err := <-counted; err != nil {
 		c.Uncounted, c.Forged = err.Error(), errors.Is(err, ledger.ErrForged)
 	}
 	return c, nil
+}
+
+// findWalls finds firewalls that the nodes' configurations do not know of.
+func (s *Surveyor) findWalls(ctx context.Context, here piece.Site) map[piece.Node][]piece.Node {
+	gateways, walls := s.Mesh.Gateways(here), map[piece.Node][]piece.Node{}
+	for i, walled := range askEach(gateways, func(n piece.Node) (*[]piece.Node, error) {
+		return mesh.Call[struct{}, []piece.Node](ctx, s.Mesh, n, wallsMethod, &struct{}{})
+	}) {
+		if walled != nil && len(*walled) > 0 {
+			walls[gateways[i]] = *walled
+		}
+	}
+	return walls
 }
 
 func (c *Checkup) add(node piece.Node, v Vitals) {

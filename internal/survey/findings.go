@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize/english"
+
+	"braid/internal/piece"
 )
 
 // A Level says how bad a finding is.
@@ -82,7 +84,31 @@ func (p Picture) checkReach(tell tell) string {
 	if len(cut) > 0 {
 		tell(Warning, "check routes and firewalls between those sites' gateways; meanwhile their traffic goes through other sites", "%s down: %s", some(len(cut), "link is", "links are"), few(cut))
 	}
+	if node, others := p.mostWalled(); node != "" {
+		tell(Warning, "open the port between them; if it is meant to be closed, set `private: true` at that node and restart it", "%s is a gateway, but there is no connection between it and %s", node, few(others))
+	}
 	return fmt.Sprintf("all up: %s at %s, and %s", some(up, "node", "nodes"), some(len(p.Sites), "site", "sites"), some(len(p.Links), "link", "links"))
+}
+
+// mostWalled blames the gateway that has a part in the most failed connections.
+func (p Picture) mostWalled() (node piece.Node, others []piece.Node) {
+	apart := map[piece.Node][]piece.Node{}
+	for _, s := range p.lit() {
+		for from, walled := range s.Checkup.Walls {
+			for _, to := range walled {
+				if !slices.Contains(p.dark(), to.Site()) {
+					apart[from], apart[to] = append(apart[from], to), append(apart[to], from)
+				}
+			}
+		}
+	}
+	for _, each := range slices.Sorted(maps.Keys(apart)) {
+		if len(apart[each]) > len(others) {
+			node, others = each, apart[each]
+		}
+	}
+	slices.Sort(others)
+	return node, slices.Compact(others)
 }
 
 // Quorum counts the ledger's voters, and those of them that serve.

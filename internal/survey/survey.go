@@ -63,6 +63,7 @@ func New(c Config) *Surveyor {
 	mesh.Serve(c.Mesh, vitalsMethod, func(context.Context, *struct{}) (*Vitals, error) { return new(s.Vitals()), nil })
 	mesh.Serve(c.Mesh, reportMethod, s.report)
 	mesh.Serve(c.Mesh, checkupMethod, s.checkup)
+	mesh.Serve(c.Mesh, wallsMethod, func(ctx context.Context, _ *struct{}) (*[]piece.Node, error) { return new(c.Mesh.Walled(ctx)), nil })
 	mesh.Serve(c.Mesh, runMethod, s.answerRun)
 	return s
 }

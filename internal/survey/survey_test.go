@@ -39,9 +39,12 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 	for want, harm := range map[string]func(p *Picture, b *Site){
 		"":                              func(*Picture, *Site) {},
 		"reach failure: site b is dark": func(p *Picture, b *Site) { b.Dark, b.Short, p.Links[0].Down = true, 3, true },
-		"reach warning: 1 node is down at b: b/1":   func(_ *Picture, b *Site) { b.Absent = []piece.Node{"b/1"} },
-		"reach warning: 1 link is down: a to b":     func(p *Picture, _ *Site) { p.Links[0].Down = true },
-		"reach warning: the nodes of b could not":   func(_ *Picture, b *Site) { b.Checkup = Checkup{Failure: "no lead"} },
+		"reach warning: 1 node is down at b: b/1": func(_ *Picture, b *Site) { b.Absent = []piece.Node{"b/1"} },
+		"reach warning: 1 link is down: a to b":   func(p *Picture, _ *Site) { p.Links[0].Down = true },
+		"reach warning: the nodes of b could not": func(_ *Picture, b *Site) { b.Checkup = Checkup{Failure: "no lead"} },
+		"reach warning: b/1 is a gateway, but there is no connection between it and a/0, c/0": func(p *Picture, b *Site) {
+			b.Checkup.Walls, p.Sites[0].Checkup.Walls = map[piece.Node][]piece.Node{"b/1": {"c/0"}}, map[piece.Node][]piece.Node{"a/0": {"b/1"}}
+		},
 		"quorum warning: the ledger can lose 0":     func(p *Picture, _ *Site) { p.Seats[1].Serving = false },
 		"quorum failure: the ledger has no quorum":  func(p *Picture, _ *Site) { p.Seats[1].Serving, p.Seats[2].Votes = false, false },
 		"quorum failure: a/0 cannot read":           func(p *Picture, _ *Site) { p.Unread = "timeout" },
