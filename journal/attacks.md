@@ -37,7 +37,9 @@ that is well formed and false can still spoil a job. The model itself stumbles o
 ## Decoders
 
 The first 18 targets ran for 15 s on two busy cores, which is little. `FuzzBlobs` found a manifest with a negative number of shares,
-on which `Check` panicked. A search of the tree for every `Unmarshal`, `Decode` and handler then gave 11 more targets.
+on which `Check` panicked. A search of the tree for every `Unmarshal`, `Decode` and handler then gave 11 more targets (`8a7b58f`).
+All 29 then ran on two busy cores for 45 or 60 s each; `FuzzDoors` for 5 minutes (128,000 inputs), and `FuzzDirectives` for 4 after its fix (323,000).
+Those that write files are slow, and saw only thousands of inputs.
 
 | Reads | Fuzzed by |
 |---|---|
