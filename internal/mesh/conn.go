@@ -18,7 +18,7 @@ import (
 // that a node of any version can say what it lacks.
 const (
 	anyVersion  = "braid/"
-	thisVersion = anyVersion + "1/"
+	thisVersion = anyVersion + "2/"
 	noService   = anyVersion + "no-service"
 	noVersion   = anyVersion + "no-version"
 )

@@ -74,10 +74,10 @@ func TestADataFolderServesOneNodeInOneFormat(t *testing.T) {
 	refused(c, "another node is using")
 	lock.Close()
 	refused(Config{Peer: Peer{Name: "a/1"}, Data: c.Data}, "belongs to a/0")
-	if err := os.WriteFile(filepath.Join(c.Data, "label.yaml"), []byte("format: 2\nnode: a/0\n"), 0o600); err != nil {
+	if err := os.WriteFile(filepath.Join(c.Data, "label.yaml"), []byte("format: 9\nnode: a/0\n"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	refused(c, "is in format 2")
+	refused(c, "is in format 9")
 }
 
 func FuzzConfig(f *testing.F) {

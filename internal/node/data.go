@@ -16,8 +16,8 @@ import (
 	"braid/internal/pki"
 )
 
-// dataFormat is the version of everything in a data folder.
-const dataFormat = 1
+// dataFormat is the version of everything in a data folder. Before 2, loads were not signed.
+const dataFormat = 2
 
 // A dataLabel says what a data folder is, and whose.
 type dataLabel struct {
