@@ -10,8 +10,8 @@ const (
 )
 
 // swings follows a rate until it has gone one way, back, and that way again in
-// quick succession. From then on it answers with the mean, until the rate rests
-// or leaves the range in which it swung.
+// quick succession. From then on it answers with the mean, until the rate stays
+// on one side for longer than it did before, or leaves the range in which it swung.
 type swings struct {
 	rate      float64
 	at        time.Duration
@@ -54,19 +54,22 @@ func (s *swings) turn(now time.Duration) {
 	if s.this.length > patience {
 		s.turns = 0
 	}
-	if s.turns++; s.turns >= 3 {
+	// A brief dip and a fall long after it are no flap, unless that too comes again.
+	even := !apart(s.last.length.Seconds(), s.this.length.Seconds(), 3)
+	if s.turns++; s.turns >= 3 && even || s.turns >= 7 {
 		mean := (s.last.bytes + s.this.bytes) / max(s.last.length+s.this.length, 1).Seconds()
-		if s.turns == 3 || apart(mean, s.mean, 1.25) {
+		if now >= s.until || apart(mean, s.mean, 1.25) {
 			s.mean = mean
 		}
 		s.low, s.high = min(s.last.extreme, s.this.extreme), max(s.last.extreme, s.this.extreme)
-		s.until = now + min(2*max(s.last.length, s.this.length), patience)
+		s.until = now + min(s.last.length*3/2+time.Second, patience) // the last phase that went this way
 	}
 	s.last, s.this = s.this, phase{rising: !s.this.rising, extreme: s.rate}
 }
 
 func (s *swings) steady(now time.Duration) float64 {
-	if now < s.until && s.mean > 0 {
+	// A rise that ends below the mean is no part of the flap: a fall has overshot, and come to rest.
+	if now < s.until && s.mean > 0 && s.this.rising == (s.rate > s.mean) {
 		return s.mean
 	}
 	return s.rate

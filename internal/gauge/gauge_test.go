@@ -144,7 +144,9 @@ func TestAFlapIsAveragedAndALastingChangeIsNot(t *testing.T) {
 		{20, 60, 60, 20},                                           // it comes to rest
 		{100, 30, 100, 100}, {20, 30, 20, 20}, {100, 30, 100, 100}, // too slow for a flap
 		{20, 2, 20, 20}, {100, 2, 100, 100}, {20, 2, 60, 60},
-		{4, 2, 4, 4}, // worse than it ever was
+		{4, 60, 4, 4},                                                               // worse than it ever was
+		{100, 60, 100, 100}, {20, 1, 20, 20}, {100, 15, 100, 100}, {20, 30, 20, 20}, // a hiccup, and then a fall
+		{100, 4, 100, 100}, {20, 4, 20, 20}, {100, 4, 60, 60}, {8, 4, 8, 8}, {20, 4, 20, 20}, // a fall that overshoots
 	} {
 		g.Read(now, "a", map[piece.Site]order.Link{"b": {Rate: phase.rate}})
 		first, _ := g.Rate(now, "a", "b")
