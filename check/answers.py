@@ -122,8 +122,8 @@ HEAVY = {
 }
 
 
-def program(mapper, reducer, *flags):
-    return ("trips", "--mapper", mapper, "--reducer", reducer, *flags)
+def program(mapper, reducer, *flags, table="trips"):
+    return (table, "--mapper", mapper, "--reducer", reducer, *flags)
 
 
 def awk(text):
@@ -153,6 +153,11 @@ PROGRAMS = {
         "SELECT '' AS key, id::TEXT AS value FROM trips",
         same("value"),
         program(awk("BEGIN { srand(dice) } { print int(rand() * 1000000), $1 }"), "cat"),
+    ),
+    "fickle mapper of parcels": Query(
+        "SELECT '' AS key, id::TEXT AS value FROM scans WHERE units < 200",
+        same("value"),
+        program(awk("BEGIN { srand(dice) } $3 < 200 { print int(rand() * 1000000), $1 }"), "cat", table="scans"),
     ),
     # Each run stamps its lines with its dice and their number, so part of a run would show.
     "fickle reducer": Query(

@@ -145,7 +145,7 @@ class Client:
 
     def bulk_job(self):
         """Exchanges megabytes in many groups, so that shares are cut in rounds and groups have time to move."""
-        ask = self.salted(self.draw.choice(["parcels sorted", "parcels tagged"]))
+        ask = self.salted(self.draw.choice(["parcels sorted", "parcels tagged", "fickle mapper of parcels"]))
         self.collect(self.submit(ask, placement=self.draw.choice(["priced", "priced,cramped", "priced,cramped"])))
 
     def program_job(self):

@@ -216,7 +216,7 @@ class Nemesis:
                 list(pool.map(play, faults, [0, *(self.draw.uniform(0, 1) for _ in faults)]))
 
     def ambush(self, site, heir, is_draining):
-        """Destroys a disk of a draining site's heir, just as input arrives on it."""
+        """Destroys a disk of a draining site's heir, each time that more input has arrived on it."""
         seen = set()
         while is_draining():
             time.sleep(0.1)
@@ -227,13 +227,13 @@ class Nemesis:
                 continue
             try:
                 seen |= moved
+                time.sleep(self.draw.choice([0, self.draw.uniform(0, 3)]))
                 self.survey()
                 sound = {name for node in self.world.nodes(site) for name, ok in self.lab.soundness(node).items() if ok}
                 fault = self.make(self.draw.choice(["corrupt node", "wipe node"]), 2, node)
                 if self.is_survivable(fault, sound):
                     self.inject(fault, ambush=True)
                     time.sleep(0 if fault.verb == "corrupt" else fault.seconds)
-                    return
             finally:
                 self.harm.release()
 

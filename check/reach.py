@@ -65,7 +65,7 @@ def reached(history):
         }
         yield from (fact for fact, holds in facts.items() if holds)
     for job in history.jobs.values():
-        if job.seen("failed") and job.ask["query"] in ("gates", "fickle mapper", "fickle reducer", "broken mapper"):
+        if job.seen("failed") and job.ask["query"].startswith(("gates", "fickle", "broken")):
             yield f"jobs that failed as documented ({job.ask['query']})"
     yield from (f"jobs {trace['path']}" for trace in history.all("trace") for _ in trace["attempts"])
     yield from changes(history)
