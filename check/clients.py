@@ -11,6 +11,7 @@ from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
 SHARED_NAMES = ["nightly", "hourly"]
+BULK = ["parcels sorted", "parcels tagged", "fickle mapper of parcels"]
 # `cramped` has a site cut and combine a small share as it would a huge one.
 PLACEMENTS = ["priced", "priced", "priced,cramped", "matching", "single", "hash"]
 
@@ -145,7 +146,7 @@ class Client:
 
     def bulk_job(self):
         """Exchanges megabytes in many groups, so that shares are cut in rounds and groups have time to move."""
-        ask = self.salted(self.draw.choice(["parcels sorted", "parcels tagged", "fickle mapper of parcels"]))
+        ask = self.salted(self.draw.choice(BULK))
         self.collect(self.submit(ask, placement=self.draw.choice(["priced", "priced,cramped", "priced,cramped"])))
 
     def program_job(self):

@@ -1,11 +1,11 @@
-"""Plays one seed: a siege, rounds of faults, healing, and the loss of a site for good."""
+"""Plays one seed: sieges, rounds of faults, lone jobs, healing, and the loss of a site for good."""
 
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import disks
-from clients import CREW, ENDED, Client, Shift
+from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
 from history import History
 from lab import POLICY, Lab
@@ -25,7 +25,7 @@ def play(braid, seed, folder, faults, only):
         run = Run(lab)
         try:
             run.storm(faults, only)
-            for step in (run.heal, run.lose_site, run.drop_everything):
+            for step in (run.solos, run.heal, run.lose_site, run.drop_everything):
                 if not run.history().all("gave up"):
                     step()
         finally:
@@ -120,6 +120,16 @@ class Run:
             self.lab.command("event", f"link: [{', '.join(fault.targets)}], mbps: {mbps}")
         else:
             time.sleep(fault.seconds - 1.5)
+
+    def solos(self):
+        """Strikes a node early in a large job that is alone, since only such a job sends while sites still map."""
+        draw = self.client.draw
+        for query in BULK:
+            self.renew_patience()
+            if job := self.client.submit(self.client.salted(query), placement="priced,cramped"):
+                time.sleep(draw.uniform(0, 1.5))
+                self.nemesis.inject(self.nemesis.make(draw.choice(["kill node", "kill node", "pause node"]), 1))
+                self.client.collect(job)
 
     def await_disks(self, when, nodes, complaints, under="kept/*"):
         """Records the disks as soon as there is nothing to complain of, or when patience is over."""
