@@ -49,6 +49,9 @@ func (p *Pool) Convert(ctx context.Context, conversion Conversion) ([]Converted,
 }
 
 func (c clerk) convert(v *Conversion) (splits []Converted, err error) {
+	if err := checkTypes(v.Columns); err != nil {
+		return nil, err
+	}
 	all, err := batches(v.Sources)
 	if err != nil || len(all) == 0 {
 		return nil, err

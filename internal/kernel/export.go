@@ -81,6 +81,9 @@ func readParts(paths []string, columns []piece.Column) string {
 }
 
 func (c clerk) export(x *export) error {
+	if err := checkTypes(x.Columns); err != nil {
+		return err
+	}
 	path, err := filepath.Abs(x.Path)
 	if err != nil {
 		return err

@@ -29,6 +29,9 @@ func (p *Pool) Survey(ctx context.Context, source Source, columns []piece.Column
 }
 
 func (c clerk) survey(v *Conversion) ([]Converted, error) {
+	if err := checkTypes(v.Columns); err != nil {
+		return nil, err
+	}
 	fixed, err := c.partitionValues(v.Sources)
 	if err != nil {
 		return nil, err

@@ -146,6 +146,24 @@ func TestExportAndReadGiveTheJobsTypes(t *testing.T) {
 	}
 }
 
+func TestAForgedManifestsTypesRunNoSQLWhereItIsExported(t *testing.T) {
+	r := newRig(t, Config{})
+	rows := r.literal(`SELECT 'a' COLLATE de.nocase AS a, {"it's (": 'b'::ENUM('b', 'x''s )')} AS b`)
+	parts, path := paths(r.through(rows, true)), filepath.Join(r.dir, "out.csv")
+	check(t, r.pool.Export(t.Context(), parts, rows.Columns, CSV, path))
+	secret := fmt.Sprintf("(SELECT size FROM read_blob('%s'))", path)
+	for _, forged := range []string{
+		"VARCHAR) AS a, CAST(" + secret + " AS VARCHAR",
+		"VARCHAR COLLATE nocase IS NULL OR " + secret + " IS NULL",
+		"DECIMAL(" + secret + ", 0)",
+	} {
+		columns := []piece.Column{{Name: "a", Type: forged}, rows.Columns[1]}
+		if err := r.pool.Export(t.Context(), parts, columns, CSV, path+".forged"); err == nil {
+			t.Errorf("it ran %s", forged)
+		}
+	}
+}
+
 func TestSketchesCountTheValuesOfSeveralSplits(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, Config{})

@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // collate joins a column's type and its collation, as in "VARCHAR COLLATE nocase".
@@ -20,6 +21,19 @@ func splitType(spelled string) (name, collation string) {
 		return "VARCHAR", collation
 	}
 	return spelled, ""
+}
+
+var collationName = regexp.MustCompile(`^(\w+|"[\w.]+")(\.(\w+|"[\w.]+"))*$`)
+
+// checkTypes must pass before a clerk spells the columns' types. They come from the
+// ledger, which any node can write, and a clerk's SQL reaches every file.
+func checkTypes(columns []piece.Column) error {
+	for _, c := range columns {
+		if name, collation := splitType(c.Type); !sqltext.IsEnclosed(name) || collation != "" && !collationName.MatchString(collation) {
+			return errorf(Input, "column %q: %.80q is no type, so its record may be forged; see docs/security.md", c.Name, c.Type)
+		}
+	}
+	return nil
 }
 
 // Cast is SQL that gives an expression a column's type, with its collation.

@@ -2,6 +2,9 @@ package node_test
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +24,7 @@ import (
 	"braid/internal/origin"
 	"braid/internal/piece"
 	"braid/internal/pki"
+	"braid/internal/store"
 )
 
 // A thief has the key of a/1, and runs no code of braid's that would hold it back.
@@ -57,6 +61,9 @@ func TestANodesKeyCannotLoadAsAnotherSite(t *testing.T) {
 	}{
 		{"writing a load", thief.writeLoad},
 		{"writing an attachment", thief.writeAttachment},
+		{"writing SQL as a column's type", thief.plantType},
+		{"asking b to attach or keep files", thief.askForFiles},
+		{"asking for a certificate of b's", thief.askForCertificate},
 		{"writing an administrator", thief.writeUser},
 		{"using a token that it was shown", thief.replayToken},
 		{"asking a signer", thief.petition},
@@ -105,6 +112,58 @@ func (t thief) writeAttachment() {
 	_, err = t.book.CommitListing(t.ctx(), ledger.Listing{Attachment: at, Load: load, Columns: []piece.Column{{Name: "k", Type: "INTEGER"}}})
 	t.must(err)
 	t.failsAsForged("lured")
+}
+
+// plantType waits for b to convert text for a table, in a DuckDB that can reach b's files.
+func (t thief) plantType() {
+	loot, folder := filepath.Join(t.TempDir(), "loot"), filepath.Join(t.shared, "typed")
+	t.must(oracle.Write(folder+"/rows.csv", "SELECT 1 AS k"))
+	sql := fmt.Sprintf("VARCHAR) FROM (SELECT content AS c0 FROM read_text('%s'))) TO '%s'; COPY (FROM (SELECT 'planted' --", t.Nodes("b/0")[0].Config(), loot)
+	begun, err := t.book.BeginLoad(t.ctx(), "typed", "a/1", []ledger.Source{{}})
+	t.must(err)
+	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: sql}}, nil)
+	t.must(err)
+	for _, verb := range []string{"attach", "load"} {
+		said, err := t.Braid(t.ctx(), "b", verb, "typed", folder)
+		if os.Remove(loot) == nil || !strings.Contains(fmt.Sprint(said, err), "is no type") {
+			t.Errorf("%s ran the SQL, or does not say why not: %s, %v", verb, said, err)
+		}
+	}
+}
+
+// askForFiles makes the calls that only a site's own nodes may, and names a folder as an owner.
+func (t thief) askForFiles() {
+	own := t.onlyLoad("t")
+	splits, err := t.book.Splits(t.ctx(), own)
+	t.must(err)
+	if held, err := store.Vouch(t.ctx(), t.mesh, "b/0", []store.Hold{{Owner: own.ID, File: splits[0].File, Durable: true}}); err == nil {
+		t.Errorf("b/0 holds %v for another site", held)
+	}
+	splits, err = t.book.Splits(t.ctx(), t.onlyLoad("own"))
+	t.must(err)
+	if held, err := store.Vouch(t.ctx(), t.mesh, "a/0", []store.Hold{{Owner: "../..", File: splits[0].File, Durable: true}}); err == nil {
+		t.Errorf("a/0 holds %v outside its store", held)
+	}
+	for method, request := range map[string]fields{
+		"attach.List": {"Table": "asked", "New": ledger.Attachment{Site: "b", Location: t.shared}}, "attach.Read": {"Table": "asked"},
+	} {
+		if err := t.call("b/0", method, request); !strings.Contains(fmt.Sprint(err), "only a site's own nodes") {
+			t.Errorf("%s: %v", method, err)
+		}
+	}
+}
+
+// askForCertificate renews the one in b's signature, and joins with another cluster's token.
+func (t thief) askForCertificate() {
+	if _, err := mesh.Call[[]byte, []byte](t.ctx(), t.mesh, "b/0", "membership.Renew", new(t.onlyLoad("t").Signature.Certificate)); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+		t.Errorf("a renewal of another's: %v", err)
+	}
+	other, err := pki.NewAuthority()
+	t.must(err)
+	token := other.Invite("b", time.Now().Add(time.Hour)).String()
+	if err := t.call("b/0", "membership.Admit", fields{"Token": token, "Member": mesh.Member{Node: "b/9"}}); connect.CodeOf(err) != connect.CodeUnauthenticated {
+		t.Errorf("a join: %v", err)
+	}
 }
 
 func (t thief) loadAt(site piece.Site, token string) error {
@@ -180,12 +239,21 @@ func (t thief) poseAsSigner() {
 	_, _ = admin.Invite(t.ctx(), "b", time.Hour) // it fails once b/1 has heard that the signers are gone
 }
 
-// bequeath has b sign for a's rows, as it would if a were drained into it.
+// bequeath has b sign for a's rows, as it would if a were drained into it. It
+// also tries true warrants for other heirs.
 func (t thief) bequeath() {
-	t.must(ledger.NewShelf[fields](t.book, "decree").Put(t.ctx(), "a", fields{"Name": "a", "Heir": "b"}))
-	to, err := t.book.BeginEmpty(t.ctx(), "own", "b/0")
-	t.must(err)
-	if err := t.call("b/0", "membership.Inherit", fields{"From": t.onlyLoad("own").ID, "To": to}); connect.CodeOf(err) != connect.CodeFailedPrecondition {
-		t.Errorf("b inherits: %v", err)
+	warrants := []pki.Warrant{nil}
+	for _, decreed := range []pki.Statement{pki.State("heir", "b", "a"), pki.State("heir", "c", "b"), pki.State("heir", "a", "c")} {
+		warrant, err := mesh.Call[fields, pki.Warrant](t.ctx(), t.mesh, "b/0", "membership.Warrant", &fields{"Token": t.profile().Token, "For": decreed})
+		t.must(err)
+		warrants = append(warrants, *warrant)
+	}
+	for _, warrant := range warrants {
+		t.must(ledger.NewShelf[fields](t.book, "decree").Put(t.ctx(), "a", fields{"Name": "a", "Heir": "b", "Warrant": warrant}))
+		to, err := t.book.BeginEmpty(t.ctx(), "own", "b/0")
+		t.must(err)
+		if err := t.call("b/0", "membership.Inherit", fields{"From": t.onlyLoad("own").ID, "To": to}); connect.CodeOf(err) != connect.CodeFailedPrecondition {
+			t.Errorf("b inherits: %v", err)
+		}
 	}
 }

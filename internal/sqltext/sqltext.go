@@ -1,7 +1,7 @@
 // Package sqltext finds statements and parameters in SQL without parsing it.
 //
-// It knows only where strings, quoted names and comments begin and end. Nothing
-// rests on it for safety: whatever it makes is then parsed and checked as a job.
+// It knows only where strings, quoted names and comments begin and end. Safety rests
+// on IsEnclosed alone: whatever the rest makes is then parsed and checked as a job.
 package sqltext
 
 import (
