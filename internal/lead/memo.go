@@ -62,7 +62,8 @@ func (w work) recipe() piece.ID {
 			sql = strings.Replace(sql, term.SQL, "true", 1)
 		}
 	}
-	return piece.Name(t.Side, sql, side.Scan.Columns, side.Key, side.Columns, side.Wholes, files)
+	// Statistics are their loader's word, which must count for no other table that has the same file.
+	return piece.Name(t.Side, sql, side.Scan.Table, side.Scan.Columns, side.Key, side.Columns, side.Wholes, files)
 }
 
 // noteTerms keeps, for each side, the terms that each of its splits meets.

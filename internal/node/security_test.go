@@ -51,6 +51,7 @@ func TestAttacks(t *testing.T) {
 		{"SQL in names and values", siege.inject},
 		{"attaching the node's own files", siege.attachOwn},
 		{"taking another's name", siege.usurp},
+		{"poisoning a shared map", siege.poisonMap},
 		{"SQL that chokes the planner", siege.explode},
 	} {
 		t.Run(attack.name, func(t *testing.T) { attack.try(siege{c, t, c.Nodes("a/0")[0], shared}) })
@@ -80,6 +81,32 @@ func (s siege) user(name, role string) (*client.Client, string) {
 	s.must(err)
 	s.Cleanup(own.Close)
 	return own, profile.Token
+}
+
+// poisonMap loads another table's very file, with statistics by which all its rows
+// pass a filter that none does. The empty map would then stand for the true one.
+func (s siege) poisonMap() {
+	before, err := s.node.Stored()
+	s.must(err)
+	s.Load("a", "victim", "SELECT range % 10 AS hour, range % 7 AS k FROM range(500)")
+	stored, err := s.node.Stored()
+	s.must(err)
+	stored = slices.DeleteFunc(stored, func(path string) bool { return slices.Contains(before, path) || !strings.Contains(path, "load-") })
+	split, err := os.Open(stored[0])
+	s.must(err)
+	defer split.Close()
+	liar, _ := s.user("liar", "load")
+	load, err := liar.BeginLoad(s.ctx(), "decoy", []*api.Source{{Id: make([]byte, len(piece.ID{}))}})
+	s.must(err)
+	file, err := load.Put(s.ctx(), 0, split)
+	s.must(err)
+	lie := []*api.ColumnStats{{Column: "hour", Min: []byte("99"), Max: []byte("99"), Distinct: 1}}
+	columns := []*api.Column{{Name: "hour", Type: "BIGINT"}, {Name: "k", Type: "BIGINT"}}
+	s.must(load.Commit(s.ctx(), columns, []*api.Split{{File: file, Rows: 500, Stats: lie}}))
+	if job := s.Wait(s.Submit("a", "SELECT k, count(*) AS n FROM decoy WHERE hour >= 99 GROUP BY k")); job.State != api.State_FINISHED {
+		s.Fatal(job.Reason)
+	}
+	s.Check(s.Submit("a", "SELECT k, count(*) AS n FROM victim WHERE hour >= 0 GROUP BY k"))
 }
 
 // audited demands an audit line with all of the words.
