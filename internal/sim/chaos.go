@@ -66,9 +66,12 @@ func (w *world) chaos() {
 			n.scrub()
 		}
 	}
-	w.tidying = true
-	if !w.runUntil(w.now+tidyWithin, func() bool { return w.untidy() == "" }) {
-		w.violate("disks are not tidied: %s", w.untidy())
+	// First all must go but finished jobs' wholes, and then those too.
+	tidyBy := w.now + tidyWithin
+	for _, w.tidying = range []bool{false, true} {
+		if !w.runUntil(tidyBy, func() bool { return w.untidy() == "" }) {
+			w.violate("disks are not tidied: %s", w.untidy())
+		}
 	}
 }
 

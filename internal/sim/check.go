@@ -24,6 +24,8 @@ type audit struct {
 	batches map[shareOf]int // as leads count them
 	// runs has the combined rows of each share that a layout names.
 	runs map[shareOf][]row
+	// wholes has the pieces and parts of the steps that a later one reads whole.
+	wholes map[ownedFile]bool
 	// lost says when a fault destroyed a site's last synced copy of a file.
 	lost map[copyAt]time.Duration
 }
@@ -39,8 +41,14 @@ type copyAt struct {
 	hash  piece.Hash
 }
 
+type ownedFile struct {
+	owner piece.Owner
+	hash  piece.Hash
+}
+
 func newAudit() audit {
 	return audit{
+		wholes:  map[ownedFile]bool{},
 		queries: map[ledger.JobID]*query{}, steps: map[piece.ID]*step{},
 		layouts: map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
 		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[shareOf][]row{}, lost: map[copyAt]time.Duration{},
@@ -245,6 +253,18 @@ func (w *world) namesLostSplit(reason string) bool {
 	})
 }
 
+// noteWhole goes by the query, and not by what a lead was told of it.
+func (w *world) noteWhole(p lead.Product) {
+	layout := w.audit.layouts[p.Label.Of]
+	if layout == nil || p.Label.Kind != lead.Piece && p.Label.Kind != lead.Part {
+		return
+	}
+	s := w.audit.steps[w.audit.feeds[layout.Feed].Stage.ID]
+	if s != nil && s.isReadWhole() {
+		w.audit.wholes[ownedFile{p.Label.Attempt, p.File.Hash}] = true
+	}
+}
+
 // untidy says what is left to do on the disks once every job has ended.
 func (w *world) untidy() string {
 	for _, s := range w.sites {
@@ -282,7 +302,9 @@ func (w *world) leftover(n *node) string {
 	}
 	for _, file := range n.disk.sorted() {
 		for _, h := range file.holds {
-			if h.Owner != loads && (!h.Durable || !w.fate(h.Owner, len(w.log)).Keeps(file.Hash)) {
+			fate := w.fate(h.Owner, len(w.log))
+			shelved := !w.tidying && fate.Life == ledger.Kept && w.audit.wholes[ownedFile{h.Owner, file.Hash}]
+			if h.Owner != loads && !shelved && (!h.Durable || !fate.Keeps(file.Hash)) {
 				return fmt.Sprintf("%s still holds %.8v for %s", n.name, file.Hash, h.Owner)
 			}
 		}

@@ -181,6 +181,7 @@ func (p *process) note(h lead.Hold) {
 }
 
 func (p *process) announce(product lead.Product) {
+	p.noteWhole(product)
 	p.labels.add(product, p.now)
 	p.news.Products = append(p.news.Products, product)
 	p.tell()

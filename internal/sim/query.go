@@ -42,6 +42,13 @@ type step struct {
 	poisoned              bool // its reduce is the user's error
 }
 
+func (s *step) isReadWhole() bool {
+	number := slices.Index(s.steps, s)
+	return slices.ContainsFunc(s.steps, func(later *step) bool {
+		return slices.Contains(later.wholes, number) || slices.ContainsFunc(later.sides, func(from side) bool { return slices.Contains(from.wholes, number) })
+	})
+}
+
 type side struct {
 	table  string // or else
 	from   int
