@@ -101,3 +101,45 @@ Seeds 1 to 3 were played while the check was being written, and are not counted.
 The guess is right. `Ledger.Job` answers for a finished job from the nearest voter when the leader does not answer, on purpose: otherwise
 two sites could not read their output after losing one. The price is this read. The behaviour is kept, and `docs/ledger.md` and the README now
 state it. The check is unchanged, and will flag it again.
+
+## The second round: a wider check
+
+**Problem.** The first check ran no program, attached no table, never changed the cluster's members, and could not say whether any job
+had used a relay. Its shares were one or two batches, so it could not reach what was being built that day: early starts, cuts in
+rounds, scratch that is given up, and maps and small tables that jobs share. A second checker, who also read no Go, widened it.
+No rule of the judge was loosened for a record that the first check could make. One was tightened: a job's input must be fixed when it is
+first seen running, not when it finishes.
+
+| Added | Aimed at |
+|---|---|
+| A table of which one site has up to 24 splits, with `priced,cramped`; three such jobs alone, with a node struck early in each | rounds of cuts, discarded scratch, early starts |
+| A mapper that deals rows to other keys on every run, and a reducer that stamps every run | rule 4: a mix of two runs doubles or loses rows |
+| Pairs of equal jobs, one of them cancelled; a small table replaced by one of the same shape, under and between jobs with the same SQL | shared maps, and copies kept for later jobs |
+| Parquet and CSV files added, replaced and removed in an attached folder | listings |
+| An operator who joins, drains and removes nodes and sites during the faults; a lost site removed by force | membership |
+| A cut link held until three jobs finish, with a blow to a possible relay | relays |
+| psql, and five calls that roles forbid | the other ways in |
+
+There are now 39 unit tests of sound and doctored histories; the programs' tests run the real commands twice and mix the two outputs.
+
+**Count what is reached.** The summary counts the jobs that provably took each path, and three guesses fell to those counts. A cut link
+does not force a relay: `priced` put every reducer at a third site, so the siege now runs three placements. `cramped` alone cut almost
+nothing (11 cuts in two runs), as most stages had one or two groups; it needed exchanges of megabytes. And an early start is off beside
+other large jobs, so fourteen busy clients hid it; hence the lone jobs.
+
+### What it found
+
+| Seed | Commit | What the record showed | Outcome |
+|---|---|---|---|
+| 2106, 2219 | a482670, and again before the fix | **Input lost for good.** During `drain lima --to oslo`, one of oslo's two nodes was corrupted. It dropped its bad copies itself, yet the move was committed, `remove` was accepted, and lima's sound copies went. Every later job on those tables failed, with the reason. | Fixed in e423a71: the heir's nodes read each split back before the swap |
+| 2001, 2002 | 723b2ec | **A busy site did not drain.** Jobs submitted up to 55 s after the drain still put parts there, so both drains ended only after the clients had stopped. No check flagged it; it showed in the times. | Fixed in 6b7f1a9. The load now stays on until the drain ends |
+| 2194, 2226 | a482670, and later | **A dropped output was read,** whole and right, by a download begun 1 or 2 ms after the drop's answer. In 2194 the reader's site was cut off. In 2226 its links were up, but a voter was paused, and its log shows no answer from the ledger throughout. | As documented; see below |
+
+The loss came once in 25 retired sites, by chance. So the heir is now struck whenever input arrives on it. That found it again, once
+in 26, and not in the first six tries: passing says little here, and the fix rests on its own test.
+
+**The dropped output breaks none of the brief's promises.** They speak of wrong, partial and duplicate output, and of cancels and retries. This
+output was finished and whole, and the alternative is worse: a node that refused without the ledger would break the promise that output
+survives a site's loss wherever that loss takes the majority. The documents allow it, and since seed 2226 they also say that a
+stall of a few seconds is enough. The judge still flags it, about once in 35 runs, because a record cannot show whether a node heard from the ledger,
+and any excuse wide enough would also hide a drop that was lost. Each such run must be read by hand.
