@@ -217,7 +217,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 		return load, err
 	}
 	load.Loader, load.Began, load.Since = open.Loader, open.Began, h.Version+1
-	load = t.putCommitted(tableID(h.Name), load)
+	load = t.putCommitted(tableID(begun.Table), load) // not by the head's name, which nobody has signed
 	t.advance(h.head)
 	return load, nil
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/ledger"
@@ -32,4 +33,16 @@ func TestAForgedLoadIsNotLaundered(t *testing.T) {
 	_, err := f.begin("t", "b", file{"x", ""})
 	f.is(err, ledger.ErrForged)
 	f.same(strings.Contains(err.Error(), string(forged.ID)), true)
+}
+
+func TestAForgedHeadLeadsNoLoadIntoAnotherTable(t *testing.T) {
+	f := setUp(t)
+	heads := func() []*mvccpb.KeyValue {
+		return ok(f.kv.Get(f.ctx, "table/", clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend))).Kvs
+	}
+	f.load("public", "a", file{"x", ""})
+	begun := ok(f.begin("salaries", "b", file{"y", ""}))
+	ok(f.kv.Put(f.ctx, string(heads()[1].Key), string(heads()[0].Value)))
+	ok(f.commit(begun, numbers))
+	f.same(f.rows("public"), 1)
 }
