@@ -50,7 +50,8 @@ def harden(s, nodes):
     victims = [f"{site['name']}/{int(site['nodes'] * s.rng.uniform(.3, .5))}" for site in s.sites]
     victims[3:3] = [f"chicago/{s.sites[1]['nodes'] - 1}", "mumbai/0", "hamburg/1"]
     for n, (node, fault) in enumerate(zip(victims, itertools.cycle(["kill", "wipe", "pause", "kill", "wipe"]))):
-        s.event(5 + 4 * n, **{fault: node, "for": "20s"})
+        for wave in (5, 90):  # Jobs stand still in the outage, so the first wave alone would miss their second half.
+            s.event(wave + 4 * n, **{fault: node, "for": "20s"})
     s.event(25, **{"cut": "santiago", "for": "60s"})
 
 

@@ -168,11 +168,11 @@ func drivers(t *testing.T, seed uint64, sites, rounds int) float64 {
 
 func TestDriversSettleNearTheJointOptimum(t *testing.T) {
 	var ratios []float64
-	for seed := range uint64(5) {
+	for seed := range uint64(10) {
 		ratios = append(ratios, drivers(t, seed, 5, 12))
 	}
 	// Where two jobs must trade links, they close the gap only slowly.
-	if slices.Sort(ratios); ratios[2] > 1.03 || ratios[4] > 1.2 {
+	if slices.Sort(ratios); ratios[7] > 1.03 || ratios[8] > 1.1 || ratios[9] > 1.2 {
 		t.Errorf("three drivers take %.2f times the optimum", ratios)
 	}
 }
