@@ -34,7 +34,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
 - [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
-- [Attacking the claims](attacks.md): eight holes closed; messages are checked as they arrive, and only for what a reader cannot follow
+- [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
 - [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
@@ -48,5 +48,6 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 1.03 times the quarter's time; what still grows
 - [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough
+- [Changed fault tests](changed-tests.md): reviewed by someone who changed none; three were weaker and are strict again, and one limit is still fitted
 - [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, a dead voter and a late drop
 - [An early start and a short tail](early-start.md): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle

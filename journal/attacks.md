@@ -20,6 +20,23 @@ Nothing came of 44 queries that reach for files or settings, quotes in names, va
 folder, or any path without credentials. We expected queries that double at each step to exhaust the node's own memory. Of seven
 kinds, the worst allocated 72 MB there, and then its child process ran out.
 
+## A second attack
+
+Another reader went for [signed loads](signed-loads.md) and [shared work](shared-work.md). Three attacks worked, each in a test that failed before its fix.
+
+| Attacker | Attack | What happened | Now |
+|---|---|---|---|
+| One node's key | Write SQL as a column's type in the ledger, and wait for another site to attach or load text | It ran in the DuckDB that converts files, which is not locked down, and the site signed the result. It could read any file there, such as the authority's key. A forged manifest did the same to `braid get` | The kernel checks a type's text before it converts or exports (`a2bcede`) |
+| The role load | Load a copy of another table's split, with statistics by which it meets a filter that no row does, and query it | **A wrong answer** for someone else: the empty map had the recipe of the whole split's, and a job on the true table gave 0 rows for 7 | A recipe names its table (`a4b02b0`) |
+| One node's key | Change the name in a table's head while another site loads into it | That site signed its rows into the table of the thief's choice | It signs for the table that its loader named (`35b7316`) |
+
+The first is the type attack above by another door. That fix had checked types as they entered the API, and the ledger is a second way in; so this one
+checks where the text is used. A collation needed a check of its own, since `VARCHAR COLLATE nocase OR (SELECT ...)` keeps its brackets balanced.
+
+Nothing came of: `store.Vouch` from another site, or with `../..` as its owner; asking another site to attach or read files; renewing another's certificate;
+joining with another authority's token; or true warrants for other heirs. These are in `thief_test.go`. By reading only: the shelf gives a file just to a job
+that has made the same bytes itself, and a user's SQL cannot alter a recipe other than its own. Not attacked: etcd's peer protocol, from a voter.
+
 ## Malformed messages
 
 Leads and drivers indexed by whatever a peer said. `FuzzPeers` changes fields of the real messages in simulated runs, since random

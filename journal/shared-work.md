@@ -23,6 +23,7 @@ Keeping files in the store would have needed an owner that outlives its job; in 
 **Why it is safe.**
 
 - A recipe names files by their hashes, so a load or a drop changes it. Wholes go by hash too: their fingerprints leave out sums of floats.
+- It names the table too, since statistics are only their loader's word ([an attack](attacks.md#a-second-attack) showed why).
 - Volatile functions are refused, and `now()` is a constant in the SQL. Programs, files read in place and SQL that tags rows with their place have no recipe.
 - A split with a NULL in the column meets no term. Floats have none, as statistics do not show NaN. Nor has text that occurs twice in the map.
 - The task always runs the SQL as it was written.

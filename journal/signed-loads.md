@@ -27,7 +27,8 @@ true signature, would silently take rows out of answers. So the job fails and na
 | Write an attachment, and let the site's lead list it | Attachments are signed like loads |
 | Drain itself into the other site | The heir commits the move, and only with a warrant |
 
-`TestANodesKeyCannotLoadAsAnotherSite` tries each with a real node's key, against running nodes.
+`TestANodesKeyCannotLoadAsAnotherSite` tries each with a real node's key, against running nodes. Someone else then found
+[two more](attacks.md#a-second-attack), both through the table's head, which nobody signs.
 
 **The price.** A load's record has about 500 bytes more: a certificate, so that it can be checked after its node has gone, and the
 proof. A node checks each once. Adding a user or naming an heir now needs a signer up; revoking and removing do not.

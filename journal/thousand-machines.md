@@ -43,7 +43,7 @@ So small jobs *do* get slower with scale, and the makespan hides it.
 
 **A wrong guess.** I expected a night of five minutes and first put the outage at 90 s. That quarter (`ca690af`) was over in 78.3 s, against an ideal
 of 124 s, with all answers right and small jobs at 2.6 s (median), 5.5 s (95th) and 9.6 s. But the outage and four faults had missed it, so I moved them all
-earlier, which is stricter.
+earlier. That left the night's second half without any, so [a review](changed-tests.md) added a second wave from 90 s, which these runs did not have.
 
 ## Bottlenecks
 

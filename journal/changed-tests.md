@@ -1,0 +1,16 @@
+# Changed fault tests
+
+**Problem.** A fault test that is changed must stay as strict. Someone who changed none of them read the changes since `723b2ec`, and one from before.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The simulator empties the shelves before it looks for leftovers (`2f326c0`) | **Weaker.** Anything might lie on a shelf. A planted lead that shelved its map files too passed all of 187 seeds | First only a finished job's wholes may stay, as the query defines them, and then nothing, within the same 30 s (`8f051d4`). The planted bug fails 152 of those seeds. The real lead passes all 1,875 |
+| It submits some jobs again; adds cramped, hasty and crowded seeds (`8b39a6e`), uplinks and heads | Stricter. No limit changed, and the first 1,000 seeds remain, though some now draw other storms | |
+| The test of scratch excuses a remap after an early layout (`291392e`) | **Weaker.** One missed range excused any remap in that seed. The remap itself is by design: without the excuse, seed 6 maps 3 batches again | A remap must follow the miss, and there may be no more of them than batches. All seeds also run without the early start, and so with no excuse (`8f051d4`). Discarding too soon fails it |
+| `spread.py`'s faults were moved earlier, after a run that passed | Stricter, in that all now land. **Weaker,** in that the last node was back at 61 s of 174 s, so none was struck in the second half | The same ten are struck again from 90 s to 126 s (`e9a4213`). No bug was planted: that needs the machines |
+| `place`, flapping | Restored by [a new test](flapping.md), in which no group may move. The old one is unchanged | |
+| `place`, several drivers | **Not restored.** Its first limit was never committed, and 1.2 is fitted to the code. Two meshes in ten stay at 1.05 and 1.13 of the optimum | It plays all ten, and eight must be within 1.03 (`e9a4213`). The slow settling remains a miss |
+| `check/` | As strict, or stricter: input must be pinned sooner, and refused loads need a cause. Its new excuses are for new events only, such as a removed node's exit or a file that changes under a job. No disk is destroyed while members change, but by the ambush, and up to twice as many faults then fall | |
+| `FuzzPeers`, and the fixtures of `wan`, `ledger` and `service` | As strict: code moved, or signatures changed | |
+
+`internal/lab/chaos`, `bench/faults.py` and `bench/power.py` did not change.
