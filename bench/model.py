@@ -23,6 +23,7 @@ import make
 LINE = re.compile(r'msg="profile (\w+)" (.*)')
 FIELD = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|\S+)')
 SITES = [name for name, _, _ in make.SITES]
+CHECKING = 1e-9  # seconds for a node to hash a byte of a task's input
 # The planner keeps a stage in one group while it is small. This one it would have cut.
 TOO_LARGE_FOR_ONE_GROUP = 8 << 20
 
@@ -127,17 +128,19 @@ class Run:
         self.owners = dict(sorted(names.items()))
         self.tasks = [t for stage in self.stages.values() for t in stage.tasks.values()]
         # Nodes fetch, hash, carry and decide besides, and that too is charged to the tasks.
-        self.overhead = json.loads(Path(folder, "report.json").read_text())["cpu_s"] / sum(t.cpu_s for t in self.tasks)
-        self.least = {op: np.median([t.cpu_s for t in self.tasks if t.op == op and t.read < 50e3] or [.005]) for op in {t.op for t in self.tasks}}
+        besides = json.loads(Path(folder, "report.json").read_text())["cpu_s"] - sum(t.cpu_s + CHECKING * t.read for t in self.tasks if t.cpu_s)
+        self.overhead = max(0, besides) / sum(t.cpu_s > 0 for t in self.tasks)
+        self.least = {op: np.median([t.cpu_s for t in self.tasks if t.op == op and t.cpu_s and t.read < 50e3] or [.005]) for op in {t.op for t in self.tasks}}
         self.usual = {op: self.cost(op, [t for t in self.tasks if t.op == op]) for op in self.least}
 
     def cost(self, op, tasks):
         """A task costs what the run's least ones of its sort did, and the rest is for its bytes."""
+        tasks = [t for t in tasks if t.cpu_s]  # the others were recalled, and the simulator has its own such
         if not tasks:
-            return {"Task": .005, "Byte": 0}
+            return {"Task": self.overhead, "Byte": CHECKING}
         mean = sum(t.cpu_s for t in tasks) / len(tasks)
         fixed = min(mean, self.least[op])
-        return {"Task": self.overhead * fixed, "Byte": self.overhead * (mean - fixed) * len(tasks) / max(1, sum(t.read for t in tasks))}
+        return {"Task": self.overhead + fixed, "Byte": CHECKING + (mean - fixed) * len(tasks) / max(1, sum(t.read for t in tasks))}
 
     def tables(self):
         tables = defaultdict(lambda: np.zeros((len(SITES), 2)))

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,7 +13,10 @@ import (
 	"braid/internal/sim/profile"
 )
 
-const planTime = 50 * time.Millisecond
+const (
+	planTime    = 50 * time.Millisecond
+	largestMemo = 1 << 20 // as in package site
+)
 
 // profiled is the kernel of sizes and costs that were measured.
 type profiled struct {
@@ -36,8 +40,11 @@ func (k profiled) plan(q *query, observed map[piece.ID]piece.Observed) []piece.S
 	return k.Plan(q.Name, observed)
 }
 
-func (k profiled) prune(stage *piece.Stage, side int, at *site, all []*split) []*split {
+func (k profiled) prune(stage *piece.Stage, side int, at *site, all []piece.Split) []piece.Split {
 	from, before := k.Window(stage.ID, side, at.name)
+	for i := from + 1; i < before-1 && before-from < len(all); i++ {
+		all[i].Meets = math.MaxUint64 // only the splits at a window's ends have rows outside it
+	}
 	return all[from:before]
 }
 
@@ -51,8 +58,21 @@ func (k profiled) run(r *run) lead.Fault {
 	for _, product := range k.Run(&r.Task, r.site.name) {
 		r.hold(r.Owner, product.File, r.Durable)
 		r.announce(product)
+		if r.Recipe != nil && product.File.Size <= largestMemo {
+			r.process.memo[*r.Recipe] = &content{File: product.File}
+		}
 	}
 	return lead.None
+}
+
+// recall is a map that takes no time.
+func (k profiled) recall(r *run) {
+	if r.process.memo[*r.Recipe] == nil {
+		r.finish(lead.Lost)
+		return
+	}
+	r.Op = lead.Map
+	r.finish(k.run(r))
 }
 
 // checkOutput can only count. Each group's rows are rounded down.

@@ -74,9 +74,10 @@ type world struct {
 type kernel interface {
 	plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage
 	// prune keeps those of a site's splits that a side's scan must read.
-	prune(stage *piece.Stage, side int, at *site, all []*split) []*split
+	prune(stage *piece.Stage, side int, at *site, all []piece.Split) []piece.Split
 	duration(r *run) time.Duration
 	run(r *run) lead.Fault
+	recall(r *run)
 	checkOutput(q *query, pins []ledger.Pin, m piece.Manifest)
 }
 

@@ -157,10 +157,10 @@ func (t *term) resolve(r lead.Resolve) {
 	splits := make([][]piece.Split, len(r.Feed.Stage.Sides))
 	for i, side := range r.Feed.Stage.Sides {
 		if side.Scan != nil {
-			all := t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site)
-			for _, s := range t.kernel.prune(r.Feed.Stage, i, t.site, all) {
+			for _, s := range t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site) {
 				splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows})
 			}
+			splits[i] = t.kernel.prune(r.Feed.Stage, i, t.site, splits[i])
 		}
 	}
 	t.decider.Resolved(r, splits, nil)

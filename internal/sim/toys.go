@@ -12,7 +12,7 @@ import (
 // toys is the kernel of toy rows.
 type toys struct{ *world }
 
-func (toys) prune(_ *piece.Stage, _ int, _ *site, all []*split) []*split { return all }
+func (toys) prune(_ *piece.Stage, _ int, _ *site, all []piece.Split) []piece.Split { return all }
 
 const badRow = "a row is at fault"
 
@@ -105,7 +105,7 @@ func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
 }
 
 // recall stands for the node's memo, which forgets now and then.
-func (r *run) recall() {
+func (toys) recall(r *run) {
 	known := r.process.memo[*r.Recipe]
 	switch {
 	case known == nil || r.chance(10):
