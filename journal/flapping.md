@@ -7,7 +7,7 @@
 apart. So the remedy is in front of the solver, in `internal/gauge` (`c186d3c`, `43d73be`):
 
 - The first three turns of a rate are followed at once. After that, while turns come within 20 s of each other, the link is planned at its mean.
-  A rate that rests, or leaves the range in which it swung, is believed again.
+  A rate that rests, or leaves the range in which it swung, is believed again. The first rule was too eager on real links ([how](drift.md#drift)).
 - A link that is cut a second time within 20 s is left out until it has been up for 20 s, unless there is no other way. A mean would not do:
   nothing can be sent on it while it is down.
 

@@ -39,7 +39,7 @@ because nothing is dropped. The mix is the weaker finding: Reno alone was slow t
 alone had the longer tails in the middle of the range, but single runs differ by nearly as much. With 0.5% of packets dropped
 at random (a one-line change to the delay line, not kept), the mix gave 90 to 94% from 4 to 400 Mbps, and BBR alone 86 to 93%.
 
-The pacer steers the *one-way* delay of pings to 8 ms and one packet above its floor. A round trip would not do: with both
+The pacer steers the *one-way* delay of pings to 8 ms and one packet above its floor (since halved: see the ledger, below). A round trip would not do: with both
 directions full, each would yield to the other's queue. While a queue stands, the arrival rate is the link's rate, so
 the same loop measures the link, and traffic too sparse to make a queue says nothing and changes nothing.
 
@@ -71,6 +71,11 @@ times the old rate (the commit "Try probing a known link with one short train").
 others, and on unchanged links its estimates ran from 74 to 102%, against 92 to 106%. Placement would act on such errors, so it was
 taken out. Idle links are instead probed less often the faster they are: every 5 to 20 s.
 
+**Are they needed?** A fresh cluster knows no rate, and the first seconds of an exchange are placed before traffic has measured any. At the benchmark's speed probes
+cost 50 MB, on links that are idle then anyway. At real speed they cost 1,462 MB for joins whose pieces were 45 MB. But links that could all carry a
+site's share in 4 s are as good as each other, so a probe now stops at that rate, and a link known to be that fast is not probed again (`9b16714`).
+`bench/run joins --speed 40` then put 150 MB on the links.
+
 ## Ledger writes on full links: the target is not met yet
 
 `BenchmarkLedger` fills all 42 links of seven sites and times writes at each, against that site's idle median. The target is 2 at the
@@ -86,7 +91,25 @@ where a batch of two packets alone takes 24 ms. Seed 1 has 1 Mbps links of 35 to
 
 Two changes ran beside it on seed 1 (not kept). A target of 5 ms and 500 bytes changed nothing: 3.4 against 3.4. With batches of one
 packet as well it gave 2.3, and goodput fell from 90.3 to 88.6%; but that run's idle writes were slower too, which flatters the ratio.
-One-packet batches are the thing to try again on a quiet machine.
+
+**A second try** (`458b7b4`), again without a quiet machine. On single links, side by side at a load of 175, the trip at the median and the goodput:
+
+| Target, and least batch | 1 Mbps, 100 ms | 4 Mbps, 30 ms | 50 Mbps, 30 ms | 50 Mbps, 600 ms |
+|---|---|---|---|---|
+| 8 ms and 1,500 bytes, two packets | 1.79, 92% | 2.01, 92% | 1.94, 93% | 1.07, 86% |
+| the same, one packet | 1.57, 91% | 1.96, 90% | | |
+| 4 ms and 750 bytes, one packet | 1.37, 89% | 1.61, 90% | 1.74, 93% | 1.03, 93% |
+| 2 ms and 400 bytes, one packet, half the allowance for noise | 1.31, 89% | 1.45, 90% | 1.54, 94% | 1.03, 91% |
+
+I had expected a shorter queue to cost goodput, and up to 50 Mbps it costs none; single packets cost 2%. What limits it is the model in `pacer_test.go`: with
+fewer than 1,000 bytes in the target, links no longer share an uplink fairly. **Chosen: 4 ms and 1,000 bytes, and single packets only under 2.3 Mbps.**
+It then gave 90% at 1 Mbps and 600 ms, and 93% at 4 Mbps and at 400.
+
+At 2 Gbps, with the processors overloaded, it gave 47 and 29% where the old target gave 66 and 36%. A target that grows with the rate would mend that, but a fast link would
+then starve a slow one in a queue that they share. Instead the allowance for noise went from twice the zigzag to three times (`1faccd8`); four times had matched the old target under that load.
+
+The ledger's own figure shows no gain that can be told from the noise: a 99th percentile of 2.2 and 2.8 before (at loads of 45 and 150), and 3.3 after (at 150).
+It also depends on where the ledger's leader happens to be, since an idle write at one site took 52 ms in some runs and 130 ms in others.
 
 ## Limits
 
