@@ -1,6 +1,7 @@
 package job
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -110,6 +111,9 @@ func (d *Driver) pressed(st *stage, samples []sample.Share) (cover piece.Cover) 
 // bands as their links can carry before the rest is ready. Each such band costs a task
 // and a parcel more, and sends twice the keys that are in both.
 func (d *Driver) chooseHeads(st *stage, layout *order.Layout, samples []sample.Share, held [][]int64) {
+	if st.keysRecur() {
+		return
+	}
 	net := d.network()
 	for i := range (layout.Open & d.pressed(st, samples)).Shares() {
 		sh := st.shares[i]
@@ -135,6 +139,22 @@ func (d *Driver) chooseHeads(st *stage, layout *order.Layout, samples []sample.S
 			layout.Heads, layout.Runs = append(layout.Heads, head), append(layout.Runs, *sh.Head)
 		}
 	}
+}
+
+// keysRecur reports whether the rest of some share is likely to have a quarter of its head's keys
+// too, going by those that the head's own batches have in common. Heads then cost more than they save.
+func (st *stage) keysRecur() bool {
+	for i, sh := range st.shares {
+		if sh.foresight == nil {
+			continue
+		}
+		side, head := sh.foresight[0], st.headShare(i)
+		shrinks := 1 - float64(side.Bytes)/float64(max(side.Mapped, 1))
+		if 1-math.Exp(-2*shrinks*(1-head)/head) > 0.25 {
+			return true
+		}
+	}
+	return false
 }
 
 // headShare is how much of a share its head is.
