@@ -6,6 +6,7 @@
 |---|---|---|
 | The simulator empties the shelves before it looks for leftovers (`2f326c0`) | **Weaker.** Anything might lie on a shelf. A planted lead that shelved its map files too passed all of 187 seeds | First only a finished job's wholes may stay, as the query defines them, and then nothing, within the same 30 s (`8f051d4`). The planted bug fails 152 of those seeds. The real lead passes all 1,875 |
 | It submits some jobs again; adds cramped, hasty and crowded seeds (`8b39a6e`), uplinks and heads | Stricter. No limit changed, and the first 1,000 seeds remain, though some now draw other storms | |
+| The hasty worlds' maps were 20 times slower in a draft, which overran the four minutes; they now take half a second (`f5e7e89`) | Accepted: the draft asked too much. Rebuilt from its description, it overran in 13 of 500 seeds, but all ended, with right answers. In 3, a task stayed 40 times slower after its node was cured, which is the model's doing. In the other 10, one node was mapping for 71 to 95% of the run. Whether each of those maps was needed was not checked | |
 | The test of scratch excuses a remap after an early layout (`291392e`) | **Weaker.** One missed range excused any remap in that seed. The remap itself is by design: without the excuse, seed 6 maps 3 batches again | A remap must follow the miss, and there may be no more of them than batches. All seeds also run without the early start, and so with no excuse (`8f051d4`). Discarding too soon fails it |
 | `spread.py`'s faults were moved earlier, after a run that passed | Stricter, in that all now land. **Weaker,** in that the last node was back at 61 s of 174 s, so none was struck in the second half | The same ten are struck again from 90 s to 126 s (`e9a4213`). No bug was planted: that needs the machines |
 | `place`, flapping | Restored by [a new test](flapping.md), in which no group may move. The old one is unchanged | |
