@@ -29,3 +29,8 @@ mesh's own traffic included.
 names. Two jobs often make the same piece, though, and a task could have been handed the path of the job that was about to be released.
 Verifying after every task costs little: SHA-256 read 1.2 GB/s, and the XXH3 digest remembered from that first pass 10.7 GB/s
 (`BenchmarkVerify`).
+
+**The cost, seen later.** In one `drift` run (seed 9101, `2c3af94`) a link fell to a fifth, and then one lane trickled for 17 s while
+the others kept the link full. Nothing was applied but the trickle, so the link was neither stuck nor slow by any of our measures, and the job
+ended 5 s after all its other links. No other of some twenty logged runs had a stall of over 4 s. Starting the session again would throw away all that waits at
+the receiver, which on a busy link costs more than it saves. The cure is to send the missing batch again by another lane. It is not built.

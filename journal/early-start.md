@@ -82,6 +82,21 @@ full from 5 s to 47 s without a gap, and its first head left at 3.7 s. The last 
 - **Heads by key,** mapping the first range of every split first. It would waste no bytes, but scans twice, and two scans of a query that tosses coins need not agree. Not built.
 - **Splitting a group that proves too large.** Not built: other sites' pieces of it would need splitting too, and cutting again is rare.
 
+## Heads where keys recur
+
+The simulator saw heads gain most on `common-keys`. Real runs at `735fc23`, several at a time on one machine, disagreed:
+
+| `common-keys`, seed | With heads | `no-early-start` |
+|---|---|---|
+| 11 | 32.4 s, 1,260 MB | 36.6 s, 1,235 MB |
+| 13 | 52.6 s, 1,282 MB | 46.2 s, 1,207 MB |
+| 11, with heads at all but the largest site, and a starved map | 46.7 s, 1,611 MB | |
+| `drift`, seed 2 ([there](drift.md)) | 1,418 MB | 1,237 MB |
+
+A slow first wave promises a long idle time, so every band gets a head. Where keys recur, the rest then sends most of them again, and relays
+merge less. The first guard asked only whether a site's own keys recur by half, which is the third row: small sites' keys recur elsewhere. Since `2c3af94` a stage
+has no heads if any site's would recur by a quarter. It is still cut early.
+
 ## Bugs
 
 The simulator has worlds of their own for this (seeds from 2,000,000,000), with faults aimed at a head's arrival. Sweeps of some 7,000 seeds found no wrong answer, and three hangs:
