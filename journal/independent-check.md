@@ -131,15 +131,50 @@ other large jobs, so fourteen busy clients hid it; hence the lone jobs.
 
 | Seed | Commit | What the record showed | Outcome |
 |---|---|---|---|
-| 2106, 2219 | a482670, and again before the fix | **Input lost for good.** During `drain lima --to oslo`, one of oslo's two nodes was corrupted. It dropped its bad copies itself, yet the move was committed, `remove` was accepted, and lima's sound copies went. Every later job on those tables failed, with the reason. | Fixed in e423a71: the heir's nodes read each split back before the swap |
+| 2106, 2219, 3043 | a482670, and twice more before the fix | **Input lost for good.** During `drain lima --to oslo`, one of oslo's two nodes was corrupted. It dropped its bad copies itself, yet the move was committed, `remove` was accepted, and lima's sound copies went. Every later job on those tables failed, with the reason. | e423a71 has the heir's nodes read each split back before the swap |
 | 2001, 2002 | 723b2ec | **A busy site did not drain.** Jobs submitted up to 55 s after the drain still put parts there, so both drains ended only after the clients had stopped. No check flagged it; it showed in the times. | Fixed in 6b7f1a9. The load now stays on until the drain ends |
-| 2194, 2226 | a482670, and later | **A dropped output was read,** whole and right, by a download begun 1 or 2 ms after the drop's answer. In 2194 the reader's site was cut off. In 2226 its links were up, but a voter was paused, and its log shows no answer from the ledger throughout. | As documented; see below |
+| 2194, 2219, 2226, 3009, 3014 | a482670, and later | **A dropped output was read,** whole and right, by a download begun 1 to 3 ms after the drop's answer, which took 3 or 4 s. In four, the reader's site had a link cut. In 2226 its links were up, but a voter was paused, and its log shows no answer from the ledger throughout. | As documented; see below |
 
-The loss came once in 25 retired sites, by chance. So the heir is now struck whenever input arrives on it. That found it again, once
-in 26, and not in the first six tries: passing says little here, and the fix rests on its own test.
+The loss came once in 25 retired sites, by chance. So the heir is now struck whenever input arrives on it. That found it again,
+twice in 78, so passing says little here, and the fix rests on its own test.
 
 **The dropped output breaks none of the brief's promises.** They speak of wrong, partial and duplicate output, and of cancels and retries. This
 output was finished and whole, and the alternative is worse: a node that refused without the ledger would break the promise that output
 survives a site's loss wherever that loss takes the majority. The documents allow it, and since seed 2226 they also say that a
-stall of a few seconds is enough. The judge still flags it, about once in 35 runs, because a record cannot show whether a node heard from the ledger,
+stall of a few seconds is enough. The judge still flags it, about once in 25 runs, because a record cannot show whether a node heard from the ledger,
 and any excuse wide enough would also hide a drop that was lost. Each such run must be read by hand.
+
+### The runs
+
+Four labs at once on each machine of 8 cores, which kept them at a load average of 25 to 90.
+
+| Seeds | Code | Faults | Outputs compared | Wrong answers | Runs that failed |
+|---|---|---|---|---|---|
+| 2100 to 2127 | a482670, before early starts | 1,209 | 3,129 | 0 | 2106 (the heir) |
+| 2200 to 2227 | 4665904 | 1,307 | 3,325 | 0 | 2219 (the heir), 2226 (a drop) |
+| 3000 to 3055 | 4665904 | 2,624 | 8,152 | 0 | 3043 (the heir), 3009 and 3014 (drops) |
+| 2106 and 2219 again, on one machine | 5af97a3, after the heir's fix | | | 0 | 2219 (a drop) |
+
+**The third row was meant for the final code, 2c3af94, and is not of it.** The build had failed, the checker did not look, and the binary of
+the row before was still in its place. So none of the three large runs has the heir's fix, or anything later.
+
+| Provably reached in seeds 3000 to 3055 | Jobs | | Changes of members | Times |
+|---|---|---|---|---|
+| a relay, in a group that never moved | 1,658 | | a node joined | 144 |
+| a relay around a cut link | 153 | | and came to vote | 89 |
+| a group that moved | 243 | | a site joined | 42 |
+| a join of several stages | 602 | | a node was retired | 78 |
+| a program that finished | 766 | | a site was retired | 52 |
+| attached files | 511 | | a voter left with those | 113 |
+| a piece made before all had mapped | 173 | | an heir was struck | 111 |
+| a share cut in rounds | 228 | | a site was given up | 24 |
+| another job's map | 4,136 | | | |
+| a small table replaced under it | 423 | | | |
+| its twin cancelled | 246 | | | |
+
+Two other sweeps did run on 2c3af94, and each failed once:
+
+| Sweep | Result |
+|---|---|
+| `internal/sim`, `-run Chaos -first 2000000 -seeds 100000`, in eight parts | No wrong answer. In `-seed 1002092839` a job ended only after the limit of four minutes. |
+| `internal/plan`, `-run Random -seed 90000 -worlds 400`, in eight parts: 20,000 queries | **One wrong answer,** 73 rows for 26: `-run 'TestRandomQueries/90319/10$' -seed 90319`. Its plan rounds a DECIMAL join key to the other side's scale, which is the likely cause. |
