@@ -46,10 +46,10 @@ func (k *block) filterBySubquery(test syntax.Node, negated bool) {
 	case operand == nil:
 	case operand.Op == "row" && len(operand.Args) == len(s.values) && len(s.values) > 1 && test.Text("comparison_type") == "COMPARE_EQUAL":
 		for i, value := range s.values {
-			s.conds = append(s.conds, rel.Infix("=", operand.Args[i], value))
+			s.conds = append(s.conds, k.member("=", operand.Args[i], value))
 		}
 	default:
-		s.conds = append(s.conds, compare(test, operand, s))
+		s.conds = append(s.conds, k.compare(test, operand, s))
 	}
 	if negated {
 		k.joinInner(rel.Anti, s, nil)
@@ -90,12 +90,17 @@ func (k *block) mark(s inner) *rel.Expr {
 	return rel.Ref(mark)
 }
 
-func compare(test syntax.Node, operand *rel.Expr, s inner) *rel.Expr {
+func (k *block) compare(test syntax.Node, operand *rel.Expr, s inner) *rel.Expr {
 	op, known := comparisons[test.Text("comparison_type")]
 	if !known || len(s.values) != 1 || operand.Op == "row" {
 		giveUp("a subquery that compares whole rows")
 	}
-	return rel.Infix(op, operand, s.values[0])
+	return k.member(op, operand, s.values[0])
+}
+
+func (k *block) member(op string, operand, value *rel.Expr) *rel.Expr {
+	operand, value = k.AsMembers(operand, value)
+	return rel.Infix(op, operand, value)
 }
 
 // any binds "operand = ANY (subquery)" as two truths: some row matches, and
@@ -103,13 +108,13 @@ func compare(test syntax.Node, operand *rel.Expr, s inner) *rel.Expr {
 func (k *block) any(test syntax.Node, operand *rel.Expr, exists func(inner) *rel.Expr) (match, doubt *rel.Expr) {
 	operand = k.resolve(operand)
 	s := k.rows(test)
-	compare(test, operand, s)
+	k.compare(test, operand, s)
 	read := k.shareInner(s)
 	first, second := read(), read()
-	first.conds = append(first.conds, compare(test, operand, first))
+	first.conds = append(first.conds, k.compare(test, operand, first))
 	match = exists(first)
 	if len(s.conds) > 0 || !s.values[0].Within(s.node.Out) {
-		second.conds = append(second.conds, rel.Postfix(compare(test, operand, second), rel.IsNull))
+		second.conds = append(second.conds, rel.Postfix(k.compare(test, operand, second), rel.IsNull))
 		return match, exists(second)
 	}
 	node, value := k.binder.compute(second.node, second.values...)

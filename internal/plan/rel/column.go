@@ -117,6 +117,9 @@ func (t *Typist) Keys(left, right *Expr) (l, r *Column, ok bool) {
 	case family(l.Type) == "" || family(l.Type) != family(r.Type) || t.Type(common) != nil:
 		return nil, nil, false
 	}
+	if losesPlaces(common, l, r) { // which a comparison does not
+		common.Type = fmt.Sprintf("DECIMAL(38,%d)", max(placesOf(l.Type), placesOf(r.Type)))
+	}
 	cast := func(c *Column, e *Expr) *Column {
 		if c.Type == common.Type {
 			return c
@@ -126,6 +129,25 @@ func (t *Typist) Keys(left, right *Expr) (l, r *Column, ok bool) {
 		return key
 	}
 	return cast(l, left), cast(r, right), true
+}
+
+// AsMembers casts the operands of IN, ANY or ALL with a subquery. There DuckDB compares
+// decimals in the type that coalesce would give, even if that has fewer places.
+func (t *Typist) AsMembers(left, right *Expr) (*Expr, *Expr) {
+	l, r := t.Name(left), t.Name(right)
+	if t.Type(l, r) != nil || !IsDecimal(l.Type) && !IsDecimal(r.Type) {
+		return left, right
+	}
+	common := t.Column("key", Call("coalesce", Ref(l), Ref(r)))
+	if t.Type(common) != nil || !losesPlaces(common, l, r) {
+		return left, right
+	}
+	return Cast(left, common.Type), Cast(right, common.Type)
+}
+
+// losesPlaces can be true where 38 digits do not hold both l and r.
+func losesPlaces(common, l, r *Column) bool {
+	return IsDecimal(common.Type) && placesOf(common.Type) < max(placesOf(l.Type), placesOf(r.Type))
 }
 
 // readsText reports whether text that is compared with a type is cast to it.
@@ -153,6 +175,12 @@ func IsInteger(typ string) bool { return integers[typ] }
 // IsDecimal reports whether a type is a DECIMAL of some width.
 func IsDecimal(typ string) bool {
 	return strings.HasPrefix(typ, "DECIMAL(") && strings.HasSuffix(typ, ")")
+}
+
+// placesOf counts a DECIMAL's digits after the point. Other types have none.
+func placesOf(typ string) (places int) {
+	_, _ = fmt.Sscanf(typ, "DECIMAL(%d,%d)", new(int), &places)
+	return places
 }
 
 // IsFloat reports whether a type is FLOAT or DOUBLE.

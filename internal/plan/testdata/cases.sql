@@ -202,3 +202,21 @@ SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.s = b.id JOIN t3 c ON c.id = a.id AND
 SELECT id, (SELECT count(*) FROM t2 WHERE t2.id = t1.s) FROM t1 WHERE s IN ('9', '10');
 SELECT id FROM t1 WHERE s IN ('9', '10') AND 0 < (SELECT count(*) FROM t2 WHERE t2.id = t1.s);
 SELECT id, (SELECT count(*) FROM t2 WHERE t2.s = t1.id AND t2.s IN ('9', '10')) FROM t1;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.id + 0.25 * (a.id % 2) = b.id::DECIMAL(38,0);
+SELECT id FROM t1 WHERE id + 0.25 * (id % 2) IN (SELECT id::DECIMAL(38,0) FROM t2);
+SELECT id FROM t1 WHERE id::DECIMAL(38,0) NOT IN (SELECT id + 0.25 * (id % 2) FROM t2);
+SELECT id FROM t1 a WHERE EXISTS (FROM t2 b WHERE b.id::DECIMAL(37,0) = a.id + 0.001);
+SELECT id FROM (SELECT id + 0.25 * (id % 2) AS id FROM t1) FULL JOIN (SELECT id::DECIMAL(38,0) AS id FROM t2) USING (id);
+SELECT id + 0.25 * (id % 2) FROM t1 INTERSECT SELECT id::DECIMAL(38,0) FROM t2;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON (a.id + 0.25 * (a.id % 2))::DECIMAL(38,30) = b.id::HUGEINT;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON (a.id / 10)::DECIMAL(9,1) = (b.id / 10)::FLOAT;
+SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.id + 16777216 = (b.id + 16777216)::FLOAT;
+SELECT id, id + 0.25 * (id % 2) > ALL (SELECT id::DECIMAL(38,0) FROM t2 WHERE id < 12) FROM t1; -- whole
+SELECT id FROM t1 WHERE (id + 0.25 * (id % 2), 1) IN (SELECT id::DECIMAL(38,0), 1 FROM t2);
+SELECT id FROM t1 a WHERE id + 0.25 * (id % 2) IN (SELECT id::DECIMAL(38,0) FROM t2 b WHERE b.id >= a.id);
+SELECT id FROM t1 a WHERE id + 0.25 * (id % 2) IN (SELECT sum(round(id::DECIMAL(9,2))) FROM t2 GROUP BY id);
+SELECT id, (SELECT count(*) FROM t2 b WHERE b.id::DECIMAL(38,0) = a.id + 0.25 * (a.id % 2)) FROM t1 a;
+SELECT a.id, b.id FROM t1 a, t2 b WHERE a.id + 0.25 * (a.id % 2) IN (b.id::DECIMAL(38,0)) AND a.id = b.id;
+SELECT a.id, b.id FROM t1 a, t2 b WHERE (a.id + 0.25 * (a.id % 2), 1) = (b.id::DECIMAL(38,0), 1); -- whole
+SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b ON a.id % 2 = b.id % 2 AND a.id - 0.25 >= b.id::DECIMAL(38,0);
+SELECT id + 0.25 * (id % 2) FROM t1 EXCEPT ALL SELECT id::DECIMAL(38,0) FROM t2;
