@@ -97,6 +97,10 @@ class History:
     def kept(self):
         return [job for job in self.finished() if self.safe_until(job) == math.inf]
 
+    def removals(self):
+        """The calls that may have removed a node or a site."""
+        return [call for call in self.all("remove") if call["exit"] != 3]
+
     def leaving_from(self, name):
         """When the first call to drain or remove a node or a site began."""
         return earliest(

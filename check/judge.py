@@ -30,7 +30,8 @@ def right_answers(history, oracle):
         if job.ask["query"] == "day":
             loads = history.all("load", partition=f"day={job.ask['day']}")
             # At a site that is leaving, a load without an answer cannot be repeated to learn its fate.
-            unknown = {c["lot"] for c in loads if settled(c) == math.inf and history.leaving_from(c["site"]) < math.inf}
+            unknown = {c["lot"] for c in loads if settled(c) == math.inf}
+            unknown &= {c["lot"] for c in loads if c["ended"] > history.leaving_from(c["site"])}
             lots = {load["lot"] for load in loads if load["exit"] == 0} | (lots & unknown)
         for wrong in oracle.wrongs(job.ask, files, lots):
             yield f"job {job.id} ({job.ask}) has {wrong}"
@@ -59,7 +60,7 @@ def seals(history, _):
     for job in history.finished():
         for site in sites if job.ask["query"] == "day" else []:
             sealed = history.all("seal", site=site, partition=f"day={job.ask['day']}")
-            removed = [call for call in history.all("remove") if call["sent"][1] == site]
+            removed = [call for call in history.removals() if call["sent"][1] == site]
             if earliest(sealed + removed, "began") > job.finished_by:
                 yield f"job {job.id} finished before {site} sealed its day"
     for load in history.all("load", exit=0, forbidden=None):
@@ -211,7 +212,7 @@ def work_goes_on(history, _):
         if (last := max(job.sightings, key=lambda seen: seen["began"]))["state"] in ("waiting", "running"):
             yield f"job {job.id} ({job.ask}) is still {last['state']} at {last['began']}"
     yield from (f"patience ran out at {end['ended']}: {end['error']}" for end in history.all("gave up"))
-    removed = [node for call in history.all("remove") for node in call.get("nodes", [])]
+    removed = [node for call in history.removals() for node in call.get("nodes", [])]
     for crash in history.all("crash"):
         if not any(f'node={node} how="exit status 3"' in crash["error"] for node in removed):
             yield f"a crash in {crash['log']}: {crash['error']}"

@@ -230,6 +230,26 @@ class Doctored(unittest.TestCase):
         self.add("crash", log="lab.log", error='a node died node=c/0 how="exit status 3"')
         self.expect("work_goes_on")
 
+    def test_a_refused_removal_excuses_nothing(self):
+        self.call("declare", "days", "--sites", "a,b")
+        self.load("days", 1)
+        self.call("seal", site="a", partition="day=1")
+        self.call("remove", "b", exit=3, nodes=["b/0"])
+        self.submit(ask := {"query": "day", "day": 1})
+        self.get(sql_of(ask).replace("GROUP", "AND lot = 1 GROUP"))
+        self.add("crash", log="lab.log", error='a node died node=b/0 how="exit status 3"')
+        self.expect("seals", "work_goes_on")
+
+    def test_a_later_drain_excuses_no_refused_lot(self):
+        self.load("days", 1)
+        self.call("seal", site="a", partition="day=1")
+        for exit in (5, 3):
+            self.call("load", "days", exit=exit, lot=2, site="a", partition="day=1")
+        self.submit(ask := {"query": "day", "day": 1})
+        self.get(sql_of(ask))
+        self.call("drain", "a")
+        self.expect("right_answers")
+
     def test_a_relay_counts_only_around_a_cut(self):
         self.submit()
         self.get()
