@@ -15,3 +15,16 @@
 | `FuzzPeers`, and the fixtures of `wan`, `ledger` and `service` | As strict: code moved, or signatures changed | |
 
 `internal/lab/chaos`, `bench/faults.py` and `bench/power.py` did not change.
+
+## A second review, by someone who wrote none of the above
+
+| Change | Verdict | Now |
+|---|---|---|
+| `8f051d4` | Stricter, by reading. Both tidyings share the one 30 s, and a remap without an earlier miss fails at once. The limit on remaps is a total, not one for each batch | |
+| `e9a4213` | Stricter, by reading. Eight of ten within 1.03 implies the old three of five. The second wave changes no draw, and starts after the first is cured | |
+| `check/judge.py` since `723b2ec` | **Weaker** than the table above says: two new excuses reached the old daily jobs. Even a *refused* `remove` excused finishing before that site's seal, and its nodes' exits. A load that went unanswered and was then refused could be in the output, if its site was drained at any later time. The other excuses are for new queries only | A refused removal excuses nothing, and a lot is in doubt only if a call for it ended after its site began to leave (`678ab33`). Two doctored histories fool the old judge and not the new. Ten kept runs are judged as before on these points |
+| `check/faults.py` since `723b2ec` | As strict while the members stay the same. In a drain, a leaving voter counts as lost already, so fewer disks may go; but the heir's may go as input arrives. A round that meets a change of members destroys nothing, yet counts. The ten runs still landed 41 to 49 faults each, of which 9 to 15 destroyed data | |
+| No heads where keys recur (`2c3af94`) | As strict. A head arrives early in 63 of the 250 hasty seeds, and in 72 without the rule. With heads off, `TestChaos` fails on two marks. In one logged run, `TestSkewOverfillsNoGroup` still laid out early with three heads, and then again | |
+
+**Left open.** The skew test does not assert that it laid out early. No test is aimed at `keysRecur` itself, and sampling noise alone
+brought it to 0.19 of its 0.25 there, where no key recurs: it may sometimes withhold heads that would pay.
