@@ -46,7 +46,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Against Spark](spark.md): one command plays the benchmark on Spark; 1.2 to 3.6 times faster on an overloaded machine, so five is not yet shown
 - [Scale](scale.md): the lead plans only what changed; the two large runs are simulated reduced
 - [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
-- [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 1.03 times the quarter's time; what still grows
+- [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 - [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough
 - [Changed fault tests](changed-tests.md): reviewed by someone who changed none; three were weaker and are strict again, and one limit is still fitted
 - [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, a dead voter and a late drop

@@ -96,3 +96,35 @@ what was sent (`fbb4976`). That reproduces every symptom, but in a model of the 
 
 **Leads as gateways.** The mesh already spared the lead. But the first node of a site is its only gateway for a moment, and a link kept the session that it opened then.
 Now it leaves a node that is no longer a gateway (the same commit).
+
+## Again, with the later code
+
+`2c3af94`, the same seed, sizes and kind of machine, and the ideals above. The ten nodes are now due to be struck again from 90 s; the nights ended after five to seven of those strikes.
+
+| | Quarter | Full, first run | Full, second run | Target |
+|---|---|---|---|---|
+| Santiago dark | from about 30 s | 33 to 95 s | **25 to 85 s**, as planned | |
+| jobs wrong or failed, of 200 | **0** | **0** | **0** | 0 |
+| makespan (it was 168.3 and 174.1 s) | 113.7 s | 115.5 s | **108.4 s** | |
+| over the quarter | | **1.02** | 0.95 | 1.25 |
+| over the ideal | 0.76 | 0.80 | 0.75 | |
+| small jobs: median, 95th percentile, slowest | 3.4, 64.4, 69.7 s | 3.9, 8.9, 12.2 s | 4.8, 63.6, 65.9 s | |
+| small jobs submitted before 25 s: the slowest | 13.6 s | 12.2 s | 11.8 s | |
+| the busiest lead: mean cores; highest 5 s of any lead | 0.31; 0.56 | 0.37; 0.83 | **0.35; 0.93** | under 1 |
+| the most memory of a lead | 222 MB | 501 MB | 499 MB | |
+| bytes between sites (they were 2.9 and 11.6 GB) | 3.1 GB | 12.3 GB | 12.0 GB | |
+| the most that a machine's disk grew in the night | 0.9 GB | 1.4 GB | 1.0 GB | |
+
+**Why twice.** The shaper fell 8 s behind in the first full run, so the outage missed every small job. The quarter was driven the same way, and slipped too, by a
+time that I did not record. So compare the quarter with the first run, and take the small jobs from the second. The ratio still flatters: a minute of each night is the outage.
+
+- Small jobs no longer get much slower with scale. Those that waited a minute were submitted while Santiago was dark, and need its rows.
+- The highest 5 s of a lead are those in which Hamburg's new one takes over 400 nodes. No lead carried a link. Two gateways reached 1.01 and 1.04 cores in the first run.
+- In the second run Hamburg to Mumbai again fell to 40 Mbps just as the lead died, and stayed full.
+- Bytes rose by 3 to 8%. I did not look for the cause.
+
+**Found, and open: a slightly longer route can starve a link.** In the first run Hamburg and Osaka exchanged 0.7 Mbps of 55 for 45 s. Their session had begun before the
+delay was set, so the way grew by 15 ms. The pacer logged a steady queue of 14 ms. By its code, it slows down until its target, which rises as the rate falls, has met
+such a queue; and then the queue is not too long, so it is not recognised as foreign. The set-up caused it here, but a real change of route would too. It is not mended.
+
+This cost about 200 core-hours, 26 of them for a rehearsal.
