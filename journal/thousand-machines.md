@@ -123,8 +123,11 @@ time that I did not record. So compare the quarter with the first run, and take 
 - In the second run Hamburg to Mumbai again fell to 40 Mbps just as the lead died, and stayed full.
 - Bytes rose by 3 to 8%. I did not look for the cause.
 
-**Found, and open: a slightly longer route can starve a link.** In the first run Hamburg and Osaka exchanged 0.7 Mbps of 55 for 45 s. Their session had begun before the
+**Found: a slightly longer route can starve a link.** In the first run Hamburg and Osaka exchanged 0.7 Mbps of 55 for 45 s. Their session had begun before the
 delay was set, so the way grew by 15 ms. The pacer logged a steady queue of 14 ms. By its code, it slows down until its target, which rises as the rate falls, has met
-such a queue; and then the queue is not too long, so it is not recognised as foreign. The set-up caused it here, but a real change of route would too. It is not mended.
+such a queue; and then the queue is not too long, so it is not recognised as foreign. The set-up caused it here, but a real change of route would too.
+The pacer's model reproduces it: of 72 mixes of rate, round trip and added delay, the worst used 6% of the link over the next 30 s. There were two causes, the rising target and a band
+just above it in which the pacer backed off without ever calling the queue too long. With both gone the worst uses 50%: a delay just *under* the target still passes for a healthy queue, until the floor is
+forgotten a minute or two later. `TestASlightlyLongerRouteDoesNotStarveALink` holds it there, and no higher.
 
 This cost about 200 core-hours, 26 of them for a rehearsal.

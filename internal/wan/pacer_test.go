@@ -188,6 +188,21 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 	}
 }
 
+// A delay just over the target slows the link so gently that the target can rise to meet it.
+// That left 6% of a link. One just under the target can still cost half, until the floor is forgotten.
+func TestASlightlyLongerRouteDoesNotStarveALink(t *testing.T) {
+	for _, mbps := range []float64{5, 55, 500} {
+		for _, longer := range []time.Duration{8, 10, 12, 16, 20, 30} {
+			m := newModel(mbps, time.Millisecond)
+			m.run(8 * time.Second)
+			m.senders[0].rtt += longer * time.Millisecond
+			if used, _ := m.run(30 * time.Second); used < 0.45 {
+				t.Errorf("used %.2f of %g Mbps, once the round trip had grown by %d ms", used, mbps, longer)
+			}
+		}
+	}
+}
+
 func TestLinksShareAnUplink(t *testing.T) {
 	m := newModel(40, 30*time.Millisecond, 120*time.Millisecond, 250*time.Millisecond)
 	late := m.senders[2]

@@ -35,9 +35,10 @@ type path struct {
 	marks   []mark // of what has not been reported yet
 	resting bool
 
-	emptyAt  stamp
-	longAt   stamp // since when the queue has been too long
-	longRate float64
+	emptyAt    stamp
+	longAt     stamp // since when the queue has been too long
+	longRate   float64
+	longTarget time.Duration
 }
 
 // A mark is the sender's totals at one moment.
@@ -129,11 +130,14 @@ func (p *path) recalibrate(now stamp, target time.Duration, rate float64, overdr
 	if p.queue < target/8 || now-p.emptyAt > drainEvery+drainLimit {
 		p.emptyAt = now
 	}
+	if p.longAt != never {
+		target = p.longTarget // it rises as the rate falls, and would come to meet any delay
+	}
 	switch {
-	case p.queue < target*5/4 || overdrawn:
+	case p.queue <= target || overdrawn:
 		p.longAt = never
 	case p.longAt == never:
-		p.longAt, p.longRate = now, rate
+		p.longAt, p.longRate, p.longTarget = now, rate, target
 	case now-p.longAt > foreignAfter && rate < p.longRate/2:
 		p.trip, p.delay, p.longAt = floor{}, floor{}, never
 		p.trip.add(now, p.lastTrip)
