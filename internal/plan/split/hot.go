@@ -47,10 +47,11 @@ func (s *splitter) hasKey(f flow, keys []piece.Key) *rel.Expr {
 func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) {
 	for x := range in {
 		hot, bytes := s.hotKeys(in[x])
-		if len(hot) == 0 || kept[x] || kept[1-x] || !j.canCopy(1-x) && !j.canRecall(1-x) {
+		if j.cold || len(hot) == 0 || kept[x] || kept[1-x] || !j.canCopy(1-x) && !j.canRecall(1-x) {
 			continue
 		}
 		cold, warm := j, j
+		cold.cold = true
 		for i, f := range j.in {
 			f, isHot := s.stored(f), s.hasKey(in[i], hot)
 			cold.in[i], warm.in[i] = f.where(rel.Not(isHot)), f.where(isHot)

@@ -15,6 +15,8 @@ type join struct {
 	combine [2]string // for an input that has been condensed
 	above   *rel.Node // the Group that reads the join, if one does
 	shrunk  bool      // see shrink
+	// cold says that hot keys were taken out. Among the rest others may seem hot, and so on without end.
+	cold bool
 }
 
 // keys lists one input's columns of the pairs.
