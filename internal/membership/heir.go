@@ -30,6 +30,7 @@ const (
 	// Enough to fill a long link, and to overlap one load's repair with the next one's transfer.
 	loadsAtOnce, splitsAtOnce = 4, 16
 	splitCopies               = 3
+	bequestTries              = 10
 )
 
 // handOver moves this site's input to its heir, whenever it is draining and has one.
@@ -83,22 +84,40 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	go func() {
 		for sleep(ctx, api.RenewEvery) {
 			_ = keep.Renew(ctx, d.Mesh, heir, owner) // if too many fail, the commit does
+		}
+	}()
+	// Trying again under one owner keeps the copies that have been made so far.
+	for try := 1; ; try++ {
+		if err = d.bequeath(ctx, bequest{load.ID, owner}, splits, heir); err == nil || try == bequestTries || !sleep(ctx, handOverGap) {
+			return err
+		}
+	}
+}
+
+// bequeath sends the splits that the heir lacks, and asks its lead to take them.
+func (d *Desk) bequeath(ctx context.Context, b bequest, splits []piece.Split, heir piece.Site) error {
+	shipping, shipCtx := errgroup.WithContext(ctx)
+	shipping.SetLimit(splitsAtOnce)
+	for _, split := range splits {
+		shipping.Go(func() error { return d.Ship(shipCtx, b.To, split.File, heir) })
+	}
+	if err := shipping.Wait(); err != nil {
+		return fmt.Errorf("send the splits of %s to %s: %w", b.From, heir, err)
+	}
+	heirsLead, ok := d.Mesh.Lead(heir)
+	if !ok {
+		return fmt.Errorf("site %s has no lead", heir)
+	}
+	ctx, cancel := context.WithTimeout(ctx, inheritLimit)
+	defer cancel()
+	go func() {
+		for sleep(ctx, handOverGap) {
 			if now, ok := d.Mesh.Lead(heir); ok && now != heirsLead {
 				cancel() // the old one may be paused, and never answer
 			}
 		}
 	}()
-	shipping, shipCtx := errgroup.WithContext(ctx)
-	shipping.SetLimit(splitsAtOnce)
-	for _, split := range splits {
-		shipping.Go(func() error { return d.Ship(shipCtx, owner, split.File, heir) })
-	}
-	if err := shipping.Wait(); err != nil {
-		return fmt.Errorf("send the splits of %s to %s: %w", load.ID, heir, err)
-	}
-	asking, stop := context.WithTimeout(ctx, inheritLimit)
-	defer stop()
-	_, err = mesh.Call[bequest, struct{}](asking, d.Mesh, heirsLead, inheritMethod, &bequest{load.ID, owner})
+	_, err := mesh.Call[bequest, struct{}](ctx, d.Mesh, heirsLead, inheritMethod, &b)
 	return err
 }
 
@@ -136,7 +155,7 @@ func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 // vouched for each. The lead's list alone would not do: it has copies that are spoilt,
 // and copies of other owners', which may go at any time.
 func (d *Desk) awaitCopies(ctx context.Context, owner piece.Owner, splits []piece.Split) error {
-	for sleep(ctx, handOverGap) {
+	for sleep(ctx, handOverGap/4) {
 		byNode, need, err := d.spread(ctx, owner, splits)
 		if err != nil {
 			return err
