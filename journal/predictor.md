@@ -2,7 +2,8 @@
 
 Every figure here is **simulated** unless it says real.
 
-SUMMARY
+**In short.** It predicted 40 of 43 real runs within 20%, and is more often too hopeful than not. The 5 TB exchange plays whole, in 0.50 to 0.81
+of its ideal. The reference night takes 2.1 to 2.6 hours, but **with a twentieth of its data**: no run at full size was finished.
 
 ## Problem
 
@@ -37,11 +38,69 @@ that a batch of 16 million rows may cost more for each row than one of half a mi
 
 ## Is it right?
 
-VALIDATION
+The simulator is `2c3af94`. No run below was a profile or was used to build the model. The profiles are the runs of seed 9101 (`common-keys` also for `drift` and `uplink`),
+and `night` seed 9201 at scales 1 and 2 for all that has its jobs. Most real runs shared the machine with others, at a load of 60 to 106.
+
+    bench/model.py NAME DIR --seed N --scale X --run RUN@1 && braid lab predict DIR --cores 32
+
+| Real runs | Real, s | Error of each prediction, % |
+|---|---|---|
+| `common-keys`, seeds 9102 to 9105 | 30, 30, 31, 35 | -15, +1, -17, -8 |
+| the same with `--placement single` | 214, 176, 333, 247 | -3, -1, -4, -4 |
+| `scattered-keys` | 49, 56, 59, 61 | 0, **-20.5**, **-32**, +1 |
+| `regional-keys` | 51, 55, 50, 62 | -6, -17, -19, -5 |
+| `uplink` | 50, 58, 44, 67 | -9, -11, 0, -13 |
+| `drift` | 35, 44, 35, 44 | -12, -12, -18, -12 |
+| `skew` | 59, 65, 62, 62 | +2, -7, -3, -4 |
+| `joins` at scale 3, seeds 9301 to 9305 | 25, 23, 24, 28, 25 | -3, -4, -15, -19, -10 |
+| `night` at scale 1, seeds 9401 to 9403 (`8fdf0b2`, on a machine of its own) | 57, 37, 35 | -9, -9, +14 |
+| `night` at scale 2, seeds 9202 to 9205 | 56, 53, 72, 113 | +6, +8, **-25**, -8 |
+| [250 nodes on separate machines](thousand-machines.md) (`--cores 4 --nodes-per-machine 8`) | 114 | +4 |
+| 1,000 nodes, twice | 116, 108 | -5, -4 |
+
+In the first two runs on separate machines the links changed 5 to 8 s late, so the predictions moved those events by 8 s. A dark minute is most of all three, and is easy to predict.
+I did not look into the three misses; in the two larger ones the real links carried 14 to 19% more than the model's. Bytes are too low in general: by up to a fifth for
+rollups and nights, and by a third for `joins` and for `single`.
+
+**Earlier, and worse.** The first version (`29e885f`), with profiles from an overloaded machine, was within 7% of three quiet nights at scale 2,
+but 41 to 65% too slow for `joins`. It was 29 and 30% too hopeful for the first runs on separate machines, though only 9% for the quarter that had no outage. So the
+miss came with the outage, and the larger run also had a link idle by a bug that the model lacks.
 
 ## The two large runs
 
-LARGE
+Both have 1,000 nodes of 8 cores, real link speeds, and the deciders of `2c3af94`. To fit, those decide only once in a `--step`, which counts against braid.
+The simulator is checked on nothing over 100 GB, so all this is extrapolation.
+
+**The exchange, whole.** The profile is `common-keys` at scale 0.5, from `8105c55`. Each run takes 11 to 15 minutes of one core, in 10 GB.
+
+    bench/reference.py exchange DIR --seed N --run RUN@0.5 && braid lab predict DIR --step 1s
+
+| Seed | Links change at | Ideal | Simulated | Ratio (target 1.1) | On the links |
+|---|---|---|---|---|---|
+| 1 | 3,120 s | 6,236 s | 3,148 s | 0.50 | 5.9 TB |
+| 2 | 1,810 s | 3,619 s | 2,549 s | 0.70 | 5.5 TB |
+| 3 | 2,950 s | 5,909 s | 4,773 s | 0.81 | 5.6 TB |
+
+The ideal neither merges on the way nor packs the second copy, which is how braid gets under it. The change comes at half the *ideal* time, so in seed 1 braid had all but
+finished, and that row says little about drift. With the change halfway through braid's own time, and a tenth of the data, seed 1 took 554 s against 784 s: 0.71.
+
+**The night, at a twentieth.** The data and the times of jobs and faults are divided by 20; nodes, links, splits, round trips and timeouts are not. So each fixed delay weighs
+twenty times too much, while the leads have a twentieth as much to keep. Each run takes 5 to 13 minutes, in 5 to 9 GB.
+
+    bench/reference.py night DIR --seed N --shrink 20 --run RUN@0.5 --run RUN@1 && braid lab predict DIR --step 500ms
+
+| Seed | Simulated | Times 20 (target 6 hours) | On the links, times 20 |
+|---|---|---|---|
+| 1 | 393 s | 2.2 hours | 8.1 TB |
+| 2 | 387 s | 2.1 hours | 7.1 TB |
+| 3 | 475 s | 2.6 hours | 8.7 TB |
+
+The last job is submitted after 1.7 hours. The profiles are `night` seed 21 at scales 0.5 and 1, on `f12c51c` built with `maxWholeRows` at 6,000, so that the planner chose as it would for terabytes.
+
+**The night at full size did not finish.** Seed 2 (`4665904`, `--step 1s`) played its first 46 minutes, 100 submissions and 5.8 TB, in 36 minutes of CPU and 19 GB, with no failure.
+I stopped it to make room for the runs above; it needed perhaps an hour more. While three large jobs mapped and cut at once, some small jobs waited over a minute.
+
+The large runs were played through the same `sim` code from a small harness that also printed memory and each large job's end.
 
 ## Bottlenecks
 
@@ -56,13 +115,13 @@ Found with CPU profiles of the full-size runs, after [the rounds of cuts](teraby
 | 5 | Each plan looked up each batch's output, though nothing had happened to it | 11% | `f12c51c`, `4665904` |
 | 6 | Two maps were nearly empty, but had once held every split or every group. A Go map never shrinks, and going through one costs what it once held | 10% and 4% | they are made anew (`81efdbf`) |
 
-**Where it moved.** No function is left above an eighth. Most of the time is cache misses in the leads' catalogs, and garbage collection; then `place.Solve`, some
-40 ms a second for each large stage under way.
+**Where it moved.** Most of the time is cache misses in the leads' catalogs, and garbage collection; then `place.Solve`, some
+40 ms a second for each large stage under way. Not mended: at every sweep `Lead.Release` sorts all the files of each finished job again, which was 11% late in the full night.
 
 ## Wrong guesses
 
 - I expected the night's plans to hold at full size. They do not: a sieve of 2 GB is too large for each task, so the planner sorts 4 TB of scans inside their
-  sites in its place. The first full-size run gave every map task a whole of hundreds of parts, which showed bottleneck 4 but was no real plan.
+  sites in its place. The first full-size run gave every map task a whole of many parts, which showed bottleneck 4 but was no real plan.
 - I charged the nodes' own processor time in proportion to the kernel's. From a profile at scale 0.5 that made a night at scale 2 cost 1,680 s, where the real one took 919.
   By the task it is 1,310; the rest is that processor time itself grows on a crowded machine.
 - A scan's window, taken from one job's few splits, was often zero. Now all jobs of a kind give it together.

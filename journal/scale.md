@@ -5,6 +5,8 @@ Every time here is **simulated** unless it says real; CPU seconds are the simula
 **In short.** Models of the reference night and of the 5 TB exchange run with the real deciders, but only with the data
 divided by 100 to 840. Full size needed the changes in [terabytes.md](terabytes.md).
 
+The predictor below, and its commands, have since been [replaced](predictor.md).
+
 ## Is the predictor right?
 
 Its costs were fitted to one early run and not touched for this. Real runs are at scale 1 on a quiet machine (ca690af;

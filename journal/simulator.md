@@ -83,6 +83,8 @@ deleted; leftovers never deleted; a lost order never repeated. Each must be caug
 
 ## Predictions (all simulated)
 
+This was the first predictor, whose commands are gone. [The present one](predictor.md) replaced it.
+
     bench/make.py drift DIR --seed 1 && bench/sizes.py DIR SIZES && braid lab predict SIZES
 
 Costs come from the task times of one real run, `common-keys` seed 1 on a busy machine: 0.94 s to map 500,000 rows, and
