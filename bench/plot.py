@@ -19,7 +19,7 @@ def main(lines, picture):
             axes.scatter(ratios, [row] * len(ratios), color=colour, alpha=.75, label=None if row else label)
     axes.axvline(1, color="black", linewidth=.8)
     axes.set(xscale="log", xlabel="time over the ideal for the links (a dot for each seed; left is better)", yticks=range(len(runs)), yticklabels=list(runs))
-    axes.set_xticks([1, 2, 5, 10, 20], ["1", "2", "5", "10", "20"])
+    axes.set_xticks([.2, .5, 1, 2, 5, 10, 20], ["0.2", "0.5", "1", "2", "5", "10", "20"])
     axes.minorticks_off()
     axes.invert_yaxis()
     axes.spines[["top", "right"]].set_visible(False)

@@ -46,6 +46,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Against Spark](spark.md): one command plays the benchmark on Spark; 1.2 to 3.6 times faster on an overloaded machine, so five is not yet shown
 - [Scale](scale.md): the lead plans only what changed; the first, much reduced, simulations of the two large runs
 - [The predictor](predictor.md): a real run's profile, enlarged; how well it predicts; the 5 TB exchange whole, and the reference night at a twentieth
+- [Against Spark](spark.md): one command plays the benchmark on Spark; braid is 9 to 14 times faster, but only 1.2 to 3.6 on a starved machine
+- [Scale](scale.md): the lead plans only what changed; the two large runs are simulated reduced
 - [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 - [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough

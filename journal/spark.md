@@ -2,12 +2,16 @@
 
 **Question.** Is braid at least five times faster than Apache Spark on `common-keys` and `night`, over the same links?
 
-**On `common-keys`, yes, in one pair of runs.** At `b84cf4e`, with the load under 30, the two commands below gave 293.8 s for Spark and 32.1 s for braid:
-9.1 times, both with `bad=0`. **On `night` it is not shown.** Everything below was measured before that pair.
+**Yes, in one pair of runs each,** at scale 1 and with every answer right. Both engines shared the machine with other labs (a load of 50 to 85).
 
-Side by side, braid was 1.2 to 3.6 times faster in four runs, and in two nights it did not end within 240 s. All of those runs were on
-an overloaded machine, which starved braid most. Against braid's earlier runs on a quieter machine the ratio is 9 and 19, but that
-flatters braid. The night needs repeating on an idle machine.
+| Scenario | Seed | Spark | braid | Ratio |
+|---|---|---|---|---|
+| `common-keys` | 9101 | 331.4 s | 24.4 s (`2c3af94`) | 13.6 |
+| `common-keys`, at a load under 30 | 1 | 293.8 s | 32.1 s (`b84cf4e`) | 9.1 |
+| `night` | 9201 | 296.5 s | 33.4 s (`9f03512`) | 8.9 |
+
+Everything below was measured earlier, on a machine at a load of 100 to 640. There braid was only 1.2 to 3.6 times faster, and twice did not
+end within 240 s: it needs processors to fill the links, and Spark mostly waits for one link.
 
     bench/spark/run common-keys --seed 1 --scale 1
     bench/run common-keys --seed 1 --scale 1
