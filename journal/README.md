@@ -52,5 +52,5 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 - [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough
 - [Changed fault tests](changed-tests.md): reviewed by someone who changed none; three were weaker and are strict again, and one limit is still fitted
-- [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, a dead voter and a late drop
+- [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, lost input, a dead voter and a late drop
 - [An early start and a short tail](early-start.md): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle

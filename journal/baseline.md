@@ -1,6 +1,6 @@
 # The baseline
 
-The first whole version is commit `74c7249`, tagged `baseline`. It has plain matching over direct links as its default,
+The first whole version is commit `74c7249`. It has plain matching over direct links as its default,
 pieces compressed with zstd, the second copy sent as it is, and no join filters. It is not as plain as a first version
 might be: links were paced, and the planner already split joins, subqueries and windows. That makes it a harder yardstick.
 

@@ -153,10 +153,15 @@ Four labs at once on each machine of 8 cores, which kept them at a load average 
 | 2100 to 2127 | a482670, before early starts | 1,209 | 3,129 | 0 | 2106 (the heir) |
 | 2200 to 2227 | 4665904 | 1,307 | 3,325 | 0 | 2219 (the heir), 2226 (a drop) |
 | 3000 to 3055 | 4665904 | 2,624 | 8,152 | 0 | 3043 (the heir), 3009 and 3014 (drops) |
+| **3100 to 3155** | **85f9713** | 2,591 | 9,160 | 0 | 3139 (a drain that did not end), 3145 (a drop) |
 | 2106 and 2219 again, on one machine | 5af97a3, after the heir's fix | | | 0 | 2219 (a drop) |
 
 **The third row was meant for the final code, 2c3af94, and is not of it.** The build had failed, the checker did not look, and the binary of
-the row before was still in its place. So none of the three large runs has the heir's fix, or anything later.
+the row before was still in its place. So only the fourth row has the heir's fix. In it 53 sites were retired and 92 heirs struck as input arrived, and nothing was lost.
+It had 1,683 jobs with a relay, 669 joins of several stages, 837 programs and 571 jobs on attached files.
+
+**Seed 3139.** The check destroyed one of the heir's three disks every ten seconds or so, for as long as the drain went on. The rows stayed safely where they were, but had not all moved
+after 113 s. Each failure began a load's move again under a new owner. `46aeb7d` keeps the owner, and so the copies made so far. REPLAY
 
 | Provably reached in seeds 3000 to 3055 | Jobs | | Changes of members | Times |
 |---|---|---|---|---|
@@ -176,5 +181,5 @@ Two other sweeps did run on 2c3af94, and each failed once:
 
 | Sweep | Result |
 |---|---|
-| `internal/sim`, `-run Chaos -first 2000000 -seeds 100000`, in eight parts | No wrong answer. In `-seed 1002092839` a job ended only after the limit of four minutes. |
-| `internal/plan`, `-run Random -seed 90000 -worlds 400`, in eight parts: 20,000 queries | **One wrong answer,** 73 rows for 26: `-run 'TestRandomQueries/90319/10$' -seed 90319`. Its plan rounds a DECIMAL join key to the other side's scale, which is the likely cause. |
+| `internal/sim`, `-run Chaos -first 2000000 -seeds 100000`, in eight parts | No wrong answer. In `-seed 1002092839` a job ended 7 s after the limit of four minutes. It had asked for `hash` placement, which sends its one group of 108 MB over direct links of 0.26 to 0.65 MB/s, and that alone takes the time. The test is unchanged, and that seed still fails. |
+| `internal/plan`, `-run Random -seed 90000 -worlds 400`, in eight parts: 20,000 queries | **One wrong answer,** 73 rows for 26: `-run 'TestRandomQueries/90319/10$' -seed 90319`. Its plan rounds a DECIMAL join key to the other side's scale, which was the cause ([mended](planner.md#a-wrong-answer-and-a-plan-without-end)). |

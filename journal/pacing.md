@@ -78,6 +78,9 @@ site's share in 4 s are as good as each other, so a probe now stops at that rate
 
 ## Ledger writes on full links: the target is not met yet
 
+On a quiet machine at `85f9713`, one run gave 1.47 at the median and 2.14 at the 99th percentile, with the links 91% used. Beside it the link of 2 Gbps and 200 ms
+carried 87.6% of its rate. What follows is older.
+
 `BenchmarkLedger` fills all 42 links of seven sites and times writes at each, against that site's idle median. The target is 2 at the
 99th percentile. No quiet machine was to be had: these ran at a load of 95 to 150 on 32 cores, where idle writes alone gave 1.2 to 1.3.
 

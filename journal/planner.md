@@ -67,7 +67,7 @@ Sixty-seven queries in the manner of reports and notebooks (cohorts, gaps and is
 
 [What is left](../docs/sql.md#what-goes-through-one-reducer) is marked `-- whole` in that file.
 
-## The one wrong answer
+## A wrong answer, and a plan without end
 
 A second 20,000 random queries (`2c3af94`, world 90319) gave 73 rows for 26. A join compared a `DECIMAL(9,2)` with a sum, which is a `DECIMAL(38,0)`.
 Keys must have one type, and the planner asked DuckDB for it by way of `coalesce`. Where 38 digits cannot hold both, `coalesce` gives up the places, so 1.25
@@ -76,3 +76,6 @@ joined 1. A comparison keeps them.
 The first fix made keys keep the places, and two of the cases written for it failed: under `IN (subquery)` DuckDB itself rounds. So the old code had been right there
 by accident. `6995519` follows DuckDB in both. Then every pair among 26 kinds of number and instant was tried under `=` and `IN`, 218 queries, with no other difference.
 The first 20,000 had not met this, which says how little such a count proves about rare pairs of types.
+
+The next 20,000 (`85f9713`, worlds 91000 to 91401) had no difference, but query 21 of world 91231 never ended. With a join's hot keys taken out, the next most common
+were 5% of what was left, so they were taken out too, and each round cost a map and two stages. Since `1fd6346` it is done once for a join.
