@@ -96,6 +96,7 @@ The simulator saw heads gain most on `common-keys`. Real runs at `735fc23`, seve
 A slow first wave promises a long idle time, so every band gets a head. Where keys recur, the rest then sends most of them again, and relays
 merge less. The first guard asked only whether a site's own keys recur by half, which is the third row: small sites' keys recur elsewhere. Since `2c3af94` a stage
 has no heads if any site's would recur by a quarter. It is still cut early.
+No test aims at that rule, and the noise of a sample of unique keys has reached 0.19, so it may withhold heads that would pay.
 
 ## Bugs
 

@@ -161,7 +161,7 @@ the row before was still in its place. So only the fourth row has the heir's fix
 It had 1,683 jobs with a relay, 669 joins of several stages, 837 programs and 571 jobs on attached files.
 
 **Seed 3139.** The check destroyed one of the heir's three disks every ten seconds or so, for as long as the drain went on. The rows stayed safely where they were, but had not all moved
-after 113 s. Each failure began a load's move again under a new owner. `46aeb7d` keeps the owner, and so the copies made so far. REPLAY
+after 113 s. Each failure began a load's move again under a new owner. `46aeb7d` keeps the owner, and so the copies made so far. The seed passed its one replay after that, which proves little: timing differs from run to run.
 
 | Provably reached in seeds 3000 to 3055 | Jobs | | Changes of members | Times |
 |---|---|---|---|---|

@@ -79,3 +79,4 @@ The first 20,000 had not met this, which says how little such a count proves abo
 
 The next 20,000 (`85f9713`, worlds 91000 to 91401) had no difference, but query 21 of world 91231 never ended. With a join's hot keys taken out, the next most common
 were 5% of what was left, so they were taken out too, and each round cost a map and two stages. Since `1fd6346` it is done once for a join.
+After that, 20,000 more (`46aeb7d`, worlds 92000 to 92399) all ended and had no difference, but for one fault of DuckDB's own optimizer.
