@@ -241,13 +241,16 @@ func gauged(seed uint64, w workload, shares ...float64) (most int) {
 
 func TestAFlappingLinkMovesNoGroups(t *testing.T) {
 	for seed := range uint64(10) {
-		for _, w := range []workload{common, join} {
-			for _, low := range []float64{0.5, 0.2, 0} {
-				if moved := gauged(seed, w, 1, low); moved > 0 {
-					t.Errorf("%s, seed %d: a link that flaps to %g of its rate moves %d of 300 groups", w, seed, low, moved)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			for _, w := range []workload{common, join} {
+				for _, low := range []float64{0.5, 0.2, 0} {
+					if moved := gauged(seed, w, 1, low); moved > 0 {
+						t.Errorf("%s, seed %d: a link that flaps to %g of its rate moves %d of 300 groups", w, seed, low, moved)
+					}
 				}
 			}
-		}
+		})
 	}
 }
 
