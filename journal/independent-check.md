@@ -154,10 +154,11 @@ Four labs at once on each machine of 8 cores, which kept them at a load average 
 | 2200 to 2227 | 4665904 | 1,307 | 3,325 | 0 | 2219 (the heir), 2226 (a drop) |
 | 3000 to 3055 | 4665904 | 2,624 | 8,152 | 0 | 3043 (the heir), 3009 and 3014 (drops) |
 | **3100 to 3155** | **85f9713** | 2,591 | 9,160 | 0 | 3139 (a drain that did not end), 3145 (a drop) |
+| **3200 to 3225,** after the last fix; 13 at once on 32 cores | **46aeb7d** | 1,232 | 3,531 | 0 | none |
 | 2106 and 2219 again, on one machine | 5af97a3, after the heir's fix | | | 0 | 2219 (a drop) |
 
 **The third row was meant for the final code, 2c3af94, and is not of it.** The build had failed, the checker did not look, and the binary of
-the row before was still in its place. So only the fourth row has the heir's fix. In it 53 sites were retired and 92 heirs struck as input arrived, and nothing was lost.
+the row before was still in its place. So only the later rows have the heir's fix. In the fourth, 53 sites were retired and 92 heirs struck as input arrived, and nothing was lost.
 It had 1,683 jobs with a relay, 669 joins of several stages, 837 programs and 571 jobs on attached files.
 
 **Seed 3139.** The check destroyed one of the heir's three disks every ten seconds or so, for as long as the drain went on. The rows stayed safely where they were, but had not all moved
