@@ -1,7 +1,7 @@
 # Needs Go and a C++ compiler (DuckDB is linked in). Go fetches all the rest.
 
 # Many tests start a cluster of processes, so fewer run at once than there are cores.
-AT_ONCE := $(shell echo $$(( ($$(getconf _NPROCESSORS_ONLN) + 7) / 8 )))
+AT_ONCE := $(shell echo $$(( ($$(nproc) + 7) / 8 )))
 
 .PHONY: build demo test lint clean
 
