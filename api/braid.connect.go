@@ -118,7 +118,7 @@ type BraidClient interface {
 	// Retry starts a new attempt at a job that has not finished.
 	Retry(context.Context, *ChangeRequest) (*Change, error)
 	// GetOutput lists the parts of a job's output, or of the output of a name.
-	GetOutput(context.Context, *JobRequest) (*Output, error)
+	GetOutput(context.Context, *OutputRequest) (*Output, error)
 	// ReadPart sends the bytes of one part, from whichever node holds it.
 	ReadPart(context.Context, *ReadPartRequest) (*connect.ServerStreamForClient[Chunk], error)
 	// Tables lists the tables, with their rows and bytes by site.
@@ -225,7 +225,7 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Retry")),
 			connect.WithClientOptions(opts...),
 		),
-		getOutput: connect.NewClient[JobRequest, Output](
+		getOutput: connect.NewClient[OutputRequest, Output](
 			httpClient,
 			baseURL+BraidGetOutputProcedure,
 			connect.WithSchema(braidMethods.ByName("GetOutput")),
@@ -376,7 +376,7 @@ type braidClient struct {
 	explain    *connect.Client[ExplainRequest, Explanation]
 	cancel     *connect.Client[ChangeRequest, Change]
 	retry      *connect.Client[ChangeRequest, Change]
-	getOutput  *connect.Client[JobRequest, Output]
+	getOutput  *connect.Client[OutputRequest, Output]
 	readPart   *connect.Client[ReadPartRequest, Chunk]
 	tables     *connect.Client[TablesRequest, TablesResponse]
 	declare    *connect.Client[DeclareRequest, Done]
@@ -466,7 +466,7 @@ func (c *braidClient) Retry(ctx context.Context, req *ChangeRequest) (*Change, e
 }
 
 // GetOutput calls braid.v1.Braid.GetOutput.
-func (c *braidClient) GetOutput(ctx context.Context, req *JobRequest) (*Output, error) {
+func (c *braidClient) GetOutput(ctx context.Context, req *OutputRequest) (*Output, error) {
 	response, err := c.getOutput.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
@@ -679,7 +679,7 @@ type BraidHandler interface {
 	// Retry starts a new attempt at a job that has not finished.
 	Retry(context.Context, *ChangeRequest) (*Change, error)
 	// GetOutput lists the parts of a job's output, or of the output of a name.
-	GetOutput(context.Context, *JobRequest) (*Output, error)
+	GetOutput(context.Context, *OutputRequest) (*Output, error)
 	// ReadPart sends the bytes of one part, from whichever node holds it.
 	ReadPart(context.Context, *ReadPartRequest, *connect.ServerStream[Chunk]) error
 	// Tables lists the tables, with their rows and bytes by site.
@@ -1025,7 +1025,7 @@ func (UnimplementedBraidHandler) Retry(context.Context, *ChangeRequest) (*Change
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Retry is not implemented"))
 }
 
-func (UnimplementedBraidHandler) GetOutput(context.Context, *JobRequest) (*Output, error) {
+func (UnimplementedBraidHandler) GetOutput(context.Context, *OutputRequest) (*Output, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.GetOutput is not implemented"))
 }
 

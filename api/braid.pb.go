@@ -1900,6 +1900,61 @@ func (x *Column) GetType() string {
 	return ""
 }
 
+type OutputRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A job's id, or a name.
+	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
+	// Take the word of the nearest voter, which needs no majority. The output is
+	// whole and right, but it may have been dropped, or replaced under its name.
+	Unconfirmed   bool `protobuf:"varint,2,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OutputRequest) Reset() {
+	*x = OutputRequest{}
+	mi := &file_braid_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OutputRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OutputRequest) ProtoMessage() {}
+
+func (x *OutputRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OutputRequest.ProtoReflect.Descriptor instead.
+func (*OutputRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *OutputRequest) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *OutputRequest) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
 type Output struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Job     *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -1912,7 +1967,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +1979,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +1992,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Output) GetJob() *Job {
@@ -1972,7 +2027,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2039,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2052,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *File) GetHash() []byte {
@@ -2025,7 +2080,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2037,7 +2092,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2050,7 +2105,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Part) GetFile() *File {
@@ -2086,7 +2141,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2153,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2166,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -2144,7 +2199,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2211,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,7 +2224,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2187,7 +2242,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2254,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2267,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 type TablesResponse struct {
@@ -2224,7 +2279,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2291,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2304,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -2274,7 +2329,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2341,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2354,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Table) GetName() string {
@@ -2359,7 +2414,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2426,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2439,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TableSite) GetSite() string {
@@ -2445,7 +2500,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2512,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2525,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AttachRequest) GetTable() string {
@@ -2523,7 +2578,7 @@ type AttachResponse struct {
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2590,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2603,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AttachResponse) GetTicket() int64 {
@@ -2598,7 +2653,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2610,7 +2665,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2623,7 +2678,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *DetachRequest) GetTable() string {
@@ -2659,7 +2714,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2671,7 +2726,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2684,7 +2739,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -2721,7 +2776,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2733,7 +2788,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2746,7 +2801,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -2788,7 +2843,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2855,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2868,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -2883,7 +2938,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2895,7 +2950,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2908,7 +2963,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Source) GetId() []byte {
@@ -2937,7 +2992,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2949,7 +3004,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2962,7 +3017,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -3002,7 +3057,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3014,7 +3069,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3027,7 +3082,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -3069,7 +3124,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3136,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3149,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Load) GetId() string {
@@ -3132,7 +3187,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3144,7 +3199,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3157,7 +3212,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -3198,7 +3253,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3265,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3278,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -3246,7 +3301,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3258,7 +3313,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3271,7 +3326,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -3311,7 +3366,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3323,7 +3378,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3336,7 +3391,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -3358,7 +3413,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3370,7 +3425,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3383,7 +3438,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Split) GetFile() *File {
@@ -3430,7 +3485,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3442,7 +3497,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3455,7 +3510,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -3520,7 +3575,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3532,7 +3587,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3545,7 +3600,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *User) GetName() string {
@@ -3577,7 +3632,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3644,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3657,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 type UsersResponse struct {
@@ -3614,7 +3669,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3626,7 +3681,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3639,7 +3694,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -3660,7 +3715,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3672,7 +3727,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3685,7 +3740,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -3711,7 +3766,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3778,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3791,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -3762,7 +3817,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3774,7 +3829,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3787,7 +3842,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Node) GetName() string {
@@ -3840,7 +3895,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3907,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3920,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 type NodesResponse struct {
@@ -3879,7 +3934,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +3946,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +3959,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -3929,7 +3984,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +3996,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4009,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 type DoctorResponse struct {
@@ -3967,7 +4022,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3979,7 +4034,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3992,7 +4047,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -4017,7 +4072,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4084,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4097,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Finding) GetCheck() string {
@@ -4084,7 +4139,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4096,7 +4151,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4109,7 +4164,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -4138,7 +4193,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4150,7 +4205,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4163,7 +4218,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Invitation) GetToken() string {
@@ -4201,7 +4256,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4213,7 +4268,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4226,7 +4281,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -4260,7 +4315,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4272,7 +4327,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4285,7 +4340,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -4307,7 +4362,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4374,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4387,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -4369,7 +4424,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4381,7 +4436,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4394,7 +4449,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -4447,7 +4502,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4459,7 +4514,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4472,7 +4527,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -4628,7 +4683,10 @@ const file_braid_proto_rawDesc = "" +
 	"\x05input\"0\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"{\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"C\n" +
+	"\rOutputRequest\x12\x10\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\x12 \n" +
+	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\"{\n" +
 	"\x06Output\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +
@@ -4807,7 +4865,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xae\r\n" +
+	"\tCANCELLED\x10\x052\xb1\r\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -4816,8 +4874,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05Watch\x12\x16.braid.v1.WatchRequest\x1a\x13.braid.v1.JobStatus0\x01\x12:\n" +
 	"\aExplain\x12\x18.braid.v1.ExplainRequest\x1a\x15.braid.v1.Explanation\x123\n" +
 	"\x06Cancel\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x122\n" +
-	"\x05Retry\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x123\n" +
-	"\tGetOutput\x12\x14.braid.v1.JobRequest\x1a\x10.braid.v1.Output\x128\n" +
+	"\x05Retry\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x126\n" +
+	"\tGetOutput\x12\x17.braid.v1.OutputRequest\x1a\x10.braid.v1.Output\x128\n" +
 	"\bReadPart\x12\x19.braid.v1.ReadPartRequest\x1a\x0f.braid.v1.Chunk0\x01\x12;\n" +
 	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x123\n" +
 	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12-\n" +
@@ -4856,7 +4914,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 70)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -4883,70 +4941,71 @@ var file_braid_proto_goTypes = []any{
 	(*Stage)(nil),                 // 22: braid.v1.Stage
 	(*Side)(nil),                  // 23: braid.v1.Side
 	(*Column)(nil),                // 24: braid.v1.Column
-	(*Output)(nil),                // 25: braid.v1.Output
-	(*File)(nil),                  // 26: braid.v1.File
-	(*Part)(nil),                  // 27: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 28: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 29: braid.v1.Chunk
-	(*TablesRequest)(nil),         // 30: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 31: braid.v1.TablesResponse
-	(*Table)(nil),                 // 32: braid.v1.Table
-	(*TableSite)(nil),             // 33: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 34: braid.v1.AttachRequest
-	(*AttachResponse)(nil),        // 35: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 36: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 37: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 38: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 39: braid.v1.DropRequest
-	(*Source)(nil),                // 40: braid.v1.Source
-	(*BeginLoadRequest)(nil),      // 41: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 42: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 43: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 44: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 45: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 46: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 47: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 48: braid.v1.Split
-	(*ColumnStats)(nil),           // 49: braid.v1.ColumnStats
-	(*User)(nil),                  // 50: braid.v1.User
-	(*UsersRequest)(nil),          // 51: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 52: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 53: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 54: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 55: braid.v1.Node
-	(*NodesRequest)(nil),          // 56: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 57: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 58: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 59: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 60: braid.v1.Finding
-	(*InviteRequest)(nil),         // 61: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 62: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 63: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 64: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 65: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 66: braid.v1.Policy
-	(*BackupRequest)(nil),         // 67: braid.v1.BackupRequest
-	nil,                           // 68: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 69: braid.v1.Program.FilesEntry
-	nil,                           // 70: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 71: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 72: google.protobuf.Duration
+	(*OutputRequest)(nil),         // 25: braid.v1.OutputRequest
+	(*Output)(nil),                // 26: braid.v1.Output
+	(*File)(nil),                  // 27: braid.v1.File
+	(*Part)(nil),                  // 28: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 29: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 30: braid.v1.Chunk
+	(*TablesRequest)(nil),         // 31: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 32: braid.v1.TablesResponse
+	(*Table)(nil),                 // 33: braid.v1.Table
+	(*TableSite)(nil),             // 34: braid.v1.TableSite
+	(*AttachRequest)(nil),         // 35: braid.v1.AttachRequest
+	(*AttachResponse)(nil),        // 36: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 37: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 38: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 39: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 40: braid.v1.DropRequest
+	(*Source)(nil),                // 41: braid.v1.Source
+	(*BeginLoadRequest)(nil),      // 42: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 43: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 44: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 45: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 46: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 47: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 48: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 49: braid.v1.Split
+	(*ColumnStats)(nil),           // 50: braid.v1.ColumnStats
+	(*User)(nil),                  // 51: braid.v1.User
+	(*UsersRequest)(nil),          // 52: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 53: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 54: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 55: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 56: braid.v1.Node
+	(*NodesRequest)(nil),          // 57: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 58: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 59: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 60: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 61: braid.v1.Finding
+	(*InviteRequest)(nil),         // 62: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 63: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 64: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 65: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 66: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 67: braid.v1.Policy
+	(*BackupRequest)(nil),         // 68: braid.v1.BackupRequest
+	nil,                           // 69: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 70: braid.v1.Program.FilesEntry
+	nil,                           // 71: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 73: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	71, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	71, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	71, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	72, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	68, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	72, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	72, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	72, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	73, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	69, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	4,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	69, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	72, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	70, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	73, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	2,  // 9: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,  // 10: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	72, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	73, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	11, // 12: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	72, // 13: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	73, // 13: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	16, // 14: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	17, // 15: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	12, // 16: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -4954,46 +5013,46 @@ var file_braid_proto_depIdxs = []int32{
 	14, // 18: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	15, // 19: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	18, // 20: braid.v1.Group.moves:type_name -> braid.v1.Move
-	72, // 21: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	73, // 21: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	22, // 22: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	24, // 23: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	10, // 24: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	21, // 25: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	72, // 26: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	73, // 26: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	23, // 27: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	2,  // 28: braid.v1.Output.job:type_name -> braid.v1.Job
 	24, // 29: braid.v1.Output.columns:type_name -> braid.v1.Column
-	27, // 30: braid.v1.Output.parts:type_name -> braid.v1.Part
-	26, // 31: braid.v1.Part.file:type_name -> braid.v1.File
-	32, // 32: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	28, // 30: braid.v1.Output.parts:type_name -> braid.v1.Part
+	27, // 31: braid.v1.Part.file:type_name -> braid.v1.File
+	33, // 32: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	24, // 33: braid.v1.Table.columns:type_name -> braid.v1.Column
-	33, // 34: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	70, // 35: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	40, // 36: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	43, // 37: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	40, // 38: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	34, // 34: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	71, // 35: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	41, // 36: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	44, // 37: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	41, // 38: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
 	24, // 39: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	43, // 40: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	26, // 41: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	43, // 42: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	40, // 43: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	44, // 40: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	27, // 41: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	44, // 42: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	41, // 43: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
 	24, // 44: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	48, // 45: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	43, // 46: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	26, // 47: braid.v1.Split.file:type_name -> braid.v1.File
-	49, // 48: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	50, // 49: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	50, // 50: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	55, // 51: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	60, // 52: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	72, // 53: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	71, // 54: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	72, // 55: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	72, // 56: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	72, // 57: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	72, // 58: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	72, // 59: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	72, // 60: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	49, // 45: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	44, // 46: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	27, // 47: braid.v1.Split.file:type_name -> braid.v1.File
+	50, // 48: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	51, // 49: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	51, // 50: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	56, // 51: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	61, // 52: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	73, // 53: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	72, // 54: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	73, // 55: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	73, // 56: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	73, // 57: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	73, // 58: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	73, // 59: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	73, // 60: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
 	3,  // 61: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
 	6,  // 62: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
 	5,  // 63: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
@@ -5002,29 +5061,29 @@ var file_braid_proto_depIdxs = []int32{
 	19, // 66: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
 	8,  // 67: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
 	8,  // 68: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	5,  // 69: braid.v1.Braid.GetOutput:input_type -> braid.v1.JobRequest
-	28, // 70: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	30, // 71: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	37, // 72: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	38, // 73: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	39, // 74: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	34, // 75: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	36, // 76: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	41, // 77: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	44, // 78: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	46, // 79: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	43, // 80: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	47, // 81: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	66, // 82: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	67, // 83: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	51, // 84: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	53, // 85: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	54, // 86: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	56, // 87: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	58, // 88: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	61, // 89: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	63, // 90: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	65, // 91: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	25, // 69: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	29, // 70: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	31, // 71: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	38, // 72: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	39, // 73: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	40, // 74: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	35, // 75: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	37, // 76: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	42, // 77: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	45, // 78: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	47, // 79: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	44, // 80: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	48, // 81: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	67, // 82: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	68, // 83: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	52, // 84: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	54, // 85: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	55, // 86: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	57, // 87: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	59, // 88: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	62, // 89: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	64, // 90: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	66, // 91: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
 	2,  // 92: braid.v1.Braid.Submit:output_type -> braid.v1.Job
 	2,  // 93: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
 	2,  // 94: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
@@ -5033,28 +5092,28 @@ var file_braid_proto_depIdxs = []int32{
 	20, // 97: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
 	9,  // 98: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
 	9,  // 99: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	25, // 100: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	29, // 101: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	31, // 102: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	26, // 100: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	30, // 101: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	32, // 102: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
 	1,  // 103: braid.v1.Braid.Declare:output_type -> braid.v1.Done
 	1,  // 104: braid.v1.Braid.Seal:output_type -> braid.v1.Done
 	1,  // 105: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	35, // 106: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	36, // 106: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
 	1,  // 107: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	42, // 108: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	45, // 109: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	43, // 108: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	46, // 109: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
 	1,  // 110: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
 	1,  // 111: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
 	1,  // 112: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	66, // 113: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	29, // 114: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	52, // 115: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	67, // 113: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	30, // 114: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	53, // 115: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
 	1,  // 116: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
 	1,  // 117: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	57, // 118: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	59, // 119: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	62, // 120: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	64, // 121: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	58, // 118: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	60, // 119: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	63, // 120: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	65, // 121: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
 	1,  // 122: braid.v1.Braid.Remove:output_type -> braid.v1.Done
 	92, // [92:123] is the sub-list for method output_type
 	61, // [61:92] is the sub-list for method input_type
@@ -5076,7 +5135,7 @@ func file_braid_proto_init() {
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[38].OneofWrappers = []any{
+	file_braid_proto_msgTypes[39].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -5086,7 +5145,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   70,
+			NumMessages:   71,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,38 +21,49 @@ const partsAtOnce = 12
 // Output describes a finished job's output. A name means the output that was
 // last published under it, even while a newer job of that name runs.
 func (c *Client) Output(ctx context.Context, job string) (*api.Output, error) {
-	return ask(ctx, c, api.BraidClient.GetOutput, &api.JobRequest{Job: job})
+	return ask(ctx, c, api.BraidClient.GetOutput, &api.OutputRequest{Job: job})
 }
 
-// Get saves an output in a new folder, as Parquet files whose name order is
-// their row order. The folder appears whole or not at all. If it exists
-// already, it must be empty.
+// UnconfirmedOutput is Output for when most of the ledger is out of reach. What
+// it describes is whole and right, but may have been dropped or replaced since.
+func (c *Client) UnconfirmedOutput(ctx context.Context, job string) (*api.Output, error) {
+	return ask(ctx, c, api.BraidClient.GetOutput, &api.OutputRequest{Job: job, Unconfirmed: true})
+}
+
+// Get is Output and then Save.
 func (c *Client) Get(ctx context.Context, job, dir string) (*api.Output, error) {
-	dir = filepath.Clean(dir)
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
-		return nil, fmt.Errorf("%s is not empty: remove it or choose another folder, so that two outputs cannot mix", dir)
-	}
 	out, err := c.Output(ctx, job)
 	if err != nil {
 		return nil, err
 	}
+	return out, c.Save(ctx, out, dir)
+}
+
+// Save puts an output in a new folder, as Parquet files whose name order is
+// their row order. The folder appears whole or not at all. If it exists
+// already, it must be empty.
+func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
+	dir = filepath.Clean(dir)
+	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
+		return fmt.Errorf("%s is not empty: remove it or choose another folder, so that two outputs cannot mix", dir)
+	}
 	if err := os.MkdirAll(filepath.Dir(dir), 0o777); err != nil {
-		return nil, err
+		return err
 	}
 	hidden, err := os.MkdirTemp(filepath.Dir(dir), ".braid-get-")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer os.RemoveAll(hidden)
 	parts := filepath.Join(hidden, "parts") // unlike hidden, it has the usual permissions
 	if err := os.Mkdir(parts, 0o777); err != nil {
-		return nil, err
+		return err
 	}
 	if _, err := c.SaveParts(ctx, out, parts); err != nil {
-		return nil, err
+		return err
 	}
 	_ = os.Remove(dir) // if it is there and stays, Rename says so
-	return out, os.Rename(parts, dir)
+	return os.Rename(parts, dir)
 }
 
 // SaveParts saves all of an output's parts in a folder, and lists them in order.

@@ -13,6 +13,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Shared uplinks](shared-uplinks.md): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
 - [Flapping](flapping.md): a link's history, not a switching cost, tells a flap from a fall
 - [Drift](drift.md): work leaves a fallen link in 2 to 4 s; what is lost is the idle start, multiplied; what real link speeds found
+- [Reading after a drop](reading-after-a-drop.md): only two sites need to read without the ledger; elsewhere the reader must ask for that
 - [The client](client.md): pings find a stalled node, every call is repeated, and those that destroy are aimed at what they meant
 - [Loading](loading.md): a file is known by its path and its bytes; tiny files cost a guess each, so they go in parallel lots
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
@@ -43,11 +44,9 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Keys left at home](keys-at-home.md): 31% fewer bytes and 15 s slower, since the largest site must send its rows once either way; removed
 - [A small table, once](small-tables.md): a finished job's copies stay on a shelf, and senders ask by hash
 - [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor
-- [Against Spark](spark.md): one command plays the benchmark on Spark; 1.2 to 3.6 times faster on an overloaded machine, so five is not yet shown
 - [Scale](scale.md): the lead plans only what changed; the first, much reduced, simulations of the two large runs
 - [The predictor](predictor.md): a real run's profile, enlarged; how well it predicts; the 5 TB exchange whole, and the reference night at a twentieth
 - [Against Spark](spark.md): one command plays the benchmark on Spark; braid is 9 to 14 times faster, but only 1.2 to 3.6 on a starved machine
-- [Scale](scale.md): the lead plans only what changed; the two large runs are simulated reduced
 - [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 - [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough

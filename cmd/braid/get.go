@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/client"
 	"braid/internal/kernel"
 	"braid/internal/origin"
 	"braid/internal/piece"
@@ -33,6 +35,10 @@ a new folder named JOB. A path that ends in .parquet, .csv or .jsonl gets one
 file, and - prints CSV. Every byte is checked against its hash, and nothing
 appears until all of it is there.
 
+The ledger confirms that the output is still kept, which takes most of its
+voters. While they are out of reach, --unconfirmed fetches the output all the
+same: whole and right, but perhaps dropped or replaced since.
+
 In an S3-compatible store, a prefix is whole once it has the object _SUCCESS.
 The store and your keys are taken from $AWS_ENDPOINT_URL, $AWS_REGION, and
 $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
@@ -43,6 +49,7 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	flag := cmd.Flags().String("format", "", "write one file of parquet, csv or jsonl, whatever its name")
+	unconfirmed := cmd.Flags().Bool("unconfirmed", false, "do without the ledger's majority")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		to := args[len(args)-1]
 		format := kernel.Format(cmp.Or(*flag, strings.TrimPrefix(filepath.Ext(to), ".")))
@@ -56,52 +63,66 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 		if to == "-" && s.json {
 			format = cmp.Or(format, kernel.JSONLines)
 		}
-		out, err := s.get(ctx, args[0], to, cmp.Or(format, kernel.CSV), oneFile || to == "-")
-		if err != nil || to == "-" {
+		out, err := s.findOutput(ctx, args[0], *unconfirmed)
+		if err != nil {
+			return err
+		}
+		if err := s.save(ctx, out, to, cmp.Or(format, kernel.CSV), oneFile || to == "-"); err != nil || to == "-" {
 			return err
 		}
 		return s.say(out, "saved %s of %s in %s", count(out.Job.Rows, "row"), label(out.Job), to)
 	})
 }
 
-func (s *session) get(ctx context.Context, job, to string, format kernel.Format, oneFile bool) (*api.Output, error) {
+func (s *session) findOutput(ctx context.Context, job string, unconfirmed bool) (*api.Output, error) {
+	if unconfirmed {
+		return s.UnconfirmedOutput(ctx, job)
+	}
+	out, err := s.Output(ctx, job)
+	if client.IsUnavailable(err) {
+		err = fmt.Errorf("%w; `braid get --unconfirmed` does without the ledger's majority", err)
+	}
+	return out, err
+}
+
+func (s *session) save(ctx context.Context, out *api.Output, to string, format kernel.Format, oneFile bool) error {
 	if origin.InStore(to) {
-		return s.getToStore(ctx, job, to, format, oneFile)
+		return s.saveToStore(ctx, out, to, format, oneFile)
 	}
 	if !oneFile {
-		return s.Get(ctx, job, to)
+		return s.Save(ctx, out, to)
 	}
 	near := filepath.Dir(to) // so that the file can be renamed into place
 	if to == "-" {
 		near = ""
 	}
-	d, err := s.download(ctx, job, near)
+	d, err := s.download(ctx, out, near)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer d.close()
-	return d.Output, d.export(ctx, format, to)
+	return d.export(ctx, format, to)
 }
 
-// getToStore has the whole output, checked, before it writes any of it.
-func (s *session) getToStore(ctx context.Context, job, to string, format kernel.Format, oneFile bool) (*api.Output, error) {
+// saveToStore has the whole output, checked, before it writes any of it.
+func (s *session) saveToStore(ctx context.Context, out *api.Output, to string, format kernel.Format, oneFile bool) error {
 	bucket, err := origin.OpenAsUser(to)
 	if err != nil {
-		return nil, usageError("%v", err)
+		return usageError("%v", err)
 	}
-	d, err := s.download(ctx, job, "")
+	d, err := s.download(ctx, out, "")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer d.close()
 	if !oneFile {
-		return d.Output, bucket.PutFolder(ctx, d.parts)
+		return bucket.PutFolder(ctx, d.parts)
 	}
 	file := filepath.Join(d.dir, "output."+string(format))
 	if err := d.export(ctx, format, file); err != nil {
-		return nil, err
+		return err
 	}
-	return d.Output, bucket.PutFile(ctx, file)
+	return bucket.PutFile(ctx, file)
 }
 
 // A download is an output whose parts are in a temporary folder.
@@ -113,11 +134,7 @@ type download struct {
 	pool    *kernel.Pool
 }
 
-func (s *session) download(ctx context.Context, job, near string) (*download, error) {
-	out, err := s.Output(ctx, job)
-	if err != nil {
-		return nil, err
-	}
+func (s *session) download(ctx context.Context, out *api.Output, near string) (_ *download, err error) {
 	d := &download{Output: out, pool: kernel.NewPool(kernel.Config{})}
 	d.columns = api.Columns(out.Columns)
 	if d.dir, err = os.MkdirTemp(near, ".braid-get-"); err == nil {

@@ -83,7 +83,11 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
-	d, err := q.download(ctx, job.Id, "")
+	var d *download
+	out, err := q.Output(ctx, job.Id)
+	if err == nil {
+		d, err = q.download(ctx, out, "")
+	}
 	if q.name == "" && q.requestID == "" { // nobody can ask for it again
 		var dropping sync.WaitGroup
 		dropping.Go(func() { q.Discard(job) })

@@ -115,6 +115,16 @@ func (l *Ledger) JobsSince(ctx context.Context, revision int64) (jobs []Job, nex
 	return jobs, max(revision, next), nil
 }
 
+// JobToRead reads a job in order to give out its output, and so must know of any
+// drop. But one of two sites may take the majority with it, and output has to
+// outlive a site: there it is as lenient as Job.
+func (l *Ledger) JobToRead(ctx context.Context, id JobID) (Job, error) {
+	if l.sites() <= 2 {
+		return l.Job(ctx, id)
+	}
+	return view(ctx, l, func(t *txn) (Job, error) { return t.job(id) })
+}
+
 // Output finds the finished job whose output has the name.
 func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
 	return view(ctx, l, func(t *txn) (Job, error) {

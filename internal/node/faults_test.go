@@ -109,6 +109,44 @@ func TestOutputOutlivesEachSiteInTurn(t *testing.T) {
 	}
 }
 
+func TestOutputOutlivesEitherOfTwoSites(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 2))
+	loadRows(c, "t", "a", "b")
+	for _, lost := range []string{"a", "b"} { // one of them has the ledger's majority
+		job := c.Submit("a", rollup)
+		for _, site := range c.Sites {
+			_, err := c.At(site.Name).Wait(c.Context(), job.Id, nil)
+			c.Must(err)
+		}
+		back := c.Fault("kill: " + lost)
+		c.Check(job)
+		back()
+	}
+}
+
+func TestASiteThatMissedADropServesTheOutputOnlyUnconfirmed(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartShaped(t, labtest.Sites(3, 1), 200, 20)
+	loadRows(c, "t", "a")
+	job := c.Submit("a", "SELECT count(*) AS n FROM t")
+	c.Wait(job)
+	out, err := c.At("a").Output(c.Context(), job.Id)
+	c.Must(err)
+	holder := piece.Site(out.Parts[0].Sites[0])
+	other := piece.Site(out.Parts[0].Sites[1])
+	c.Do(holder, "get", job.Id, "-")
+
+	c.Fault("cut: " + string(holder))
+	c.Do(other, "drop", job.Id)
+	if printed, err := c.Braid(c.Context(), holder, "get", job.Id, "-", "--patience", "1s"); err == nil || !strings.Contains(err.Error(), "--unconfirmed") {
+		t.Errorf("get printed %q and gave %v, want it to fail and name --unconfirmed", printed, err)
+	}
+	if printed := c.Do(holder, "get", job.Id, "-", "--unconfirmed"); printed != "n\n40000\n" {
+		t.Errorf("get --unconfirmed printed %q", printed)
+	}
+}
+
 func TestAJobGoesRoundACutLink(t *testing.T) {
 	t.Parallel()
 	c := labtest.StartShaped(t, labtest.Sites(3, 1), 200, 20)

@@ -26,10 +26,14 @@ const (
 )
 
 // GetOutput lists the parts of a job's output, or of the output of a name.
-func (s *Service) GetOutput(ctx context.Context, req *api.JobRequest) (*api.Output, error) {
+func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.Output, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	j, err := s.findOutput(ctx, req.Job)
+	from := s.Ledger
+	if req.Unconfirmed {
+		from = from.Local()
+	}
+	j, err := s.findOutput(ctx, from, req.Job)
 	if err != nil {
 		return nil, err
 	}
@@ -38,13 +42,12 @@ func (s *Service) GetOutput(ctx context.Context, req *api.JobRequest) (*api.Outp
 }
 
 // findOutput reads a finished job by its id, or the one whose output has a name.
-func (s *Service) findOutput(ctx context.Context, ref string) (ledger.Job, error) {
-	if !isJobID(ref) {
-		if j, err := s.Ledger.Output(ctx, ref); !errors.Is(err, ledger.ErrNotFound) {
-			return j, err
-		}
+func (s *Service) findOutput(ctx context.Context, from *ledger.Ledger, ref string) (j ledger.Job, err error) {
+	if isJobID(ref) {
+		j, err = from.JobToRead(ctx, ledger.JobID(ref))
+	} else if j, err = from.Output(ctx, ref); errors.Is(err, ledger.ErrNotFound) {
+		j, err = s.find(ctx, ref) // to say why it has none
 	}
-	j, err := s.find(ctx, ref)
 	switch {
 	case err != nil:
 	case !j.State.Ended():

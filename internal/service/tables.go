@@ -111,7 +111,7 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 }
 
 func (s *Service) dropOutput(ctx context.Context, ref string) error {
-	find := s.findOutput
+	find := func(ctx context.Context, name string) (ledger.Job, error) { return s.findOutput(ctx, s.Ledger, name) }
 	if isJobID(ref) {
 		find = s.findNear // the write checks the rest
 	}
