@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -44,8 +45,8 @@ func (c *Client) Get(ctx context.Context, job, dir string) (*api.Output, error) 
 // already, it must be empty.
 func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	dir = filepath.Clean(dir)
-	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
-		return fmt.Errorf("%s is not empty: remove it or choose another folder, so that two outputs cannot mix", dir)
+	if err := checkFolder(dir); err != nil {
+		return err
 	}
 	if err := os.MkdirAll(filepath.Dir(dir), 0o777); err != nil {
 		return err
@@ -62,7 +63,7 @@ func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	if _, err := c.SaveParts(ctx, out, parts); err != nil {
 		return err
 	}
-	_ = os.Remove(dir) // if it is there and stays, Rename says so
+	_ = syscall.Rmdir(dir) // never a file; if something stays, Rename says so
 	return os.Rename(parts, dir)
 }
 

@@ -18,6 +18,9 @@ func (c *Client) Policy(ctx context.Context, change *api.Policy) (*api.Policy, e
 
 // Backup saves a copy of the ledger. The file appears whole or not at all.
 func (c *Client) Backup(ctx context.Context, path string) (*api.File, error) {
+	if err := CheckFile(path); err != nil {
+		return nil, err
+	}
 	file, err := os.CreateTemp(filepath.Dir(path), ".braid-backup-")
 	if err != nil {
 		return nil, err

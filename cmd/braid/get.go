@@ -23,6 +23,9 @@ func init() { verbs = append(verbs, getVerb) }
 
 var formats = []kernel.Format{kernel.Parquet, kernel.CSV, kernel.JSONLines}
 
+// otherFormats end the names of those who want a file, and would not expect a folder.
+var otherFormats = []string{"json", "tsv", "txt", "xlsx", "gz", "zst"}
+
 func getVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "get JOB [FOLDER | FILE | s3://BUCKET/KEY | -]",
@@ -52,10 +55,14 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 	unconfirmed := cmd.Flags().Bool("unconfirmed", false, "do without the ledger's majority")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		to := args[len(args)-1]
-		format := kernel.Format(cmp.Or(*flag, strings.TrimPrefix(filepath.Ext(to), ".")))
+		suffix := strings.ToLower(strings.TrimPrefix(filepath.Ext(to), "."))
+		format := kernel.Format(cmp.Or(*flag, suffix))
 		oneFile := slices.Contains(formats, format)
 		if *flag != "" && !oneFile {
 			return usageError("there is no format %q; choose one of %v", *flag, formats)
+		}
+		if !oneFile && len(args) == 2 && slices.Contains(otherFormats, suffix) {
+			return usageError("braid writes no .%s files; end the name in one of %v, pass --format, or end it in / for a folder", suffix, formats)
 		}
 		if oneFile && len(args) == 1 && *flag != "" {
 			to += "." + *flag
@@ -95,6 +102,8 @@ func (s *session) save(ctx context.Context, out *api.Output, to string, format k
 	near := filepath.Dir(to) // so that the file can be renamed into place
 	if to == "-" {
 		near = ""
+	} else if err := client.CheckFile(to); err != nil {
+		return fmt.Errorf("save the output: %w", err)
 	}
 	d, err := s.download(ctx, out, near)
 	if err != nil {
