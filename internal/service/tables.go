@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -70,7 +71,28 @@ func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.
 		}
 		d.Sites = append(d.Sites, piece.Site(site))
 	}
+	if err := s.checkSealBy(ctx, req.Table, d); err != nil {
+		return nil, err
+	}
 	return new(api.Done), s.Ledger.Declare(ctx, req.Table, d)
+}
+
+// checkSealBy catches a mistyped column. No partition would then need a seal, so
+// jobs would run without their late logs, and nobody would be told.
+func (s *Service) checkSealBy(ctx context.Context, name string, d ledger.Declaration) error {
+	table, err := s.Ledger.Table(ctx, name)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	}
+	if table.Declaration = d; !needsSeals(table) || len(table.Begun()) > 0 {
+		return nil
+	}
+	for _, site := range tableOf(table).Sites {
+		if len(site.Partitions) > 0 {
+			return invalid("table %s has partitions such as %s, but none by %s, so no job would wait", name, site.Partitions[0], strings.Join(d.SealBy, " and "))
+		}
+	}
+	return nil
 }
 
 // Seal says that this site has loaded all of a partition.
