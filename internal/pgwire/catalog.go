@@ -32,6 +32,9 @@ func asks(pattern, answer string) stock { return stock{regexp.MustCompile("(?i)"
 // named is how psql matches a name, if one was given.
 const named = `(?:.*?c\.relname OPERATOR\(pg_catalog\.~\) E?'([^']*)')?`
 
+// unquoted keeps what follows from matching inside a string of a user's own query.
+const unquoted = `^(?:[^'"$]|'[^']*'|"[^"]*")*`
+
 var stocks = []stock{
 	// psql's \dt, and \d with or without a table.
 	asks(`^SELECT n\.nspname as "Schema", c\.relname as "Name",`+named,
@@ -41,7 +44,7 @@ var stocks = []stock{
 	asks(`^SELECT c\.relchecks, c\.relkind,`, `SELECT 0, 'r', 'f', 'f', 'f', 'f', 'f', 'f', 'f', '', 0, '', 'p', 'd', ''`),
 	asks(`^SELECT a\.attname, pg_catalog\.format_type.* a\.attrelid = '(\d+)'`,
 		`SELECT column_name, data_type, '', 'f', '', '', '' FROM information_schema_columns WHERE oid = $1 ORDER BY ordinal_position`),
-	asks(` FROM pg_catalog\.(pg_policy |pg_statistic_ext |pg_publication |pg_class c, pg_catalog\.pg_inherits )`, `SELECT 1 WHERE false`),
+	asks(unquoted+` FROM pg_catalog\.(pg_policy |pg_statistic_ext |pg_publication |pg_class c, pg_catalog\.pg_inherits )`, `SELECT 1 WHERE false`),
 	// SQLAlchemy as it connects, and as pandas asks it whether a query is a table's name.
 	asks(`^select (pg_catalog\.)?version\(\)$`, `SELECT 'PostgreSQL 15.0 (braid)' AS version`),
 	asks(`^select current_schema\(\)$`, `SELECT 'public' AS current_schema`),
