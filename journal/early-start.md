@@ -23,7 +23,7 @@ We had blamed the start. A chart of that site's links in a real run (`scattered-
    one more number in a cover, so rule 2 needed no change.
 3. **A route may be for part of a cover.** That carries heads; and all that the others have, when a site is dark or far behind.
 4. **A third of a site's slots combine before they reduce.**
-5. **The placement sees the work that it has promised** to each site's processors (`job/chores.go`).
+5. **The placement sees the work that it has promised** to each site's processors (`job/match.go`).
 6. **One group in ten is broken into four crumbs,** which are committed last.
 
 A head whose batches each have their own stretch of keys foretells nothing, and is not sent. If the whole sample shows a group six times too

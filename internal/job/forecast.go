@@ -24,7 +24,7 @@ const forecastGroups = 128
 func Foresee(atlas *Atlas, self piece.Site, stages []piece.Stage, demands []piece.Demand) Forecast {
 	d := New(Config{Self: self, Atlas: atlas}, 0)
 	d.watchSites()
-	net, f := d.network(), Forecast{Bytes: newMatrix(len(d.sites))}
+	net, f := d.newNetwork(), Forecast{Bytes: newMatrix(len(d.sites))}
 	for _, s := range d.sites {
 		f.Sites = append(f.Sites, s.name)
 	}
@@ -89,7 +89,7 @@ func groupsOf(demand piece.Demand, single bool, sites []piece.Site) (groups []pl
 
 func readWhole(stages []piece.Stage, id piece.ID) bool {
 	return slices.ContainsFunc(stages, func(later piece.Stage) bool {
-		_, whole := (&stage{spec: &later}).reads(id)
+		_, whole := reads(&later, id)
 		return whole
 	})
 }

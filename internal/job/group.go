@@ -53,6 +53,9 @@ func newGroup(number, sites int, guess []int64) *group {
 	return &group{number: number, held: make([]order.Holding, sites), guess: guess, real: make([]int64, len(guess)), reducer: -1, toward: -1}
 }
 
+func (g *group) uncommitted() bool { return g.route == nil && g.holders == 0 }
+
+// touch has a group reconciled at this decision.
 func (st *stage) touch(g *group) {
 	if !g.dirty {
 		g.dirty, st.dirty = true, append(st.dirty, g)
@@ -65,6 +68,7 @@ func (st *stage) touchAll() {
 	}
 }
 
+// hold takes all that a site has of a group, and learns what it can from the sizes.
 func (st *stage) hold(g *group, site int, h order.Holding) {
 	if len(g.spread) == 1 && g.spread[0].from == site && h.Packed > 0 && g.held[site].Packed == 0 {
 		st.sizes.packed.add(h.Packed, st.unknown(g, g.spread[0].bases))
@@ -80,7 +84,7 @@ func (st *stage) hold(g *group, site int, h order.Holding) {
 		}
 		// A share that is combined at once goes under its own number, which is lower than its head's.
 		if share := bits.TrailingZeros64(uint64(p.Cover)); g.real[share] == 0 {
-			g.real[share], st.begun = p.Size, st.begun|piece.Share(share)
+			g.real[share], st.early.begun = p.Size, st.early.begun|piece.Share(share)
 			st.sizes.pieces.add(p.Size, g.guess[share])
 		}
 	}
@@ -115,26 +119,16 @@ func (g *group) copyAt(site int, last bool) *order.HeldPart {
 }
 
 // reconcile brings the groups whose facts have changed up to date.
-func (d *Driver) reconcile(st *stage, view func() *network) {
+func (d *Driver) reconcile(st *stage) {
 	for i := 0; i < len(st.dirty); i++ { // uncommitting a group adds it again
 		g := st.dirty[i]
 		g.dirty, st.changed = false, append(st.changed, g)
 		wasFinal, wasDone := g.holders != 0, g.done
 		d.choosePart(st, g)
-		var owes []hop
-		if g.holders != 0 || !st.needed {
-			g.route = nil
-		} else if g.route != nil {
-			var sound bool
-			if owes, sound = d.unmade(st, g, view()); !sound {
-				d.uncommit(st, g, "its way is cut, or a piece was lost")
-			} else if len(owes) == 0 && !st.reducing(g) {
-				g.gathered, g.route = g.route.cover, nil
-			}
-		}
-		g.spread = d.spread(st, g, view)
+		owes := d.followRoute(st, g)
+		g.spread = d.spread(st, g)
 		d.owe(g, append(owes, g.spread...))
-		g.done = g.holders != 0 && (!st.last || d.keepers(g).count() >= min(2, len(d.sites)))
+		g.done = g.holders != 0 && (!st.last || d.keepers(g).count() >= d.copies())
 		if g.holders != 0 { // sites may now leave its pieces unmade until a route needs them
 			g.reduced, g.seen = true, st.layout.Whole()
 		}
@@ -142,6 +136,22 @@ func (d *Driver) reconcile(st *stage, view func() *network) {
 		st.done += count(g.done) - count(wasDone)
 	}
 	st.dirty = st.dirty[:0]
+}
+
+// followRoute returns the hops that a group's route has yet to make, and ends a
+// route that has served or that cannot.
+func (d *Driver) followRoute(st *stage, g *group) []hop {
+	if g.route == nil || g.holders != 0 || !st.needed {
+		g.route = nil
+		return nil
+	}
+	owes, sound := d.unmade(st, g)
+	if !sound {
+		d.uncommit(st, g, "its way is cut, or a piece was lost")
+	} else if len(owes) == 0 && !st.reducing(g) {
+		g.gathered, g.route = g.route.cover, nil
+	}
+	return owes
 }
 
 func count(b bool) int {
@@ -154,31 +164,35 @@ func count(b bool) int {
 // choosePart finds who holds the group's part. If nobody does, and a rival run
 // exists, the job goes by that one and redoes whatever read the other (rule 4).
 func (d *Driver) choosePart(st *stage, g *group) {
-	find := func() {
-		g.holders = 0
-		for i, s := range d.sites {
-			if p := g.copyAt(i, st.last); p != nil && s.live {
-				g.holders |= 1 << i
-				g.part = new(*p)
-			}
-		}
-	}
-	if find(); g.holders != 0 || !st.needed {
+	d.findHolders(st, g)
+	if g.holders != 0 || !st.needed {
 		return
 	}
 	for i, s := range d.sites {
-		if parts := g.held[i].Parts; s.live && len(parts) > 0 {
-			if g.part != nil && st.spec.Program != nil && g.part.Sum != parts[0].Sum {
+		if !s.live || len(g.held[i].Parts) == 0 {
+			continue
+		}
+		found := g.held[i].Parts[0]
+		if g.part == nil {
+			st.sizes.parts.add(found.File.Size, st.sizes.merged(g, st.layout.Whole()))
+		} else {
+			d.resetAfter(st)
+			if st.spec.Program != nil && g.part.Sum != found.Sum {
 				d.out.Fail = fickle("reducer", s.name)
 			}
-			if g.part != nil {
-				d.resetAfter(st)
-			} else {
-				st.sizes.parts.add(parts[0].File.Size, st.sizes.merged(g, st.layout.Whole()))
-			}
-			g.part = new(parts[0])
-			find()
-			return
+		}
+		g.part = &found
+		d.findHolders(st, g)
+		return
+	}
+}
+
+func (d *Driver) findHolders(st *stage, g *group) {
+	g.holders = 0
+	for i, s := range d.sites {
+		if p := g.copyAt(i, st.last); p != nil && s.live {
+			g.holders |= 1 << i
+			g.part = new(*p)
 		}
 	}
 }
@@ -191,72 +205,4 @@ func (d *Driver) keepers(g *group) (sites siteSet) {
 		}
 	}
 	return sites
-}
-
-// owe records the hops that a group has yet to make.
-func (d *Driver) owe(g *group, hops []hop) {
-	for _, h := range g.owes {
-		d.owed[h.from][h.to] -= h.size
-	}
-	for _, h := range hops {
-		d.owed[h.from][h.to] += h.size
-	}
-	g.owes = hops
-}
-
-// order tells sites of any change to their steps for a group.
-func (d *Driver) order(st *stage, g *group) {
-	standing := st.standing(g)
-	if g.ordered == nil && g.route == nil && len(g.owes) == 0 && standing == order.Open {
-		return
-	}
-	steps := make([]order.Steps, len(d.sites))
-	if st.reducing(g) {
-		steps[g.reducer].Reduce = true
-	}
-	for _, h := range g.owes {
-		s, to := &steps[h.from], d.sites[h.to].name
-		if h.cover != 0 {
-			s.Sends = append(s.Sends, order.Send{Cover: h.cover, To: to})
-			continue
-		}
-		if h.packed {
-			s.Pack, s.Bases, steps[h.to].Unpack = true, h.bases, true
-		}
-		switch mine, parts := g.copyAt(h.from, st.last), len(g.held[h.from].Parts); {
-		case parts == 0, parts == 1 && mine != nil:
-			s.PartTo = append(s.PartTo, to)
-		case mine != nil:
-			s.PartTo, s.Part = append(s.PartTo, to), &mine.File.Hash
-		}
-	}
-	for i := range steps {
-		s := &steps[i]
-		s.Stage, s.Group, s.Seq, s.Standing = st.spec.ID, g.number, g.seq, standing
-		var was order.Steps
-		if g.ordered != nil {
-			was = g.ordered[i]
-		}
-		if !sameSteps(was, *s) {
-			d.sites[i].orders.Steps = append(d.sites[i].orders.Steps, *s)
-		}
-	}
-	g.ordered = steps
-}
-
-// standing leaves a stage of few groups alone, whose files are not worth a message.
-func (st *stage) standing(g *group) order.Standing {
-	switch {
-	case !g.reduced || len(st.groups) <= fewGroups:
-		return order.Open
-	case g.done && !st.layout.Again:
-		return order.Spent
-	}
-	return order.Reduced
-}
-
-func sameSteps(a, b order.Steps) bool {
-	return a.Standing == b.Standing && a.Reduce == b.Reduce && a.Pack == b.Pack && a.Unpack == b.Unpack && slices.Equal(a.Bases, b.Bases) &&
-		slices.Equal(a.Sends, b.Sends) && slices.Equal(a.PartTo, b.PartTo) &&
-		(a.Part == b.Part || a.Part != nil && b.Part != nil && *a.Part == *b.Part)
 }

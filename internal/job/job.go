@@ -1,12 +1,19 @@
 // Package job decides how one attempt at a job goes, from its plan to its
 // manifest.
 //
-// A Driver feeds each stage once the stages before it are final, cuts it into
-// groups once it knows how the keys lie, commits groups to routes a few seconds
-// ahead of the links, and asks for the manifest to be published once two sites
-// have confirmed every part. It believes only what sites report, and works out
-// the rest again whenever that changes; so a loss needs no recovery path of its
-// own, and another driver can take over from the pieces that exist.
+// A Driver believes only what sites report, and works out the rest again whenever
+// that changes. So a loss needs no recovery path of its own, and another driver can
+// take over from the pieces that exist (recall.go). Each decision takes every stage
+// as far along this way as it can go:
+//
+//	feed.go     give it its input, once the stages before it are final
+//	layout.go   cut its keys into groups, once samples show how they lie
+//	match.go    offer each group a reducer and a route, again every second
+//	commit.go   bind to their offers enough groups to fill the links for a few seconds
+//	review.go   take back those that a link or a site would make late
+//	spread.go   send each group's part to the sites that need it
+//	orders.go   tell each site what has changed for it
+//	publish.go  ask for the manifest to be written, once two sites confirm every part
 //
 // It is pure: no clock, socket or goroutine, and the same calls give the same
 // decisions. Tell it and its Atlas what happened, then call Decide, and call
@@ -20,7 +27,6 @@ import (
 
 	"braid/internal/order"
 	"braid/internal/piece"
-	"braid/internal/place"
 )
 
 // Tick is the longest that a caller should leave between decisions.
@@ -31,28 +37,18 @@ type Config struct {
 	Attempt piece.Owner
 	Epoch   int64
 	Self    piece.Site
-	Atlas   *Atlas
+	// Lot is a random number. It tells this driver from any other, even of the same epoch.
+	Lot uint64
+	// Recall says that another driver may have begun this attempt.
+	Recall bool
+	Atlas  *Atlas
 	// Holders lists, by table, the sites that have pinned splits of it.
 	Holders  map[string][]piece.Site
 	Versions map[string]int64 // of those tables
 	Rank     piece.Rank
 	// Deadline, if it is not 0, is when waiting becomes failing.
 	Deadline time.Duration
-	Rule     place.Rule
-	Without  place.Parts
-	// Frozen keeps each stage's first placement, to measure what rematching is worth.
-	Frozen bool
-	// Unpacked sends second copies as they are, likewise.
-	Unpacked bool
-	// Patient sends nothing until every site has mapped, likewise.
-	Patient bool
-	// Lot is a random number. It tells this driver from any other, even of the same epoch.
-	Lot uint64
-	// Forgo is for the planner, likewise.
-	Forgo  []piece.Saving
-	Limits order.Limits
-	// Recall says that another driver may have begun this attempt.
-	Recall bool
+	Options
 }
 
 // Decisions are for the caller to carry out.
@@ -78,29 +74,22 @@ type Orders struct {
 type Driver struct {
 	Config
 	now, began time.Duration
-	sites      []*site // by name; a site's number is its place here
-	stages     []*stage
-	observed   map[piece.ID]piece.Observed
-	planning   bool // a plan is awaited, and no stage may begin or be cut
-	replan     bool
-	recall     *recall
+	sites      []*site  // by name; a site's number is its place here
+	net        *network // as the present decision sees it, once it has looked
+	rank       piece.Rank
+
+	stages   []*stage
+	observed map[piece.ID]piece.Observed
+	replan   bool // the plan has not seen all that is observed
+	planning bool // a new one has been asked for
+	recall   *recall
+
 	owed       matrix // committed bytes that have yet to cross each link
 	committed  int64  // groups so far
 	opened     int    // layouts so far that left a run open
-	rank       piece.Rank
 	reviewAt   time.Duration
 	publishing publishing
 	out        Decisions
-}
-
-// A site is one end of the driver's conversation.
-type site struct {
-	name piece.Site
-	live bool
-	// told is the connection on which the site has all orders so far, or 0.
-	told   int
-	orders order.Orders // not yet sent
-	rank   piece.Rank   // as last sent
 }
 
 // New returns a driver that has ordered nothing yet.
@@ -128,9 +117,10 @@ func (d *Driver) Planned(specs []piece.Stage) {
 	old := d.stages
 	d.stages = nil
 	for i := range specs {
-		at := slices.IndexFunc(old, func(st *stage) bool { return st.spec.ID == specs[i].ID && st.last == (i == len(specs)-1) })
+		last := i == len(specs)-1
+		at := slices.IndexFunc(old, func(st *stage) bool { return st.spec.ID == specs[i].ID && st.last == last })
 		if at < 0 {
-			d.stages = append(d.stages, &stage{spec: &specs[i], last: i == len(specs)-1})
+			d.stages = append(d.stages, &stage{spec: &specs[i], last: last})
 			continue
 		}
 		d.stages = append(d.stages, old[at])
@@ -156,7 +146,7 @@ func (d *Driver) Reported(from piece.Site, r order.Report) {
 		d.recall.hear(from, r.Recalled)
 	}
 	for _, st := range d.stages {
-		st.hear(from, s, r, d.now)
+		st.hear(s, r, d.now)
 	}
 	if r.Confirmed != nil {
 		d.confirmed(s, r.Confirmed)
@@ -168,14 +158,15 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 	if now-d.now > asleepAfter && d.publishing.manifest != nil {
 		d.Unpublished()
 	}
-	d.now = now
+	d.now, d.net = now, nil
 	review := d.watchSites() || now >= d.reviewAt
 	if review {
-		d.reviewAt = now + 500*time.Millisecond
+		d.reviewAt = now + reviewEvery
 	}
 	d.finishRecall()
 	if len(d.stages) > 0 {
 		d.advance(review)
+		d.rerank()
 		d.publish()
 		if review {
 			d.giveUp()
@@ -189,6 +180,34 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 	d.out = Decisions{}
 	return out
 }
+
+// advance takes every stage as far as it can go.
+func (d *Driver) advance(review bool) {
+	for _, st := range d.stages {
+		d.markNeeded()
+		d.feed(st)
+		d.lay(st)
+		if st.layout == nil {
+			continue
+		}
+		if review {
+			d.review(st)
+		}
+		d.reconcile(st)
+		d.match(st)
+		d.commit(st)
+		d.reconcile(st)
+		d.conclude(st)
+	}
+	d.markNeeded()
+	for _, st := range d.stages {
+		d.reconcile(st) // a stage just fed may want earlier parts somewhere new
+		d.orderChanged(st)
+	}
+}
+
+// planIsStale reports whether the plan may be about to change. No stage is fed or cut meanwhile.
+func (d *Driver) planIsStale() bool { return d.replan || d.planning }
 
 // watchSites reports whether any site has gone dark or come back.
 func (d *Driver) watchSites() (changed bool) {
@@ -205,67 +224,6 @@ func (d *Driver) watchSites() (changed bool) {
 	return changed
 }
 
-// send gives each site that can be reached its new orders, or all of them if it
-// may have missed some.
-func (d *Driver) send() {
-	for i, s := range d.sites {
-		o := s.orders
-		s.orders = order.Orders{}
-		connection := d.Atlas.connection(s.name)
-		switch {
-		case connection == 0:
-			s.told = 0
-			continue
-		case len(d.stages) == 0 && d.recall == nil:
-			continue
-		case connection != s.told:
-			o, s.told = d.allOrders(i), connection
-		case len(o.Feeds)+len(o.Layouts)+len(o.Observed)+len(o.Steps)+len(o.Rest) == 0 && o.Confirm == nil && s.rank == d.rank:
-			continue
-		}
-		o.Attempt, o.Epoch, o.Rank, s.rank = d.Attempt, d.Epoch, d.rank, d.rank
-		d.out.Orders = append(d.out.Orders, Orders{s.name, o})
-	}
-}
-
-func (d *Driver) allOrders(s int) order.Orders {
-	o := order.Orders{Fresh: true, Recall: len(d.stages) == 0, Confirm: d.publishing.asked[s]}
-	for _, id := range slices.SortedFunc(maps.Keys(d.observed), func(a, b piece.ID) int { return slices.Compare(a[:], b[:]) }) {
-		o.Observed = append(o.Observed, order.Observation{Stage: id, Observed: d.observed[id]})
-	}
-	for _, st := range d.stages {
-		if st.feed != nil {
-			o.Feeds = append(o.Feeds, st.feed)
-		}
-		if st.layout != nil {
-			o.Layouts = append(o.Layouts, st.layout)
-		}
-		if st.rested {
-			o.Rest = append(o.Rest, st.spec.ID)
-		}
-		for _, g := range st.groups {
-			if g.ordered != nil && (!g.ordered[s].Idle() || g.ordered[s].Standing != order.Open) {
-				o.Steps = append(o.Steps, g.ordered[s])
-			}
-		}
-	}
-	return o
-}
-
-// tellAll adds to every site's orders.
-func (d *Driver) tellAll(add func(*order.Orders)) {
-	for _, s := range d.sites {
-		add(&s.orders)
-	}
-}
-
-// startOver has every site told everything again, which is how orders are taken back.
-func (d *Driver) startOver() {
-	for _, s := range d.sites {
-		s.told = 0
-	}
-}
-
 func (d *Driver) number(name piece.Site) int {
 	return slices.IndexFunc(d.sites, func(s *site) bool { return s.name == name })
 }
@@ -277,4 +235,19 @@ func (d *Driver) stage(id piece.ID) *stage {
 		}
 	}
 	return nil
+}
+
+// output is the last stage, whose parts are the job's.
+func (d *Driver) output() *stage { return d.stages[len(d.stages)-1] }
+
+// copies says how many sites must keep each part of the output (rule 5).
+func (d *Driver) copies() int { return min(2, len(d.sites)) }
+
+func (d *Driver) liveSites() (sites siteSet) {
+	for i, s := range d.sites {
+		if s.live {
+			sites |= 1 << i
+		}
+	}
+	return sites
 }

@@ -12,12 +12,13 @@ import (
 // lay cuts a stage into groups as soon as enough is known of its keys, names each
 // share's run as its map ends, and starts again if a rerun differs.
 func (d *Driver) lay(st *stage) {
-	if st.feed == nil || !st.needed || st.isFinal() {
+	if st.feed == nil || !st.underWay() {
 		return
 	}
 	d.checkReruns(st)
 	if st.layout != nil {
-		if d.layAgain(st); st.layout.Open == 0 {
+		d.layAgain(st)
+		if st.layout.Open == 0 {
 			return
 		}
 	}
@@ -26,7 +27,7 @@ func (d *Driver) lay(st *stage) {
 		d.observeSides(st)
 	}
 	switch {
-	case d.planning || d.replan:
+	case d.planIsStale():
 	case st.layout == nil && (open == 0 || d.ripe(st, open)):
 		d.cut(st, open)
 	case st.layout != nil && open != st.layout.Open:
@@ -62,79 +63,12 @@ func (d *Driver) cut(st *stage, open piece.Cover) {
 	held := sample.Held(samples, layout.Bounds)
 	for i, sh := range st.shares {
 		edges := bands(samples[i].Mapped(), sh.Batches, d.Atlas.bulletin(st.feed.Sites[i]).Slots, held, i)
-		layout.Runs, layout.Bands, layout.First = append(layout.Runs, sh.Run), append(layout.Bands, edges), append(layout.First, sparse(edges, held, i))
+		layout.Runs = append(layout.Runs, sh.Run)
+		layout.Bands = append(layout.Bands, edges)
+		layout.First = append(layout.First, sparse(edges, held, i))
 	}
 	d.chooseHeads(st, layout, samples, held)
 	d.setLayout(st, d.identified(layout), st.guesses(layout, held))
-}
-
-func (d *Driver) bounds(st *stage, samples []sample.Share) piece.Bounds {
-	if st.spec.Single {
-		return nil
-	}
-	return sample.Cut(samples, weights(d.groupsFor(st, samples)))
-}
-
-// groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
-// slow link keeps the later hops of its group waiting, and processors are to spare.
-func (d *Driver) groupsFor(st *stage, samples []sample.Share) int {
-	const aSecond = 12 // groups
-	total, seconds := bytesOf(samples), slices.Max(append(d.sendingTimes(st, samples), 0))
-	usual := sample.Groups(total)
-	if d.readWhole(st) {
-		return usual // whatever the links, so that a small table is the same files for every job
-	}
-	groups := max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), 2000))
-	// Every reduce reads the wholes anew. That should not dwarf the reading of its own group.
-	if wholes := d.wholeBytes(st); wholes > 0 {
-		groups = min(groups, max(int(4*total/wholes), sample.Fewest(total), 4*d.slots()))
-	}
-	return groups
-}
-
-// wholeBytes is the size of the earlier stages that a stage's reduce reads.
-func (d *Driver) wholeBytes(st *stage) (size int64) {
-	for _, id := range st.spec.Wholes {
-		for _, g := range d.stage(id).groups {
-			if g.part != nil {
-				size += g.part.File.Size
-			}
-		}
-	}
-	return size
-}
-
-func (d *Driver) slots() (slots int) {
-	for _, s := range d.sites {
-		slots += d.Atlas.bulletin(s.name).Slots
-	}
-	return slots
-}
-
-func (d *Driver) readWhole(st *stage) bool {
-	return slices.ContainsFunc(d.stages, func(later *stage) bool { _, whole := later.reads(st.spec.ID); return whole })
-}
-
-// sendingTimes is the seconds that each share would take to leave its site by all links at once.
-func (d *Driver) sendingTimes(st *stage, samples []sample.Share) []float64 {
-	net, times := d.network(), make([]float64, len(samples))
-	for i, sh := range st.shares {
-		var rate float64
-		for _, link := range net.links[sh.site] {
-			rate += link.Rate
-		}
-		if rate > 0 {
-			times[i] = float64(samples[i].Bytes()) / rate
-		}
-	}
-	return times
-}
-
-func bytesOf(samples []sample.Share) (total int64) {
-	for _, s := range samples {
-		total += s.Bytes()
-	}
-	return total
 }
 
 // identified gives a new layout its ID (rule 4).

@@ -26,15 +26,15 @@ type Outlook struct {
 // Outlook costs a look at each stage, share and link, and at no group.
 func (d *Driver) Outlook() Outlook {
 	o := Outlook{Unsent: map[[2]piece.Site]int64{}}
-	net := d.network()
+	net := d.newNetwork()
 	carrying, link := d.slowestLink(net, o.Unsent)
 	var mapping, placed time.Duration
 	var mapper, reducers string
 	for _, st := range d.stages {
 		o.Done += st.progress() / float64(len(d.stages))
-		placed = max(placed, st.left)
+		placed = max(placed, st.matching.left)
 		for _, sh := range st.shares {
-			if left := sh.left(d.now); st.needed && !st.isFinal() && !sh.mapped() && left >= mapping {
+			if left := sh.left(d.now); st.underWay() && !sh.mapped() && left >= mapping {
 				mapping, mapper = left, fmt.Sprintf("it waits for %s to map its input: %d of %d batches are done", d.sites[sh.site].name, sh.Mapped, sh.Batches)
 				if sh.Batches == 0 {
 					mapper = fmt.Sprintf("it waits for %s to begin mapping", d.sites[sh.site].name)
@@ -65,10 +65,8 @@ func (d *Driver) Outlook() Outlook {
 // kept every link full.
 func (d *Driver) toCome(net *network) time.Duration {
 	var rate, bytes float64
-	for _, links := range net.links {
-		for _, link := range links {
-			rate += link.Rate
-		}
+	for site := range d.sites {
+		rate += net.rateFrom(site)
 	}
 	for _, st := range d.stages {
 		if st.layout != nil || !st.needed {
@@ -109,12 +107,7 @@ func (st *stage) expected() float64 {
 func (d *Driver) slowestLink(net *network, unsent map[[2]piece.Site]int64) (longest time.Duration, sentence string) {
 	for from, links := range net.links {
 		for to, link := range links {
-			size := d.owed[from][to]
-			for _, st := range d.stages {
-				if st.planned != nil {
-					size += max(0, st.planned[from][to])
-				}
-			}
+			size := d.unsent(from, to)
 			if size == 0 || link.Rate == 0 {
 				continue
 			}
@@ -131,14 +124,6 @@ func (d *Driver) slowestLink(net *network, unsent map[[2]piece.Site]int64) (long
 
 func (d *Driver) isSending() bool {
 	return slices.ContainsFunc(d.owed, func(row []int64) bool { return slices.Max(row) > 0 })
-}
-
-// left supposes that mapping goes on as it began. The first few batches say little.
-func (sh *share) left(now time.Duration) time.Duration {
-	if sh.Mapped < max(2, sh.Batches/50) {
-		return 0
-	}
-	return (now - sh.fed) / time.Duration(sh.Mapped) * time.Duration(sh.Batches-sh.Mapped)
 }
 
 // progress counts mapping as a quarter of a stage.

@@ -16,8 +16,8 @@ const (
 )
 
 // packs reports whether a hop of the job's output is worth packing.
-func (d *Driver) packs(st *stage, net *network, h hop) bool {
-	return st.last && !d.Unpacked && h.size > packAbove && !net.links[h.from][h.to].Plain
+func (d *Driver) packs(st *stage, h hop) bool {
+	return st.last && !d.Unpacked && h.size > packAbove && !d.network().links[h.from][h.to].Plain
 }
 
 // markPlain finds the links that are too fast for that.
@@ -30,7 +30,8 @@ func (n *network) markPlain() {
 	}
 }
 
-// rebate is the placement's: only a rollup's part says what its pieces say.
+// rebate is how much of a piece that the second site has need not cross again in the
+// packed part. Only a rollup's part says what its pieces say, and then only if no filter has shrunk it.
 func (st *stage) rebate() float64 {
 	if len(st.spec.Sides) == 1 && st.sizes.parts.of(100) > 50 {
 		return 0.9

@@ -7,9 +7,12 @@ import (
 	"braid/internal/piece"
 )
 
-// asleepAfter is a gap between decisions that shows the driver was paused. What
-// sites confirmed before it may no longer be true.
-const asleepAfter = 5 * time.Second
+const (
+	// asleepAfter is a gap between decisions that shows the driver was paused. What
+	// sites confirmed before it may no longer be true.
+	asleepAfter    = 5 * time.Second
+	republishAfter = 500 * time.Millisecond
+)
 
 // publishing is rule 5: a manifest is drawn up, its sites confirm it from their
 // disks, and only then is it written.
@@ -27,7 +30,7 @@ func (d *Driver) publish() {
 			d.Unpublished()
 		}
 	}
-	st := d.stages[len(d.stages)-1]
+	st := d.output()
 	if p.manifest != nil || d.now < p.notBefore || st.layout == nil || st.done < len(st.groups) {
 		return
 	}
@@ -71,5 +74,5 @@ func (d *Driver) confirmed(site int, c *order.Confirmed) {
 // asked again before the next try, since a confirmation goes stale.
 func (d *Driver) Unpublished() {
 	d.out.Publish = nil
-	d.publishing = publishing{round: d.publishing.round, notBefore: d.now + 500*time.Millisecond}
+	d.publishing = publishing{round: d.publishing.round, notBefore: d.now + republishAfter}
 }

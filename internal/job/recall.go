@@ -68,7 +68,7 @@ func (d *Driver) adopt() {
 		// Only the driver that left a run open may name it (rule 4).
 		if at = slices.IndexFunc(r.Layouts, func(l *order.Layout) bool { return l.Cuts(feed) && l.Open == 0 }); at >= 0 {
 			d.setLayout(st, new(*r.Layouts[at]), evenly(r.Layouts[at]))
-			st.placeAt = d.now + placeEvery // sites are about to say what they hold
+			st.matching.due = d.now + matchEvery // sites are about to say what they hold
 		}
 	}
 }
@@ -81,7 +81,7 @@ func (d *Driver) fits(st *stage, feed *order.Feed) bool {
 	}
 	for _, earlier := range d.stages {
 		source := feed.Source(earlier.spec.ID)
-		if asSide, whole := st.reads(earlier.spec.ID); (asSide || whole) && source == nil || asSide && len(source.Homes) == 0 {
+		if asSide, whole := reads(st.spec, earlier.spec.ID); (asSide || whole) && source == nil || asSide && len(source.Homes) == 0 {
 			return false
 		}
 	}

@@ -76,7 +76,9 @@ func (d *Driver) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 	for i, t := range all {
 		covers[i], reach = t.cover, reach|t.cover
 	}
-	if reach &= st.layout.Whole(); reach != st.layout.Whole() && (g.gathered.Contains(reach) || len(st.groups) <= fewGroups || !d.eager(st)) {
+	reach &= st.layout.Whole()
+	mayGoEarly := !g.gathered.Contains(reach) && !st.layout.HasFewGroups() && d.eager(st)
+	if reach != st.layout.Whole() && !mayGoEarly {
 		return nil, false
 	}
 	picked, ok := reach.Tile(covers)
@@ -84,26 +86,6 @@ func (d *Driver) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 		tiles = append(tiles, all[i])
 	}
 	return tiles, ok
-}
-
-func (st *stage) shareAt(site int) int {
-	return slices.IndexFunc(st.shares, func(sh *share) bool { return sh.site == site })
-}
-
-// own is the cover of a site's own share, which is empty if it has none.
-func (st *stage) own(site int) piece.Cover {
-	if i := st.shareAt(site); i >= 0 {
-		return st.layout.Own(i)
-	}
-	return 0
-}
-
-// pieces lists the covers of those that a site makes of a group.
-func (st *stage) pieces(site int, g *group) []piece.Cover {
-	if i := st.shareAt(site); i >= 0 {
-		return st.layout.Pieces(i, g.number)
-	}
-	return nil
 }
 
 // hops spells out an offer's tree, from its leaves to the reducer.
@@ -143,7 +125,7 @@ func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
 
 // unmade walks a route back from its reducer, and returns the hops that it still
 // needs. It is sound if they can all be made.
-func (d *Driver) unmade(st *stage, g *group, net *network) (hops []hop, sound bool) {
+func (d *Driver) unmade(st *stage, g *group) (hops []hop, sound bool) {
 	var supply func(site int, cover piece.Cover) bool
 	supply = func(site int, cover piece.Cover) bool {
 		if !d.sites[site].live {
@@ -165,7 +147,7 @@ func (d *Driver) unmade(st *stage, g *group, net *network) (hops []hop, sound bo
 			if i >= here {
 				h := inbound[i-here]
 				hops = append(hops, h)
-				ok = ok && net.links[h.from][h.to].Rate > 0 && supply(h.from, h.cover)
+				ok = ok && d.network().links[h.from][h.to].Rate > 0 && supply(h.from, h.cover)
 			}
 		}
 		return ok
@@ -175,92 +157,4 @@ func (d *Driver) unmade(st *stage, g *group, net *network) (hops []hop, sound bo
 	}
 	slices.SortFunc(hops, func(a, b hop) int { return cmp.Compare(a.cover, b.cover) })
 	return hops, true
-}
-
-// wanted says where later stages need a group's part.
-func (d *Driver) wanted(st *stage, g *group) (sites siteSet) {
-	for _, later := range d.stages {
-		if !later.needed || later.isFinal() {
-			continue
-		}
-		asSide, whole := later.reads(st.spec.ID)
-		if whole {
-			sites = ^siteSet(0)
-		} else if asSide && later.feed != nil {
-			sites |= 1 << later.shares[later.feed.Source(st.spec.ID).Homes[g.number]].site
-		}
-	}
-	for i, s := range d.sites {
-		if !s.live {
-			sites &^= 1 << i
-		}
-	}
-	return sites & (1<<len(d.sites) - 1)
-}
-
-// lastResort is more seconds than any link needs.
-const lastResort = 1e9
-
-// spread returns the hops that take a group's part to a second site, if it is
-// the job's output, or else to the sites that will read it. Hops that are
-// already under way are kept.
-func (d *Driver) spread(st *stage, g *group, view func() *network) (hops []hop) {
-	reached := g.holders
-	if st.reducing(g) {
-		reached = 1 << g.reducer
-	}
-	if reached == 0 || !st.needed {
-		return nil
-	}
-	wanted := d.wanted(st, g)
-	enough := func() bool { return wanted&^reached == 0 && (!st.last || reached.count() >= min(2, len(d.sites))) }
-	if enough() {
-		return nil
-	}
-	net, size := view(), st.sizes.part(g)
-	for _, h := range g.spread {
-		if !enough() && reached.has(h.from) && !reached.has(h.to) && net.links[h.from][h.to].Rate > 0 {
-			hops, reached = append(hops, st.weigh(g, h)), reached|1<<h.to
-		}
-	}
-	// The tree grows by whichever site the part can reach soonest.
-	arrival := make([]float64, len(d.sites))
-	for !enough() {
-		best, soonest := hop{from: -1}, 0.0
-		for from, links := range net.links {
-			for to, link := range links {
-				if !reached.has(from) || reached.has(to) || link.Rate == 0 {
-					continue
-				}
-				at := arrival[from] + link.Delay.Seconds() + float64(link.Backlog+d.owed[from][to]+size)/link.Rate
-				if st.last && net.sites[to].Leaving {
-					at += lastResort
-				}
-				if best.from < 0 || at < soonest {
-					best, soonest = hop{from: from, to: to, size: size, rate: link.Rate}, at
-				}
-			}
-		}
-		if best.from < 0 {
-			break
-		}
-		best.packed = d.packs(st, net, best)
-		hops, reached, arrival[best.to] = append(hops, st.weigh(g, best)), reached|1<<best.to, soonest
-	}
-	if st.last {
-		return hops
-	}
-	return prune(hops, wanted)
-}
-
-// prune drops the branches of a tree that lead to no wanted site.
-func prune(hops []hop, wanted siteSet) []hop {
-	for i, h := range slices.Backward(hops) {
-		if wanted.has(h.to) {
-			wanted |= 1 << h.from
-		} else {
-			hops = slices.Delete(hops, i, i+1)
-		}
-	}
-	return hops
 }

@@ -57,8 +57,6 @@ func (s *sizes) revise(overlaps []sample.Overlap, groups []*group, guesses [][]i
 	}
 }
 
-func isRollup(spec *piece.Stage) bool { return len(spec.Sides) == 1 && spec.Sides[0].Combine != "" }
-
 // own is the size of one share's piece of a group.
 func (s *sizes) own(g *group, share int) int64 {
 	if g.real[share] > 0 {

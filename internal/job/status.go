@@ -1,6 +1,7 @@
 package job
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -21,6 +22,19 @@ type Status struct {
 	Left   time.Duration
 	Pace   string `cbor:",omitempty"`
 	Stages []StageStatus
+}
+
+// Check says why a reader could not follow a status that came over a link or from the ledger.
+func (s Status) Check() error {
+	noSite := func(site int) bool { return site >= len(s.Sites) }
+	for i, stage := range s.Stages {
+		m := stage.Market
+		if len(stage.Groups) > 0 && len(stage.Sites) < len(s.Sites) ||
+			m != nil && (len(m.Reducers) < max(len(m.Bids), len(stage.Groups)) || slices.ContainsFunc(m.Reducers, noSite)) {
+			return fmt.Errorf("stage %d of a job's status names sites or groups that it does not have", i+1)
+		}
+	}
+	return nil
 }
 
 // StageStatus is one stage's progress.
@@ -129,7 +143,7 @@ func (d *Driver) stageStatus(st *stage, withGroups bool) StageStatus {
 		status.Sites[sh.site].Mapped, status.Sites[sh.site].Batches = sh.Mapped, sh.Batches
 	}
 	if status.Total = len(st.groups); withGroups && len(st.groups) > 1 {
-		status.Market, status.Key = st.market, keyOf(st.spec.Sides[0])
+		status.Market, status.Key = st.matching.market, keyOf(st.spec.Sides[0])
 	}
 	for _, g := range st.groups {
 		gs := GroupStatus{Range: st.layout.Bounds.Range(g.number), Held: make([]int64, len(d.sites)), Why: g.why, Moves: g.moves, Detour: g.detour, Done: g.done}
@@ -163,7 +177,7 @@ func (d *Driver) rematching(st *stage, g *group) (offered piece.Site, after time
 	switch {
 	case g.uncommitted() && g.offer != nil && g.offer.Reducer >= 0:
 		offered = d.sites[g.offer.Reducer].name
-	case g.reducer >= 0 && st.market != nil && st.market.Reducers[g.number] >= 0 && st.market.Reducers[g.number] != g.reducer:
+	case g.reducer >= 0 && st.matching.market != nil && st.matching.market.Reducers[g.number] >= 0 && st.matching.market.Reducers[g.number] != g.reducer:
 		after = g.committed - d.began
 	}
 	return offered, after

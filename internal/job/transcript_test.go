@@ -75,7 +75,7 @@ func (c *conversation) tell(t *testing.T, command string, words []string) {
 	switch command {
 	case "drive": // [at SITE, taking over]
 		c.epoch++
-		config := job.Config{Epoch: c.epoch, Self: "a", Atlas: c.atlas, Rule: place.Priced, Deadline: time.Hour, Holders: map[string][]piece.Site{"t": sites[:2]}}
+		config := job.Config{Epoch: c.epoch, Self: "a", Atlas: c.atlas, Options: job.Options{Rule: place.Priced}, Deadline: time.Hour, Holders: map[string][]piece.Site{"t": sites[:2]}}
 		if len(words) > 0 {
 			config.Self, config.Recall = piece.Site(words[0]), true
 		}

@@ -56,6 +56,10 @@ func (f *Feed) Head(share, batches int) int {
 // Groups counts the groups.
 func (l *Layout) Groups() int { return len(l.Bounds) + 1 }
 
+// HasFewGroups reports whether the stage is so small that a round trip costs it more
+// than a poor route or a needless file would.
+func (l *Layout) HasFewGroups() bool { return l.Groups() <= 4 }
+
 // Whole is the cover of a final group.
 func (l *Layout) Whole() piece.Cover { return piece.Whole(len(l.Runs)) }
 

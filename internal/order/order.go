@@ -11,6 +11,7 @@ package order
 
 import (
 	"cmp"
+	"slices"
 
 	"braid/internal/piece"
 )
@@ -32,6 +33,11 @@ type Orders struct {
 	// Rest lists stages that need nothing more unless steps ask for it.
 	Rest    []piece.ID `cbor:",omitempty"`
 	Confirm *Confirm   `cbor:",omitempty"`
+}
+
+// Empty reports whether the orders ask for nothing new.
+func (o Orders) Empty() bool {
+	return !o.Fresh && len(o.Feeds)+len(o.Layouts)+len(o.Observed)+len(o.Steps)+len(o.Rest) == 0 && o.Confirm == nil
 }
 
 // A Memo holds the choices that give pieces their meaning. Every site gets all
@@ -133,6 +139,13 @@ const (
 
 // Idle reports whether the steps ask for nothing.
 func (s Steps) Idle() bool { return len(s.Sends) == 0 && !s.Reduce && len(s.PartTo) == 0 && !s.Unpack }
+
+// AsksTheSame reports whether a site that has these steps need not be told the others.
+func (s Steps) AsksTheSame(t Steps) bool {
+	samePart := s.Part == t.Part || s.Part != nil && t.Part != nil && *s.Part == *t.Part
+	return samePart && s.Standing == t.Standing && s.Reduce == t.Reduce && s.Pack == t.Pack && s.Unpack == t.Unpack &&
+		slices.Equal(s.Bases, t.Bases) && slices.Equal(s.Sends, t.Sends) && slices.Equal(s.PartTo, t.PartTo)
+}
 
 // A Send asks for one piece to go over one link. The site merges it from
 // smaller ones if it must.

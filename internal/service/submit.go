@@ -71,7 +71,7 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	for name, id := range req.Inputs {
 		spec.Inputs[syntax.Fold(name)] = ledger.JobID(id)
 	}
-	if err := new(job.Config).Place(req.Placement); err != nil {
+	if err := new(job.Options).Place(req.Placement); err != nil {
 		return spec, invalid("%v", err)
 	}
 	switch {

@@ -235,7 +235,7 @@ func (a *attempt) start(pins []ledger.Pin, recall bool) {
 	j := a.record
 	a.lots++
 	c := job.Config{
-		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Limits: a.limits, Lot: a.lots,
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Options: job.Options{Limits: a.limits}, Lot: a.lots,
 		Holders: map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq},
 	}
 	if !j.Deadline.IsZero() {

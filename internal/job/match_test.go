@@ -27,7 +27,7 @@ func hugeStage(groups, window int) *job.Driver {
 		atlas.Connected(site)
 		atlas.Heard(site, b, 0)
 	}
-	config := job.Config{Self: "a", Atlas: atlas, Rule: place.Priced, Holders: map[string][]piece.Site{"t": names}}
+	config := job.Config{Self: "a", Atlas: atlas, Options: job.Options{Rule: place.Priced}, Holders: map[string][]piece.Site{"t": names}}
 	config.Limits = order.Limits{Batches: 4096, Fan: 256, Effort: 512, Window: window}
 	d := job.New(config, 0)
 	d.Decide(0)

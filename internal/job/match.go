@@ -1,0 +1,182 @@
+package job
+
+import (
+	"slices"
+	"time"
+
+	"braid/internal/place"
+)
+
+const matchEvery = time.Second
+
+// A matching is what package place last proposed for a stage's uncommitted groups.
+// It binds nobody, so it is simply made again as links and sizes become known.
+type matching struct {
+	queue   []*group      // that have an offer, in the order to commit them
+	planned matrix        // their bytes
+	left    time.Duration // until the stage is expected to end
+	due     time.Duration // when to match again
+	windows int           // taken so far
+	market  *Market       // of the first matching
+}
+
+func (m *matching) clear() { m.queue, m.planned, m.left = nil, nil, 0 }
+
+// plannedFor is the bytes that uncommitted groups are to send over a link.
+func (m *matching) plannedFor(from, to int) int64 {
+	if m.planned == nil {
+		return 0
+	}
+	return max(0, m.planned[from][to])
+}
+
+func (d *Driver) match(st *stage) {
+	m := &st.matching
+	switch {
+	case !st.underWay():
+		m.clear()
+	case d.now >= m.due:
+		m.due = d.now + matchEvery
+		if !d.Frozen || len(m.queue) == 0 {
+			d.rematch(st)
+		}
+	}
+}
+
+// rematch makes new offers to the uncommitted groups, or to a window of them.
+func (d *Driver) rematch(st *stage) {
+	problem, groups := d.problem(st)
+	m := &st.matching
+	m.clear()
+	if len(groups) == 0 {
+		return
+	}
+	d.notePressed(st)
+	placement := place.Solve(problem)
+	m.planned, m.left = placement.Load, placement.Time
+	if m.market == nil && placement.Market != nil {
+		m.market = newMarket(placement, groups, len(st.groups))
+	}
+	for i, g := range groups {
+		g.offer.Route = placement.Routes[i]
+	}
+	for _, i := range placement.Order {
+		if groups[i].offer.Reducer >= 0 {
+			m.queue = append(m.queue, groups[i])
+		}
+	}
+}
+
+// problem puts the stage to package place, and lists the groups that it has put.
+// Each of them is left with an offer that lacks only its route.
+func (d *Driver) problem(st *stage) (p place.Problem, groups []*group) {
+	p = place.Problem{Rule: d.Rule, Without: d.Without, Copy: st.last && d.copies() > 1, Home: d.number(d.Self)}
+	window, standsFor := st.window()
+	for _, g := range window {
+		tiles, ok := d.tiles(st, g)
+		if !ok {
+			continue
+		}
+		want := place.Group{Held: d.bySite(tiles), Out: st.sizes.part(g), Was: g.toward}
+		if p.Copy && !d.Unpacked && want.Out > packAbove {
+			packed := st.sizes.packed.of(want.Out)
+			p.Packed, p.Loose, p.Rebate = true, float64(want.Out)/float64(packed), st.rebate()
+			want.Out = packed
+		}
+		if g.offer != nil && g.toward < 0 {
+			want.Was = g.offer.Reducer
+		}
+		g.offer = &offer{tiles: tiles, group: want}
+		groups, p.Groups = append(groups, g), append(p.Groups, enlarged(want, standsFor))
+	}
+	if len(groups) == 0 {
+		return p, nil
+	}
+	p.Overlap, p.Sites = st.sizes.presences(st.shares), d.behindChores(st)
+	p.Links = d.network().linksWith(func(from, to int, others int64) int64 { return others + d.owed[from][to] })
+	return p, groups
+}
+
+// bySite adds up the tiles' bytes.
+func (d *Driver) bySite(tiles []tile) []int64 {
+	held := make([]int64, len(d.sites))
+	for _, t := range tiles {
+		held[t.site] += t.size
+	}
+	return held
+}
+
+// window picks the uncommitted groups to match, and says for how many each stands.
+// Of too many it takes every so-manyth, other ones each time. The first few would
+// not do, for a stretch of keys may lie mostly at one site.
+func (st *stage) window() (groups []*group, standsFor float64) {
+	all := slices.DeleteFunc(slices.Clone(st.groups), func(g *group) bool { return !g.uncommitted() })
+	most := st.feed.Limited().Window
+	if len(all) <= most {
+		return all, 1
+	}
+	for _, g := range st.matching.queue {
+		g.offer = nil
+	}
+	st.matching.windows++
+	step := (len(all) + most - 1) / most
+	for i := st.matching.windows % step; i < len(all); i += step {
+		groups = append(groups, all[i])
+	}
+	return groups, float64(len(all)) / float64(len(groups))
+}
+
+// enlarged makes a group as large as all that it stands for, so that a placement's
+// loads and time are those of the whole stage.
+func enlarged(g place.Group, times float64) place.Group {
+	g.Held, g.Out = slices.Clone(g.Held), int64(float64(g.Out)*times)
+	for i, size := range g.Held {
+		g.Held[i] = int64(float64(size) * times)
+	}
+	return g
+}
+
+// behindChores returns the sites with queues as long as the stage's chores will make them.
+// A small site on good links is everyone's choice to merge and reduce, and by the time
+// that its lead reports a queue, seconds more are on their way to it.
+func (d *Driver) behindChores(st *stage) []place.Site {
+	sites := st.speeds.apply(d.network().sites)
+	for i, size := range d.chores(st) {
+		if s := &sites[i]; s.Compute > 0 {
+			s.Queue = max(s.Queue, time.Duration(float64(size)/s.Compute*float64(time.Second)))
+		}
+	}
+	return sites
+}
+
+// chores is, by site, the bytes that processors have yet to work through for a
+// stage, whatever becomes of its uncommitted groups.
+func (d *Driver) chores(st *stage) []int64 {
+	chores := make([]int64, len(d.sites))
+	for _, g := range st.groups {
+		if g.done {
+			continue
+		}
+		for i, sh := range st.shares {
+			chores[sh.site] += st.sizes.apart(g, st.layout.Own(i)&^g.seen)
+		}
+		for _, h := range g.spread {
+			if h.packed {
+				chores[h.to] += st.sizes.part(g)
+			}
+			if h.packed && g.held[h.from].Packed == 0 {
+				chores[h.from] += st.sizes.part(g)
+			}
+		}
+		if !st.reducing(g) {
+			continue
+		}
+		chores[g.reducer] += st.sizes.merged(g, st.layout.Whole())
+		for _, h := range g.owes {
+			if h.cover.Len() > 1 && !slices.Contains(g.covers(h.from), h.cover) {
+				chores[h.from] += st.sizes.apart(g, h.cover)
+			}
+		}
+	}
+	return chores
+}
