@@ -97,7 +97,7 @@ func (d *Driver) name(st *stage, open piece.Cover) {
 	}
 	layout.Open, layout.Overlaps = open, sample.Overlaps(st.spec, samples)
 	st.layout = &layout
-	st.sizes.revise(layout.Overlaps, st.groups, st.guesses(&layout, held))
+	st.sizes.revise(&layout, st.groups, st.guesses(&layout, held))
 	d.tellAll(func(o *order.Orders) { o.Layouts = append(o.Layouts, &layout) })
 }
 

@@ -37,16 +37,14 @@ func newSizes(layout *order.Layout, spec *piece.Stage) sizes {
 		yield = max(yield, 1)
 	}
 	s := sizes{parts: guessed(yield), packed: guessed(0.8)}
-	s.revise(layout.Overlaps, nil, nil)
+	s.revise(layout, nil, nil)
 	return s
 }
 
-// revise goes by a better sample from now on.
-func (s *sizes) revise(overlaps []sample.Overlap, groups []*group, guesses [][]int64) {
-	s.overlaps, s.shrinks, s.pieces, s.total = overlaps, map[piece.Cover]float64{}, guessed(1), 0
-	for _, o := range overlaps {
-		s.total += o.Bytes * int64(o.Cover.Len())
-	}
+// revise goes by the layout's latest sample from now on.
+func (s *sizes) revise(layout *order.Layout, groups []*group, guesses [][]int64) {
+	s.overlaps, s.total = layout.Overlaps, layout.Bytes()
+	s.shrinks, s.pieces = map[piece.Cover]float64{}, guessed(1)
 	for i, g := range groups {
 		g.guess = guesses[i]
 		for share, size := range g.real {

@@ -2,7 +2,6 @@ package lead
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"braid/internal/piece"
@@ -115,8 +114,6 @@ func (l *Lead) label(p Product) {
 	l.touch(place, false)
 }
 
-func (c *catalog) unlabel(owner piece.Owner) { delete(c.labels, owner) }
-
 // forget ends the labels of a file that has no other place.
 func (k *labels) forget(place Label, hash piece.Hash) {
 	delete(k.byFile, hash)
@@ -199,46 +196,8 @@ func names(nodes []*node) []piece.Node {
 	return out
 }
 
-// Release ends an owner that the ledger says will make nothing more, and has
-// nodes delete its files (rule 6), but for the synced ones that it keeps and
-// those on the shelf.
-func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
-	l.Ended(owner)
-	releases := map[*node][]Hold{}
-	for _, n := range l.nodes {
-		if n.labelled[owner] {
-			delete(n.labelled, owner)
-			releases[n] = nil // it may have only labels to forget
-		}
-	}
-	for hash := range l.catalog.owners[owner] { // a kept load has many, and is asked about again and again
-		f := l.catalog.files[hash]
-		for _, h := range f.holders {
-			if h.owner == owner && (!h.durable || !keeps(hash)) && !l.shelf.has(holdKey{owner, hash}) {
-				releases[h.node] = append(releases[h.node], Hold{owner, piece.File{Hash: hash, Size: f.size}, h.durable})
-			}
-		}
-	}
-	for n, holds := range releases {
-		slices.SortFunc(holds, func(a, b Hold) int { return compareHashes(a.File.Hash, b.File.Hash) })
-		n.directive.Release = append(n.directive.Release, Release{owner, holds})
-	}
-}
-
 // Locate lists the live nodes that hold a file.
 func (l *Lead) Locate(hash piece.Hash) []piece.Node { return names(l.catalog.holders(hash)) }
-
-// Owners lists everyone for whom the site holds or does anything.
-func (l *Lead) Owners() []piece.Owner {
-	owners := slices.Collect(maps.Keys(l.catalog.owners))
-	owners = slices.AppendSeq(owners, maps.Keys(l.catalog.labels))
-	owners = slices.AppendSeq(owners, maps.Keys(l.byOwner))
-	for _, n := range l.nodes {
-		owners = slices.AppendSeq(owners, maps.Keys(n.labelled))
-	}
-	slices.Sort(owners)
-	return slices.Compact(owners)
-}
 
 func compareKeys(a, b holdKey) int {
 	return cmp.Or(cmp.Compare(a.owner, b.owner), compareHashes(a.hash, b.hash))

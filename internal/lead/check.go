@@ -45,7 +45,7 @@ func (t Task) sound() bool {
 		return computable
 	case Pack, Unpack:
 		return computable && t.Product != nil && (t.Op == Pack || len(t.Product.Recipe) > 0)
-	case Recall:
+	case Reuse:
 		return computable && t.Recipe != nil
 	case Send, Copy:
 		return len(t.Inputs) > 0

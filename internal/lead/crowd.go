@@ -27,7 +27,7 @@ func (l *Lead) holdBack() {
 	}
 	var large []*attempt
 	for _, a := range l.attempts {
-		a.heldBack = 2*crowded > len(l.nodes) && a.rank.Work >= largeWork
+		a.heldBack = 2*crowded > len(l.nodes) && a.isLarge()
 		if len(a.wanted) > 0 {
 			a.wantedAt = l.now
 		}

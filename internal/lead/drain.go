@@ -27,17 +27,6 @@ func (l *Lead) markDraining() {
 	}
 }
 
-// spared reports whether a node should be given nothing new.
-func (l *Lead) spared(n *node) bool { return n.draining || l.now < n.fullUntil }
-
-// spare notes that a node's disk is full.
-func (l *Lead) spare(n *node) {
-	if l.now >= n.fullUntil {
-		l.touchAll()
-	}
-	n.fullUntil, l.shelf = l.now+fullFor, nil
-}
-
 // staying counts the nodes whose copies count.
 func staying(nodes []*node) (count int) {
 	for _, n := range nodes {

@@ -1,17 +1,25 @@
 // Package lead decides what one site's nodes do.
 //
-// A Lead compares what drivers have ordered with what its nodes hold, and hands
-// out the tasks that close the gap. It also keeps every synced file on enough
-// nodes, and picks a carrier for each outgoing link. It remembers nothing that
-// nodes and drivers cannot tell it again, so any node can take its place.
+// A Lead compares what drivers have ordered (orders.go) with what its nodes hold
+// (catalog.go), and hands out the tasks that close the gap. It remembers nothing
+// that nodes and drivers cannot tell it again, so any node can take its place.
+// Each decision goes this way:
+//
+//	plan.go      list afresh the work that each job wants: the steps for groups
+//	             under way (steps.go), then combines, cuts (rounds.go) and maps (share.go)
+//	report.go    tell each driver what has changed
+//	turns.go     say in what order jobs are offered the free slots
+//	dispatch.go  give each piece of work to a node, and race the stragglers
+//	repair.go    copy the synced files that are on too few nodes
+//	links.go     have a node carry each outgoing link, and keep it measured
 //
 // It is pure: no clock, socket or goroutine, and the same calls give the same
-// decisions. Tell it what happened with the methods in this file, then call
-// Decide, and call Decide at least every Tick besides.
+// decisions. Tell it what happened, then call Decide, and call Decide at least
+// every Tick besides.
 package lead
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,38 +60,25 @@ type Resolve struct {
 // A Lead is one site's scheduler.
 type Lead struct {
 	Config
-	now       time.Duration
-	nodes     []*node // connected, by name
-	roster    []piece.Node
-	draining  []piece.Node
-	attempts  []*attempt
+	now time.Duration
+	out Decisions
+
+	nodes    []*node // connected, by name
+	roster   []piece.Node
+	draining []piece.Node
+	links    links
+
+	catalog catalog
+	repairs repairs
+	shelf   shelf
+	hints   hints
+
+	attempts  []*attempt // by rank, as of the last decision
 	byOwner   map[piece.Owner]*attempt
-	catalog   catalog
 	runs      map[uint64]*run
 	lastRun   uint64
 	forLinks  quota
 	forOldest quota
-	hints     hints
-	repairs   repairs
-	links     links
-	shelf     shelf
-	out       Decisions
-}
-
-type node struct {
-	name         piece.Node
-	slots        int
-	busy         int  // tasks that take a slot
-	long         int  // those of them whose job is not small
-	aside        bool // it runs one more beside them
-	copying      int
-	lastRun      uint64
-	fullUntil    time.Duration
-	crowdedUntil time.Duration
-	draining     bool
-	holds        map[holdKey]bool
-	labelled     map[piece.Owner]bool // whose labels it remembers
-	directive    Directive
 }
 
 // New returns a lead that knows of no node and no job.
@@ -100,88 +95,6 @@ func New(c Config) *Lead {
 	}
 }
 
-// Members gives every node that the site has had, those of them that other
-// sites can reach, and the names of all sites.
-func (l *Lead) Members(roster, gateways []piece.Node, sites []piece.Site) {
-	l.roster, l.links.gateways, l.links.sites = roster, gateways, sites
-}
-
-// Heard takes a node's news.
-func (l *Lead) Heard(name piece.Node, news News) {
-	if news.Slots > 0 {
-		l.Left(name)
-		at, _ := l.find(name)
-		l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: news.Slots, holds: map[holdKey]bool{}, labelled: map[piece.Owner]bool{}})
-		l.markDraining()
-		l.touchAll()
-	}
-	at, ok := l.find(name)
-	if !ok {
-		return
-	}
-	n := l.nodes[at]
-	for _, h := range news.Dropped {
-		l.drop(n, holdKey{h.Owner, h.File.Hash})
-	}
-	for _, h := range news.Gained {
-		l.gain(n, h)
-	}
-	for _, p := range news.Products {
-		n.labelled[p.Label.Attempt] = true
-		l.label(p)
-	}
-	for _, o := range news.Outcomes {
-		if r := l.runs[o.Task]; r != nil && r.node == n {
-			l.finish(r, o)
-		}
-	}
-	for _, recipe := range news.Recipes {
-		l.hints.add(recipe, name)
-	}
-	if news.Crowded {
-		n.crowdedUntil = l.now + crowdedFor
-	}
-	if news.Full {
-		l.spare(n)
-	}
-	l.links.hear(n, news.Links)
-}
-
-// Left says that a node's connection broke. Its tasks and files are taken as
-// lost until it says otherwise.
-func (l *Lead) Left(name piece.Node) {
-	at, ok := l.find(name)
-	if !ok {
-		return
-	}
-	n := l.nodes[at]
-	l.nodes = slices.Delete(l.nodes, at, at+1)
-	for key := range n.holds {
-		l.drop(n, key)
-	}
-	for _, r := range l.sortedRuns(func(r *run) bool { return r.node == n }) {
-		r.cancelled = true // not the task's fault, so no waiting before it reruns
-		l.finish(r, Outcome{Fault: Lost})
-	}
-	l.markDraining()
-	l.touchAll()
-}
-
-// Ended forgets an owner that the ledger says will make nothing more.
-func (l *Lead) Ended(owner piece.Owner) {
-	defer l.catalog.unlabel(owner)
-	a := l.byOwner[owner]
-	if a == nil {
-		return
-	}
-	l.shelve(a)
-	delete(l.byOwner, owner)
-	l.attempts = slices.DeleteFunc(l.attempts, func(b *attempt) bool { return b == a })
-	for _, r := range l.sortedRuns(func(r *run) bool { return r.attempt == a }) {
-		l.cancel(r)
-	}
-}
-
 // Decide returns what to do now. Time is counted from any fixed moment.
 func (l *Lead) Decide(now time.Duration) Decisions {
 	elapsed := now - l.now
@@ -190,7 +103,8 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	slices.SortStableFunc(l.attempts, func(a, b *attempt) int { return a.rank.Compare(b.rank) })
 	for _, a := range l.attempts {
 		if (a.dirty || now >= a.wake) && now >= a.standsUntil {
-			l.reconcile(a)
+			l.plan(a)
+			l.report(a)
 		}
 	}
 	l.dispatch(elapsed)
@@ -198,7 +112,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	l.probe()
 
 	for _, n := range l.nodes {
-		if d := n.directive; len(d.Start)+len(d.Cancel)+len(d.Release)+len(d.Discard)+len(d.Carry) > 0 || d.Probe > 0 {
+		if d := n.directive; !d.empty() {
 			d.Node, n.directive = n.name, Directive{}
 			l.out.Directives = append(l.out.Directives, d)
 		}
@@ -208,27 +122,13 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	return out
 }
 
-func (l *Lead) find(name piece.Node) (int, bool) {
-	return slices.BinarySearchFunc(l.nodes, name, func(n *node, name piece.Node) int {
-		return cmp.Compare(n.name, name)
-	})
-}
-
-// touchAll is for changes that may matter to any group of any job.
-func (l *Lead) touchAll() {
+// Bulletin describes the site to drivers.
+func (l *Lead) Bulletin() order.Bulletin {
+	b := order.Bulletin{Links: maps.Clone(l.links.measured), Slots: l.slots()}
 	for _, a := range l.attempts {
-		a.dirty = true
-		for _, st := range a.stages {
-			st.unreportedAll = true
-		}
+		b.Queue += a.load
 	}
-	l.repairs.recount = true
-}
-
-// Absent lists the nodes that the site has had and that are not connected.
-func (l *Lead) Absent() []piece.Node {
-	return slices.DeleteFunc(slices.Clone(l.roster), func(name piece.Node) bool {
-		_, ok := l.find(name)
-		return ok
-	})
+	b.Queue = (b.Queue / time.Duration(max(b.Slots, 1))).Truncate(time.Second)
+	b.Full = b.Slots == 0 && len(l.nodes) > 0
+	return b
 }

@@ -1,7 +1,6 @@
 package lead
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -15,8 +14,8 @@ const (
 	// exchange. Small jobs are over before a probe would be.
 	probeAbove = 1 << 20
 	calmFor    = 10 * time.Second // between probes that a fall calls for
-	fewSeconds = 4
-	leastProbe = 2 << 20 // bytes a second
+	fewSeconds = 4                // in which a link that is fast enough would carry all
+	leastProbe = 2 << 20          // bytes a second
 )
 
 // links has the site's outgoing links. One node carries all of a link's traffic,
@@ -47,8 +46,8 @@ func (l *Lead) chooseCarriers() {
 	k := &l.links
 	var usable []*node
 	for _, name := range k.gateways {
-		if at, ok := l.find(name); ok && l.now >= l.nodes[at].fullUntil {
-			usable = append(usable, l.nodes[at])
+		if n := l.node(name); n != nil && !l.isFull(n) {
+			usable = append(usable, n)
 		}
 	}
 	carries := func(n *node) (count int) {
@@ -104,7 +103,7 @@ func (l *Lead) probe() {
 
 // toExchange is about the bytes that the site has to send for a large stage, and 0 for a small one.
 func (st *stage) toExchange(sites int) (size int64) {
-	if st.layout != nil && (st.resting || st.layout.Groups() <= 4) {
+	if st.layout != nil && (st.resting || st.layout.HasFewGroups()) {
 		return 0
 	}
 	size = st.stored
@@ -112,53 +111,10 @@ func (st *stage) toExchange(sites int) (size int64) {
 		size = st.all.bytes / mapped * int64(len(st.batches))
 	}
 	if st.layout != nil {
-		var all int64 // a site with little of its own may relay much
-		for _, o := range st.layout.Overlaps {
-			all += o.Bytes * int64(o.Cover.Len())
-		}
-		return max(size, all/int64(max(sites, 1)), 1)
+		return max(size, st.layout.Bytes()/int64(max(sites, 1)), 1) // a site with little of its own may relay much
 	}
 	if st.resolved && st.headBatches() > 0 || st.widest > probeAbove {
 		return max(size, 1)
 	}
 	return 0
-}
-
-func (l *Lead) slots() (slots int) {
-	for _, n := range l.nodes {
-		if !l.spared(n) {
-			slots += n.slots
-		}
-	}
-	return slots
-}
-
-// Bulletin describes the site to drivers.
-func (l *Lead) Bulletin() order.Bulletin {
-	b := order.Bulletin{Links: maps.Clone(l.links.measured), Slots: l.slots()}
-	for _, a := range l.attempts {
-		b.Queue += a.load
-	}
-	b.Queue = (b.Queue / time.Duration(max(b.Slots, 1))).Truncate(time.Second)
-	b.Full = b.Slots == 0 && len(l.nodes) > 0
-	return b
-}
-
-// A NodeView is one connected node, for people.
-type NodeView struct {
-	Node        piece.Node
-	Slots, Busy int
-	Full        bool
-	Draining    bool
-	// Stranded counts a draining node's files that have yet to be copied.
-	Stranded int
-}
-
-// Nodes lists the connected nodes.
-func (l *Lead) Nodes() []NodeView {
-	views := make([]NodeView, len(l.nodes))
-	for i, n := range l.nodes {
-		views[i] = NodeView{n.name, n.slots, n.busy, l.now < n.fullUntil, n.draining, l.stranded(n)}
-	}
-	return views
 }

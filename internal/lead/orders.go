@@ -17,17 +17,9 @@ type attempt struct {
 	stages   []*stage
 	observed []order.Observation
 	confirm  *confirmation
+	report   order.Report // not yet sent
 
-	dirty  bool
-	wake   time.Duration // when to look again, though nothing has changed
-	wanted []work        // the most pressing first
-	sends  []work        // those of them that take no slot
-	load   time.Duration // of the others, as far as their like have been timed
-	tries  map[workKey]*tries
-	plans  int          // made so far
-	report order.Report // not yet sent
-
-	standsUntil time.Duration // the last plan does, whatever is made meanwhile
+	agenda
 
 	wantedAt time.Duration // when it last had anything to do here
 	heldBack bool          // from mapping, for want of disk
@@ -35,45 +27,46 @@ type attempt struct {
 
 // A stage is one feed and, later, its layout.
 type stage struct {
-	feed   *order.Feed
-	share  int // -1 if none of the input lies here
+	feed  *order.Feed
+	share int // -1 if none of the input lies here
+	mapping
+	exchange
+	// resting says that nothing need be combined unless a step asks for it.
+	resting  bool
+	progress progress
+	took     [Unpack + 1]times
+
+	// These are of the present plan.
+	wholeIsHere map[piece.ID]bool
+	effort      int // the share's tasks that it looked at
+}
+
+// An exchange is all that a stage has under one layout.
+type exchange struct {
 	layout *order.Layout
-	steps  map[int]order.Steps
-	plans  map[int]groupPlan
-	// standing has, by group, how far the driver says that it has come.
+
+	// These are by group.
+	steps    map[int]order.Steps // unless they are idle
+	plans    map[int]groupPlan
 	standing []order.Standing
+	plain    map[int]bool // its part could not be packed or unpacked
+	reported map[int]order.Holding
+	// unreported has the groups whose holdings may have changed.
+	unreported    map[int]bool
+	unreportedAll bool
 
-	meets []map[piece.Hash]uint64 // by side and split, as Split.Meets
-
-	wholeIsHere map[piece.ID]bool // as the present plan has found
-
-	resolved bool
-	batches  []*batch
-	stored   int64 // the bytes of their splits
-	widest   int64 // the largest of their outputs, as a piece
-	all      sheaf // of every batch
-	head     sheaf // of the first few
-	piles    []pile
-	effort   int   // the share's tasks that the last plan looked at
-	bands    []int // in the order to make them
+	piles []pile
+	bands []int // in the order to make them
 	// made has the bands that were whole once. They are made again only if a
 	// step needs them, so that a lost node costs only what is still wanted.
-	made    []bool
-	resting bool
-	plain   map[int]bool // groups whose part could not be packed or unpacked
-	took    [Unpack + 1]times
-
-	progress      progress
-	unreported    map[int]bool // groups whose holdings may have changed
-	unreportedAll bool
-	reported      map[int]order.Holding
+	made []bool
 }
 
 // Ordered takes orders from the driver at a site.
 func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	a := l.byOwner[o.Attempt]
 	if a == nil && o.Fresh {
-		a = &attempt{owner: o.Attempt, tries: map[workKey]*tries{}}
+		a = &attempt{owner: o.Attempt, agenda: agenda{tries: map[workKey]*tries{}}}
 		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
 	}
 	if a == nil || o.Epoch < a.epoch {
@@ -154,11 +147,11 @@ func (a *attempt) stage(id piece.ID) *stage {
 func (l *Lead) feed(a *attempt, feed *order.Feed) {
 	if st := a.stage(feed.Stage.ID); st != nil && st.feed.ID == feed.ID {
 		// The driver knows nothing of this stage yet, not even its layout.
-		st.progress, st.layout, st.resting = progress{}, nil, false
+		st.progress, st.exchange, st.resting = progress{}, exchange{}, false
 		return
 	}
 	a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool { return st.feed.Stage.ID == feed.Stage.ID })
-	st := &stage{feed: feed, share: slices.Index(feed.Sites, l.Site), steps: map[int]order.Steps{}, wholeIsHere: map[piece.ID]bool{}}
+	st := &stage{feed: feed, share: slices.Index(feed.Sites, l.Site), wholeIsHere: map[piece.ID]bool{}}
 	a.stages = append(a.stages, st)
 	scans := slices.ContainsFunc(feed.Stage.Sides, func(s piece.Side) bool { return s.Scan != nil })
 	if st.share >= 0 && scans {
@@ -185,19 +178,22 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 }
 
 func (st *stage) lay(layout *order.Layout) {
-	if st.layout != nil && st.layout.ID == layout.ID {
+	if st.isUnder(layout.ID) {
 		st.layout = layout // with more runs named
 		return
 	}
-	st.layout, st.resting = layout, false
-	st.reported, st.unreported, st.unreportedAll = map[int]order.Holding{}, map[int]bool{}, true
-	st.plain, st.piles, st.standing = map[int]bool{}, nil, make([]order.Standing, layout.Groups())
-	st.plans = map[int]groupPlan{}
-	clear(st.steps)
+	st.resting = false
+	st.exchange = exchange{
+		layout: layout, steps: map[int]order.Steps{}, plans: map[int]groupPlan{}, standing: make([]order.Standing, layout.Groups()),
+		plain: map[int]bool{}, reported: map[int]order.Holding{}, unreported: map[int]bool{}, unreportedAll: true,
+	}
 	if st.share >= 0 {
 		st.made, st.bands = make([]bool, len(layout.Bands[st.share])+1), layout.Order(st.share)
 	}
 }
+
+// isUnder reports whether the layout is the stage's present one.
+func (st *stage) isUnder(layout piece.ID) bool { return st.layout != nil && st.layout.ID == layout }
 
 func (st *stage) step(steps order.Steps) {
 	g := steps.Group
@@ -205,10 +201,11 @@ func (st *stage) step(steps order.Steps) {
 		return
 	}
 	delete(st.plans, g)
-	if st.steps[g] = steps; steps.Idle() {
+	st.steps[g], st.standing[g] = steps, steps.Standing
+	if steps.Idle() {
 		delete(st.steps, g)
 	}
-	if st.standing[g] = steps.Standing; st.spent(g) {
+	if st.spent(g) {
 		st.unreported[g] = true
 	}
 }
@@ -226,11 +223,22 @@ func (l *Lead) touch(label Label, gone bool) {
 		switch {
 		case label.Kind == Mapped && label.Of == st.feed.ID && label.Batch >= 0 && label.Batch < len(st.batches):
 			st.batches[label.Batch].stale, st.batches[label.Batch].unheard = true, false
-		case st.layout == nil || st.layout.ID != label.Of:
+		case !st.isUnder(label.Of):
 		case label.Kind == Slice:
 			st.doubt(label)
 		case label.Kind >= Piece && label.Group >= 0 && label.Group < st.layout.Groups():
 			st.unreported[label.Group] = true
 		}
 	}
+}
+
+// touchAll is for changes that may matter to any group of any job.
+func (l *Lead) touchAll() {
+	for _, a := range l.attempts {
+		a.dirty = true
+		for _, st := range a.stages {
+			st.unreportedAll = true
+		}
+	}
+	l.repairs.recount = true
 }

@@ -35,7 +35,7 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 			recipe = append(recipe, pieces[at].File)
 		}
 	}
-	for _, packed := range p.catalog.held(p.label(Packed, steps.Group)) {
+	for _, packed := range p.held(Packed, steps.Group) {
 		if packed.Label == label && packed.Recipe[0] == part.File {
 			return packed
 		}
@@ -49,7 +49,7 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 }
 
 func (p planner) planUnpack(group int, parts []*Product) {
-	for _, packed := range p.catalog.held(p.label(Packed, group)) {
+	for _, packed := range p.held(Packed, group) {
 		part, bases := packed.Recipe[0], packed.Recipe[1:]
 		switch {
 		case p.stage.plain[group], slices.ContainsFunc(parts, func(q *Product) bool { return q.File == part }):

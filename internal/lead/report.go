@@ -6,15 +6,11 @@ import (
 	"time"
 
 	"braid/internal/order"
-	"braid/internal/piece"
 	"braid/internal/sample"
 )
 
 // progressEvery spaces out news of an unfinished map, which only informs.
 const progressEvery = 500 * time.Millisecond
-
-// rivalWork is the least Rank.Work of a job that has a use for links that another leaves idle.
-const rivalWork = 26
 
 // progress is what the driver has been told of a share.
 type progress struct {
@@ -34,7 +30,7 @@ func (l *Lead) report(a *attempt) {
 		}
 	}
 	r := a.report
-	if r.Fresh || r.Failure != "" || r.Confirmed != nil || len(r.Progress)+len(r.Holdings) > 0 {
+	if !r.Empty() {
 		r.Attempt, r.Epoch = a.owner, a.epoch
 		l.out.Reports = append(l.out.Reports, Report{a.driver, r})
 		a.report = order.Report{}
@@ -43,50 +39,54 @@ func (l *Lead) report(a *attempt) {
 
 // noteEffort rides with the report of the part that was made.
 func (a *attempt) noteEffort(w work, took time.Duration) {
-	effort := order.Effort{Layout: w.key.of, Took: took}
-	for _, in := range w.inputs {
-		effort.Bytes += in.Size
-	}
-	a.report.Efforts = append(a.report.Efforts, effort)
+	a.report.Efforts = append(a.report.Efforts, order.Effort{Layout: w.key.of, Bytes: w.bytes(), Took: took})
 }
 
+// reportProgress tells at once of a run, a head or a missing split, and now and then of more batches.
 func (l *Lead) reportProgress(a *attempt, st *stage) {
 	p := &st.progress
 	if !p.begun {
 		p.begun, p.toldAt = true, l.now
 	}
-	now := order.Progress{Feed: st.feed.ID, Batches: len(st.batches), Missing: p.missing}
-	now.Mapped, now.Bytes = len(st.batches)-st.all.unmapped, st.all.bytes
-	now.Rivals = slices.ContainsFunc(l.attempts, func(b *attempt) bool { return b != a && b.rank.Work >= rivalWork })
-	if now.Missing != nil {
-		now.Missing.Absent = l.Absent()
-	}
-	run, known := st.run()
-	now.Run = run
+	now := l.progressOf(a, st)
+	mapped := now.Mapped == now.Batches
 	// A layout that names this run has no more use for the sample.
-	laid := st.layout != nil && st.layout.Names(st.share, run)
-	if st.headBatches() > 0 && st.head.unmapped == 0 {
-		now.Head = new(st.head.run)
-	}
+	sampling := mapped && (st.layout == nil || !st.layout.Names(st.share, now.Run))
 	switch {
-	case known && !laid && (p.told.Sample == nil || p.told.Run != run):
+	case sampling && (p.told.Sample == nil || p.told.Run != now.Run):
 		now.Sample = st.sample()
 	case now.Head != nil && (p.told.Head == nil || *p.told.Head != *now.Head):
-		if st.layout == nil && !known && !now.Rivals {
+		if st.layout == nil && !mapped && !now.Rivals {
 			now.Foresight = st.foresee()
 		}
 	case !sameMissing(now.Missing, p.told.Missing):
-		if known && !laid {
+		if sampling {
 			now.Sample = p.told.Sample
 		}
 	case now.Mapped == p.told.Mapped:
 		return
-	case !known && l.now < p.toldAt+progressEvery:
+	case !mapped && l.now < p.toldAt+progressEvery:
 		a.wake = min(a.wake, p.toldAt+progressEvery)
 		return
 	}
 	p.told, p.toldAt = now, l.now
 	a.report.Progress = append(a.report.Progress, now)
+}
+
+// progressOf leaves out the samples, which are costly.
+func (l *Lead) progressOf(a *attempt, st *stage) order.Progress {
+	now := order.Progress{
+		Feed: st.feed.ID, Mapped: len(st.batches) - st.all.unmapped, Batches: len(st.batches), Bytes: st.all.bytes, Missing: st.progress.missing,
+		Rivals: slices.ContainsFunc(l.attempts, func(b *attempt) bool { return b != a && b.wantsLinks() }),
+	}
+	now.Run, _ = st.run()
+	if st.headBatches() > 0 && st.head.unmapped == 0 {
+		now.Head = new(st.head.run)
+	}
+	if now.Missing != nil {
+		now.Missing.Absent = l.Absent()
+	}
+	return now
 }
 
 func sameMissing(a, b *order.Missing) bool {
@@ -132,22 +132,7 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 	p, changed := planner{&l.catalog, a, st}, slices.Sorted(maps.Keys(st.unreported))
 	p.discardSpent(changed)
 	for _, g := range changed {
-		h := order.Holding{Layout: st.layout.ID, Group: g, Plain: st.plain[g]}
-		for _, q := range l.catalog.held(p.label(Piece, g)) {
-			h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})
-		}
-		for _, q := range l.catalog.held(p.label(Part, g)) {
-			key := holdKey{a.owner, q.File.Hash}
-			kept := l.kept(key)
-			if st.feed.Publish && !kept {
-				l.suspect(key)
-			}
-			h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: kept})
-		}
-		if packed := first(l.catalog.held(p.label(Packed, g))); packed != nil {
-			h.Packed = packed.File.Size
-		}
-		if was := st.reported[g]; was.Packed != h.Packed || was.Plain != h.Plain || !slices.Equal(was.Pieces, h.Pieces) || !slices.Equal(was.Parts, h.Parts) {
+		if h := l.holding(p, g); !h.SaysTheSame(st.reported[g]) {
 			st.reported[g] = h
 			a.report.Holdings = append(a.report.Holdings, h)
 		}
@@ -158,48 +143,24 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 	st.unreportedAll = false
 }
 
-// A confirmation is one round of asking nodes to read their disks (rule 5).
-type confirmation struct {
-	round   int
-	unseen  map[piece.Hash]bool
-	waiting int // for so many nodes
-}
-
-func (l *Lead) startConfirming(a *attempt, ask *order.Confirm) {
-	c := &confirmation{round: ask.Round, unseen: map[piece.Hash]bool{}}
-	a.confirm = c
-	byNode := map[*node][]Input{}
-	for _, f := range ask.Files {
-		if !c.unseen[f.Hash] {
-			c.unseen[f.Hash] = true
-			for _, n := range l.catalog.keepers(holdKey{a.owner, f.Hash}) {
-				byNode[n] = append(byNode[n], Input{File: f})
-			}
+// holding is all that the site has of a group. A part of the job's output that is
+// on too few nodes is put up for repair.
+func (l *Lead) holding(p planner, group int) order.Holding {
+	st := p.stage
+	h := order.Holding{Layout: st.layout.ID, Group: group, Plain: st.plain[group]}
+	for _, q := range p.held(Piece, group) {
+		h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})
+	}
+	for _, q := range p.held(Part, group) {
+		key := holdKey{p.attempt.owner, q.File.Hash}
+		kept := l.kept(key)
+		if st.feed.Publish && !kept {
+			l.suspect(key)
 		}
+		h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: kept})
 	}
-	for _, n := range l.nodes {
-		inputs := byNode[n]
-		if inputs == nil {
-			continue
-		}
-		c.waiting++
-		l.start(n, Task{Op: Confirm, Owner: a.owner, Inputs: inputs}, a, func(_ *run, o Outcome) {
-			c.waiting--
-			if o.Fault == None {
-				for _, in := range inputs {
-					delete(c.unseen, in.File.Hash)
-				}
-			}
-			a.answer(c)
-		})
+	if packed := p.held(Packed, group); len(packed) > 0 {
+		h.Packed = packed[0].File.Size
 	}
-	a.answer(c)
-}
-
-// answer ends a confirmation as soon as its result is certain.
-func (a *attempt) answer(c *confirmation) {
-	if a.confirm == c && (len(c.unseen) == 0 || c.waiting == 0) {
-		a.confirm = nil
-		a.report.Confirmed = &order.Confirmed{Round: c.round, All: len(c.unseen) == 0}
-	}
+	return h
 }

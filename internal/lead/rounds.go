@@ -220,7 +220,8 @@ func (p planner) gather(pl pile, n, span, lo, hi int, lacking *[]cut) (files []p
 		maker := cut{n, s, parent}
 		if r.held[first+s] {
 			continue
-		} else if *r.ask(maker) {
+		}
+		if *r.ask(maker) {
 			whole = false
 		} else if found := p.find(pl, n, s, span); found != nil {
 			r.files[first+s], r.held[first+s] = found.File, n > 0
@@ -260,7 +261,7 @@ func (p planner) isMade(band int, cover piece.Cover, needed bool) bool {
 	st := p.stage
 	for g, hi := st.band(band); g < hi; g++ {
 		_, stepping := st.steps[g]
-		if (needed && stepping || st.standing[g] == order.Open) && !slices.ContainsFunc(p.catalog.held(p.label(Piece, g)), covering(cover)) {
+		if (needed && stepping || st.standing[g] == order.Open) && !slices.ContainsFunc(p.held(Piece, g), covering(cover)) {
 			return false
 		}
 	}
@@ -309,7 +310,7 @@ func (p planner) planCut(pl pile, c cut, lacking *[]cut) {
 	})
 	w.eager = st.awaited(pl.cover)
 	w.done = func() {
-		for s := lo; s < hi && st.layout != nil && st.layout.ID == layout.ID && !layout.Again; s++ {
+		for s := lo; s < hi && st.isUnder(layout.ID) && !layout.Again; s++ {
 			p.discard(p.place(pl, c.round-1, s, c.parent), nil)
 		}
 	}

@@ -38,6 +38,17 @@ type batch struct {
 	unheard bool
 }
 
+// A mapping is the site's share of a stage, and how far its map has come.
+type mapping struct {
+	resolved bool // the share has been divided
+	batches  []*batch
+	meets    []map[piece.Hash]uint64 // by side and split, as Split.Meets
+	stored   int64                   // the bytes of the splits
+	widest   int64                   // the largest output, as a piece
+	all      sheaf                   // of every batch
+	head     sheaf                   // of the first few
+}
+
 // A sheaf sums up some batches that follow each other.
 type sheaf struct {
 	unmapped int
@@ -61,48 +72,58 @@ func weight(split piece.Split) int64 {
 	return max(split.Rows, split.Size/wide)
 }
 
-// divide lets batches grow with the share, so that their number hardly does.
+// divide makes the share's batches, given the splits of each side that scans.
 func (st *stage) divide(splits [][]piece.Split) {
 	for s, side := range st.feed.Stage.Sides {
-		var enough, rows int64
-		expect := func(total int64) {
-			enough = min(max(batchRows, total/int64(st.feed.Limited().Batches)), mostBatchRows)
-			rows = enough
-		}
-		next := func(n int64) *batch {
-			if rows >= enough {
-				st.batches, rows = append(st.batches, &batch{side: s}), 0
-			}
-			rows += n
-			return st.batches[len(st.batches)-1]
-		}
 		if side.Scan != nil {
-			for _, split := range splits[s] {
-				rows += weight(split)
-			}
-			expect(rows)
-			for _, split := range splits[s] {
-				b := next(weight(split))
-				if split.InPlace() {
-					b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
-					rows += inPlaceRows
-				} else {
-					b.splits, st.stored = append(b.splits, split.File), st.stored+split.Size
-				}
-			}
-			continue
-		}
-		source := st.feed.Source(side.From)
-		expect(source.Rows / int64(len(st.feed.Sites)))
-		for g, home := range source.Homes {
-			if home == st.share {
-				b := next(source.Rows / int64(len(source.Homes)))
-				b.groups = append(b.groups, g)
-			}
+			st.batchSplits(s, splits[s])
+		} else {
+			st.batchParts(s, st.feed.Source(side.From))
 		}
 	}
 	st.batches = spreadHead(st.batches, st.headBatches())
 	st.resolved, st.all, st.head = true, sheaf{unmapped: len(st.batches)}, sheaf{unmapped: st.headBatches()}
+}
+
+func (st *stage) batchSplits(side int, splits []piece.Split) {
+	var rows int64
+	for _, split := range splits {
+		rows += weight(split)
+	}
+	batchFor := st.batcher(side, rows)
+	for _, split := range splits {
+		if split.InPlace() {
+			b := batchFor(weight(split) + inPlaceRows)
+			b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
+		} else {
+			b := batchFor(weight(split))
+			b.splits, st.stored = append(b.splits, split.File), st.stored+split.Size
+		}
+	}
+}
+
+func (st *stage) batchParts(side int, source *order.Source) {
+	batchFor := st.batcher(side, source.Rows/int64(len(st.feed.Sites)))
+	for g, home := range source.Homes {
+		if home == st.share {
+			b := batchFor(source.Rows / int64(len(source.Homes)))
+			b.groups = append(b.groups, g)
+		}
+	}
+}
+
+// batcher returns a function that finds the batch for a side's next so many rows.
+// Batches grow with the side's total, so that their number hardly does.
+func (st *stage) batcher(side int, total int64) func(rows int64) *batch {
+	enough := min(max(batchRows, total/int64(st.feed.Limited().Batches)), mostBatchRows)
+	filled := enough
+	return func(rows int64) *batch {
+		if filled >= enough {
+			st.batches, filled = append(st.batches, &batch{side: side}), 0
+		}
+		filled += rows
+		return st.batches[len(st.batches)-1]
+	}
 }
 
 func (st *stage) headBatches() int { return st.feed.Head(st.share, len(st.batches)) }
@@ -240,52 +261,4 @@ func (p planner) planMap(i int) {
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
 		t.Outputs = []Label{p.mappedLabel(i)}
 	}).eager = i < st.headBatches()
-}
-
-// sourcePart finds a part of an earlier stage, of the very run that the feed names.
-func (p planner) sourcePart(source *order.Source, group int) *Product {
-	for _, part := range p.catalog.held(Label{Attempt: p.attempt.owner, Kind: Part, Of: source.Layout, Group: group}) {
-		if part.Sum == source.Sums[group] {
-			return part
-		}
-	}
-	return nil
-}
-
-// hasWholes is asked for every batch, so it looks at a whole's parts once in a plan.
-func (p planner) hasWholes(stages []piece.ID) bool {
-	for _, id := range stages {
-		here, known := p.stage.wholeIsHere[id]
-		if !known {
-			source := p.stage.feed.Source(id)
-			here = true
-			for g := 0; g < len(source.Sums) && here; g++ {
-				here = p.sourcePart(source, g) != nil
-			}
-			p.stage.wholeIsHere[id] = here
-		}
-		if !here {
-			return false
-		}
-	}
-	return true
-}
-
-func (p planner) wholes(stages []piece.ID) (wholes []Whole) {
-	for _, id := range stages {
-		source := p.stage.feed.Source(id)
-		var files []piece.File
-		for g := range source.Sums {
-			files = append(files, p.sourcePart(source, g).File)
-		}
-		wholes = append(wholes, Whole{id, p.catalog.inputs(files)})
-	}
-	return wholes
-}
-
-func first(products []*Product) *Product {
-	if len(products) == 0 {
-		return nil
-	}
-	return products[0]
 }

@@ -77,12 +77,6 @@ func (s shelf) has(key holdKey) bool {
 	return slices.ContainsFunc(s, func(f shelved) bool { return f.holdKey == key })
 }
 
-// Unshelve lets the next Release of an owner take all that it does not keep.
-func (l *Lead) Unshelve(owner piece.Owner) {
-	l.Ended(owner)
-	l.shelf = slices.DeleteFunc(l.shelf, func(f shelved) bool { return f.owner == owner })
-}
-
 // familiar reports whether a task sends a file that another job has had here, and
 // so has probably sent already.
 func (l *Lead) familiar(t *Task) bool {

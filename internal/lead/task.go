@@ -62,11 +62,11 @@ const (
 	Send                  // one file over a link
 	Copy                  // one file onto this node, synced
 	Confirm               // that files are on this node, synced
-	Recall                // what a Map of the same recipe wrote
+	Reuse                 // what a Map of the same recipe wrote
 )
 
 func (op Op) String() string {
-	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "recall"}[op]
+	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "reuse"}[op]
 }
 
 // Computes reports whether the task runs in the kernel.
@@ -143,7 +143,7 @@ type Outcome struct {
 	Task  uint64
 	Fault Fault  `cbor:",omitempty"`
 	Error string `cbor:",omitempty"`
-	// Remembered says that the node can Recall the task's recipe.
+	// Remembered says that the node can Reuse the task's recipe.
 	Remembered bool `cbor:",omitempty"`
 }
 
@@ -152,13 +152,18 @@ type Outcome struct {
 type News struct {
 	Slots    int                       `cbor:",omitempty"`
 	Full     bool                      `cbor:",omitempty"` // its disk is, just now
-	Recipes  []piece.ID                `cbor:",omitempty"` // that it can Recall; only in the first
+	Recipes  []piece.ID                `cbor:",omitempty"` // that it can Reuse; only in the first
 	Crowded  bool                      `cbor:",omitempty"` // its scratch files are more than the space that is left
 	Gained   []Hold                    `cbor:",omitempty"`
 	Dropped  []Hold                    `cbor:",omitempty"`
 	Products []Product                 `cbor:",omitempty"`
 	Outcomes []Outcome                 `cbor:",omitempty"`
 	Links    map[piece.Site]order.Link `cbor:",omitempty"` // that it carries
+}
+
+// Empty reports whether there is nothing to tell.
+func (n News) Empty() bool {
+	return !n.Full && !n.Crowded && n.Slots+len(n.Gained)+len(n.Dropped)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
 }
 
 // A Release ends an owner: the node forgets its labels, and drops these holds.
@@ -181,4 +186,8 @@ type Directive struct {
 	Probe int64 `cbor:",omitempty"`
 	// Afresh says that only the last second's measurements still count.
 	Afresh bool `cbor:",omitempty"`
+}
+
+func (d Directive) empty() bool {
+	return len(d.Start)+len(d.Cancel)+len(d.Release)+len(d.Discard)+len(d.Carry) == 0 && d.Probe <= 0
 }

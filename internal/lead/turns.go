@@ -16,9 +16,18 @@ const (
 	linksShare = 2.0 / 3
 	// oldestShare is for the oldest job, whatever its rank.
 	oldestShare = 1.0 / 16
-	// largeWork is the least Rank.Work of a job that keeps links busy for long.
-	largeWork = 27
 )
+
+// Rank.Work is the bits in the number of bytes that a job has left.
+
+// isSmall reports whether the job, with under 16 MiB, is over in a moment.
+func (a *attempt) isSmall() bool { return a.rank.Work <= 24 }
+
+// wantsLinks reports whether the job, with 32 MiB or more, has a use for links that another leaves idle.
+func (a *attempt) wantsLinks() bool { return a.rank.Work >= 26 }
+
+// isLarge reports whether the job, with 64 MiB or more, keeps links busy for long.
+func (a *attempt) isLarge() bool { return a.rank.Work >= 27 }
 
 // A quota is a share of the site's slots. It counts time, not tasks: a large
 // job's tasks are far longer than a small one's, and a small site has no whole
@@ -70,7 +79,7 @@ func (l *Lead) turns() (turns []turn) {
 // the groups that are under way, and then to the largest job. Every lead sees
 // the same ranks, so all work on the same one.
 func (l *Lead) turnsAmong(peers []*attempt) (turns []turn) {
-	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return a.rank.Work < largeWork })
+	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return !a.isLarge() })
 	for _, a := range large {
 		turns = append(turns, turn{a, &l.forLinks, true})
 	}

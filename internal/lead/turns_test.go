@@ -125,7 +125,7 @@ func TestANewLeadLearnsWhatNodesRemember(t *testing.T) {
 		return r.Decide(0).Directives[0].Start[0]
 	}
 	mapped := firstTask()
-	if again := firstTask(*mapped.Recipe); mapped.Op != lead.Map || again.Op != lead.Recall {
+	if again := firstTask(*mapped.Recipe); mapped.Op != lead.Map || again.Op != lead.Reuse {
 		t.Errorf("it began with %v, and then with %v", mapped.Op, again.Op)
 	}
 }

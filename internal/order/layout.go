@@ -63,6 +63,14 @@ func (l *Layout) HasFewGroups() bool { return l.Groups() <= 4 }
 // Whole is the cover of a final group.
 func (l *Layout) Whole() piece.Cover { return piece.Whole(len(l.Runs)) }
 
+// Bytes is the size of all shares' own pieces, by the sample.
+func (l *Layout) Bytes() (size int64) {
+	for _, o := range l.Overlaps {
+		size += o.Bytes * int64(o.Cover.Len())
+	}
+	return size
+}
+
 // Names reports whether pieces of this run of a share or a head belong to the layout.
 func (l *Layout) Names(share int, run piece.Fingerprint) bool {
 	return !l.Open.Contains(piece.Share(share)) && l.Runs[share] == run

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"time"
 
 	"braid/internal/piece"
@@ -20,6 +21,11 @@ type Report struct {
 	// Failure is an error that no rerun can mend, such as a bad row.
 	Failure   string     `cbor:",omitempty"`
 	Confirmed *Confirmed `cbor:",omitempty"`
+}
+
+// Empty reports whether the report is not worth sending. Efforts wait for other news.
+func (r Report) Empty() bool {
+	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && len(r.Progress)+len(r.Holdings) == 0
 }
 
 // Progress is how far the map of the site's share has come.
@@ -60,6 +66,11 @@ type Holding struct {
 	Packed int64
 	// Plain says that packing or unpacking failed, so the part must go as it is.
 	Plain bool
+}
+
+// SaysTheSame reports whether a driver that knows this holding need not be told the other.
+func (h Holding) SaysTheSame(k Holding) bool {
+	return h.Packed == k.Packed && h.Plain == k.Plain && slices.Equal(h.Pieces, k.Pieces) && slices.Equal(h.Parts, k.Parts)
 }
 
 // An Effort is what one reduce read, and how long it kept a slot.

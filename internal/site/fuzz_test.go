@@ -38,7 +38,7 @@ func FuzzDirectives(f *testing.F) {
 	const owner = "job-1-1-x"
 	file := piece.File{Hash: sha256.Sum256([]byte("rows")), Size: 4}
 	inputs := []lead.Input{{File: file, From: []piece.Node{"a/1"}}}
-	for op := lead.Map; op <= lead.Recall; op++ {
+	for op := lead.Map; op <= lead.Reuse; op++ {
 		f.Add(ok(mesh.Codec{}.Marshal(lead.Directive{Start: []lead.Task{{
 			ID: 1, Op: op, Owner: owner, Inputs: inputs, To: "b", Outputs: []lead.Label{{Attempt: owner}}, Bounds: piece.Bounds{{1}}, Recipe: new(piece.ID),
 			Stage: &piece.Stage{Sides: make([]piece.Side, 1)}, Wholes: []lead.Whole{{Parts: inputs}}, Product: &lead.Product{Recipe: []piece.File{file}},

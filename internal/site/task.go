@@ -41,7 +41,7 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	case lead.Confirm:
 		err = w.confirm(t)
 		crash.PartsConfirmed.Reach()
-	case lead.Recall:
+	case lead.Reuse:
 		err = w.recall(t)
 	default:
 		err = w.compute(ctx, t, borrower)

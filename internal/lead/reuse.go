@@ -79,20 +79,21 @@ func (st *stage) noteTerms(bySide [][]piece.Split) {
 	}
 }
 
-// recall has a node give a map's output from memory, if one has it. It takes no slot.
-func (l *Lead) recall(a *attempt, w work, t *tries) bool {
+// reuse has a node give a map's output from memory, if one has it. It takes no slot.
+func (l *Lead) reuse(a *attempt, w work) bool {
+	t := w.tries
 	if w.key.op != Map || t.started > 0 {
 		return false
 	}
 	if t.recipe == nil {
 		t.recipe = new(w.recipe())
 	}
-	at, ok := l.find(l.hints.find(*t.recipe))
-	if !ok || l.spared(l.nodes[at]) {
+	n := l.node(l.hints.find(*t.recipe))
+	if n == nil || l.spared(n) {
 		return false
 	}
 	task := l.task(a, w)
-	task.Op = Recall
-	l.startWork(a, w, t, l.nodes[at], task)
+	task.Op = Reuse
+	l.startWork(a, w, n, task)
 	return true
 }

@@ -1,0 +1,69 @@
+package lead
+
+import (
+	"maps"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// This file is the end of an owner's files at the site (rule 6). Only the ledger
+// ends an owner; the caller asks it about all Owners, and passes the answer on.
+
+// Owners lists everyone for whom the site holds or does anything.
+func (l *Lead) Owners() []piece.Owner {
+	owners := slices.Collect(maps.Keys(l.catalog.owners))
+	owners = slices.AppendSeq(owners, maps.Keys(l.catalog.labels))
+	owners = slices.AppendSeq(owners, maps.Keys(l.byOwner))
+	for _, n := range l.nodes {
+		owners = slices.AppendSeq(owners, maps.Keys(n.labelled))
+	}
+	slices.Sort(owners)
+	return slices.Compact(owners)
+}
+
+// Ended stops the tasks of an owner that the ledger says will make nothing more,
+// and forgets what its files contain.
+func (l *Lead) Ended(owner piece.Owner) {
+	if a := l.byOwner[owner]; a != nil {
+		l.shelve(a)
+		delete(l.byOwner, owner)
+		l.attempts = slices.DeleteFunc(l.attempts, func(b *attempt) bool { return b == a })
+		for _, r := range l.sortedRuns(func(r *run) bool { return r.attempt == a }) {
+			l.cancel(r)
+		}
+	}
+	delete(l.catalog.labels, owner)
+}
+
+// Release ends an owner that the ledger says will make nothing more, and has
+// nodes delete its files (rule 6), but for the synced ones that it keeps and
+// those on the shelf.
+func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
+	l.Ended(owner)
+	releases := map[*node][]Hold{}
+	for _, n := range l.nodes {
+		if n.labelled[owner] {
+			delete(n.labelled, owner)
+			releases[n] = nil // it may have only labels to forget
+		}
+	}
+	for hash := range l.catalog.owners[owner] { // a kept load has many, and is asked about again and again
+		f := l.catalog.files[hash]
+		for _, h := range f.holders {
+			if h.owner == owner && (!h.durable || !keeps(hash)) && !l.shelf.has(holdKey{owner, hash}) {
+				releases[h.node] = append(releases[h.node], Hold{owner, piece.File{Hash: hash, Size: f.size}, h.durable})
+			}
+		}
+	}
+	for n, holds := range releases {
+		slices.SortFunc(holds, func(a, b Hold) int { return compareHashes(a.File.Hash, b.File.Hash) })
+		n.directive.Release = append(n.directive.Release, Release{owner, holds})
+	}
+}
+
+// Unshelve lets the next Release of an owner take all that it does not keep.
+func (l *Lead) Unshelve(owner piece.Owner) {
+	l.Ended(owner)
+	l.shelf = slices.DeleteFunc(l.shelf, func(f shelved) bool { return f.owner == owner })
+}
