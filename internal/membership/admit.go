@@ -93,6 +93,11 @@ func (d *Desk) admit(ctx context.Context, a *application) (*admission, error) {
 	if err != nil {
 		return nil, err
 	}
+	for _, m := range peers { // as when one machine's join line is pasted at the next
+		if m.Alive && m.Addr == a.Member.Addr && m.Node != node && m.Node.Site() == node.Site() {
+			return nil, refuse("%s is running at %s: give --address this machine's own", m.Node, m.Addr)
+		}
+	}
 	if err := d.takeName(ctx, a, peers); err != nil {
 		return nil, err
 	}

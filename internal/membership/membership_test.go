@@ -69,6 +69,8 @@ func TestATokenAdmitsOnlyWhatItSays(t *testing.T) {
 	otherCluster := strings.Join(strings.Fields(join)[:3], " ") + " " + stranger.Invite("", time.Now().Add(time.Hour)).String()
 	o.refused("b", otherCluster+o.flags("b/1", false), "the token was not sent")
 
+	o.refused("a", join+o.flags("a/2", false)+" --address "+o.net.Addr("a").String()+":7401", "a/1 is running at")
+
 	o.do("b", forB+o.flags("b/1", false))
 	for _, taken := range []piece.Node{"a/1", "b/1"} {
 		o.refused("b", join+o.flags(taken, false)+" --config thief/node.yaml --data thief/data", "another machine has joined as")

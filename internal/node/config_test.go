@@ -106,3 +106,19 @@ func TestRootLeavesNoFilesInAnotherUsersFolders(t *testing.T) {
 		}
 	}
 }
+
+func TestAnInitThatFailedCanBeRunAgain(t *testing.T) {
+	dir := t.TempDir()
+	path, profile, gone := filepath.Join(dir, "node.yaml"), filepath.Join(dir, "admin.yaml"), filepath.Join(dir, "unmounted")
+	if err := os.Symlink("nowhere", gone); err != nil {
+		t.Fatal(err)
+	}
+	c := Config{Peer: Peer{Name: "a/0", Address: "10.0.0.1:7400"}, Data: gone}
+	if _, err := Init(path, c, profile); err == nil {
+		t.Fatal("a cluster was made without a data folder")
+	}
+	c.Data = filepath.Join(dir, "data")
+	if _, err := Init(path, c, profile); err != nil {
+		t.Fatal(err)
+	}
+}

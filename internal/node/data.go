@@ -36,7 +36,7 @@ func (c Config) claimData() (io.Closer, error) {
 		return nil, fmt.Errorf("data: %w", err)
 	}
 	if err = unix.Flock(int(folder.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		err = fmt.Errorf("another node is using %s (%w): give each node its own folder", c.Data, err)
+		err = fmt.Errorf("another node is using %s (%w): stop it, or give each node its own folder", c.Data, err)
 	} else {
 		err = c.checkLabel()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -22,19 +23,25 @@ const firstInvitation = 24 * time.Hour
 
 // Init makes a cluster of one node, whose configuration it writes to the path,
 // with its certificates beside it. It returns a token for more nodes to join
-// with, and writes the first administrator's profile.
-func Init(path string, c Config, profilePath string) (pki.Token, error) {
+// with, and writes the first administrator's profile. After a failure it can be run again.
+func Init(path string, c Config, profilePath string) (_ pki.Token, err error) {
 	dir, err := c.checkNew(path)
 	if err != nil {
 		return pki.Token{}, err
 	}
-	if _, err := os.Stat(profilePath); err == nil {
+	if _, err := os.Lstat(profilePath); err == nil {
 		return pki.Token{}, fmt.Errorf("%s exists, and may be the only key to another cluster: name a new file with --profile", profilePath)
 	}
 	authority, err := pki.NewAuthority()
 	if err != nil {
 		return pki.Token{}, err
 	}
+	defer func() {
+		if err != nil { // neither was there before, and either would stop the next try
+			os.Remove(profilePath)
+			os.RemoveAll(c.LedgerDir())
+		}
+	}()
 	token := client.NewToken()
 	if err := profile(authority, token, []Peer{c.Peer}).Write(profilePath); err != nil {
 		return pki.Token{}, err
@@ -91,7 +98,9 @@ func (c Config) checkNew(path string) (dir string, err error) {
 	if _, err := os.Stat(path); err == nil {
 		return "", fmt.Errorf("%s exists, so this machine is set up already: start it with `braid node`, or name a new file with --config", path)
 	}
-	if entries, _ := os.ReadDir(c.LedgerDir()); len(entries) > 0 {
+	if entries, err := os.ReadDir(c.LedgerDir()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return "", fmt.Errorf("data: %w", err)
+	} else if len(entries) > 0 {
 		return "", fmt.Errorf("data: %s has been used: name another folder, or empty this one", c.Data)
 	}
 	c.Identity = filepath.Dir(path)
