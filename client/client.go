@@ -68,6 +68,9 @@ func New(p Profile, o Options) (*Client, error) {
 	c.addresses, c.signed = p.Addresses, bearer{p.Token, c.transport}
 	signed := &http.Client{Transport: c.signed}
 	for _, address := range p.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, fmt.Errorf("profile: %w; write it as host:port", err)
+		}
 		c.nodes = append(c.nodes, api.NewBraidClient(signed, "https://"+address))
 	}
 	c.current.Store(rand.Uint32N(uint32(len(c.nodes))))
@@ -116,9 +119,8 @@ func (b bearer) RoundTrip(r *http.Request) (*http.Response, error) {
 // IsUnavailable reports whether the error says only that no node could serve
 // the call, so that it may work later.
 func IsUnavailable(err error) bool {
-	var refused *connect.Error
-	var stranger *tls.CertificateVerificationError
-	if !errors.As(err, &refused) || errors.As(err, &stranger) {
+	refused, ok := errors.AsType[*connect.Error](err)
+	if !ok || isStranger(err) {
 		return false
 	}
 	switch refused.Code() {
@@ -128,6 +130,8 @@ func IsUnavailable(err error) bool {
 	return !connect.IsWireError(refused)
 }
 
+func isStranger(err error) bool { return errors.As(err, new(*tls.CertificateVerificationError)) }
+
 // try runs the call at one node after another until one of them answers it.
 func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.BraidClient) error) error {
 	start, pause := time.Now(), 20*time.Millisecond
@@ -136,6 +140,9 @@ func (c *Client) try(ctx context.Context, patience time.Duration, call func(api.
 		err := call(c.nodes[at%uint32(len(c.nodes))])
 		if err != nil && ctx.Err() != nil {
 			return context.Cause(ctx)
+		}
+		if isStranger(err) {
+			return fmt.Errorf("%s has no valid certificate of this profile's cluster; check the profile, and the clocks: %w", c.addresses[at%uint32(len(c.nodes))], err)
 		}
 		if !IsUnavailable(err) {
 			return err

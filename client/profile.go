@@ -49,7 +49,10 @@ func ReadProfile(path string) (Profile, error) {
 	}
 	var p Profile
 	if err := yaml.UnmarshalStrict(text, &p); err != nil {
-		return Profile{}, fmt.Errorf("read profile %s: %w", path, err)
+		for errors.Unwrap(err) != nil { // the outer errors speak of JSON
+			err = errors.Unwrap(err)
+		}
+		return Profile{}, fmt.Errorf("%s is not a profile, as `braid user add` writes them: %w", path, err)
 	}
 	return p, nil
 }

@@ -6,8 +6,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { verbs = append(verbs, attachVerb) }
-
 func attachVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "attach TABLE s3://BUCKET/PREFIX|FOLDER",

@@ -7,8 +7,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { verbs = append(verbs, backupVerb) }
-
 func backupVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "backup FILE",

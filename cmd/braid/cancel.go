@@ -10,8 +10,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, cancelVerb) }
-
 func cancelVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel JOB",

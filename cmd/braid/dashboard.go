@@ -7,8 +7,6 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 )
 
-func init() { verbs = append(verbs, dashboardVerb) }
-
 func dashboardVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "dashboard",

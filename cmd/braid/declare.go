@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"strings"
 
@@ -8,8 +9,6 @@ import (
 
 	"braid/api"
 )
-
-func init() { verbs = append(verbs, declareVerb) }
 
 func declareVerb() *cobra.Command {
 	cmd := &cobra.Command{
@@ -19,7 +18,7 @@ func declareVerb() *cobra.Command {
 of them has sealed every partition that the job's filter names, or that any site
 has begun and the filter does not exclude. See "braid seal".
 
-A new declaration replaces the old one.`,
+A new declaration replaces the old one, and --sites '' ends it.`,
 		Example: "  braid declare scans --sites hamburg,lagos,osaka --seal-by day",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -32,6 +31,6 @@ A new declaration replaces the old one.`,
 		if err := s.Declare(ctx, &req); err != nil {
 			return err
 		}
-		return s.say(&req, "declared %s at %s", req.Table, strings.Join(req.Sites, ", "))
+		return s.say(&req, "declared %s at %s", req.Table, cmp.Or(strings.Join(req.Sites, ", "), "no site"))
 	})
 }

@@ -19,8 +19,6 @@ import (
 	"braid/internal/lab/scenario"
 )
 
-func init() { verbs = append(verbs, demoVerb) }
-
 func demoVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "demo",

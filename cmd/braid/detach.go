@@ -9,8 +9,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, detachVerb) }
-
 func detachVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "detach TABLE",

@@ -11,10 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/client"
 	"braid/internal/survey"
 )
-
-func init() { verbs = append(verbs, doctorVerb) }
 
 func doctorVerb() *cobra.Command {
 	cmd := &cobra.Command{
@@ -30,8 +29,10 @@ node answered.`,
 	}
 	withSession(cmd, func(ctx context.Context, s *session, _ []string) error {
 		report, err := s.Doctor(ctx)
-		if err != nil {
+		if client.IsUnavailable(err) {
 			return fmt.Errorf("%w; check that braid runs at %s, and that this machine can reach it", err, strings.Join(s.profile.Addresses, ", "))
+		} else if err != nil {
+			return err
 		}
 		findings, wrong := append(checkProfile(s.profile.Addresses), report.Findings...), 0
 		err = list(s, findings, []string{"CHECK", "RESULT", "FINDING"}, func(f *api.Finding) [][]string {

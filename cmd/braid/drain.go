@@ -13,8 +13,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, drainVerb) }
-
 func drainVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drain NODE|SITE",
@@ -22,7 +20,8 @@ func drainVerb() *cobra.Command {
 		Long: `Give a node or a site no new work, and move its copies, its vote in the ledger
 and its other duties elsewhere. Jobs go on meanwhile. This waits until it could
 be removed without losing a copy, and says what it waits for. The drain goes on
-if you interrupt. A restart needs no drain.
+if you interrupt. Do that before --undo, or it would begin the drain again.
+A restart needs no drain.
 
 Input never leaves its site unless you say so: --to sends a site's rows of every
 table to another site.`,

@@ -8,8 +8,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, dropVerb) }
-
 func dropVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "drop JOB | --table TABLE [--partition PARTITION]",

@@ -15,8 +15,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { verbs = append(verbs, envVerb) }
-
 func envVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "env [-- COMMAND...]",

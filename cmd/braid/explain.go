@@ -13,8 +13,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, explainVerb) }
-
 func explainVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "explain JOB | QUERY | FILE.sql | -",
@@ -30,16 +28,16 @@ site, and why.`,
 	var values params
 	values.addFlag(cmd)
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		sql, name, err := readQuery(args[0])
-		if err == nil {
-			sql, err = values.bind(sql)
-		}
-		if err != nil {
-			return err
-		}
-		req := &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}}
-		if name == "" && !strings.ContainsAny(sql, " \t\n(") {
-			req.Subject = &api.ExplainRequest_Job{Job: sql}
+		req := &api.ExplainRequest{Subject: &api.ExplainRequest_Job{Job: args[0]}}
+		if isQuery(args[0]) {
+			sql, _, err := readQuery(args[0])
+			if err == nil {
+				sql, err = values.bind(sql)
+			}
+			if err != nil {
+				return err
+			}
+			req.Subject = &api.ExplainRequest_Sql{Sql: sql}
 		}
 		explanation, err := s.Explain(ctx, req)
 		if err != nil {

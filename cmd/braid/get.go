@@ -19,8 +19,6 @@ import (
 	"braid/internal/piece"
 )
 
-func init() { verbs = append(verbs, getVerb) }
-
 var formats = []kernel.Format{kernel.Parquet, kernel.CSV, kernel.JSONLines}
 
 // otherFormats end the names of those who want a file, and would not expect a folder.

@@ -12,8 +12,6 @@ import (
 	"braid/internal/pki"
 )
 
-func init() { verbs = append(verbs, initVerb) }
-
 func initVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init --name SITE/NAME --address HOST:PORT",

@@ -9,8 +9,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { verbs = append(verbs, inviteVerb) }
-
 func inviteVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "invite [SITE]",

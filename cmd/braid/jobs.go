@@ -12,8 +12,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, jobsVerb) }
-
 func jobsVerb() *cobra.Command {
 	cmd := &cobra.Command{Use: "jobs", Short: "List the newest jobs", Args: cobra.NoArgs}
 	var req api.JobsRequest

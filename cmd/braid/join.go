@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -10,8 +11,6 @@ import (
 	"braid/internal/node"
 	"braid/internal/pki"
 )
-
-func init() { verbs = append(verbs, joinVerb) }
 
 func joinVerb() *cobra.Command {
 	cmd := &cobra.Command{
@@ -30,6 +29,9 @@ cluster. This writes the node's configuration and certificate, and starts nothin
 		token, err := pki.ParseToken(cmp.Or(*text, os.Getenv("BRAID_JOIN_TOKEN")))
 		if err != nil {
 			return usageError("--token: %w", err)
+		}
+		if _, _, err := net.SplitHostPort(args[0]); err != nil {
+			return usageError("write the node to join through as HOST:PORT, as in the line that `braid invite` prints")
 		}
 		c.Private = *private
 		if err := node.Join(cmd.Context(), path, c, args[0], token); err != nil {

@@ -21,8 +21,6 @@ import (
 	"braid/internal/piece"
 )
 
-func init() { verbs = append(verbs, labVerb) }
-
 func labVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "lab",
@@ -31,9 +29,8 @@ func labVerb() *cobra.Command {
 namespace for each site, and real rates and delays between them. A scenario
 folder says what to run; see docs/scenario.md. Shaping the links takes root.`,
 	}
-	cmd.AddCommand(labRunVerb(), labGuestVerb(), labUpVerb(), labEventVerb(), labExecVerb(), labDownVerb(), labChaosVerb(), labPredictVerb(),
+	return withSubverbs(cmd, labRunVerb(), labGuestVerb(), labUpVerb(), labEventVerb(), labExecVerb(), labDownVerb(), labChaosVerb(), labPredictVerb(),
 		labSpreadVerb(), labPlayVerb())
-	return cmd
 }
 
 func labRunVerb() *cobra.Command {
@@ -104,7 +101,7 @@ func labUpVerb() *cobra.Command {
 			return err
 		}
 		if !*foreground {
-			return detach(cmd, program)
+			return inBackground(cmd, program)
 		}
 		s, err := scenario.Read(args[0])
 		if err != nil {
@@ -129,9 +126,9 @@ const (
 	detachedEnv = "BRAID_LAB_DETACHED"
 )
 
-// detach runs this command again in a session of its own, and passes on what
+// inBackground runs this command again in a session of its own, and passes on what
 // it prints until it lets go.
-func detach(cmd *cobra.Command, program string) error {
+func inBackground(cmd *cobra.Command, program string) error {
 	child := exec.CommandContext(cmd.Context(), program, append(os.Args[1:], "--foreground")...)
 	child.Env = append(os.Environ(), detachedEnv+"=1")
 	child.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

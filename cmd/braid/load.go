@@ -4,15 +4,15 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"braid/internal/kernel"
 	"braid/internal/load"
+	"braid/internal/origin"
 )
-
-func init() { verbs = append(verbs, loadVerb) }
 
 func loadVerb() *cobra.Command {
 	cmd := &cobra.Command{
@@ -38,6 +38,9 @@ The table gains columns that it lacks, and a number's type widens as needed.`,
 		types, err := readTypes()
 		if err != nil {
 			return err
+		}
+		if i := slices.IndexFunc(args, origin.InStore); i >= 0 {
+			return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", args[0], args[i])
 		}
 		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types}, *workers)
 	})

@@ -1,5 +1,8 @@
 // Braid runs one map-reduce job across several distant clusters. This is its
 // only program: a node, the client and the lab.
+//
+// Each verb has a file of its name, which parses its flags and prints its
+// results. The work is done by packages client, node, load and lab.
 package main
 
 import (
@@ -8,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -18,9 +22,6 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger/voter"
 )
-
-// verbs has one entry for each verb's file, which adds it in init.
-var verbs []func() *cobra.Command
 
 // The exit codes, which scripts rely on.
 const (
@@ -59,12 +60,42 @@ func main() {
 	os.Exit(run(ctx))
 }
 
-func run(ctx context.Context) int {
-	root := &cobra.Command{Use: "braid", Long: about, SilenceErrors: true, SilenceUsage: true}
-	for _, verb := range verbs {
-		root.AddCommand(verb())
+// allVerbs lists the verbs for the help, in the order in which one needs them.
+func allVerbs() *cobra.Command {
+	cobra.EnableCommandSorting = false
+	root := &cobra.Command{Use: "braid", Long: about, Version: version(), SilenceErrors: true, SilenceUsage: true}
+	section := func(title string, verbs ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, verb := range verbs {
+			verb.GroupID = title
+		}
+		root.AddCommand(verbs...)
 	}
-	parsed := false
+	section("Try it on this machine", demoVerb(), labVerb())
+	section("Tables", loadVerb(), attachVerb(), detachVerb(), tablesVerb(), declareVerb(), sealVerb(), dropVerb())
+	section("Jobs", sqlVerb(), submitVerb(), jobsVerb(), statusVerb(), waitVerb(), getVerb(), explainVerb(), cancelVerb(), retryVerb(), envVerb())
+	section("Set a cluster up", initVerb(), inviteVerb(), joinVerb(), nodeVerb(), userVerb())
+	section("Look after it", doctorVerb(), dashboardVerb(), nodesVerb(), drainVerb(), removeVerb(), policyVerb(), backupVerb(), restoreVerb())
+	return root
+}
+
+// version is what the go command has stamped in the program: a tag, or a commit and its time.
+func version() string {
+	info, _ := debug.ReadBuildInfo() // which every program of a module has
+	return info.Main.Version
+}
+
+// withSubverbs makes a verb of several others. Left to itself, cobra would
+// answer a mistyped one with the help and success.
+func withSubverbs(cmd *cobra.Command, verbs ...*cobra.Command) *cobra.Command {
+	cmd.AddCommand(verbs...)
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(*cobra.Command, []string) error { return cmd.Help() }
+	return cmd
+}
+
+func run(ctx context.Context) int {
+	root, parsed := allVerbs(), false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups())
 		parsed = err == nil
@@ -104,4 +135,8 @@ func message(err error) string {
 		return strings.Replace(err.Error(), refusal.Error(), refusal.Message(), 1)
 	}
 	return err.Error()
+}
+
+func usageError(format string, args ...any) error {
+	return exitError{exitUsage, fmt.Errorf(format, args...)}
 }

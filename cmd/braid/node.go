@@ -15,14 +15,12 @@ import (
 	"braid/internal/piece"
 )
 
-func init() { verbs = append(verbs, newNodeVerb) }
-
 const (
 	defaultConfig = "/etc/braid/node.yaml"
 	defaultData   = "/var/lib/braid"
 )
 
-func newNodeVerb() *cobra.Command {
+func nodeVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node",
 		Short: "Run a node",

@@ -10,8 +10,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, nodesVerb) }
-
 func nodesVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "nodes",

@@ -10,8 +10,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, policyVerb) }
-
 // policyTimes names the fields of a policy.
 var policyTimes = []struct {
 	flag, meaning string

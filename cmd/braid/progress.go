@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/charmbracelet/x/ansi"
-	"github.com/dustin/go-humanize"
 	"golang.org/x/term"
 
 	"braid/api"
@@ -53,37 +52,6 @@ func bar[N int | int32 | int64](done, all N) string {
 		full = int(min(1, float64(max(0, done))/float64(all)) * width)
 	}
 	return strings.Repeat("█", full) + strings.Repeat("░", width-full)
-}
-
-func size(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
-
-// count is a number with its noun, such as "1,200 rows".
-func count[N int | int32 | int64](n N, noun string) string {
-	if n != 1 {
-		noun += "s"
-	}
-	return humanize.Comma(int64(n)) + " " + noun
-}
-
-// label names a job, such as "job 12 (fraud)".
-func label(job *api.Job) string {
-	if job.Name == "" {
-		return "job " + job.Id
-	}
-	return fmt.Sprintf("job %s (%s)", job.Id, job.Name)
-}
-
-// age is how long a job took, or has taken so far.
-func age(job *api.Job) time.Duration {
-	end := time.Now()
-	if job.Ended != nil {
-		end = job.Ended.AsTime()
-	}
-	took := max(0, end.Sub(job.Submitted.AsTime()))
-	if took > time.Minute {
-		return took.Round(time.Second)
-	}
-	return took.Round(100 * time.Millisecond)
 }
 
 // headline is one sentence on where a job stands.

@@ -8,8 +8,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, removeVerb) }
-
 func removeVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "remove NODE|SITE",

@@ -10,8 +10,6 @@ import (
 	"braid/internal/node"
 )
 
-func init() { verbs = append(verbs, restoreVerb) }
-
 func restoreVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "restore FILE|--own-copy",

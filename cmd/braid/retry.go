@@ -6,8 +6,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { verbs = append(verbs, retryVerb) }
-
 func retryVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "retry JOB",

@@ -8,8 +8,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, sealVerb) }
-
 func sealVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "seal TABLE PARTITION...",

@@ -11,8 +11,6 @@ import (
 	"braid/internal/kernel"
 )
 
-func init() { verbs = append(verbs, sqlVerb) }
-
 func sqlVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "sql [QUERY | FILE.sql | -]",

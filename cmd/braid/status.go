@@ -7,8 +7,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { verbs = append(verbs, statusVerb) }
-
 func statusVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "status JOB",

@@ -2,23 +2,13 @@ package main
 
 import (
 	"context"
-	"io"
+	"fmt"
 	"os"
-	"path/filepath"
-	"regexp"
-	"slices"
-	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
-	"braid/internal/sqltext"
 )
-
-func init() { verbs = append(verbs, submitVerb) }
 
 const aboutSubmit = `Start a job: one SELECT in DuckDB's dialect. It outlives this command.
 
@@ -68,105 +58,22 @@ func submitVerb() *cobra.Command {
 		if *wait {
 			return s.waitFor(ctx, job.Id)
 		}
+		if job.State.Ended() {
+			return s.say(job, "%s\nthat is the job of this request id; --retry starts it again, unless it has finished", headline(&api.JobStatus{Job: job}))
+		}
 		return s.say(job, "%s is submitted\nnext: `braid wait %s`", label(job), job.Id)
 	})
 }
 
+// submit gives the new job or, for a request id that has been used, the old one.
 func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry bool) (*api.Job, error) {
 	job, err := s.Submit(ctx, req)
+	if err == nil && req.Program == nil && job.Sql != req.Sql {
+		fmt.Fprintf(os.Stderr, "braid: warning: the request id %s was first used for other SQL or parameters, and %s has those\n", req.RequestId, label(job))
+	}
 	if err != nil || !retry || !job.State.Ended() || job.State == api.State_FINISHED {
 		return job, err
 	}
 	change, err := s.Retry(ctx, job.Id)
 	return change.GetJob(), err
-}
-
-// jobFlags are how a job is to be run.
-type jobFlags struct {
-	name, requestID, placement string
-	priority                   int32
-	deadline                   time.Duration
-	retry                      bool
-	params
-}
-
-func addJobFlags(cmd *cobra.Command) *jobFlags {
-	f, flags := new(jobFlags), cmd.Flags()
-	flags.StringVar(&f.name, "name", "", "the name of the job and of its output")
-	flags.Int32Var(&f.priority, "priority", 0, "higher goes first")
-	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for missing input then")
-	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
-	flags.StringVar(&f.requestID, "request-id", "", "a submission that repeats this id gives the first one's job")
-	f.params.addFlag(cmd)
-	return f
-}
-
-// request is the job for a query, whose name is used unless a flag gave one.
-func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
-	req := &api.SubmitRequest{Sql: sql, Name: name, RequestId: f.requestID, Priority: f.priority, Placement: f.placement}
-	if f.name != "" {
-		req.Name = f.name
-	}
-	if f.deadline != 0 {
-		req.Deadline = durationpb.New(f.deadline)
-	}
-	return req
-}
-
-// setting is a line such as "-- priority: 10" in a job's SQL.
-var setting = regexp.MustCompile(`(?m)^--\s*(priority|deadline):\s*(\S+)\s*$`)
-
-// read makes the job for an argument. Its own settings come before the flags.
-func (f *jobFlags) read(arg string) (*api.SubmitRequest, error) {
-	sql, name, err := readQuery(arg)
-	if err == nil {
-		sql, err = f.bind(sql)
-	}
-	if err != nil {
-		return nil, err
-	}
-	own := *f
-	settings := pflag.NewFlagSet(arg, pflag.ContinueOnError)
-	settings.Int32Var(&own.priority, "priority", f.priority, "")
-	settings.DurationVar(&own.deadline, "deadline", f.deadline, "")
-	for _, line := range setting.FindAllStringSubmatch(sql, -1) {
-		if settings.Set(line[1], line[2]) != nil {
-			return nil, usageError("%q is not a %s; write it as in `braid submit --help`", line[2], line[1])
-		}
-	}
-	return own.request(sql, name), nil
-}
-
-// params are the values of $name in SQL, as name=value.
-type params []string
-
-func (p *params) addFlag(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar((*[]string)(p), "param", nil, "give $NAME in the SQL a value, as NAME=VALUE: a number, or else text")
-}
-
-func (p params) bind(sql string) (string, error) {
-	return sqltext.Bind(sql, func(name string) (string, error) {
-		for _, pair := range slices.Backward(p) {
-			if value, ok := strings.CutPrefix(pair, name+"="); ok {
-				return sqltext.Guess(value), nil
-			}
-		}
-		return "", usageError("the SQL uses $%s; pass --param %[1]s=VALUE", name)
-	})
-}
-
-// readQuery reads an argument that is SQL, a file of it, or - for standard
-// input. Only a file has a name.
-func readQuery(arg string) (sql, name string, err error) {
-	var text []byte
-	switch {
-	case arg == "-":
-		text, err = io.ReadAll(os.Stdin)
-	case strings.HasSuffix(arg, ".sql"):
-		text, err = os.ReadFile(arg)
-		name = strings.TrimSuffix(filepath.Base(arg), ".sql")
-	default:
-		text = []byte(arg)
-	}
-	return string(text), name, err
 }

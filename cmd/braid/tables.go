@@ -12,8 +12,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, tablesVerb) }
-
 func tablesVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "tables [TABLE]",

@@ -15,13 +15,9 @@ import (
 	"braid/internal/auth"
 )
 
-func init() { verbs = append(verbs, userVerb) }
-
 func userVerb() *cobra.Command {
-	cmd := &cobra.Command{Use: "user", Short: "Add, list and revoke users", Args: cobra.NoArgs}
-	cmd.RunE = func(*cobra.Command, []string) error { return usageError("say what to do: add, list or revoke") }
-	cmd.AddCommand(userAddVerb(), userListVerb(), userRevokeVerb())
-	return cmd
+	cmd := &cobra.Command{Use: "user", Short: "Add, list and revoke users"}
+	return withSubverbs(cmd, userAddVerb(), userListVerb(), userRevokeVerb())
 }
 
 func userAddVerb() *cobra.Command {
@@ -51,7 +47,7 @@ Roles:
 		// Find out that it cannot be written before the old token is lost.
 		file, err := os.OpenFile(*out, os.O_CREATE|os.O_EXCL, 0o600)
 		if err != nil {
-			return err
+			return fmt.Errorf("%w; give --out the name of a new file", err)
 		}
 		file.Close()
 		user := &api.User{Name: args[0], Roles: *roles, Site: profile.Site}

@@ -12,8 +12,6 @@ import (
 	"braid/api"
 )
 
-func init() { verbs = append(verbs, waitVerb) }
-
 func waitVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "wait JOB",

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"io"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	"braid/api"
+	"braid/internal/sqltext"
+)
+
+// jobFlags are how a job is to be run.
+type jobFlags struct {
+	name, requestID, placement string
+	priority                   int32
+	deadline                   time.Duration
+	retry                      bool
+	params
+}
+
+func addJobFlags(cmd *cobra.Command) *jobFlags {
+	f, flags := new(jobFlags), cmd.Flags()
+	flags.StringVar(&f.name, "name", "", "the name of the job and of its output")
+	flags.Int32Var(&f.priority, "priority", 0, "higher goes first")
+	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for missing input then")
+	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
+	flags.StringVar(&f.requestID, "request-id", "", "a submission that repeats this id gives the first one's job")
+	f.params.addFlag(cmd)
+	return f
+}
+
+// request is the job for a query, whose name is used unless a flag gave one.
+func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
+	req := &api.SubmitRequest{Sql: sql, Name: cmp.Or(f.name, name), RequestId: f.requestID, Priority: f.priority, Placement: f.placement}
+	if f.deadline != 0 {
+		req.Deadline = durationpb.New(f.deadline)
+	}
+	return req
+}
+
+// setting is a line such as "-- priority: 10" in a job's SQL.
+var setting = regexp.MustCompile(`(?m)^--\s*(priority|deadline):\s*(\S+)\s*$`)
+
+// read makes the job for an argument. Its own settings come before the flags.
+func (f *jobFlags) read(arg string) (*api.SubmitRequest, error) {
+	sql, name, err := readQuery(arg)
+	if err == nil {
+		sql, err = f.bind(sql)
+	}
+	if err != nil {
+		return nil, err
+	}
+	own := *f
+	settings := pflag.NewFlagSet(arg, pflag.ContinueOnError)
+	settings.Int32Var(&own.priority, "priority", f.priority, "")
+	settings.DurationVar(&own.deadline, "deadline", f.deadline, "")
+	for _, line := range setting.FindAllStringSubmatch(sql, -1) {
+		if settings.Set(line[1], line[2]) != nil {
+			return nil, usageError("%q is not a %s; write it as in `braid submit --help`", line[2], line[1])
+		}
+	}
+	return own.request(sql, name), nil
+}
+
+// params are the values of $name in SQL, as name=value.
+type params []string
+
+func (p *params) addFlag(cmd *cobra.Command) {
+	cmd.Flags().StringArrayVar((*[]string)(p), "param", nil, "give $NAME in the SQL a value, as NAME=VALUE: a number, or else text")
+}
+
+func (p params) bind(sql string) (string, error) {
+	return sqltext.Bind(sql, func(name string) (string, error) {
+		for _, pair := range slices.Backward(p) {
+			if value, ok := strings.CutPrefix(pair, name+"="); ok {
+				return sqltext.Guess(value), nil
+			}
+		}
+		return "", usageError("the SQL uses $%s; pass --param %[1]s=VALUE", name)
+	})
+}
+
+// readQuery reads an argument that is SQL, a file of it, or - for standard
+// input. Only a file has a name.
+func readQuery(arg string) (sql, name string, err error) {
+	var text []byte
+	switch {
+	case arg == "-":
+		text, err = io.ReadAll(os.Stdin)
+	case strings.HasSuffix(arg, ".sql"):
+		text, err = os.ReadFile(arg)
+		name = strings.TrimSuffix(filepath.Base(arg), ".sql")
+	case !isQuery(arg):
+		err = usageError("%s is neither a query nor a .sql file; only `braid submit` takes a folder, which must exist", arg)
+	default:
+		text = []byte(arg)
+	}
+	return string(text), name, err
+}
+
+// oneWord is a name or a path. SQL has spaces or brackets.
+var oneWord = regexp.MustCompile(`^[\pL\pN_.=+@/~-]+$`)
+
+// isQuery reports whether an argument is one that readQuery takes.
+func isQuery(arg string) bool {
+	return arg == "-" || strings.HasSuffix(arg, ".sql") || !oneWord.MatchString(arg)
+}
