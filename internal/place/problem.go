@@ -20,7 +20,8 @@ const (
 	Matching Rule = "matching"
 	// Single sends everything straight to the best one site.
 	Single Rule = "single"
-	// Hash deals groups to sites in proportion to their compute.
+	// Hash deals groups to sites in proportion to their compute. A lone group
+	// is placed as by Single.
 	Hash Rule = "hash"
 )
 

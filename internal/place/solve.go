@@ -8,6 +8,11 @@ import (
 
 // Solve places the problem's groups by its rule.
 func Solve(p Problem) Placement {
+	// One group cannot be dealt in proportion to anything. It would go to the
+	// largest site every time, however slow the links there.
+	if p.Rule == Hash && len(p.Groups) == 1 && p.Groups[0].Was < 0 {
+		p.Rule = Single
+	}
 	net := newNetwork(&p)
 	net.shunShaky()
 	demands := net.demands()

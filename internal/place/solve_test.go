@@ -274,6 +274,15 @@ func TestHashDealsByCompute(t *testing.T) {
 	}
 }
 
+func TestHashKeepsALoneGroupOffSlowLinks(t *testing.T) {
+	p := even(Hash, 1, 30, 30, 30)
+	p.Sites[0].Compute *= 2
+	p.Links[1][0].Rate /= 10
+	if got := Solve(p); got.Routes[0].Reducer == 0 {
+		t.Errorf("it went to the largest site, which takes %v", got.Time)
+	}
+}
+
 func TestYardsticksKeepTheirReducersWhileTheyAreUp(t *testing.T) {
 	for _, rule := range []Rule{Single, Hash} {
 		p := even(rule, 10, 1, 1, 0)
