@@ -188,18 +188,30 @@ func keep(p Problem, got Placement) (moved int) {
 	return moved
 }
 
+// answers saves solving a problem twice. Solve is deterministic, and a link that
+// flaps soon poses the same two problems in turn, if no group moves.
+type answers map[string]Placement
+
+func (a answers) solve(p Problem) Placement {
+	problem := fmt.Sprint(p)
+	if _, known := a[problem]; !known {
+		a[problem] = Solve(p)
+	}
+	return a[problem]
+}
+
 // flaps returns the share of groups that move each time a link's rate falls by
 // a factor or comes back. A forgetful driver names no incumbents.
 func flaps(seed uint64, factor float64, forgetful bool) float64 {
 	const groups, warm, counted = 300, 4, 8
-	p, moved := freight(join, seed, 7, groups), 0
+	p, known, moved := freight(join, seed, 7, groups), answers{}, 0
 	for flap := range warm + counted {
 		p.Links[0][1].Rate *= []float64{1 / factor, factor}[flap%2]
 		asked := p
 		if forgetful {
 			asked.Groups = freight(join, seed, 7, groups).Groups
 		}
-		if count := keep(p, Solve(asked)); flap >= warm {
+		if count := keep(p, known.solve(asked)); flap >= warm {
 			moved += count
 		}
 	}
@@ -220,7 +232,7 @@ func TestAFlappingLinkMovesFewGroups(t *testing.T) {
 
 // gauged returns the most groups that move at any one change of a link, as a
 // driver sees it: through a gauge. The link takes the given shares of its rate in turn.
-func gauged(seed uint64, w workload, shares ...float64) (most int) {
+func gauged(known answers, seed uint64, w workload, shares ...float64) (most int) {
 	const warm, counted = 4, 8
 	p, rate := freight(w, seed, 7, 300), 0.0
 	var g gauge.Gauge
@@ -232,7 +244,7 @@ func gauged(seed uint64, w workload, shares ...float64) (most int) {
 		if link.Rate, link.Shaky = g.Rate(now, "a", "b"); share == 0 {
 			link.Rate = 0
 		}
-		if moved := keep(p, Solve(p)); flap >= warm {
+		if moved := keep(p, known.solve(p)); flap >= warm {
 			most = max(most, moved)
 		}
 	}
@@ -244,8 +256,9 @@ func TestAFlappingLinkMovesNoGroups(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			for _, w := range []workload{common, join} {
+				known := answers{}
 				for _, low := range []float64{0.5, 0.2, 0} {
-					if moved := gauged(seed, w, 1, low); moved > 0 {
+					if moved := gauged(known, seed, w, 1, low); moved > 0 {
 						t.Errorf("%s, seed %d: a link that flaps to %g of its rate moves %d of 300 groups", w, seed, low, moved)
 					}
 				}
