@@ -42,7 +42,7 @@ func FuzzPeers(f *testing.F) {
 
 // playGarbled keeps to one kind of message, or the commonest would end every run.
 func playGarbled(seed, draw uint64) (violation string) {
-	w, rng := newWorld(seed, nil), rand.New(rand.NewPCG(draw, 0))
+	w, rng := newTrial(seed, nil), rand.New(rand.NewPCG(draw, 0))
 	kind, rarity, calls := rng.IntN(6), 1+rng.IntN(8), 0
 	w.tamper = func(message any) {
 		if calls++; calls > 20_000 {
@@ -66,5 +66,5 @@ func playGarbled(seed, draw uint64) (violation string) {
 			}
 		}
 	}
-	return w.play(w.chaos).Violation
+	return w.play(w.chaos)
 }

@@ -12,9 +12,21 @@ import (
 // The ledger is modelled as one log that never loses a write. A site that cannot
 // reach most voters can neither write to it nor learn from it.
 
+// epoch is time 0 of every run.
+var epoch = time.Unix(1e9, 0)
+
+// A query is a job as its user sees it.
+type query struct {
+	ledger.Job // the latest record
+
+	submitted, ended time.Duration
+	manifest         *piece.Manifest
+	published        map[piece.Hash]bool // its files
+}
+
 func (w *world) queryOf(attempt piece.Owner) *query {
 	id, _ := ledger.JobOf(attempt)
-	return w.audit.queries[id]
+	return w.byID[id]
 }
 
 func (w *world) pins(j ledger.Job) (pins []ledger.Pin) {
@@ -26,21 +38,28 @@ func (w *world) pins(j ledger.Job) (pins []ledger.Pin) {
 
 // submit writes a job with its input pinned, as a node's service does.
 func (w *world) submit(q *query, spec ledger.Spec, driver *site) {
-	for _, s := range q.steps {
-		s.query = q
-		for _, side := range s.sides {
-			if side.table != "" && !slices.Contains(spec.Tables, side.table) {
-				spec.Tables = append(spec.Tables, side.table)
-			}
-		}
-	}
 	spec.RequestID, spec.Now = spec.Name, epoch.Add(w.now)
 	j := ledger.NewJob(spec, driver.name, "sim")
 	j.Seq = int64(len(w.log) + 1)
 	j, _ = j.WithPin(j.Attempt, j.Epoch, w.pins(j))
-	q.coins = map[[3]uint64]int{}
-	w.queries, w.audit.queries[j.ID] = append(w.queries, q), q
+	w.queries, w.byID[j.ID] = append(w.queries, q), q
 	w.record(q, j)
+}
+
+func (w *world) cancel(q *query) {
+	if j, err := q.Cancel("by its user", epoch.Add(w.now)); err == nil {
+		w.record(q, j)
+	}
+}
+
+func (w *world) retry(q *query, driver *site) {
+	if j, err := q.Retry(driver.name, "sim", epoch.Add(w.now)); err == nil {
+		w.record(q, j)
+	}
+}
+
+func (w *world) allEnded() bool {
+	return !slices.ContainsFunc(w.queries, func(q *query) bool { return !q.State.Ended() })
 }
 
 func (w *world) record(q *query, j ledger.Job) {
@@ -57,7 +76,7 @@ func (w *world) record(q *query, j ledger.Job) {
 
 // ledgerDelay is the way from a site to the ledger's leader, or back.
 func (w *world) ledgerDelay(s *site) time.Duration {
-	return w.delay(s, w.sites[0]) + w.delay(w.sites[0], w.sites[len(w.sites)/2]) + w.storm.lag()
+	return w.delay(s, w.sites[0]) + w.delay(w.sites[0], w.sites[len(w.sites)/2]) + w.witness.lag()
 }
 
 func (w *world) catchUp(s *site) {

@@ -100,7 +100,7 @@ func (l *link) show() {
 func (l *link) enqueue(r *run) {
 	hasIt := func(n *node) bool { return n.inTouch() && n.verify(r.Product.File.Hash) }
 	if r.Again && l.open() && slices.ContainsFunc(l.to.nodes, hasIt) {
-		l.noteFound(r)
+		l.witness.found(r, l.to)
 		l.deliver(r, l.receiver())
 		return
 	}
@@ -128,8 +128,8 @@ func (l *link) book() {
 func (l *link) serve() {
 	l.book()
 	l.queue = slices.DeleteFunc(l.queue, func(r *run) bool {
-		if r.dead && !r.over && l.relays(r) {
-			l.reach("a relay died with a piece under way")
+		if r.dead && !r.over {
+			l.witness.stranded(r)
 		}
 		return r.over || r.dead
 	})
@@ -185,7 +185,7 @@ func (l *link) deliver(r *run, to *node) {
 			to.hold(r.Owner, product.File, r.Durable)
 			to.process.announce(product)
 			fault = lead.None
-			l.delivered(r, to)
+			l.witness.delivered(r, to)
 		}
 		r.process.after(l.rtt/2, func() { r.finish(fault) })
 	})

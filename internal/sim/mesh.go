@@ -175,7 +175,7 @@ func (e *end) send(message func()) {
 	}
 	to := e.peer
 	delay := e.delay(e.site, to.site)
-	to.arrival = max(to.arrival, e.now+delay+e.between(0, delay/4)+e.storm.lag())
+	to.arrival = max(to.arrival, e.now+delay+e.between(0, delay/4)+e.witness.lag())
 	e.world.after(to.arrival-e.now, func() {
 		to.inbox = append(to.inbox, message)
 		to.drain()
@@ -184,7 +184,7 @@ func (e *end) send(message func()) {
 
 // receive demands that a message passes the check that a real stream makes.
 func (w *world) receive(message interface{ Check() error }) {
-	w.tamper(message)
+	w.witness.overhear(message)
 	if err := message.Check(); err != nil {
 		w.violate("a decider's own message is refused: %v", err)
 	}

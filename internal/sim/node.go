@@ -79,7 +79,7 @@ type process struct {
 	dead   bool
 	parked []func() // what came due while it was paused
 
-	memo    map[piece.ID]*content // by recipe
+	memo    map[piece.ID]piece.File // by recipe
 	labels  labels
 	changed []lead.Hold
 	news    lead.News
@@ -98,7 +98,7 @@ type shift struct {
 }
 
 func (n *node) start() {
-	n.process = &process{node: n, labels: labels{}, memo: map[piece.ID]*content{}}
+	n.process = &process{node: n, labels: labels{}, memo: map[piece.ID]piece.File{}}
 }
 
 // stop kills the process. Only a kill that leaves the machine up closes streams.
@@ -181,7 +181,7 @@ func (p *process) note(h lead.Hold) {
 }
 
 func (p *process) announce(product lead.Product) {
-	p.noteWhole(product)
+	p.witness.announced(product)
 	p.labels.add(product, p.now)
 	p.news.Products = append(p.news.Products, product)
 	p.tell()

@@ -96,7 +96,10 @@ func (l *line) hear(u order.Update) {
 	}
 	for _, e := range o.cases {
 		if a := e.attempt; a != nil && u.Report != nil && a.record.Attempt == u.Report.Attempt {
-			o.noteReport(a, from, u.Report)
+			o.witness.reported(a, from, u.Report)
+			if o.trace != nil {
+				o.say("%s hears %s on %s:%s", o.name, from, a.record.Name, describeReport(u.Report))
+			}
 			a.tell(func(d *job.Driver) { d.Reported(from, *u.Report) })
 		}
 	}
@@ -204,7 +207,6 @@ type attempt struct {
 	query   *query
 	record  ledger.Job // as it was when this driver began
 	driver  *job.Driver
-	laid    *order.Layout // the last that it sent
 	stirred bool
 }
 
@@ -268,10 +270,13 @@ func (a *attempt) tell(what func(*job.Driver)) {
 func (a *attempt) decide() {
 	a.stirred = false
 	decisions := a.driver.Decide(a.clock())
-	a.tamper(&decisions)
+	a.witness.overhear(&decisions)
 	for _, orders := range decisions.Orders {
 		l := a.lines[a.byName[orders.To].number]
-		a.noteOrders(a, orders)
+		a.witness.ordered(a, orders)
+		if a.trace != nil {
+			a.say("%s orders %s for %s:%s", a.name, orders.To, a.record.Name, describeOrders(orders.Orders))
+		}
 		l.send(func() {
 			a.receive(&orders.Orders)
 			l.lead.decider.Ordered(a.site.name, orders.Orders)
@@ -304,7 +309,7 @@ func (a *attempt) publish(m piece.Manifest) {
 	a.checkManifest(a, m)
 	a.change(a.query, func(j ledger.Job) (ledger.Job, error) {
 		p := publication{a.record.Attempt, a.record.Epoch, j}
-		a.tamper(&p)
+		a.witness.overhear(&p)
 		after, err := j.Publish(p.attempt, p.epoch, ledger.Output{}, epoch.Add(a.now))
 		if errors.Is(err, ledger.ErrFenced) {
 			a.reach("a stale driver was refused")
@@ -318,5 +323,5 @@ func (a *attempt) publish(m piece.Manifest) {
 			a.tell((*job.Driver).Unpublished)
 		}
 	})
-	a.storm.moment(a.node, "publish")
+	a.witness.publishing(a)
 }

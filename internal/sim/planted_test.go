@@ -103,9 +103,9 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 		t.Run(bug.name, func(t *testing.T) {
 			const patience = 5000
 			for seed := range uint64(patience) {
-				w := newWorld(seed, nil)
+				w := newTrial(seed, nil)
 				w.tamper = bug.tamper
-				if violation := w.play(w.chaos).Violation; strings.Contains(violation, bug.caught) {
+				if violation := w.play(w.chaos); strings.Contains(violation, bug.caught) {
 					t.Logf("seed %d: %s", seed, violation)
 					return
 				}

@@ -53,7 +53,7 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	}
 	w := newWorld(1, s.Trace)
 	const warmUp = 3 * time.Second // for leads to settle, before time 0
-	result := w.play(func() {
+	violation := w.play(func() {
 		w.build(s, warmUp)
 		if !w.runUntil(longestNight, func() bool { return ctx.Err() != nil || len(w.queries) == len(s.Jobs) && w.allEnded() }) {
 			w.violate("jobs do not end: %s", w.stuck())
@@ -62,8 +62,8 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	if ctx.Err() != nil {
 		return Prediction{}, fmt.Errorf("stopped %v into the night: %w", w.now-warmUp, ctx.Err())
 	}
-	if result.Violation != "" {
-		return Prediction{}, errors.New("simulate the night: " + result.Violation)
+	if violation != "" {
+		return Prediction{}, errors.New("simulate the night: " + violation)
 	}
 	p := Prediction{Waits: map[string]time.Duration{}, WANBytes: w.carried()}
 	for _, q := range w.queries {
@@ -90,10 +90,6 @@ func (w *world) logProgress(zero time.Duration) {
 		slog.Info("simulated so far", "night", w.now-zero, "submitted", len(w.queries), "running", len(running), "wan_gb", w.carried()/1e9)
 		w.logProgress(zero)
 	})
-}
-
-func (w *world) allEnded() bool {
-	return !slices.ContainsFunc(w.queries, func(q *query) bool { return !q.State.Ended() })
 }
 
 func (w *world) build(s Night, zero time.Duration) {
@@ -155,7 +151,7 @@ func (w *world) happen(s *scenario.Scenario, e scenario.Event) {
 	case kind == scenario.Cancel && named >= 0:
 		w.cancel(w.queries[named])
 	case kind == scenario.Retry && named >= 0:
-		w.sites[0].lead.retry(w.queries[named])
+		w.retry(w.queries[named], w.sites[0])
 	}
 	// A disk as it was at time 0 has only splits, so a rewind costs what a kill does.
 	strikes := map[scenario.Kind]func(*node) func(){

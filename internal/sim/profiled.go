@@ -30,7 +30,7 @@ func (k profiled) load() {
 		k.tables[name] = t
 		for _, at := range k.sites {
 			for _, s := range k.Splits(name, at.name) {
-				k.world.load(t, at, &content{File: s.File}, s.Rows)
+				k.world.load(t, at, s.File, s.Rows)
 			}
 		}
 	}
@@ -59,7 +59,7 @@ func (k profiled) run(r *run) lead.Fault {
 		r.hold(r.Owner, product.File, r.Durable)
 		r.announce(product)
 		if r.Recipe != nil && product.File.Size <= largestMemo {
-			r.process.memo[*r.Recipe] = &content{File: product.File}
+			r.process.memo[*r.Recipe] = product.File
 		}
 	}
 	return lead.None
@@ -67,13 +67,15 @@ func (k profiled) run(r *run) lead.Fault {
 
 // recall is a map that takes no time.
 func (k profiled) recall(r *run) {
-	if r.process.memo[*r.Recipe] == nil {
+	if !r.remembered() {
 		r.finish(lead.Lost)
 		return
 	}
 	r.Op = lead.Map
 	r.finish(k.run(r))
 }
+
+func (profiled) refuses(*query) bool { return false }
 
 // checkOutput can only count. Each group's rows are rounded down.
 func (k profiled) checkOutput(q *query, _ []ledger.Pin, m piece.Manifest) {

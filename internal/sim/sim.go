@@ -2,16 +2,15 @@
 //
 // Packages job, lead, place and sample, and the ledger's record transitions, run
 // as they do in a node. All around them is a model: nodes, disks, streams,
-// links, the ledger's replication, the shells, and the kernel. One goroutine
-// and one seeded generator drive it all, so a seed always gives the same run.
+// links, the ledger's replication, and the shells. One goroutine and one seeded
+// generator drive it all, so a seed always gives the same run. The world knows
+// nothing of rows: what tasks cost and write is up to the kernel that it is given.
 //
-// Chaos looks for bugs. Its files hold toy rows, of which the world keeps its own
-// account, trusting no label. It checks the design's rules at each task, deletion
-// and ledger write. Then it heals the faults, and demands that every job ends and
-// leftovers go.
-//
-// Predict says how long a night would take. Its files have only sizes, which
+// Predict says how long a night would take. Its kernel has only sizes, which
 // package profile works out from a real run.
+//
+// The tests use the same world to look for bugs in the deciders, with a kernel of
+// toy rows and a storm of faults. Start at trial_test.go.
 package sim
 
 import (
@@ -22,63 +21,59 @@ import (
 	"runtime/debug"
 	"time"
 
-	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/order"
 	"braid/internal/piece"
 )
 
-// A Result is what one run showed.
-type Result struct {
-	// Violation is the first rule that was broken, or empty.
-	Violation string
-	// Reached counts faults by kind, and the rare things that they led to.
-	Reached map[string]int
-	Elapsed time.Duration // in the model
-}
-
 type world struct {
-	rng   *rand.Rand
-	trace io.Writer // nil for none
-	// tamper may change what the deciders say, before the world acts on it.
-	tamper func(decision any)
-	Result
+	rng     *rand.Rand
+	trace   io.Writer // nil for none
+	kernel  kernel
+	witness witness
+	settings
 
 	now    time.Duration
 	events events
-	posted int64
+	posted int64 // events so far
 
-	kernel  kernel
-	pace    pace
-	hasty   bool
-	crowded bool
-	lots    uint64 // drawn so far, one for each driver
-	limits  order.Limits
-	sites   []*site
-	byName  map[piece.Site]*site
-	nodes   map[piece.Node]*node
-	ends    []*end
+	sites  []*site
+	byName map[piece.Site]*site
+	nodes  map[piece.Node]*node
+	ends   []*end
 
 	tables  map[string]*table
 	queries []*query
+	byID    map[ledger.JobID]*query
 	log     []ledger.Job // every version of every record
-	files   map[piece.Hash]*content
-	audit   audit
-	storm   storm
-	// tidying empties the shelves, as dropping every output would.
-	tidying bool
+	lots    uint64       // drawn so far, one for each driver
+
+	// violation is the first rule that was broken, or empty.
+	violation string
+	// reached counts the rare things that happened.
+	reached map[string]int
+	// lost says when a fault destroyed a site's last synced copy of a file.
+	lost map[copyAt]time.Duration
 }
 
-// A kernel stands for all that looks at rows. Chaos has toy rows, which show any
-// wrong answer, and Predict has a profile, which shows how long things take.
-type kernel interface {
-	plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage
-	// prune keeps those of a site's splits that a side's scan must read.
-	prune(stage *piece.Stage, side int, at *site, all []piece.Split) []piece.Split
-	duration(r *run) time.Duration
-	run(r *run) lead.Fault
-	recall(r *run)
-	checkOutput(q *query, pins []ledger.Pin, m piece.Manifest)
+func newWorld(seed uint64, trace io.Writer) *world {
+	return &world{
+		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, witness: nobody{},
+		byName: map[piece.Site]*site{}, nodes: map[piece.Node]*node{}, tables: map[string]*table{}, byID: map[ledger.JobID]*query{},
+		reached: map[string]int{}, lost: map[copyAt]time.Duration{},
+	}
+}
+
+type settings struct {
+	pace   pace
+	limits order.Limits
+	// crowded has every node say that it is short of disk.
+	crowded bool
+	// reckless lets a fault destroy the last copy of a split.
+	reckless bool
+	// tidying has leads give up the small tables that they keep for later jobs, as
+	// dropping every output would.
+	tidying bool
 }
 
 // pace is how often the deciders are called.
@@ -88,23 +83,13 @@ type pace struct {
 	plan time.Duration // that a plan takes
 }
 
-func newWorld(seed uint64, trace io.Writer) *world {
-	return &world{
-		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, tamper: func(any) {},
-		Result: Result{Reached: map[string]int{}},
-		byName: map[piece.Site]*site{}, nodes: map[piece.Node]*node{},
-		tables: map[string]*table{}, files: map[piece.Hash]*content{}, audit: newAudit(),
-	}
-}
-
-// play runs a script, and turns a decider's panic into a violation.
-func (w *world) play(script func()) (result Result) {
+// play runs a script and returns the violation, if any. A decider's panic is one.
+func (w *world) play(script func()) (violation string) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			w.violate("panic: %v\n%s", cause, debug.Stack())
 		}
-		w.Elapsed = w.now
-		result = w.Result
+		violation = w.violation
 	}()
 	script()
 	return
@@ -112,12 +97,12 @@ func (w *world) play(script func()) (result Result) {
 
 // runUntil looks at done once a second, and reports whether it came true in time.
 func (w *world) runUntil(limit time.Duration, done func() bool) bool {
-	for w.Violation == "" && !done() {
+	for w.violation == "" && !done() {
 		if w.now >= limit {
 			return false
 		}
 		until := w.now + time.Second
-		for w.Violation == "" && w.events[0].at <= until {
+		for w.violation == "" && w.events[0].at <= until {
 			e := heap.Pop(&w.events).(*event)
 			w.now = e.at
 			e.do()
@@ -128,9 +113,9 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 }
 
 func (w *world) violate(format string, args ...any) {
-	if w.Violation == "" {
-		w.Violation = fmt.Sprintf("at %v: ", w.now.Round(time.Millisecond)) + fmt.Sprintf(format, args...)
-		w.say("VIOLATION %s", w.Violation)
+	if w.violation == "" {
+		w.violation = fmt.Sprintf("at %v: ", w.now.Round(time.Millisecond)) + fmt.Sprintf(format, args...)
+		w.say("VIOLATION %s", w.violation)
 	}
 }
 
@@ -140,7 +125,7 @@ func (w *world) say(format string, args ...any) {
 	}
 }
 
-func (w *world) reach(what string) { w.Reached[what]++ }
+func (w *world) reach(what string) { w.reached[what]++ }
 
 func (w *world) chance(percent int) bool { return w.rng.IntN(100) < percent }
 
@@ -148,7 +133,7 @@ func (w *world) between(least, most time.Duration) time.Duration {
 	return least + time.Duration(w.rng.Int64N(int64(most-least)+1))
 }
 
-func pick[T any](w *world, from []T) T { return from[w.rng.IntN(len(from))] }
+func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
 
 func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 

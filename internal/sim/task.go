@@ -25,9 +25,6 @@ func (s *shift) begin(task lead.Task) {
 	if s.trace != nil {
 		s.say("%s starts task %d: %s", s.name, task.ID, describeTask(task))
 	}
-	if task.Aside {
-		s.reach("a task ran beside the slots")
-	}
 	if task.Op == lead.Confirm {
 		r.then(time.Millisecond, r.confirm)
 	} else if task.Op == lead.Reuse {
@@ -37,11 +34,7 @@ func (s *shift) begin(task lead.Task) {
 	} else {
 		r.then(wait+r.duration(), r.work)
 	}
-	s.noteTask(task)
-	s.storm.moment(s.node, task.Op.String())
-	if len(task.Wholes) > 0 || task.Op == lead.Map && task.Stage.Sides[task.Side].Scan == nil {
-		s.storm.moment(s.node, "reread")
-	}
+	s.witness.began(r)
 }
 
 func (r *run) then(d time.Duration, do func()) {
@@ -72,7 +65,7 @@ func (r *run) finish(fault lead.Fault) {
 		r.site.links[r.byName[r.To].number].serve()
 	}
 	if r.process.shift == r.shift {
-		outcome := lead.Outcome{Task: r.ID, Fault: fault, Remembered: r.Recipe != nil && r.process.memo[*r.Recipe] != nil}
+		outcome := lead.Outcome{Task: r.ID, Fault: fault, Remembered: r.remembered()}
 		if fault == lead.Refused {
 			outcome.Error = badRow
 		}
@@ -82,6 +75,15 @@ func (r *run) finish(fault lead.Fault) {
 	if r.trace != nil {
 		r.say("%s ends task %d: %s", r.name, r.ID, [...]string{"done", "lost", "full", "crashed", "refused"}[fault])
 	}
+}
+
+// remembered reports whether the node knows what the task's recipe gives.
+func (r *run) remembered() bool {
+	if r.Recipe == nil {
+		return false
+	}
+	_, known := r.process.memo[*r.Recipe]
+	return known
 }
 
 func (r *run) allInputs() []lead.Input {
@@ -143,7 +145,7 @@ func (r *run) work() {
 		r.finish(lead.None)
 	case r.full > 0:
 		r.finish(lead.Full)
-	case r.storm.crashes():
+	case r.witness.crashes():
 		r.finish(lead.Crashed)
 	default:
 		r.finish(r.kernel.run(r))
@@ -161,3 +163,6 @@ func (r *run) confirm() {
 	}
 	r.finish(fault)
 }
+
+// badRow is the error of a task that the kernel refuses.
+const badRow = "a row is at fault"

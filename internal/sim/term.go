@@ -119,7 +119,7 @@ func (t *term) decide() {
 		return
 	}
 	decisions := t.decider.Decide(t.clock())
-	t.tamper(&decisions)
+	t.witness.overhear(&decisions)
 	for _, d := range decisions.Directives {
 		s := t.workers[d.Node]
 		t.receive(&d)

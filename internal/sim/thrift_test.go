@@ -11,14 +11,14 @@ import (
 )
 
 // thrifty plays one large rollup without faults.
-func thrifty(seed uint64, placement string, tamper func(*world, any)) Result {
-	w := newWorld(seed, nil)
+func thrifty(seed uint64, placement string, tamper func(*trial, any)) (violation string) {
+	w := newTrial(seed, nil)
 	w.limits = order.Limits{Batches: 100, Fan: 2, Effort: 4, Window: 8}
 	w.tamper = func(decision any) { tamper(w, decision) }
 	return w.play(func() {
 		w.drawCluster()
-		q := &query{rethink: -1, scale: 50_000, steps: []*step{{sides: []side{{table: "scans"}}, keys: 1000, rowBytes: 300e3, partBytes: 300e3}}}
-		w.after(3*time.Second, func() { w.submit(q, ledger.Spec{Name: "rollup", Placement: placement}, w.sites[0]) })
+		q := &program{rethink: -1, scale: 50_000, steps: []*step{{sides: []side{{table: "scans"}}, keys: 1000, rowBytes: 300e3, partBytes: 300e3}}}
+		w.after(3*time.Second, func() { w.submitProgram(q, ledger.Spec{Name: "rollup", Placement: placement}, w.sites[0]) })
 		if !w.runUntil(endWithin, func() bool { return len(w.queries) > 0 && w.allEnded() }) {
 			w.violate("jobs do not end: %s", w.stuck())
 		}
@@ -34,13 +34,13 @@ func TestAJobHasGivenUpItsScratchBeforeItEnds(t *testing.T) {
 func checkThrift(t *testing.T, placement string) {
 	var written, left int64
 	for seed := range uint64(30) {
-		result := thrifty(seed, placement, func(w *world, decision any) {
+		violation := thrifty(seed, placement, func(w *trial, decision any) {
 			// Where nothing fails, only new bounds are a reason to map again: afterwards, and once.
 			batches := 0
 			for _, share := range w.audit.mapped {
 				batches += len(share)
 			}
-			if again := w.Reached["a batch was mapped again"]; again > batches*w.Reached["an early layout missed a hot range"] {
+			if again := w.reached["a batch was mapped again"]; again > batches*w.reached["an early layout missed a hot range"] {
 				w.violate("%d of %d batches were mapped again", again, batches)
 			}
 			switch d := decision.(type) {
@@ -58,8 +58,8 @@ func checkThrift(t *testing.T, placement string) {
 				}
 			}
 		})
-		if result.Violation != "" {
-			t.Errorf("seed %d: %s", seed, result.Violation)
+		if violation != "" {
+			t.Errorf("seed %d: %s", seed, violation)
 		}
 	}
 	if t.Logf("%d of %d MB are left", left>>20, written>>20); left > written/8 {
@@ -74,7 +74,7 @@ func TestASliceLeftOutOfALaterCutIsCaught(t *testing.T) {
 		}
 	})
 	for seed := range uint64(30) {
-		if strings.Contains(thrifty(seed, "priced", func(_ *world, decision any) { dropOne(decision) }).Violation, "each once") {
+		if strings.Contains(thrifty(seed, "priced", func(_ *trial, decision any) { dropOne(decision) }), "each once") {
 			return
 		}
 	}

@@ -21,8 +21,8 @@ var (
 
 func TestChaos(t *testing.T) {
 	if *replay >= 0 {
-		if result := Chaos(uint64(*replay), os.Stdout); result.Violation != "" {
-			t.Error(result.Violation)
+		if result := chaos(uint64(*replay), os.Stdout); result.violation != "" {
+			t.Error(result.violation)
 		}
 		return
 	}
@@ -40,14 +40,14 @@ func TestChaos(t *testing.T) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < uint64(len(all)); i = next.Add(1) - 1 {
 				seed := all[i]
-				result := Chaos(seed, nil)
+				result := chaos(seed, nil)
 				mu.Lock()
-				for what, count := range result.Reached {
+				for what, count := range result.reached {
 					reached[what] += count
 				}
 				mu.Unlock()
-				if result.Violation != "" {
-					t.Errorf("go test ./internal/sim -run Chaos -seed %d\n%s", seed, result.Violation)
+				if result.violation != "" {
+					t.Errorf("go test ./internal/sim -run Chaos -seed %d\n%s", seed, result.violation)
 				}
 			}
 		})
@@ -81,7 +81,7 @@ func mustReach() []string {
 		"a cut read several batches", "rows were cut a second time", "rows were cut a third time", "a spent file was discarded",
 		"for good: a cut link", "for good: a dead node", "for good: a full disk",
 	}
-	for _, f := range faults {
+	for _, f := range new(trial).faults() {
 		all = append(all, "fault: "+f.name)
 	}
 	return all
@@ -91,8 +91,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(35) {
 		seed += (seed/20 + seed/30) * Cramped
 		var once, again strings.Builder
-		Chaos(seed, &once)
-		if Chaos(seed, &again); once.String() != again.String() {
+		chaos(seed, &once)
+		if chaos(seed, &again); once.String() != again.String() {
 			t.Errorf("seed %d gave two stories: a decider depends on map order, the clock or chance", seed)
 		}
 	}

@@ -10,10 +10,11 @@ import (
 
 	"braid/internal/ledger"
 	"braid/internal/order"
+	"braid/internal/piece"
 )
 
 const (
-	// endWithin is far longer than any job that Chaos draws needs on healed links.
+	// endWithin is far longer than any job that a trial draws needs on healed links.
 	endWithin = 4 * time.Minute
 	// mournWithin is only for a job that fails for a lost split, since it first
 	// waits five minutes for any dead node that may hold it.
@@ -32,18 +33,43 @@ const Hasty = 2 * Cramped
 // Crowded is the first seed of cramped worlds whose nodes always say that they are short of disk.
 const Crowded = 3 * Cramped
 
-// Chaos draws a small cluster, a few jobs and a storm of faults from the seed,
-// and plays them out. It writes all that happens to trace, unless that is nil.
-func Chaos(seed uint64, trace io.Writer) Result {
-	w := newWorld(seed, trace)
-	if seed >= Cramped {
-		w.limits = order.Limits{Batches: pick(w, []int{2, 5, 100}), Fan: pick(w, []int{2, 2, 3, 4}), Effort: pick(w, []int{1, 4}), Window: pick(w, []int{3, 8}), Early: 1}
-	}
-	w.hasty, w.crowded = seed >= Hasty && seed < Crowded, seed >= Crowded
-	return w.play(w.chaos)
+// A trial looks for bugs in the deciders. It is its world's kernel and witness.
+//
+// It draws a small cluster, a few jobs and a storm of faults from a seed. Its files
+// hold toy rows, of which it keeps its own account, trusting no label, and it checks
+// the design's rules at each task. Then it heals the faults, and demands that every
+// job ends and leftovers go.
+type trial struct {
+	*world
+	storm
+	audit    audit
+	programs map[*query]*program
+	files    map[piece.Hash]*content
+	hasty    bool
+	// tamper may change what the deciders say, as a bug would.
+	tamper func(decision any)
 }
 
-func (w *world) chaos() {
+// newTrial writes all that happens to trace, unless that is nil.
+func newTrial(seed uint64, trace io.Writer) *trial {
+	w := &trial{world: newWorld(seed, trace), audit: newAudit(), programs: map[*query]*program{}, files: map[piece.Hash]*content{}, tamper: func(any) {}}
+	w.kernel, w.witness = w, w
+	w.pace = pace{tick: 200 * time.Millisecond, rest: time.Millisecond, plan: 10 * time.Millisecond}
+	return w
+}
+
+// chaos plays the trial of a seed.
+func chaos(seed uint64, trace io.Writer) *trial {
+	w := newTrial(seed, trace)
+	if seed >= Cramped {
+		w.limits = order.Limits{Batches: pick(w.rng, []int{2, 5, 100}), Fan: pick(w.rng, []int{2, 2, 3, 4}), Effort: pick(w.rng, []int{1, 4}), Window: pick(w.rng, []int{3, 8}), Early: 1}
+	}
+	w.hasty, w.crowded = seed >= Hasty && seed < Crowded, seed >= Crowded
+	w.play(w.chaos)
+	return w
+}
+
+func (w *trial) chaos() {
 	w.drawCluster()
 	w.drawStorm()
 	for i := range 1 + w.rng.IntN(3) {
@@ -77,9 +103,8 @@ func (w *world) chaos() {
 
 var tableNames = []string{"parcels", "scans"}
 
-func (w *world) drawCluster() {
-	w.kernel, w.pace = toys{w}, pace{tick: 200 * time.Millisecond, rest: time.Millisecond, plan: 10 * time.Millisecond}
-	for _, name := range []string{"a", "b", "c", "d", "e"}[:pick(w, []int{1, 2, 3, 3, 3, 4, 4, 4, 5})] {
+func (w *trial) drawCluster() {
+	for _, name := range []string{"a", "b", "c", "d", "e"}[:pick(w.rng, []int{1, 2, 3, 3, 3, 4, 4, 4, 5})] {
 		w.addSite(name, 1+w.rng.IntN(4), 1+w.rng.IntN(2))
 	}
 	if last := w.sites[len(w.sites)-1]; len(last.nodes) == 4 {
@@ -88,7 +113,7 @@ func (w *world) drawCluster() {
 	for _, name := range tableNames {
 		w.tables[name] = &table{name: name, version: 1}
 		for _, s := range w.sites {
-			for range w.enlarged(pick(w, []int{0, 1, 1, 2, 4})) {
+			for range w.enlarged(pick(w.rng, []int{0, 1, 1, 2, 4})) {
 				w.drawSplit(w.tables[name], s)
 			}
 		}
@@ -98,14 +123,14 @@ func (w *world) drawCluster() {
 	})
 }
 
-func (w *world) enlarged(n int) int {
+func (w *trial) enlarged(n int) int {
 	if w.limits.Fan > 0 {
 		return 3 * n
 	}
 	return n
 }
 
-func (w *world) drawSplit(t *table, at *site) {
+func (w *trial) drawSplit(t *table, at *site) {
 	var rows []row
 	for range 1 + w.rng.IntN(10) {
 		rows = append(rows, row{key: w.rng.Uint32N(40), value: w.rng.Uint64()})
@@ -115,28 +140,28 @@ func (w *world) drawSplit(t *table, at *site) {
 			rows = append(rows, row{key: 1000 + key, value: w.rng.Uint64()})
 		}
 	}
-	w.load(t, at, w.write(rows, 200e3, 0), pick(w, []int64{1e5, 5e5}))
+	w.load(t, at, w.write(rows, 200e3, 0).File, pick(w.rng, []int64{1e5, 5e5}))
 }
 
-func (w *world) drawStorm() {
+func (w *trial) drawStorm() {
 	s := &w.storm
-	*s = storm{w: w, until: w.between(2*time.Second, 25*time.Second), left: 1 + w.rng.IntN(14)}
-	s.reckless, s.laggy, s.crashy = w.chance(10), w.chance(25), w.chance(15)
+	*s = storm{w: w.world, until: w.between(2*time.Second, 25*time.Second), left: 1 + w.rng.IntN(14)}
+	w.reckless, s.laggy, s.crashy = w.chance(10), w.chance(25), w.chance(15)
 	for range 1 + w.rng.IntN(6) {
-		s.kinds = append(s.kinds, pick(w, faults))
-		s.aims = append(s.aims, pick(w, moments))
+		s.kinds = append(s.kinds, pick(w.rng, w.faults()))
+		s.aims = append(s.aims, pick(w.rng, moments))
 	}
 	if s.fickle = w.chance(25); s.fickle {
-		hiding := slices.DeleteFunc(slices.Clone(faults), func(f fault) bool {
+		hiding := slices.DeleteFunc(w.faults(), func(f fault) bool {
 			return !strings.HasSuffix(f.name, "a site") && !strings.HasSuffix(f.name, "a lead") && f.name != "kill a node"
 		})
-		s.kinds, s.aims, s.until = []fault{pick(w, hiding), pick(w, hiding), s.kinds[0]}, []string{"reread", s.aims[0]}, s.until+30*time.Second
+		s.kinds, s.aims, s.until = []fault{pick(w.rng, hiding), pick(w.rng, hiding), s.kinds[0]}, []string{"reread", s.aims[0]}, s.until+30*time.Second
 	}
 	if w.hasty {
 		s.aims = append(s.aims, "head")
 	}
 	for range w.rng.IntN(8) {
-		w.after(w.between(0, s.until), func() { s.strike(pick(w, pick(w, w.sites).nodes)) })
+		w.after(w.between(0, s.until), func() { s.strike(pick(w.rng, pick(w.rng, w.sites).nodes)) })
 	}
 	if w.chance(30) {
 		w.after(w.between(0, s.until), w.scar)
@@ -144,9 +169,9 @@ func (w *world) drawStorm() {
 }
 
 // scar makes one fault that is never cured, and that no job may wait for.
-func (w *world) scar() {
-	s := pick(w, w.sites)
-	n := pick(w, s.nodes)
+func (w *trial) scar() {
+	s := pick(w.rng, w.sites)
+	n := pick(w.rng, s.nodes)
 	spare := !slices.ContainsFunc(n.disk.sorted(), func(f *stored) bool { return f.find(loads) >= 0 && s.keepers(loads, f.Hash) < 3 })
 	switch l := n.anyLink(); w.rng.IntN(4) {
 	case 0:
@@ -177,13 +202,13 @@ func (w *world) scar() {
 	w.rewire()
 }
 
-func (w *world) hasInput(s *site) bool {
+func (w *trial) hasInput(s *site) bool {
 	return slices.ContainsFunc(tableNames, func(name string) bool { return len(w.tables[name].pinned(math.MaxInt64, s)) > 0 })
 }
 
-func (w *world) drawJob(name string) {
-	q := &query{rethink: -1, scale: pick(w, []int64{1000, 50_000})}
-	shaky, steps := w.chance(30), pick(w, []int{1, 1, 2, 2, 3, 4})
+func (w *trial) drawJob(name string) {
+	q := &program{rethink: -1, scale: pick(w.rng, []int64{1000, 50_000})}
+	shaky, steps := w.chance(30), pick(w.rng, []int{1, 1, 2, 2, 3, 4})
 	if w.storm.fickle {
 		shaky, steps = true, 3+w.rng.IntN(2)
 	}
@@ -193,7 +218,7 @@ func (w *world) drawJob(name string) {
 	if w.chance(25) {
 		q.rethink = w.rng.IntN(len(q.steps))
 	}
-	spec := ledger.Spec{Name: name, Priority: w.rng.IntN(2), Placement: pick(w, []string{"priced", "priced", "matching", "single", "hash"})}
+	spec := ledger.Spec{Name: name, Priority: w.rng.IntN(2), Placement: pick(w.rng, []string{"priced", "priced", "matching", "single", "hash"})}
 	if w.chance(15) {
 		spec.Deadline = epoch.Add(w.now + w.between(2*time.Second, 20*time.Second))
 	}
@@ -204,11 +229,11 @@ func (w *world) drawJob(name string) {
 		hasten(q)
 		spec.Placement = "priced"
 	}
-	w.submit(q, spec, pick(w, w.sites))
+	w.submitProgram(q, spec, pick(w.rng, w.sites))
 }
 
 // hasten leaves a query only its first step, as a large rollup of one table.
-func hasten(q *query) {
+func hasten(q *program) {
 	s := q.steps[0]
 	q.steps, q.rethink = q.steps[:1], min(q.rethink, 0)
 	s.sides, s.single, s.rowBytes, s.partBytes = []side{{table: tableNames[0]}}, false, 100e3, s.partBytes*100e3/s.rowBytes
@@ -218,27 +243,27 @@ func hasten(q *query) {
 }
 
 // repeatLater submits the same query again, whose wholes the sites may have by then.
-func (w *world) repeatLater(q query, spec ledger.Spec) {
+func (w *trial) repeatLater(q program, spec ledger.Spec) {
 	q.steps = slices.Clone(q.steps)
 	for i, s := range q.steps {
 		q.steps[i] = new(*s)
 	}
 	spec.Name, spec.Deadline = spec.Name+"-again", time.Time{}
-	w.after(w.storm.until/2, func() { w.submit(&q, spec, pick(w, w.sites)) })
+	w.after(w.storm.until/2, func() { w.submitProgram(&q, spec, pick(w.rng, w.sites)) })
 }
 
 // drawStep makes a step that reads the one before it, in one way or another.
-func (w *world) drawStep(i int, shaky bool) *step {
+func (w *trial) drawStep(i int, shaky bool) *step {
 	s := &step{
-		number: uint64(i), keys: pick(w, []uint64{3, 40, 40, 1000}), single: w.chance(15), rowBytes: pick(w, []float64{500, 500, 30e3, 30e3, 80e3, 300e3}),
+		number: uint64(i), keys: pick(w.rng, []uint64{3, 40, 40, 1000}), single: w.chance(15), rowBytes: pick(w.rng, []float64{500, 500, 30e3, 30e3, 80e3, 300e3}),
 		shakyMap: shaky && w.chance(60), shakyReduce: shaky && w.chance(60), loose: w.chance(30), poisoned: w.chance(1),
 	}
-	s.partBytes = s.rowBytes * pick(w, []float64{0.05, 1})
-	for range pick(w, []int{0, 1, 1, 1, 1, 1, 1, 2, 2, 2}) {
+	s.partBytes = s.rowBytes * pick(w.rng, []float64{0.05, 1})
+	for range pick(w.rng, []int{0, 1, 1, 1, 1, 1, 1, 2, 2, 2}) {
 		if i > 0 && w.chance(50) {
 			s.sides = append(s.sides, side{from: w.rng.IntN(i)})
 		} else {
-			s.sides = append(s.sides, side{table: pick(w, tableNames)})
+			s.sides = append(s.sides, side{table: pick(w.rng, tableNames)})
 		}
 	}
 	switch way := w.rng.IntN(4); {

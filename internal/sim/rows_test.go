@@ -71,7 +71,7 @@ func within(rows []row, keys piece.Range) []row {
 	return rows[find(keys.From, 0):find(keys.Before, len(rows))]
 }
 
-// A content is what the world knows to be in a file.
+// A content is what the trial knows to be in a file.
 type content struct {
 	piece.File
 	rows []row
@@ -79,7 +79,7 @@ type content struct {
 
 // write makes a file. As with real ones, equal rows give equal hashes, so all
 // empty files are one; but the same rows with another salt are another file.
-func (w *world) write(rows []row, rowBytes float64, salt uint64) *content {
+func (w *trial) write(rows []row, rowBytes float64, salt uint64) *content {
 	const header = 300
 	file := piece.File{Size: header + int64(float64(len(rows))*rowBytes)}
 	sum := mix(salt, uint64(file.Size))
@@ -91,36 +91,4 @@ func (w *world) write(rows []row, rowBytes float64, salt uint64) *content {
 		w.files[file.Hash] = &content{file, rows}
 	}
 	return w.files[file.Hash]
-}
-
-// A table grows by loads. A pin names a version of it.
-type table struct {
-	name    string
-	version int64
-	splits  []*split
-}
-
-type split struct {
-	*content
-	site  *site
-	since int64 // the version that added it
-	rows  int64 // that it stands for
-}
-
-// pinned lists a version's splits at one site, or at all if that is nil.
-func (t *table) pinned(version int64, at *site) []*split {
-	return slices.DeleteFunc(slices.Clone(t.splits), func(s *split) bool { return s.since > version || at != nil && s.site != at })
-}
-
-// loads is the owner of every split.
-const loads = piece.Owner("load")
-
-// load adds a split, on three nodes if the site has so many. Those that are
-// down find it on their disks.
-func (w *world) load(t *table, at *site, file *content, rows int64) {
-	t.splits = append(t.splits, &split{file, at, t.version, rows})
-	first := w.rng.IntN(len(at.nodes))
-	for i := range min(3, len(at.nodes)) {
-		at.nodes[(first+i)%len(at.nodes)].hold(loads, file.File, true)
-	}
 }

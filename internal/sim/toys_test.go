@@ -9,18 +9,15 @@ import (
 	"braid/internal/piece"
 )
 
-// toys is the kernel of toy rows.
-type toys struct{ *world }
+// This file is the kernel of toy rows.
 
-func (toys) prune(_ *piece.Stage, _ int, _ *site, all []piece.Split) []piece.Split { return all }
+func (w *trial) prune(_ *piece.Stage, _ int, _ *site, all []piece.Split) []piece.Split { return all }
 
-const badRow = "a row is at fault"
-
-func (toys) duration(r *run) time.Duration {
+func (w *trial) duration(r *run) time.Duration {
 	// One slot's bytes of input a second.
 	rate := [...]float64{lead.Map: 8e6, lead.Cut: 30e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
 	least := 30 * time.Millisecond
-	if r.hasty && r.Op == lead.Map && r.Stage.Sides[r.Side].Scan != nil {
+	if w.hasty && r.Op == lead.Map && r.Stage.Sides[r.Side].Scan != nil {
 		least = 500 * time.Millisecond // so that a head has time to cross a link
 	}
 	var size float64
@@ -30,30 +27,30 @@ func (toys) duration(r *run) time.Duration {
 	return least + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
 }
 
-func (toys) run(r *run) lead.Fault {
-	switch s := r.audit.steps[r.Stage.ID]; {
+func (w *trial) run(r *run) lead.Fault {
+	switch s := w.audit.steps[r.Stage.ID]; {
 	case r.Op == lead.Reduce && s.poisoned:
 		return lead.Refused
 	case r.Op == lead.Pack, r.Op == lead.Unpack:
-		return r.repack()
+		return w.repack(r)
 	default:
-		r.compute(s)
+		w.compute(r, s)
 		return lead.None
 	}
 }
 
 // compute stands for the kernel. It sees files and bounds, and no labels.
-func (r *run) compute(s *step) {
+func (w *trial) compute(r *run, s *step) {
 	var wholes, rows []row
 	for _, whole := range r.Wholes {
 		for _, part := range whole.Parts {
-			wholes = append(wholes, r.files[part.File.Hash].rows...)
+			wholes = append(wholes, w.files[part.File.Hash].rows...)
 		}
 	}
 	heads := r.chance(50)
 	toss := func(uint64) bool { return heads }
 	for _, in := range r.Inputs {
-		if input := r.files[in.File.Hash].rows; r.Op == lead.Map {
+		if input := w.files[in.File.Hash].rows; r.Op == lead.Map {
 			rows = append(rows, s.mapRows(r.Side, input, digest(wholes), toss)...)
 		} else {
 			rows = append(rows, input...)
@@ -62,31 +59,31 @@ func (r *run) compute(s *step) {
 	rows = combine(rows)
 	switch r.Op {
 	case lead.Map:
-		r.checkMapped(r, rows)
-		r.keep(s, r.Outputs[0], rows, s.rowBytes)
+		w.checkMapped(r, rows)
+		w.keep(r, s, r.Outputs[0], rows, s.rowBytes)
 	case lead.Reduce:
-		r.checkReduce(r, rows)
-		r.keep(s, r.Outputs[0], s.reduceRows(rows, digest(wholes), toss), s.partBytes)
+		w.checkReduce(r, rows)
+		w.keep(r, s, r.Outputs[0], s.reduceRows(rows, digest(wholes), toss), s.partBytes)
 	default:
 		if len(r.Outputs) != len(r.Bounds)+1 {
 			r.violate("%s has %d labels for %d files", describeTask(r.Task), len(r.Outputs), len(r.Bounds)+1)
 			return
 		}
 		for i, label := range r.Outputs {
-			r.checkPiece(r, label, within(rows, r.Bounds.Range(i)))
-			r.keep(s, label, within(rows, r.Bounds.Range(i)), s.rowBytes)
+			w.checkPiece(r, label, within(rows, r.Bounds.Range(i)))
+			w.keep(r, s, label, within(rows, r.Bounds.Range(i)), s.rowBytes)
 		}
 	}
 }
 
-func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
+func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes float64) {
 	var salt uint64
 	if s.loose && len(rows) > 0 {
 		salt = r.rng.Uint64N(3)
 	}
-	file := r.write(rows, rowBytes, salt)
+	file := w.write(rows, rowBytes, salt)
 	if r.Recipe != nil {
-		r.process.memo[*r.Recipe] = file
+		r.process.memo[*r.Recipe] = file.File
 	}
 	product := lead.Product{Label: label, File: file.File, Rows: int64(len(rows)) * s.scale}
 	if r.Op == lead.Map || r.Op == lead.Reduce {
@@ -99,32 +96,31 @@ func (r *run) keep(s *step, label lead.Label, rows []row, rowBytes float64) {
 			product.Sample = append(product.Sample, piece.Mark{Key: row.Key(), Side: row.side, Lot: uint32(mix(uint64(row.key)) % (math.MaxUint32 / uint64(s.scale))), Rows: 1})
 		}
 	}
-	r.tamper(&product)
+	w.tamper(&product)
 	r.hold(r.Owner, file.File, r.Durable)
 	r.announce(product)
 }
 
 // recall stands for the node's memo, which forgets now and then.
-func (toys) recall(r *run) {
-	known := r.process.memo[*r.Recipe]
+func (w *trial) recall(r *run) {
 	switch {
-	case known == nil || r.chance(10):
+	case !r.remembered() || r.chance(10):
 		r.reach("a map had been forgotten")
 		r.finish(lead.Lost)
 	case r.full > 0:
 		r.finish(lead.Full)
 	default:
 		r.reach("a map was recalled")
-		s := r.audit.steps[r.Stage.ID]
+		s, known := w.audit.steps[r.Stage.ID], w.files[r.process.memo[*r.Recipe].Hash]
 		r.Op = lead.Map
-		r.checkMapped(r, known.rows)
-		r.keep(s, r.Outputs[0], known.rows, s.rowBytes)
+		w.checkMapped(r, known.rows)
+		w.keep(r, s, r.Outputs[0], known.rows, s.rowBytes)
 		r.finish(lead.None)
 	}
 }
 
 // repack stands for the kernel's Pack and Unpack, and now and then gives up.
-func (r *run) repack() lead.Fault {
+func (w *trial) repack(r *run) lead.Fault {
 	if r.chance(2) {
 		r.reach("a part could not go packed")
 		return lead.Refused
@@ -132,13 +128,13 @@ func (r *run) repack() lead.Fault {
 	product := lead.Product{Label: r.Outputs[0], Rows: r.Product.Rows, Sum: r.Product.Sum}
 	var file *content
 	if r.Op == lead.Unpack {
-		file = r.files[r.Product.Recipe[0].Hash]
+		file = w.files[r.Product.Recipe[0].Hash]
 	} else {
 		for _, in := range r.Inputs {
 			product.Recipe = append(product.Recipe, in.File)
 		}
-		part := r.files[r.Inputs[0].File.Hash]
-		file = r.write(part.rows, r.packedShare()*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
+		part := w.files[r.Inputs[0].File.Hash]
+		file = w.write(part.rows, w.packedShare(r)*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
 	}
 	product.File = file.File
 	r.hold(r.Owner, file.File, r.Durable)
@@ -148,12 +144,12 @@ func (r *run) repack() lead.Fault {
 
 // packedShare is what packing leaves of a part. The codec alone saves an eighth,
 // and bases save in proportion to their share of the group's rows.
-func (r *run) packedShare() float64 {
+func (w *trial) packedShare(r *run) float64 {
 	label := r.Outputs[0]
-	layout := r.audit.layouts[label.Of]
+	layout := w.audit.layouts[label.Of]
 	var known, all float64
 	for share := range layout.Runs {
-		rows := float64(len(within(r.share(layout, share), layout.Bounds.Range(label.Group))))
+		rows := float64(len(within(w.share(layout, share), layout.Bounds.Range(label.Group))))
 		if all += rows; len(r.Inputs) > 1 && label.Cover.Contains(piece.Share(share)) {
 			known += rows
 		}

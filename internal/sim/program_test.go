@@ -3,31 +3,43 @@ package sim
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"braid/internal/ledger"
 	"braid/internal/piece"
 )
 
-// A query is a job as its user sees it, with a toy plan in place of SQL.
-type query struct {
-	ledger.Job // the latest record
-	steps      []*step
+// A program is a toy plan, which a job has in place of SQL.
+type program struct {
+	steps []*step
 	// Once the step numbered rethink has been observed, a new plan names it and
 	// all later steps anew. It is -1 if the plan never changes.
 	rethink int
 	// scale is the real rows that a toy row stands for.
 	scale int64
 	coins map[[3]uint64]int
+}
 
-	submitted, ended time.Duration
-	manifest         *piece.Manifest
-	published        map[piece.Hash]bool // its files
+func (w *trial) submitProgram(p *program, spec ledger.Spec, driver *site) {
+	for _, s := range p.steps {
+		s.program = p
+		for _, side := range s.sides {
+			if side.table != "" && !slices.Contains(spec.Tables, side.table) {
+				spec.Tables = append(spec.Tables, side.table)
+			}
+		}
+	}
+	q := new(query)
+	p.coins, w.programs[q] = map[[3]uint64]int{}, p
+	w.submit(q, spec, driver)
+}
+
+func (w *trial) refuses(q *query) bool {
+	return slices.ContainsFunc(w.programs[q].steps, func(s *step) bool { return s.poisoned })
 }
 
 // A step is a stage's meaning. It reads tables, and earlier steps by number.
 type step struct {
-	*query
+	*program
 	number uint64
 	sides  []side
 	wholes []int
@@ -55,28 +67,26 @@ type side struct {
 	wholes []int
 }
 
-// epoch is time 0 of every run.
-var epoch = time.Unix(1e9, 0)
-
-func (w toys) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
-	stages := w.stages(q, len(q.steps))
-	if q.rethink >= 0 {
-		if _, seen := observed[stages[q.rethink].ID]; seen {
+func (w *trial) plan(q *query, observed map[piece.ID]piece.Observed) []piece.Stage {
+	p := w.programs[q]
+	stages := w.stages(q, len(p.steps))
+	if p.rethink >= 0 {
+		if _, seen := observed[stages[p.rethink].ID]; seen {
 			w.reach("a plan changed under way")
-			return w.stages(q, q.rethink)
+			return w.stages(q, p.rethink)
 		}
 	}
 	return stages
 }
 
-func (w *world) stages(q *query, renamedFrom int) (stages []piece.Stage) {
+func (w *trial) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 	ids := func(numbers []int) (ids []piece.ID) {
 		for _, n := range numbers {
 			ids = append(ids, stages[n].ID)
 		}
 		return ids
 	}
-	for i, s := range q.steps {
+	for i, s := range w.programs[q].steps {
 		stage := piece.Stage{
 			ID: piece.Name(q.ID, i, i >= renamedFrom), Title: fmt.Sprintf("%s step %d", q.Name, i),
 			Wholes: ids(s.wholes), Single: s.single, Yield: s.partBytes / s.rowBytes,
@@ -102,7 +112,7 @@ func (w *world) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 // A toss says how the coin with a bit falls.
 type toss func(bit uint64) (heads bool)
 
-// flip tosses the coin for one unit of work. A query has 64 coins, and the units
+// flip tosses the coin for one unit of work. A program has 64 coins, and the units
 // that come too late for one never differ.
 func (s *step) flip(role, unit uint64, t toss) coins {
 	name := [3]uint64{s.number, role, unit}
@@ -170,8 +180,8 @@ func (s *step) reduceRows(combined []row, whole row, t toss) (out []row) {
 }
 
 // answer is the single-site run over the pinned input, with coins falling as given.
-func (w *world) answer(q *query, pins []ledger.Pin, t toss) []row {
-	outputs := make([][]row, len(q.steps))
+func (w *trial) answer(p *program, pins []ledger.Pin, t toss) []row {
+	outputs := make([][]row, len(p.steps))
 	whole := func(numbers []int) row {
 		var rows []row
 		for _, n := range numbers {
@@ -179,16 +189,16 @@ func (w *world) answer(q *query, pins []ledger.Pin, t toss) []row {
 		}
 		return digest(rows)
 	}
-	for i, s := range q.steps {
+	for i, s := range p.steps {
 		var mapped []row
 		for n, side := range s.sides {
-			at := slices.IndexFunc(pins, func(p ledger.Pin) bool { return p.Table == side.table })
+			at := slices.IndexFunc(pins, func(pin ledger.Pin) bool { return pin.Table == side.table })
 			if at < 0 {
 				mapped = append(mapped, s.mapRows(n, outputs[side.from], whole(side.wholes), t)...)
 				continue
 			}
 			for _, split := range w.tables[side.table].pinned(pins[at].Version, nil) {
-				mapped = append(mapped, s.mapRows(n, split.content.rows, whole(side.wholes), t)...)
+				mapped = append(mapped, s.mapRows(n, w.files[split.Hash].rows, whole(side.wholes), t)...)
 			}
 		}
 		outputs[i] = s.reduceRows(combine(mapped), whole(s.wholes), t)

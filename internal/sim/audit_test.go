@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"slices"
+
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// An audit is a trial's own account.
+type audit struct {
+	steps   map[piece.ID]*step
+	layouts map[piece.ID]*order.Layout
+	feeds   map[piece.ID]*order.Feed
+	// mapped has every run of every batch, by share and then batch.
+	mapped  map[shareOf]map[int][][]row
+	batches map[shareOf]int // as leads count them
+	// runs has the combined rows of each share that a layout names.
+	runs map[shareOf][]row
+	// wholes has the pieces and parts of the steps that a later one reads whole.
+	wholes map[ownedFile]bool
+	// laid has the last layout that each driver sent.
+	laid map[*attempt]*order.Layout
+}
+
+type shareOf struct {
+	id    piece.ID // of a feed, or of a layout
+	share int
+}
+
+type ownedFile struct {
+	owner piece.Owner
+	hash  piece.Hash
+}
+
+func newAudit() audit {
+	return audit{
+		wholes:  map[ownedFile]bool{},
+		steps:   map[piece.ID]*step{},
+		layouts: map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
+		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[shareOf][]row{}, laid: map[*attempt]*order.Layout{},
+	}
+}
+
+func (w *trial) checkMapped(r *run, rows []row) {
+	label := r.Outputs[0]
+	share := shareOf{label.Of, r.Share}
+	if w.audit.mapped[share] == nil {
+		w.audit.mapped[share] = map[int][][]row{}
+	}
+	runs := w.audit.mapped[share][label.Batch]
+	if len(runs) > 0 {
+		w.reach("a batch was mapped again")
+	}
+	if slices.ContainsFunc(runs, func(run []row) bool { return slices.Equal(run, rows) }) {
+		return
+	}
+	if len(runs) > 0 && !w.audit.steps[r.Stage.ID].shakyMap {
+		w.violate("rule 1: batch %d of share %d of %q is not what it was before", label.Batch, r.Share, r.Stage.Title)
+	}
+	w.audit.mapped[share][label.Batch] = append(runs, rows)
+}
+
+// checkNaming is rule 4 for a layout that is sent more than once.
+func (w *trial) checkNaming(was, now *order.Layout) {
+	for share := range (was.Whole() &^ was.Open &^ now.Open).Shares() {
+		if was.Runs[share] != now.Runs[share] {
+			w.violate("rule 4: layout %v names two runs of share %d", was.ID, share)
+		}
+	}
+}
+
+// stretch says which batches a number in a cover stands for, and what their runs add up to.
+func (w *trial) stretch(layout *order.Layout, number int) (share, from, before int, run piece.Fingerprint) {
+	if share = number; number >= len(layout.Bands) {
+		share = layout.Heads[number-len(layout.Bands)].Share
+	}
+	all := w.audit.batches[shareOf{layout.Feed, share}]
+	edge := w.audit.feeds[layout.Feed].Head(share, all)
+	switch head, has := layout.Head(share); {
+	case !has:
+		return share, 0, all, layout.Runs[share]
+	case number == head:
+		return share, 0, edge, layout.Runs[head]
+	default:
+		return share, edge, all, layout.Runs[share] - layout.Runs[head]
+	}
+}
+
+// share finds the one run of each batch that the layout's fingerprint names.
+func (w *trial) share(layout *order.Layout, share int) []row {
+	if rows, known := w.audit.runs[shareOf{layout.ID, share}]; known {
+		return rows
+	}
+	if layout.Open.Contains(piece.Share(share)) {
+		w.violate("rule 4: share %d was combined before layout %v named its run", share, layout.ID)
+	}
+	of, from, before, run := w.stretch(layout, share)
+	batches := w.audit.mapped[shareOf{layout.Feed, of}]
+	var search func(batch int, left piece.Fingerprint) ([]row, bool)
+	search = func(batch int, left piece.Fingerprint) ([]row, bool) {
+		if batch == before {
+			return nil, left == 0
+		}
+		for _, run := range batches[batch] {
+			if rest, ok := search(batch+1, left-fingerprint(run)); ok {
+				return append(rest, run...), true
+			}
+		}
+		return nil, false
+	}
+	rows, ok := search(from, run)
+	if !ok {
+		w.violate("rule 4: layout %v names a run of share %d that never was", layout.ID, share)
+	}
+	rows = combine(rows)
+	w.audit.runs[shareOf{layout.ID, share}] = rows
+	return rows
+}
+
+// checkCover holds rows against what a group and a cover mean.
+func (w *trial) checkCover(r *run, label lead.Label, cover piece.Cover, rows []row) {
+	layout := w.audit.layouts[label.Of]
+	var want []row
+	for share := range cover.Shares() {
+		want = append(want, within(w.share(layout, share), layout.Bounds.Range(label.Group))...)
+	}
+	if !slices.Equal(rows, combine(want)) {
+		w.violate("rules 2 and 4: at %s, the rows of %s are not shares %v of group %d, each once", r.name, describeTask(r.Task), cover, label.Group)
+	}
+}
+
+func (w *trial) checkPiece(r *run, label lead.Label, rows []row) {
+	if label.Kind == lead.Piece {
+		w.checkCover(r, label, label.Cover, rows)
+	}
+	if label.Cover.Len() > 1 {
+		w.reach("pieces were merged on the way")
+	}
+}
+
+func (w *trial) checkReduce(r *run, rows []row) {
+	label := r.Outputs[0]
+	w.checkCover(r, label, w.audit.layouts[label.Of].Whole(), rows)
+}
+
+func (w *trial) checkOutput(q *query, pins []ledger.Pin, m piece.Manifest) {
+	var rows []row
+	for i, part := range m.Parts {
+		mine := w.files[part.Hash].rows
+		if len(within(mine, part.Range)) != len(mine) || part.Rows != int64(len(mine))*w.programs[q].scale {
+			w.violate("rule 5: part %d of %s is not as the manifest says", i, q.Name)
+		}
+		rows = append(rows, mine...)
+	}
+	fell := digest(rows).coins
+	if fell.heads&fell.tails != 0 {
+		w.violate("rule 4: the output of %s descends from two runs of the same work", q.Name)
+	}
+	if !slices.Equal(rows, w.answer(w.programs[q], pins, func(bit uint64) bool { return fell.heads&bit != 0 })) {
+		w.violate("the output of %s is not that of a single-site run", q.Name)
+	}
+}

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// This file holds every run to those of the design's rules that need no rows.
+
+// A copyAt is a file that a site keeps for an owner.
+type copyAt struct {
+	site  piece.Site
+	owner piece.Owner
+	hash  piece.Hash
+}
+
+// confirmedWithin is the oldest that a site's word on its disks may be.
+const confirmedWithin = 15 * time.Second
+
+// checkManifest is rule 5, at the moment when a driver asks to publish.
+func (w *world) checkManifest(a *attempt, m piece.Manifest) {
+	for i, part := range m.Parts {
+		safe := 0
+		for _, s := range w.sites {
+			lostAt, lost := w.lost[copyAt{s.name, a.record.Attempt, part.Hash}]
+			if slices.Contains(part.Sites, s.name) && (s.keepers(a.record.Attempt, part.Hash) > 0 || lost && w.now-lostAt < confirmedWithin) {
+				safe++
+			}
+		}
+		// The files of an attempt that has ended are rightly gone.
+		if safe < min(2, len(w.sites)) && a.query.Life(a.record.Attempt) == ledger.Alive {
+			w.violate("rule 5: part %d of %s is to be published at %v, but is synced at %d of them", i, a.record.Name, part.Sites, safe)
+		}
+	}
+	if err := m.Check(len(w.sites)); err != nil {
+		w.violate("rule 5: %v", err)
+	}
+}
+
+// checkPublished is the first promise, at the moment when the ledger takes a manifest.
+func (w *world) checkPublished(a *attempt, was ledger.Job, m piece.Manifest) {
+	if was.State != ledger.Running || was.Attempt != a.record.Attempt || was.Epoch != a.record.Epoch {
+		w.violate("rule 5: %s published in epoch %d, while the job was %s as %s in epoch %d", a.record.Attempt, a.record.Epoch, was.State, was.Attempt, was.Epoch)
+	}
+	w.kernel.checkOutput(a.query, was.Pin, m)
+	w.witness.published(a, was)
+}
+
+func (w *world) checkRecord(was, now ledger.Job) {
+	switch {
+	case was.State == ledger.Finished:
+		w.violate("rule 5: %s had finished, and became %s", was.Name, now.State)
+	case was.Attempt == now.Attempt && was.Pin != nil && !slices.Equal(was.Pin, now.Pin):
+		w.violate("rule 1: %s was pinned twice", was.Attempt)
+	}
+}
+
+// checkRelease is rule 6.
+func (w *world) checkRelease(n *node, h lead.Hold) {
+	q := w.queryOf(h.Owner)
+	if q == nil || q.Attempt == h.Owner && (!q.State.Ended() || q.manifest != nil && h.Durable && q.published[h.File.Hash]) {
+		w.violate("rule 6: %s deleted %.8v, which %s still needs", n.name, h.File.Hash, h.Owner)
+	}
+}
+
+// checkDiscard is rule 6 too: a job that lives may give up only its own scratch.
+func (w *world) checkDiscard(n *node, h lead.Hold) {
+	if h.Durable || w.queryOf(h.Owner) == nil {
+		w.violate("rule 6: %s discarded %.8v, which is no scratch of %s", n.name, h.File.Hash, h.Owner)
+	}
+}
+
+// checkFailure allows only failures that the job or its input really has.
+func (w *world) checkFailure(a *attempt, reason string) {
+	var cause string
+	switch q := a.query; {
+	case reason == badRow && w.kernel.refuses(q):
+		cause = "a bad row"
+	case strings.HasPrefix(reason, "the deadline passed") && !a.record.Deadline.IsZero() && !epoch.Add(w.now).Before(a.record.Deadline):
+		cause = "its deadline"
+	case w.namesLostSplit(reason):
+		cause = "a lost split"
+	default:
+		w.violate("%s failed without cause: %s", q.Name, reason)
+	}
+	w.reach("a job failed for " + cause)
+}
+
+func (w *world) namesLostSplit(reason string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(w.lost)), func(c copyAt) bool {
+		return c.owner == loads && strings.Contains(reason, fmt.Sprint("split ", c.hash))
+	})
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"slices"
+
+	"braid/internal/job"
+	"braid/internal/lead"
+	"braid/internal/ledger"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A trial watches what passes, to count the rare things that it reached, and to let
+// faults strike at telling moments.
+
+func (w *trial) overhear(decision any) { w.tamper(decision) }
+
+func (w *trial) ordered(a *attempt, o job.Orders) {
+	for _, feed := range o.Feeds {
+		w.audit.feeds[feed.ID] = feed
+	}
+	for _, layout := range o.Layouts {
+		w.noteLayout(a, layout)
+	}
+}
+
+func (w *trial) noteLayout(a *attempt, layout *order.Layout) {
+	if last := w.audit.laid[a]; last != nil && last.Open != 0 && last.Feed == layout.Feed && last.ID != layout.ID {
+		w.reach(map[bool]string{false: "an early layout missed a hot range", true: "a rerun differed under an early layout"}[layout.Again])
+	}
+	w.audit.laid[a] = layout
+	if was := w.audit.layouts[layout.ID]; was != nil {
+		if w.checkNaming(was, layout); was.Open.Contains(layout.Open) {
+			w.audit.layouts[layout.ID] = layout
+		}
+		return
+	}
+	if layout.Again {
+		w.reach("a rerun differed, and its stage was laid out again")
+	}
+	if layout.Open != 0 {
+		w.reach("a stage was laid out before all was mapped")
+	}
+	w.audit.layouts[layout.ID] = layout
+}
+
+func (w *trial) reported(a *attempt, from piece.Site, r *order.Report) {
+	for _, p := range r.Progress {
+		if feed := w.audit.feeds[p.Feed]; feed != nil {
+			w.audit.batches[shareOf{p.Feed, slices.Index(feed.Sites, from)}] = p.Batches
+		}
+	}
+	if r.Recalled != nil && slices.ContainsFunc(r.Recalled.Layouts, func(l *order.Layout) bool { return l.Open != 0 }) {
+		w.reach("a new driver found a run left open")
+	}
+	if r.Recalled != nil && len(r.Recalled.Layouts) > 0 {
+		w.reach("a new driver recalled a layout")
+	}
+	if r.Confirmed != nil && !r.Confirmed.All {
+		w.reach("a site could not confirm its parts")
+	}
+}
+
+func (w *trial) began(r *run) {
+	if r.Aside {
+		w.reach("a task ran beside the slots")
+	}
+	w.noteCut(r.Task)
+	w.storm.moment(r.node, r.Op.String())
+	if len(r.Wholes) > 0 || r.Op == lead.Map && r.Stage.Sides[r.Side].Scan == nil {
+		w.storm.moment(r.node, "reread")
+	}
+}
+
+func (w *trial) noteCut(t lead.Task) {
+	switch {
+	case t.Op != lead.Cut:
+	case t.Outputs[0].Round > 2:
+		w.reach("rows were cut a third time")
+	case t.Outputs[0].Round > 1:
+		w.reach("rows were cut a second time")
+	case len(t.Inputs) > 1:
+		w.reach("a cut read several batches")
+	}
+}
+
+// relays reports whether a send passes on another site's piece.
+func (w *trial) relays(r *run) bool {
+	label := r.Product.Label
+	layout := w.audit.layouts[label.Of]
+	own := slices.Index(w.audit.feeds[layout.Feed].Sites, r.site.name)
+	return label.Kind == lead.Piece && (own < 0 || !layout.Own(own).Contains(label.Cover))
+}
+
+func (w *trial) delivered(r *run, to *node) {
+	label := r.Product.Label
+	layout := w.audit.layouts[label.Of]
+	if layout.Open != 0 && label.Cover>>len(layout.Bands) != 0 {
+		w.reach("a head arrived before all was mapped")
+		w.storm.moment(pick(w.rng, pick(w.rng, []*site{r.site, to.site}).nodes), "head")
+	}
+	if layout.Open != 0 && label.Cover&piece.Whole(len(layout.Bands)) != 0 {
+		w.reach("a share arrived before another was mapped")
+	}
+	if w.relays(r) {
+		w.reach("a piece was relayed")
+		w.storm.moment(r.node, "relay")
+	}
+	w.storm.moment(to, "arrival")
+}
+
+func (w *trial) stranded(r *run) {
+	if w.relays(r) {
+		w.reach("a relay died with a piece under way")
+	}
+}
+
+func (w *trial) found(r *run, at *site) {
+	shelved := func(h lead.Hold) bool {
+		return !h.Durable && h.Owner != r.Owner && w.queryOf(h.Owner).State == ledger.Finished
+	}
+	for _, n := range at.nodes {
+		if file := n.disk[r.Product.File.Hash]; file != nil && slices.ContainsFunc(file.holds, shelved) {
+			w.reach("a whole was taken from the shelf")
+		}
+	}
+}
+
+func (w *trial) publishing(a *attempt) { w.storm.moment(a.node, "publish") }
+
+func (w *trial) published(a *attempt, was ledger.Job) {
+	w.reach("a job finished")
+	if was.Try() > 1 {
+		w.reach("a retried job finished")
+	}
+	if slices.ContainsFunc(w.sites, func(s *site) bool { return s.island != a.site.island }) {
+		w.reach("a job finished while a site was dark")
+	}
+	if a.driver == nil {
+		return
+	}
+	for _, stage := range a.driver.Status(true).Stages {
+		for _, group := range stage.Groups {
+			for _, move := range group.Moves {
+				w.reach("a committed group moved")
+				if w.byName[move.From].island != a.site.island {
+					w.reach("a group moved from a site that stayed dark")
+				}
+			}
+		}
+	}
+}
