@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
 """Writes a scenario for `braid lab predict`: no data, but a profile of its jobs, taken from real runs.
 
-A run is what `BRAID_LOG=debug bench/run NAME --seed N --scale X --keep RUN` left. It may have another
-seed and scale: each job is played by a recorded job of its kind, with its sizes multiplied. One run
-must take everything to grow with the data. A smaller one of the same seed shows what does not.
+A run is what `BRAID_LOG=debug bench/run NAME --seed N --scale X --keep RUN` left, or record.py's file
+of that. It may have another seed and scale: each job is played by a recorded job of its kind, with its
+sizes multiplied. One run must take everything to grow with the data. A smaller one of the same seed
+shows what does not.
 """
 import argparse
 import json
@@ -19,8 +20,8 @@ import numpy as np
 from scipy.optimize import nnls
 
 import make
+import record
 
-LINE = re.compile(r'msg="profile (\w+)" (.*)')
 FIELD = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|\S+)')
 SITES = [name for name, _, _ in make.SITES]
 CHECKING = 1e-9  # seconds for a node to hash a byte of a task's input
@@ -32,16 +33,16 @@ def short(name):
     return bytes(name[:4]).hex()
 
 
-def lines(run):
-    """Yields each line of the profile in a run's logs."""
-    for path in sorted(run.glob("logs/*/*")):
-        for what, text in LINE.findall(path.read_text(errors="replace")):
+def lines(recording):
+    """Yields each line of a recording, parsed."""
+    for site, logged in recording["logs"].items():
+        for what, text in logged:
             line = {key: json.loads(value) if value[0] == '"' else value for key, value in FIELD.findall(text)}
             for key in line.keys() - {"owner", "name", "stage", "of", "op", "wrote", "json"}:
                 line[key] = float(line[key])
             if what == "task":
                 line["wrote"] = [int(size) for size in line["wrote"].strip("[]").split()]
-            yield what, SimpleNamespace(site=SITES.index(path.parent.name), **line)
+            yield what, SimpleNamespace(site=SITES.index(site), **line)
 
 
 class Stage:
@@ -110,9 +111,9 @@ class Stage:
 
 class Run:
     def __init__(self, text):
-        folder = text.rpartition("@")[0]
+        recording = record.read(Path(text.rpartition("@")[0]))
         self.scale, self.stages, self.plans, names = scale_of(text), defaultdict(Stage), defaultdict(list), {}
-        for what, line in lines(Path(folder)):
+        for what, line in lines(recording):
             if what in ("scan", "task"):
                 self.stages[line.owner, line.stage].hear(what, line)
                 continue
@@ -123,14 +124,12 @@ class Run:
                     self.stages[line.owner, short(spec["ID"])].spec = spec
             else:
                 self.stages[line.owner, short(line.json["Stage"])].hear(what, line)
-        if not names:
-            sys.exit(f"{folder} has no profile in its logs; run it with BRAID_LOG=debug")
         self.owners = dict(sorted(names.items()))
         self.tasks = [t for stage in self.stages.values() for t in stage.tasks.values()]
         # Nodes fetch, hash, carry and decide besides, and that too is charged to the tasks.
-        besides = json.loads(Path(folder, "report.json").read_text())["cpu_s"] - sum(t.cpu_s + CHECKING * t.read for t in self.tasks if t.cpu_s)
+        besides = recording["cpu_s"] - sum(t.cpu_s + CHECKING * t.read for t in self.tasks if t.cpu_s)
         self.overhead = max(0, besides) / sum(t.cpu_s > 0 for t in self.tasks)
-        self.least = {op: np.median([t.cpu_s for t in self.tasks if t.op == op and t.cpu_s and t.read < 50e3] or [.005]) for op in {t.op for t in self.tasks}}
+        self.least = {op: np.median([t.cpu_s for t in self.tasks if t.op == op and t.cpu_s and t.read < 50e3] or [.005]) for op in sorted({t.op for t in self.tasks})}
         self.usual = {op: self.cost(op, [t for t in self.tasks if t.op == op]) for op in self.least}
 
     def cost(self, op, tasks):
@@ -264,10 +263,6 @@ def write_profile(root, runs, scale):
     (root / "profile.json").write_text(json.dumps(profile) + "\n")
 
 
-def add_runs(parser):
-    parser.add_argument("--run", action="append", required=True, metavar="RUN@SCALE", help="once, or twice with one seed")
-
-
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("name", choices=make.SCENARIOS)
@@ -275,7 +270,7 @@ if __name__ == "__main__":
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--speed", type=float, default=1)
-    add_runs(parser)
+    parser.add_argument("--run", action="append", required=True, metavar="RUN@SCALE", help="once, or twice with one seed")
     args = parser.parse_args()
     if not (args.dir / "scenario.yaml").exists():
         write_scenario(args.dir, args.name, args.seed, args.scale, args.speed)

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Writes the reference night or the 5 TB exchange for `braid lab predict`: 1,000 nodes of 8 cores, on real links.
 
-The jobs' profile comes from real runs of `night`, or of `drift` or `common-keys`, as for model.py.
+The jobs' profile comes from the real runs in recorded/. Others may be given, as for model.py: of `night`
+for the night, and of `drift` or `common-keys` for the exchange.
 """
 import argparse
 import tempfile
@@ -17,6 +18,7 @@ import model
 NODES, CORES = (400, 200, 150, 100, 70, 50, 30), 8
 SPEED = 40  # real links, to make.py's
 NIGHT, EXCHANGE_MB = 8400, 5e6  # times scale 1; of partials
+RECORDED = {"night": ["night-0.5.xz@0.5", "night-1.xz@1"], "exchange": ["common-keys-0.5.xz@0.5"]}
 
 
 def night(spec, args):
@@ -60,8 +62,9 @@ if __name__ == "__main__":
     parser.add_argument("dir", type=Path)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--shrink", type=float, default=1, help="divides the data, and the times of jobs and events")
-    model.add_runs(parser)
+    parser.add_argument("--run", action="append", metavar="RUN@SCALE", help="in place of the recorded runs")
     args = parser.parse_args()
+    args.run = args.run or [str(Path(__file__).parent / "recorded" / run) for run in RECORDED[args.what]]
     name, enlarge = {"night": ("night", night), "exchange": ("drift", exchange)}[args.what]
     model.write_scenario(args.dir, name, args.seed, 1, SPEED)
     spec = yaml.safe_load((args.dir / "scenario.yaml").read_text())
