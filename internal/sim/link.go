@@ -37,7 +37,18 @@ type link struct {
 }
 
 func newLink(w *world, from, to *site, rate float64, rtt time.Duration) *link {
-	return &link{world: w, from: from, to: to, rate: rate, rtt: rtt, sent: map[piece.Hash]float64{}}
+	l := &link{world: w, from: from, to: to, rate: 1, rtt: rtt, wasOpen: true, sent: map[piece.Hash]float64{}}
+	l.setRate(rate)
+	return l
+}
+
+// setRate takes 0 for a cut, as a scenario does.
+func (l *link) setRate(rate float64) {
+	if rate == 0 {
+		l.cut = 1
+	} else {
+		l.cut, l.rate = 0, rate
+	}
 }
 
 // open needs both directions, since TCP does.

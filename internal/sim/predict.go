@@ -96,7 +96,7 @@ func (w *world) build(s Night, zero time.Duration) {
 	k := profiled{w, s.Profile}
 	w.kernel, w.pace = k, pace{tick: max(lead.Tick, s.Step), rest: max(time.Millisecond, s.Step), plan: planTime}
 	for _, site := range s.Sites {
-		w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1)).uplink = site.UplinkMbps * 1e6 / 8 * goodput
+		w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1)).uplink = payload(site.UplinkMbps)
 	}
 	w.shareMachines(s.Machine.Nodes, s.Machine.Cores)
 	k.load()
@@ -114,7 +114,7 @@ func (w *world) build(s Night, zero time.Duration) {
 		l := s.Links[slices.IndexFunc(s.Links, func(l scenario.Link) bool {
 			return l.Between == [2]piece.Site{a.name, b.name} || l.Between == [2]piece.Site{b.name, a.name}
 		})]
-		return l.Mbps * 1e6 / 8 * goodput, seconds(l.RTTms / 1000)
+		return payload(l.Mbps), seconds(l.RTTms / 1000)
 	})
 	w.after(zero, func() { w.logProgress(zero) })
 	if w.trace != nil {
@@ -145,7 +145,7 @@ func (w *world) happen(s *scenario.Scenario, e scenario.Event) {
 	var cures []func()
 	switch named := slices.IndexFunc(w.queries, func(q *query) bool { return q.Name == target }); {
 	case kind == scenario.Reshape:
-		w.reshape(e)
+		cures = w.reshape(e)
 	case kind == scenario.Cut:
 		cures = append(cures, raise(&w.byName[piece.Site(target)].dark))
 	case kind == scenario.Cancel && named >= 0:
@@ -176,17 +176,20 @@ func (w *world) happen(s *scenario.Scenario, e scenario.Event) {
 	}
 }
 
-func (w *world) reshape(e scenario.Event) {
+// reshape gives a link another rate, until the cure gives it the old one back.
+func (w *world) reshape(e scenario.Event) (cures []func()) {
 	a, b := w.byName[e.Link[0]], w.byName[e.Link[1]]
 	links := []*link{a.links[b.number], b.links[a.number]}
 	if e.OneWay {
 		links = links[:1]
 	}
 	for _, l := range links {
-		if l.cut = 0; *e.Mbps == 0 {
-			l.cut = 1
-		} else {
-			l.rate = *e.Mbps * 1e6 / 8 * goodput
-		}
+		rate, cut := l.rate, l.cut
+		cures = append(cures, func() { l.rate, l.cut = rate, cut })
+		l.setRate(payload(*e.Mbps))
 	}
+	return cures
 }
+
+// payload is the bytes of files that so many megabits carry.
+func payload(mbps float64) float64 { return mbps * 1e6 / 8 * goodput }

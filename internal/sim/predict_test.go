@@ -62,6 +62,24 @@ func TestADarkSiteCostsAboutItsOutage(t *testing.T) {
 	}
 }
 
+func TestALinkGetsItsRateBack(t *testing.T) {
+	n := triangle()
+	calm, moment := makespan(t, n), time.Second
+	n.Events = []scenario.Event{{Link: []piece.Site{"a", "b"}, Mbps: new(0.1), For: &moment}}
+	if took := makespan(t, n); took > calm+5*time.Second {
+		t.Errorf("a link that was slow for %v made the night take %v, not %v", moment, took, calm)
+	}
+}
+
+func TestALinkMayBeCutFromTheStart(t *testing.T) {
+	n := triangle()
+	n.Links[0].Mbps = 0
+	// All must go through c, and half of each site's bytes must leave it.
+	if took, least := makespan(t, n).Seconds(), 30/goodput; took < least || took > least+15 {
+		t.Errorf("took %.1f s, where the other links need %.1f s", took, least)
+	}
+}
+
 func TestAnUplinkIsFilled(t *testing.T) {
 	n := triangle()
 	n.Sites[0].UplinkMbps = 6
