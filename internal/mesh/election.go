@@ -116,8 +116,8 @@ func (m *Mesh) search(former, lost piece.Node) (lead piece.Node, wait bool) {
 }
 
 // canvass asks nodes who leads, and returns the first lead to say so itself.
-// Others' word that it is the suspect is not followed up. Content says that
-// some node is hearing from another lead.
+// Others' word that it is the suspect is followed up only if they still hear it.
+// Content says that some node is hearing from another lead.
 func (m *Mesh) canvass(ctx context.Context, nodes []Member, suspect piece.Node) (lead claim, answered []Member, content bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -129,7 +129,7 @@ func (m *Mesh) canvass(ctx context.Context, nodes []Member, suspect piece.Node) 
 	for _, node := range nodes {
 		go func() {
 			c := m.ask(ctx, node.Node)
-			if named := c.Lead.Node; named != "" && !c.leads() && named != suspect && named != m.Self() {
+			if named := c.Lead.Node; named != "" && !c.leads() && (named != suspect || c.Content) && named != m.Self() {
 				m.view.meet(c.Lead)
 				if own := m.ask(ctx, named); own.leads() {
 					c = own

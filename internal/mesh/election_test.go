@@ -143,6 +143,8 @@ func TestANodeThatCannotReachItsLeadDoesNotRivalIt(t *testing.T) {
 		}
 		return time.Since(led) > 4*time.Second
 	})
+	c.Heal()
+	c.Settle() // it must ask the lead again, though it had given up on it
 }
 
 func TestLeadsSettleAfterRandomFaults(t *testing.T) {
