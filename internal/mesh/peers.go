@@ -68,6 +68,7 @@ func (m *Mesh) rememberPeers() {
 		if text := must(json.Marshal(savedPeers{peersFormat, m.Peers(), m.Decrees(), configured})); !bytes.Equal(text, last) {
 			if err := pki.WriteSecret(m.config.PeersFile, text); err != nil {
 				m.log.Warn("cannot remember the peers", "err", err)
+				return
 			}
 			last = text
 		}
