@@ -197,3 +197,7 @@ func classify(err error) error {
 	}
 	return err
 }
+
+func isOutOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
+}

@@ -135,14 +135,20 @@ func (s *Store) Link(h Hold) (found bool, err error) {
 
 // hold makes a hold on a sound file. The caller has the file's lock.
 func (s *Store) hold(e *entry, h Hold) error {
-	if h.Durable {
-		if err := s.keep(h); err != nil {
-			// After a failed sync, nothing is known of what the disk holds.
-			return errors.Join(err, s.end(h.Owner, h.Hash), s.unkeep(h))
-		}
+	if !h.Durable {
+		s.record(e, h)
+		return nil
 	}
-	s.record(e, h)
-	return nil
+	switch err := s.keep(h); {
+	case err == nil:
+		s.record(e, h)
+		return nil
+	case isOutOfFiles(err) && s.isDurable(h.Owner, h.Hash):
+		return err // the hold is as safe as it was
+	default:
+		// After a failed sync, nothing is known of what the disk holds.
+		return errors.Join(err, s.end(h.Owner, h.Hash), s.unkeep(h))
+	}
 }
 
 func newEntry(file piece.File, d *digest) *entry {

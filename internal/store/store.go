@@ -127,13 +127,16 @@ func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
 // Discard ends a hold unless it is durable, as it may have become meanwhile.
 func (s *Store) Discard(owner piece.Owner, hash piece.Hash) error {
 	defer s.lock(hash)()
-	s.mu.Lock()
-	durable := s.owned[owner][hash].Durable
-	s.mu.Unlock()
-	if durable {
+	if s.isDurable(owner, hash) {
 		return nil
 	}
 	return s.end(owner, hash)
+}
+
+func (s *Store) isDurable(owner piece.Owner, hash piece.Hash) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.owned[owner][hash].Durable
 }
 
 // record adds a hold to the index. A durable hold is never weakened. The caller

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"braid/internal/piece"
@@ -226,5 +227,19 @@ func BenchmarkVerify(b *testing.B) {
 				must(b, s.Verify(h.Hash))
 			}
 		})
+	}
+}
+
+// It is not parallel, since the limit is the whole process's.
+func TestRunningOutOfOpenFilesEndsNoDurableHold(t *testing.T) {
+	s := open(t, t.TempDir())
+	h := put(t, s, "load", "split", true)
+	var limit syscall.Rlimit
+	must(t, syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit))
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}))
+	err := s.hold(s.find(h.Hash), h) // as Link does, once it has read the file
+	must(t, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit))
+	if left := holds(open(t, s.dir)); err == nil || !slices.Equal(left, []Hold{h}) {
+		t.Errorf("holding it again gave %v, and left %v", err, left)
 	}
 }

@@ -14,6 +14,7 @@ const (
 	vouchMethod = "store.Vouch"
 	// vouchAtOnce bounds the wait for a node that is paused.
 	vouchAtOnce = 100
+	slowSync    = 100 * time.Millisecond
 )
 
 // Vouch has a node of this site read the holds' files from its present disk, and
@@ -22,7 +23,7 @@ func Vouch(ctx context.Context, m *mesh.Mesh, node piece.Node, holds []Hold) (so
 	for some := range slices.Chunk(holds, vouchAtOnce) {
 		patience := longPatience
 		for _, h := range some {
-			patience += time.Duration(h.Size)*10 + 100*time.Millisecond // a read at 100 MB/s, and a slow sync
+			patience += readTime(h.Size) + slowSync
 		}
 		asking, cancel := context.WithTimeout(ctx, patience)
 		found, err := mesh.Call[[]Hold, []Hold](asking, m, node, vouchMethod, &some)
