@@ -34,6 +34,10 @@ func (b Blob) chunks() int { return (b.Size + chunkSize - 1) / chunkSize }
 
 func (b Blob) key(owner piece.Owner, chunk int) string { return fmt.Sprint(b.prefix(owner), chunk) }
 
+func (t *txn) deleteBlobs(owner piece.Owner) {
+	t.delete(blobPrefix+string(owner)+"/", clientv3.WithPrefix())
+}
+
 // stage stores all but the last chunk of a blob. The write that names the blob
 // must include last, so a small blob costs no round of its own.
 func (l *Ledger) stage(ctx context.Context, owner piece.Owner, v any) (blob Blob, last clientv3.Op, err error) {

@@ -46,12 +46,25 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	}
 	begun.ID = loadID(id)
 	load := Load{ID: begun.ID, Site: begun.Site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil)}
-	return begun, l.update(ctx, func(t *txn) error {
+	return begun, l.begin(ctx, table, load, history.accepts)
+}
+
+// BeginEmpty opens a load without sources at the loader's site, for which splits
+// can be held. End it with CommitMove, CommitListing or AbandonLoad.
+func (l *Ledger) BeginEmpty(ctx context.Context, table string, loader piece.Node) (piece.Owner, error) {
+	load := Load{ID: loadID(tableID(table)), Site: loader.Site(), Loader: loader, Began: time.Now().UTC()}
+	return load.ID, l.begin(ctx, table, load, func(history, Load) error { return nil })
+}
+
+// begin records an open load, if it passes the check.
+func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(history, Load) error) error {
+	id := tableID(table)
+	return l.update(ctx, func(t *txn) error {
 		h, err := t.history(id)
 		if _, found := h.load(load.ID); err != nil || found {
 			return err
 		}
-		if err := h.accepts(load); err != nil {
+		if err := check(h, load); err != nil {
 			return err
 		}
 		if err := t.refuseGone(load.ID); err != nil {
@@ -242,6 +255,6 @@ func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
 // bury deletes a load's records, and leaves the proof that it is dead.
 func (t *txn) bury(h history, load piece.Owner) {
 	t.delete(loadKey(tableID(h.Name), load))
-	t.delete(blobPrefix+string(load)+"/", clientv3.WithPrefix())
+	t.deleteBlobs(load)
 	t.put(gonePrefix+string(load), true)
 }

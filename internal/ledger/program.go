@@ -3,16 +3,22 @@ package ledger
 import (
 	"context"
 	"fmt"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
+	"strings"
 
 	"braid/internal/piece"
 )
 
+const programPrefix = "program-"
+
 // A program's files may be megabytes, and a job's record is written several
 // times and followed by every site. So the program is a blob, kept until the job
 // finishes or is forgotten. It is the job's and not an attempt's, for a retry.
-func programOwner(id JobID) piece.Owner { return piece.Owner("program-" + id) }
+func programOwner(id JobID) piece.Owner { return piece.Owner(programPrefix + id) }
+
+func parseProgram(owner piece.Owner) (JobID, bool) {
+	id, ok := strings.CutPrefix(string(owner), programPrefix)
+	return JobID(id), ok
+}
 
 // PutProgram stores the program of a job that is about to be submitted.
 func (l *Ledger) PutProgram(ctx context.Context, id JobID, program piece.Program) (Blob, error) {
@@ -39,6 +45,6 @@ func (l *Ledger) Program(ctx context.Context, j Job) (program *piece.Program, er
 
 func (t *txn) deleteProgram(j Job) {
 	if j.Program != (Blob{}) {
-		t.delete(blobPrefix+string(programOwner(j.ID))+"/", clientv3.WithPrefix())
+		t.deleteBlobs(programOwner(j.ID))
 	}
 }

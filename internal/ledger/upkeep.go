@@ -62,7 +62,7 @@ func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {
 		}
 		t.delete(j.key())
 		t.deleteProgram(j)
-		t.delete(blobPrefix+string(attempt)+"/", clientv3.WithPrefix())
+		t.deleteBlobs(attempt)
 		t.put(gonePrefix+string(id), true)
 		return nil
 	})
@@ -109,6 +109,13 @@ func (t *txn) clear(owner piece.Owner) error {
 			return err
 		}
 		dead = expired || found && j.Life(owner) == Dead && (j.State != Finished || j.Attempt != owner)
+	} else if id, ok := parseProgram(owner); ok {
+		// A repeated submission stores the program again, even once its job has finished.
+		j, _, expired, err := t.findJob(id)
+		if err != nil {
+			return err
+		}
+		dead = expired || j.State == Finished
 	} else if table, ok := parseLoad(owner); ok {
 		h, err := t.history(table)
 		if err != nil {
@@ -126,7 +133,7 @@ func (t *txn) clear(owner piece.Owner) error {
 		dead = life == Dead
 	}
 	if dead {
-		t.delete(blobPrefix+string(owner)+"/", clientv3.WithPrefix())
+		t.deleteBlobs(owner)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func TestTidySparesWhatIsNamedOrPinned(t *testing.T) {
 	f := setUp(t)
 	dropped, kept := f.load("t", "a", file{"x", "day=1"}), f.load("t", "a", file{"y", "day=2"})
 	reader, finished, fenced := f.submit("1", "", "t"), ok(f.publish(f.submit("2", ""))), f.submit("3", "")
-	ok(f.DropPartitions(f.ctx, "t", "day=1"))
+	ok(f.DropAsOf(f.ctx, "t", "day=1", 0))
 	named := f.blobs()
 
 	ok(f.Cancel(f.ctx, fenced.Attempt, ""))
@@ -56,4 +56,14 @@ func TestTidySparesWhatIsNamedOrPinned(t *testing.T) {
 	ok(f.Cancel(f.ctx, reader.Attempt, ""))
 	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named - 2})
 	f.same([]any{f.life(dropped.ID), f.life(kept.ID), f.life(finished.Attempt)}, []any{ledger.Dead, ledger.Kept, ledger.Kept})
+}
+
+func TestTidyClearsAProgramThatCameAfterItsJob(t *testing.T) {
+	f := setUp(t)
+	running, finished := f.submit("1", ""), ok(f.publish(f.submit("2", "")))
+	named := f.blobs()
+	for _, id := range []ledger.JobID{running.ID, finished.ID, "unsubmitted"} {
+		ok(f.PutProgram(f.ctx, id, piece.Program{Mapper: "cat"}))
+	}
+	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named + 2})
 }

@@ -127,6 +127,18 @@ const (
 	circleCount
 )
 
+func (f *finder) circleOf(node piece.Node) int {
+	switch atHome := node.Site() == f.mesh.Self().Site(); {
+	case atHome && node == f.node:
+		return chosenAtHome
+	case atHome:
+		return restAtHome
+	case node == f.node:
+		return chosenAbroad
+	}
+	return restAbroad
+}
+
 // look asks as few nodes as it can, and stays with its choice among equals. If no
 // member has a leader, it settles for one that can still be read. Only the lead
 // searches other sites, and the rest try what it has found: else each election
@@ -136,7 +148,7 @@ func (f *finder) look(abroad bool) (node piece.Node, well bool) {
 	lead, _ := f.mesh.Lead(f.mesh.Self().Site())
 	var circles [circleCount][]piece.Node
 	for _, n := range append(roll.nodes(), f.informants()...) {
-		if i := chosenAbroad*rank(n.Site() == f.mesh.Self().Site()) + rank(n == f.node); i < restAbroad || lead == f.mesh.Self() {
+		if i := f.circleOf(n); i < restAbroad || lead == f.mesh.Self() {
 			circles[i] = append(circles[i], n)
 		}
 	}
