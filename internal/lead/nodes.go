@@ -2,6 +2,7 @@ package lead
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -89,6 +90,7 @@ func (l *Lead) Left(name piece.Node) {
 	}
 	n := l.nodes[at]
 	l.nodes = slices.Delete(l.nodes, at, at+1)
+	maps.DeleteFunc(l.links.carriers, func(_ piece.Site, carrier *node) bool { return carrier == n })
 	for key := range n.holds {
 		l.drop(n, key)
 	}

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -121,6 +122,8 @@ func (a *attempt) restart(from piece.Site, o order.Orders) {
 	for _, st := range a.stages {
 		clear(st.steps)
 		st.resting = o.Recall
+		// A task's failure recurs if its report is lost, but splits are looked up only once.
+		a.report.Failure = cmp.Or(a.report.Failure, st.refusal)
 	}
 }
 
@@ -169,9 +172,11 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 		return
 	}
 	a.dirty = true
-	if err != nil {
-		a.report.Failure = err.Error()
-	} else if st := a.stage(r.Feed.Stage.ID); st != nil && st.feed.ID == r.Feed.ID && !st.resolved {
+	switch st := a.stage(r.Feed.Stage.ID); {
+	case st == nil || st.feed.ID != r.Feed.ID || st.resolved:
+	case err != nil:
+		st.refusal, a.report.Failure = err.Error(), err.Error()
+	default:
 		st.noteTerms(splits)
 		st.divide(splits)
 	}

@@ -40,7 +40,8 @@ type batch struct {
 
 // A mapping is the site's share of a stage, and how far its map has come.
 type mapping struct {
-	resolved bool // the share has been divided
+	resolved bool   // the share has been divided
+	refusal  string // why it never will be
 	batches  []*batch
 	meets    []map[piece.Hash]uint64 // by side and split, as Split.Meets
 	stored   int64                   // the bytes of the splits

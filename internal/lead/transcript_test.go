@@ -1,6 +1,7 @@
 package lead_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -21,31 +22,50 @@ import (
 // new answers.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		s := &scene{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 2 }}), tasks: map[uint64]started{}}
-		s.Members(nil, []piece.Node{"a/0"}, []piece.Site{"a", "b"})
+		s := newScene()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var words []string
 			for _, arg := range d.CmdArgs {
 				words = append(words, arg.Key)
 			}
-			s.tell(t, d.Cmd, words)
+			s.tell(t, d.Cmd, words...)
 			return s.decide()
 		})
 	})
 }
 
+// A transcript cannot show this, which needs two things to happen between decisions.
+func TestAFailedPackSaysNothingOfTheNextLayout(t *testing.T) {
+	s := newScene()
+	for _, line := range []string{"join a/0", "feed", "end 1", "end 2", "lay", "end 3", "arrives 2", "reduce packed", "end 4"} {
+		words := strings.Fields(line)
+		s.tell(t, words[0], words[1:]...)
+		s.decide()
+	}
+	next := new(*layout)
+	next.ID = piece.Name("next")
+	s.Ordered("b", order.Orders{Attempt: s.job, Memo: order.Memo{Layouts: []*order.Layout{next}}})
+	s.tell(t, "fail", "5", "crashed")
+	if said := s.decide(); s.tasks[5].Op != lead.Pack || strings.Contains(said, "cannot pack") {
+		t.Errorf("after the failure of a %v, the lead said:\n%s", s.tasks[5].Op, said)
+	}
+}
+
 var (
 	splits = []piece.Split{{File: piece.File{Hash: piece.Hash{1}, Size: 1}, Rows: 1e6}, {File: piece.File{Hash: piece.Hash{2}, Size: 1}, Rows: 1e6}}
-	stage  = &piece.Stage{ID: piece.Name("rollup"), Title: "rollup", Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}}}}
+	stage  = &piece.Stage{ID: piece.Name("rollup"), Title: "rollup", Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}, Map: "FROM input"}}}
 	feed   = &order.Feed{ID: piece.Name("feed"), Stage: stage, Sites: []piece.Site{"a", "b"}, Publish: true}
 	layout = &order.Layout{ID: piece.Name("layout"), Stage: stage.ID, Feed: feed.ID, Runs: []piece.Fingerprint{2, 9}, Bands: [][]int{nil, nil}, First: [][]int{nil, nil}}
 )
 
 type scene struct {
 	*lead.Lead
-	now   time.Duration
-	tasks map[uint64]started
-	files byte
+	now    time.Duration
+	job    piece.Owner
+	layout *order.Layout
+	tasks  map[uint64]started
+	files  byte
+	out    strings.Builder
 }
 
 type started struct {
@@ -53,7 +73,24 @@ type started struct {
 	node piece.Node
 }
 
-func (s *scene) tell(t *testing.T, command string, words []string) {
+func newScene() *scene {
+	s := &scene{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 2 }}), job: "job", layout: layout, tasks: map[uint64]started{}}
+	s.Members(nil, []piece.Node{"a/0", "a/1"}, []piece.Site{"a", "b"})
+	return s
+}
+
+func (s *scene) tell(t *testing.T, command string, words ...string) {
+	if !s.fromNodes(command, words) && !s.fromDriver(command, words) && !s.fromShell(command, words) {
+		t.Fatalf("unknown command %q", command)
+	}
+}
+
+func number(word string) int {
+	n, _ := strconv.Atoi(word)
+	return n
+}
+
+func (s *scene) fromNodes(command string, words []string) (known bool) {
 	switch command {
 	case "join":
 		for _, name := range words {
@@ -62,85 +99,175 @@ func (s *scene) tell(t *testing.T, command string, words []string) {
 		}
 	case "lose":
 		s.Left(piece.Node(words[0]))
-	case "wait":
-		d, _ := time.ParseDuration(words[0])
-		s.now += d
-	case "feed": // [early]
-		feed := new(*feed)
-		if len(words) > 0 {
-			feed.Waves = []int{1, 1}
-		}
-		s.Ordered("b", order.Orders{Attempt: "job", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
-		s.Resolved(lead.Resolve{Attempt: "job", Feed: feed}, [][]piece.Split{splits}, nil)
-	case "lay": // [open|named] one group, of the run in which each batch's fingerprint is 1; with a word, the head is share 2
-		layout := new(*layout)
-		if len(words) > 0 {
-			layout.Runs, layout.Heads = []piece.Fingerprint{2, 9, 1}, []order.Head{{Bands: []int{0}}}
-		}
-		if slices.Contains(words, "open") {
-			layout.Open = piece.Share(0)
-		}
-		s.Ordered("b", order.Orders{Attempt: "job", Memo: order.Memo{Layouts: []*order.Layout{layout}}})
-	case "reduce":
-		s.Ordered("b", order.Orders{Attempt: "job", Steps: []order.Steps{{Stage: stage.ID, Reduce: true, PartTo: []piece.Site{"b"}}}})
 	case "arrives": // COVER, as a number
-		cover, _ := strconv.Atoi(words[0])
-		s.Heard("a/0", s.made(false, 0, lead.Label{Attempt: "job", Kind: lead.Piece, Of: layout.ID, Cover: piece.Cover(cover)}))
+		s.Heard("a/0", s.made(false, 0, lead.Label{Attempt: s.job, Kind: lead.Piece, Of: s.layout.ID, Cover: piece.Cover(number(words[0]))}))
 	case "end": // TASK [FINGERPRINT]
-		id, _ := strconv.ParseUint(words[0], 10, 64)
-		sum, _ := strconv.Atoi(append(words, "1")[1])
-		task := s.tasks[id]
-		news := s.made(task.Durable, piece.Fingerprint(sum), task.Outputs...)
-		if task.Op == lead.Copy {
+		task := s.tasks[uint64(number(words[0]))]
+		news := s.made(task.Durable, piece.Fingerprint(number(append(words, "1")[1])), task.Outputs...)
+		switch task.Op {
+		case lead.Copy:
 			news.Gained = []lead.Hold{{Owner: task.Owner, File: task.Inputs[0].File, Durable: true}}
+		case lead.Pack:
+			news.Products[0].Recipe = []piece.File{task.Inputs[0].File}
 		}
-		news.Outcomes = []lead.Outcome{{Task: id}}
+		news.Outcomes = []lead.Outcome{{Task: task.ID, Remembered: task.Recipe != nil}}
 		s.Heard(task.node, news)
+	case "fail": // TASK lost|crashed|refused
+		task := s.tasks[uint64(number(words[0]))]
+		fault := map[string]lead.Fault{"lost": lead.Lost, "crashed": lead.Crashed, "refused": lead.Refused}[words[1]]
+		s.Heard(task.node, lead.News{Outcomes: []lead.Outcome{{Task: task.ID, Fault: fault, Error: "it was " + words[1]}}})
 	default:
-		t.Fatalf("unknown command %q", command)
+		return false
 	}
+	return true
 }
 
 func (s *scene) made(durable bool, sum piece.Fingerprint, labels ...lead.Label) (news lead.News) {
 	for _, label := range labels {
 		s.files++
 		file := piece.File{Hash: piece.Hash{0, s.files}, Size: 1}
-		news.Gained = append(news.Gained, lead.Hold{Owner: "job", File: file, Durable: durable})
-		news.Products = append(news.Products, lead.Product{Label: label, File: file, Sum: sum})
+		news.Gained = append(news.Gained, lead.Hold{Owner: label.Attempt, File: file, Durable: durable})
+		news.Products = append(news.Products, lead.Product{Label: label, File: file, Rows: 1, Sum: sum})
 	}
 	return news
 }
 
+func (s *scene) fromDriver(command string, words []string) (known bool) {
+	o := order.Orders{Attempt: s.job}
+	switch command {
+	case "feed": // [early] [unresolved]
+		feed := new(*feed)
+		if slices.Contains(words, "early") {
+			feed.Waves = []int{1, 1}
+		}
+		if !slices.Contains(words, "unresolved") {
+			defer s.Resolved(lead.Resolve{Attempt: s.job, Feed: feed}, [][]piece.Split{splits}, nil)
+		}
+		o.Fresh, o.Feeds = true, []*order.Feed{feed}
+	case "recall":
+		o.Fresh, o.Recall = true, true
+	case "lay":
+		s.layout = layOut(words)
+		o.Layouts = []*order.Layout{s.layout}
+	case "reduce": // [packed]
+		o.Steps = []order.Steps{{Stage: stage.ID, Reduce: true, PartTo: []piece.Site{"b"}, Pack: len(words) > 0}}
+	case "spent": // GROUP
+		o.Steps = []order.Steps{{Stage: stage.ID, Group: number(words[0]), Standing: order.Spent}}
+	case "confirm": // the latest file
+		o.Confirm = &order.Confirm{Files: []piece.File{{Hash: piece.Hash{0, s.files}, Size: 1}}}
+	default:
+		return false
+	}
+	s.Ordered("b", o)
+	return true
+}
+
+// layOut gives a layout of the run in which each batch's fingerprint is 1. It has one
+// group, or two in "bands" of their own. If it is "open" or "named", the head is share 2.
+func layOut(words []string) *order.Layout {
+	l := new(*layout)
+	switch strings.Join(words, " ") {
+	case "open":
+		l.Open = piece.Share(0)
+		fallthrough
+	case "named":
+		l.Runs, l.Heads = []piece.Fingerprint{2, 9, 1}, []order.Head{{Bands: []int{0}}}
+	case "bands":
+		l.Bounds, l.Bands = piece.Bounds{piece.Key("m")}, [][]int{{1}, {1}}
+	}
+	return l
+}
+
+func (s *scene) fromShell(command string, words []string) (known bool) {
+	switch command {
+	case "wait":
+		d, _ := time.ParseDuration(words[0])
+		s.now += d
+	case "refuse": // the splits
+		s.Resolved(lead.Resolve{Attempt: s.job, Feed: feed}, nil, errors.New("a load is forged"))
+	case "release": // the job, which keeps nothing, and go on to the next
+		s.Release(s.job, func(piece.Hash) bool { return false })
+		s.job += "+"
+	case "ship": // a split [just as NODE is lost]
+		for _, name := range words {
+			s.Left(piece.Node(name))
+		}
+		s.Ship("load", splits[0].File, "b", func(o lead.Outcome) { s.say("shipped: %v", o.Fault == lead.None) })
+	default:
+		return false
+	}
+	return true
+}
+
+func (s *scene) say(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n", args...) }
+
 func (s *scene) decide() string {
-	var out strings.Builder
+	defer s.out.Reset()
 	decisions := s.Decide(s.now)
 	for _, d := range decisions.Directives {
-		for _, id := range d.Cancel {
-			fmt.Fprintf(&out, "%s: stop %d\n", d.Node, id)
-		}
-		for _, task := range d.Start {
-			s.tasks[task.ID] = started{task, d.Node}
-			fmt.Fprintf(&out, "%s: task %d, %v of %d files", d.Node, task.ID, task.Op, len(task.Inputs))
-			if task.Op == lead.Map {
-				fmt.Fprintf(&out, ", batch %d", task.Outputs[0].Batch)
-			}
-			out.WriteString("\n")
-		}
+		s.describeDirective(d)
 	}
 	for _, r := range decisions.Reports {
-		for _, p := range slices.DeleteFunc(r.Progress, func(p order.Progress) bool { return p.Sample == nil }) {
-			fmt.Fprintf(&out, "report: mapped, run %d\n", p.Run)
+		s.describeReport(r.Report)
+	}
+	return s.out.String()
+}
+
+// describeDirective also has the node drop what it is told to.
+func (s *scene) describeDirective(d lead.Directive) {
+	for _, id := range d.Cancel {
+		s.say("%s: stop %d", d.Node, id)
+	}
+	for _, task := range d.Start {
+		s.tasks[task.ID] = started{task, d.Node}
+		batch := ""
+		if task.Op == lead.Map || task.Op == lead.Reuse {
+			batch = fmt.Sprint(", batch ", task.Outputs[0].Batch)
 		}
-		for _, h := range r.Holdings {
-			out.WriteString("report: holds")
-			for _, p := range h.Pieces {
-				fmt.Fprintf(&out, " %v", p.Cover)
-			}
-			for _, p := range h.Parts {
-				fmt.Fprintf(&out, " part (kept: %v)", p.Kept)
-			}
-			out.WriteString("\n")
+		s.say("%s: task %d, %v of %d files%s", d.Node, task.ID, task.Op, len(task.Inputs), batch)
+	}
+	dropped := d.Discard
+	for _, r := range d.Release {
+		dropped = append(dropped, r.Holds...)
+	}
+	if len(dropped) > 0 {
+		s.say("%s: delete %d files", d.Node, len(dropped))
+		s.Heard(d.Node, lead.News{Dropped: dropped})
+	}
+}
+
+func (s *scene) describeReport(r order.Report) {
+	if m := r.Recalled; m != nil {
+		s.say("report: recalls %d feeds and %d layouts", len(m.Feeds), len(m.Layouts))
+	}
+	for _, p := range r.Progress {
+		if p.Sample != nil {
+			s.say("report: mapped, run %d", p.Run)
 		}
 	}
-	return out.String()
+	for _, h := range r.Holdings {
+		words := []string{"report: holds"}
+		for _, p := range h.Pieces {
+			words = append(words, p.Cover.String())
+		}
+		for _, p := range h.Parts {
+			words = append(words, fmt.Sprintf("part (kept: %v)", p.Kept))
+		}
+		if h.Packed > 0 {
+			words = append(words, "packed")
+		}
+		if h.Plain {
+			words = append(words, "and cannot pack it")
+		}
+		if s.layout.Groups() > 1 {
+			words = append(words, fmt.Sprint("of group ", h.Group))
+		}
+		s.say("%s", strings.Join(words, " "))
+	}
+	if r.Confirmed != nil {
+		s.say("report: confirmed: %v", r.Confirmed.All)
+	}
+	if r.Failure != "" {
+		s.say("report: failure: %s", r.Failure)
+	}
 }

@@ -115,13 +115,11 @@ func TestASmallJobDoesNotWaitForALongTask(t *testing.T) {
 }
 
 func TestANewLeadLearnsWhatNodesRemember(t *testing.T) {
-	rollup := *feed
-	rollup.Stage = &piece.Stage{ID: stage.ID, Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}, Map: "FROM input"}}}
 	firstTask := func(recipes ...piece.ID) lead.Task {
 		r := newRace(1)
 		r.Heard("a/0", lead.News{Recipes: recipes})
-		r.Ordered("b", order.Orders{Attempt: "job", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{&rollup}}})
-		r.Resolved(lead.Resolve{Attempt: "job", Feed: &rollup}, [][]piece.Split{splits[:1]}, nil)
+		r.Ordered("b", order.Orders{Attempt: "job", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
+		r.Resolved(lead.Resolve{Attempt: "job", Feed: feed}, [][]piece.Split{splits[:1]}, nil)
 		return r.Decide(0).Directives[0].Start[0]
 	}
 	mapped := firstTask()
