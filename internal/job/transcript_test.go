@@ -23,7 +23,7 @@ import (
 // -rewrite to accept new answers.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		c := &conversation{atlas: job.NewAtlas()}
+		c := &conversation{atlas: job.NewAtlas(), plan: []piece.Stage{stage}}
 		for _, site := range sites {
 			c.atlas.Add(site, 0)
 			c.connect(site)
@@ -42,11 +42,18 @@ func TestTranscripts(t *testing.T) {
 var (
 	sites = []piece.Site{"a", "b", "c"}
 	stage = piece.Stage{ID: piece.Name("rollup"), Title: "rollup", Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}}}}
+	// lookup reads the table again, and all of the rollup beside it.
+	lookup = piece.Stage{ID: piece.Name("lookup"), Title: "lookup", Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}, Wholes: []piece.ID{stage.ID}}}}
 )
+
+// A share is tiny and makes one group, unless it is "large" and makes so many of this size.
+const largeGroups, largePiece = 5, 4 << 20
 
 type conversation struct {
 	atlas   *job.Atlas
 	driver  *job.Driver
+	slowed  [2]piece.Site
+	plan    []piece.Stage
 	now     time.Duration
 	epoch   int64
 	memo    order.Memo
@@ -55,20 +62,25 @@ type conversation struct {
 	out     strings.Builder
 }
 
-// connect gives b the slowest links, and leaves out those to the sites that are cut.
-func (c *conversation) connect(site piece.Site, cut ...string) {
+// bulletin gives b the slowest links, and leaves out those to the sites that are cut.
+func (c *conversation) bulletin(site piece.Site, cut ...string) order.Bulletin {
 	b := order.Bulletin{Slots: 1, Links: map[piece.Site]order.Link{}}
 	for _, to := range sites {
 		link := order.Link{Rate: 10e6, RTT: 50 * time.Millisecond, Down: slices.Contains(cut, string(to))}
 		if site == "b" || to == "b" {
 			link.Rate, link.RTT = 1e6, 200*time.Millisecond
 		}
+		if c.slowed == [2]piece.Site{site, to} {
+			link.Rate /= 10
+		}
 		b.Links[to] = link
 	}
-	if len(cut) == 0 {
-		c.atlas.Connected(site)
-	}
-	c.atlas.Heard(site, b, c.now)
+	return b
+}
+
+func (c *conversation) connect(site piece.Site) {
+	c.atlas.Connected(site)
+	c.atlas.Heard(site, c.bulletin(site), c.now)
 }
 
 func (c *conversation) tell(t *testing.T, command string, words []string) {
@@ -80,6 +92,15 @@ func (c *conversation) tell(t *testing.T, command string, words []string) {
 			config.Self, config.Recall = piece.Site(words[0]), true
 		}
 		c.driver = job.New(config, c.now)
+	case "lookup": // it follows the rollup in the plan
+		c.plan = append(c.plan, lookup)
+		c.tell(t, "drive", nil)
+	case "yield": // the plan expects parts as large as their pieces
+		c.plan[0].Yield = 1
+		c.tell(t, "drive", nil)
+	case "slow": // FROM TO, to a tenth
+		c.slowed = [2]piece.Site{piece.Site(words[0]), piece.Site(words[1])}
+		c.atlas.Heard(c.slowed[0], c.bulletin(c.slowed[0]), c.now)
 	case "wait":
 		d, _ := time.ParseDuration(words[0])
 		c.now += d
@@ -88,35 +109,29 @@ func (c *conversation) tell(t *testing.T, command string, words []string) {
 	case "back":
 		c.connect(piece.Site(words[0]))
 	case "cut": // FROM TO
-		c.connect(piece.Site(words[0]), words[1])
+		c.atlas.Heard(piece.Site(words[0]), c.bulletin(piece.Site(words[0]), words[1]), c.now)
 	default:
 		site := piece.Site(words[0])
-		report := c.report(t, site, command, words[1:])
+		report := c.report(t, command, words[1:])
 		report.Epoch = c.epoch
 		c.driver.Reported(site, report)
 	}
 }
 
-func (c *conversation) report(t *testing.T, site piece.Site, command string, words []string) order.Report {
+func (c *conversation) report(t *testing.T, command string, words []string) order.Report {
 	switch command {
-	case "mapped": // RUN
-		run, _ := strconv.Atoi(words[0])
-		share := sample.Share{{Rows: 10, Bytes: 1000, Marks: []sample.Mark{{Key: piece.Key("k"), Rows: 1, Bytes: 1000}}}}
-		return order.Report{Progress: []order.Progress{{Feed: c.memo.Feeds[0].ID, Mapped: 1, Batches: 1, Run: piece.Fingerprint(run), Sample: share}}}
-	case "holds": // covers such as 01, and parts such as part1
-		h := order.Holding{Layout: c.layouts[len(c.layouts)-1]}
-		for _, word := range words {
-			if hash, isPart := strings.CutPrefix(word, "part"); isPart {
-				h.Parts = append(h.Parts, order.HeldPart{File: piece.File{Hash: piece.Hash{hash[0] - '0'}, Size: 1000}, Kept: true})
-				continue
-			}
-			p := order.HeldPiece{Size: 1000}
-			for _, share := range word {
-				p.Cover |= piece.Share(int(share - '0'))
-			}
-			h.Pieces = append(h.Pieces, p)
+	case "mapped": // RUN [large]
+		p := order.Progress{Feed: c.memo.Feeds[0].ID, Mapped: 1, Batches: 1, Run: piece.Fingerprint(number(words[0])), Sample: shareOf(1, 1000)}
+		if len(words) > 1 {
+			p.Mapped, p.Batches, p.Sample = 8, 8, shareOf(largeGroups, largePiece)
 		}
-		return order.Report{Holdings: []order.Holding{h}}
+		return order.Report{Progress: []order.Progress{p}}
+	case "head": // RUN [PERCENT that combining takes off it], of a large share
+		p := order.Progress{Feed: c.memo.Feeds[0].ID, Mapped: 1, Batches: 8, Head: new(piece.Fingerprint(number(words[0]))), Foresight: shareOf(largeGroups, largePiece)}
+		p.Foresight[0].Mapped = p.Foresight[0].Bytes * 100 / int64(100-number(append(words, "0")[1]))
+		return order.Report{Progress: []order.Progress{p}}
+	case "holds": // covers such as 01, and parts such as part1 [of GROUP]
+		return order.Report{Holdings: c.holdings(words)}
 	case "confirms", "denies":
 		return order.Report{Confirmed: &order.Confirmed{Round: c.round, All: command == "confirms"}}
 	case "recalls":
@@ -126,12 +141,58 @@ func (c *conversation) report(t *testing.T, site piece.Site, command string, wor
 	return order.Report{}
 }
 
+func number(word string) int {
+	n, _ := strconv.Atoi(word)
+	return n
+}
+
+func shareOf(keys int, each int64) sample.Share {
+	side := sample.Side{Rows: 1e6, Bytes: int64(keys) * each, Mapped: int64(keys) * each}
+	for key := range keys {
+		side.Marks = append(side.Marks, sample.Mark{Key: piece.Key{'k' + byte(key)}, Rows: 1, Bytes: each})
+	}
+	return sample.Share{side}
+}
+
+// holdings are alike for every group, unless the words name one.
+func (c *conversation) holdings(words []string) (all []order.Holding) {
+	layout, size := c.memo.Layouts[0], int64(1000)
+	if layout.Groups() > 1 {
+		size = largePiece
+	}
+	h := order.Holding{Layout: layout.ID}
+	for i, word := range words {
+		if word == "of" {
+			h.Group = number(words[i+1])
+			return []order.Holding{h}
+		}
+		if hash, isPart := strings.CutPrefix(word, "part"); isPart {
+			h.Parts = append(h.Parts, order.HeldPart{File: piece.File{Hash: piece.Hash{hash[0] - '0'}, Size: size}, Kept: true})
+			continue
+		}
+		p := order.HeldPiece{Size: size}
+		for _, share := range word {
+			p.Cover |= piece.Share(int(share - '0'))
+		}
+		if p.Cover == piece.Share(2) { // a head
+			p.Size /= 8
+		}
+		h.Pieces = append(h.Pieces, p)
+	}
+	for h.Group = 0; h.Group < layout.Groups(); h.Group++ {
+		all = append(all, h)
+	}
+	return all
+}
+
 func (c *conversation) decide() string {
 	c.out.Reset()
 	decisions := c.driver.Decide(c.now)
 	if decisions.Plan != nil {
-		c.driver.Planned([]piece.Stage{stage})
+		c.driver.Planned(c.plan)
+		before := decisions.Orders
 		decisions = c.driver.Decide(c.now)
+		decisions.Orders = append(before, decisions.Orders...)
 	}
 	for _, o := range decisions.Orders {
 		if said := c.describe(o.Orders); len(said) > 0 {
@@ -157,6 +218,7 @@ func (c *conversation) describe(o order.Orders) (said []string) {
 	}
 	say(o.Fresh, "afresh")
 	say(o.Recall, "recall")
+	say(len(o.Rest) > 0, "rest")
 	for _, feed := range o.Feeds {
 		c.memo.Feeds = []*order.Feed{feed}
 		say(true, "feed %v", feed.Sites)
@@ -166,14 +228,25 @@ func (c *conversation) describe(o order.Orders) (said []string) {
 			c.layouts = append(c.layouts, layout.ID)
 		}
 		say(true, "layout %d of runs %v", slices.Index(c.layouts, layout.ID)+1, layout.Runs)
+		say(layout.Open != 0, "open %v", layout.Open)
+		for _, h := range layout.Heads {
+			say(true, "a head of share %d in bands %v", h.Share, h.Bands)
+		}
 	}
 	for _, s := range o.Steps {
+		from := len(said)
 		for _, send := range s.Sends {
 			say(true, "send %v to %s", send.Cover, send.To)
 		}
 		say(s.Reduce, "reduce")
+		say(s.Pack, "pack against %v", s.Bases)
 		say(len(s.PartTo) > 0, "part to %v", s.PartTo)
+		say(s.Unpack, "unpack")
 		say(s.Idle(), "nothing more")
+		say(s.Standing == order.Spent, "spent")
+		if c.memo.Layouts[0].Groups() > 1 {
+			said = append(said[:from], fmt.Sprintf("group %d: %s", s.Group, strings.Join(said[from:], ", ")))
+		}
 	}
 	if o.Confirm != nil {
 		c.round = o.Confirm.Round
