@@ -2,6 +2,7 @@ package plan
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -61,8 +62,11 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 	return plan, b.check(plan.Stages)
 }
 
+// nullType is the type of a bare NULL. A struct's field of that name has a space after it.
+var nullType = regexp.MustCompile(`"NULL"($|[,)\[])`)
+
 // storable gives a column that holds only NULLs the type that DuckDB stores it as.
-func storable(typ string) string { return strings.ReplaceAll(typ, `"NULL"`, "INTEGER") }
+func storable(typ string) string { return nullType.ReplaceAllString(typ, "INTEGER$1") }
 
 // check has DuckDB bind all of the stages' SQL.
 func (b builder) check(stages []piece.Stage) error {

@@ -48,8 +48,17 @@ type field struct {
 	hidden      bool // by USING: reached only through the table's name
 }
 
+// mayBeMember reports whether the field may be a struct's, and named after it by unnest.
+func (f field) mayBeMember() bool {
+	return f.name == "" && f.column.Def != nil && f.column.Def.Expands()
+}
+
 func (r relation) columns() []*rel.Column {
 	return rel.Each(r.fields, func(f field) *rel.Column { return f.column })
+}
+
+func unnamed(columns []*rel.Column) []field {
+	return rel.Each(columns, func(c *rel.Column) field { return field{column: c} })
 }
 
 // A cte is one WITH entry, linked to those that it can see.
@@ -201,7 +210,7 @@ func (b *binder) readCTE(c *cte) relation {
 	if b.reads[c.name] == 1 || !costly {
 		return r
 	}
-	c.reuse = b.share(r)
+	c.reuse = b.shareInOrder(r)
 	return c.reuse()
 }
 
@@ -228,6 +237,21 @@ func (b *binder) share(r relation) func() relation {
 		reader.node = &rel.Node{Op: rel.Reuse, Shared: shared, Out: reader.columns(), From: [][]*rel.Column{r.columns()}}
 		reader.node.Sized()
 		return reader
+	}
+}
+
+// shareInOrder is share for rows that may have an order. Stored rows lose it, so
+// each reader sorts them again; rewrite drops that where nothing depends on it.
+func (b *binder) shareInOrder(r relation) func() relation {
+	order, width := r.node.RowOrder(), len(r.fields)
+	r.fields = slices.Concat(r.fields, unnamed(rel.Without(rel.Uses(rel.Terms(order)...), r.columns())))
+	read := b.share(r)
+	return func() relation {
+		reader, own := read(), slices.Clone(order)
+		for i, o := range own {
+			own[i].Expr = o.Expr.Rename(r.columns(), reader.columns())
+		}
+		return relation{rel.InOrder(reader.node, own), reader.fields[:width]}
 	}
 }
 

@@ -128,7 +128,7 @@ func (k *block) column(path []string) *rel.Expr {
 			return scope.havingColumn(found[0])
 		case len(found) == 1:
 			return member(rel.Ref(found[0].column), rest)
-		case len(found) > 1, isTable && len(path) == 1:
+		case len(found) > 1, isTable && len(path) == 1, slices.ContainsFunc(scope.fields, field.mayBeMember):
 			giveUp("an unclear name, %s", path[0])
 		case len(path) == 1 && scope.alias(path[0]) != nil:
 			return scope.alias(path[0])

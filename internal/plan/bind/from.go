@@ -149,7 +149,7 @@ func (b *binder) unnest(ref syntax.Node, left relation, ctes *cte) (relation, bo
 		list = list.Args[0]
 	}
 	if how == "LEFT" {
-		list = rel.SQL("CASE WHEN len(?) > 0 THEN ? ELSE [NULL] END", list, list)
+		list = rel.SQL("CASE WHEN len(?) > 0 THEN (?)[:] ELSE [NULL] END", list, list) // the slice makes an array a list
 	}
 	r := relation{fields: slices.Clone(left.fields)}
 	items := []*rel.Expr{rel.Call("unnest", list), rel.Call("unnest", rel.SQL("generate_series(1, len(?))", list))}

@@ -41,10 +41,10 @@ func (k *block) readGroups() (sets [][]int) {
 
 func (k *block) groupByAll() {
 	for _, it := range k.items {
-		switch used := rel.Uses(it.expr); {
-		case len(used) > 0 && it.expr.Within(k.node.Out):
+		switch {
+		case !it.expr.IsConstant() && it.expr.Within(k.node.Out):
 			k.groups = append(k.groups, it.expr)
-		case slices.ContainsFunc(used, func(c *rel.Column) bool { return k.postponed[c] != nil }):
+		case k.waits(it.expr):
 			giveUp("GROUP BY ALL with a subquery")
 		}
 	}
@@ -182,6 +182,10 @@ func (k *block) groupingSets(sets [][]int) {
 	n := k.node
 	if len(n.Keys) == 0 || len(n.Keys) > maxSetKeys || len(sets) == 0 || len(n.Keys) < len(k.keys) {
 		giveUp("grouping sets of this form")
+	}
+	// Where a set lacks such a key, DuckDB makes it NULL wherever the query repeats it. Resolve would not.
+	if len(sets) > 1 && slices.ContainsFunc(k.groups, func(e *rel.Expr) bool { return e.IsConstant() || k.waits(e) }) {
+		giveUp("a constant or a subquery in grouping sets")
 	}
 	for _, places := range sets {
 		set := rel.Among(n.Keys, rel.Each(places, func(place int) *rel.Column { return k.keys[place] }))

@@ -92,14 +92,29 @@ func (o *opaque) cutFrom(ref syntax.Node, conds []syntax.Node) {
 
 // filtered applies those conditions that can be read from this input alone.
 func (o *opaque) filtered(r relation, ref syntax.Node, conds []syntax.Node) relation {
-	fields := r.renamed(cmp.Or(ref.Text("alias"), ref.Text("table_name")), ref.Texts("column_name_alias")).fields
+	table := cmp.Or(ref.Text("alias"), ref.Text("table_name"))
+	fields := r.renamed(table, ref.Texts("column_name_alias")).fields
 	for _, cond := range conds {
+		if o.namesOtherTable(cond, table) {
+			continue
+		}
 		k := &block{binder: o.binder, fields: fields}
 		if e, err := attempt(func() *rel.Expr { return k.expr(cond) }); err == nil && e.Within(r.node.Out) && !e.Raises() {
 			r.node = rel.NewFilter(r.node, e)
 		}
 	}
 	return r
+}
+
+// namesOtherTable reports whether a condition has a name such as u.x, where u is
+// another table. Read over this table alone, u could pass for one of its structs.
+func (o *opaque) namesOtherTable(cond syntax.Node, table string) bool {
+	return cond.Any(func(n syntax.Node) bool {
+		path := rel.Each(n.Texts("column_names"), syntax.Fold)
+		return len(path) > 1 && path[0] != syntax.Fold(table) && o.tree.Child("from_table").Any(func(ref syntax.Node) bool {
+			return syntax.Fold(cmp.Or(ref.Text("alias"), ref.Text("table_name"))) == path[0]
+		})
+	})
 }
 
 func (o *opaque) cut(ref syntax.Node, r relation) {
@@ -117,13 +132,26 @@ func (o *opaque) cut(ref syntax.Node, r relation) {
 	syntax.Redirect(ref, view.Name)
 }
 
-// finish makes inputs of all the tables that are left.
-func (o *opaque) finish(reason string) (r relation) {
+// cutRest makes an input of each table that is left. One that is named twice gets
+// one view, or a subquery that GROUP BY repeats would no longer be the same.
+func (o *opaque) cutRest() {
+	views := map[[2]string]string{}
 	syntax.FreeTables(o.tree, func(ref syntax.Node) {
-		if !slices.ContainsFunc(o.node.Views, func(v rel.View) bool { return v.Name == ref.Text("table_name") }) {
+		table := [2]string{ref.Text("schema_name"), ref.Text("table_name")}
+		switch {
+		case slices.ContainsFunc(o.node.Views, func(v rel.View) bool { return v.Name == table[1] }):
+		case views[table] != "":
+			syntax.Redirect(ref, views[table])
+		default:
 			o.cut(ref, o.named(ref, o.ctes))
+			views[table] = ref.Text("table_name")
 		}
 	})
+}
+
+// finish has DuckDB print the query and type its columns.
+func (o *opaque) finish(reason string) (r relation) {
+	o.cutRest()
 	sql, err := syntax.Print(o.Ask, o.tree)
 	must(err)
 	o.node.SQL, o.node.Reason = sql, reason

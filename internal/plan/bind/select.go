@@ -116,9 +116,7 @@ func (k *block) where(clause syntax.Node) {
 // filter applies conditions. Those with subqueries come last, since a subquery
 // may read the block's rows again as they then are.
 func (k *block) filter(conds ...*rel.Expr) {
-	last, first := rel.Part(conds, func(cond *rel.Expr) bool {
-		return slices.ContainsFunc(rel.Uses(cond), func(c *rel.Column) bool { return k.postponed[c] != nil })
-	})
+	last, first := rel.Part(conds, k.waits)
 	for _, conds := range [][]*rel.Expr{first, last} {
 		conds = rel.Each(conds, k.resolve)
 		need(k.node.Out, conds...)
@@ -164,6 +162,11 @@ func (k *block) postpone(bind func() *rel.Expr) *rel.Expr {
 		return bound
 	}
 	return rel.Ref(c)
+}
+
+// waits reports whether a part of e is postponed.
+func (k *block) waits(e *rel.Expr) bool {
+	return e.Any(func(part *rel.Expr) bool { return k.postponed[part.Column] != nil })
 }
 
 // finish binds all that follows the WHERE.
@@ -306,7 +309,9 @@ func (k *block) output(m modifiers) relation {
 	case len(on) > 0:
 		first := k.Column("place", rel.SQL("row_number() OVER (?)", overClause(rel.Refs(on), m.order)))
 		must(k.Type(first))
-		k.node = rel.NewFilter(newWindow(k.node, rel.Merge(on), first), rel.Infix("=", rel.Ref(first), rel.Constant("1", "1")))
+		ranked := newWindow(k.node, rel.Merge(on), first)
+		ranked.OwnOrder = len(m.order) > 0
+		k.node = rel.NewFilter(ranked, rel.Infix("=", rel.Ref(first), rel.Constant("1", "1")))
 	case m.distinct:
 		if len(rel.Without(terms, columns)) > 0 {
 			giveUp("DISTINCT with an ORDER BY on other columns")

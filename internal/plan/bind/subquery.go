@@ -70,6 +70,9 @@ func (k *block) subquery(n syntax.Node) *rel.Expr {
 		return k.postpone(func() *rel.Expr { return k.mark(k.rows(n)) })
 	case "ANY":
 		operand := k.expr(n.Child("child"))
+		if operand.Expands() { // it is read twice
+			giveUp("unnest before IN, ANY or ALL")
+		}
 		return k.postpone(func() *rel.Expr {
 			match, doubt := k.any(n, operand, k.mark)
 			return rel.SQL("CASE WHEN ? THEN true WHEN ? THEN NULL ELSE false END", match, doubt)
@@ -78,9 +81,11 @@ func (k *block) subquery(n syntax.Node) *rel.Expr {
 	panic(unfollowed("a subquery of this form"))
 }
 
+// joinInner joins a subquery. To the user that is a filter or a projection, so
+// the block's rows keep their order.
 func (k *block) joinInner(kind rel.Kind, s inner, mark *rel.Column) {
 	need(slices.Concat(k.node.Out, s.node.Out), s.conds...)
-	k.node = rel.NewJoin(kind, k.node, s.node, mark, s.conds...)
+	k.node = rel.InOrder(rel.NewJoin(kind, k.node, s.node, mark, s.conds...), k.node.RowOrder())
 }
 
 func (k *block) mark(s inner) *rel.Expr {
@@ -119,13 +124,13 @@ func (k *block) any(test syntax.Node, operand *rel.Expr, exists func(inner) *rel
 	}
 	node, value := k.binder.compute(second.node, second.values...)
 	rows, known := k.newAggregate("count_star"), k.newAggregate("count", value...)
-	k.node = rel.NewJoin(rel.Scalar, k.node, k.newGroup(node, nil, rows, known), nil)
+	k.joinInner(rel.Scalar, inner{node: k.newGroup(node, nil, rows, known)}, nil)
 	return match, rel.SQL("(? > ? OR ? > 0 AND ? IS NULL)", rel.Ref(rows.Out), rel.Ref(known.Out), rel.Ref(rows.Out), operand)
 }
 
 func (k *block) shareInner(s inner) func() inner {
 	used := rel.Among(s.node.Out, rel.Uses(slices.Concat(s.conds, s.values)...))
-	read := k.share(relation{s.node, rel.Each(used, func(c *rel.Column) field { return field{column: c} })})
+	read := k.share(relation{s.node, unnamed(used)})
 	return func() inner {
 		r := read()
 		rename := func(e *rel.Expr) *rel.Expr { return e.Rename(used, r.columns()) }
@@ -237,8 +242,9 @@ func (k *block) groupByCorrelation(outer *block) (s inner) {
 
 // reread gives some columns of the block's rows a second time.
 func (k *block) reread(columns []*rel.Column) relation {
-	again := k.share(relation{k.node, rel.Each(columns, func(c *rel.Column) field { return field{column: c} })})()
-	k.node = (&rel.Node{Op: rel.Reuse, Shared: again.node.Shared, Out: k.node.Out, From: [][]*rel.Column{k.node.Out}}).Sized()
+	again := k.share(relation{k.node, unnamed(columns)})()
+	same := &rel.Node{Op: rel.Reuse, Shared: again.node.Shared, Out: k.node.Out, From: [][]*rel.Column{k.node.Out}}
+	k.node = rel.InOrder(same.Sized(), k.node.RowOrder())
 	return again
 }
 

@@ -37,7 +37,7 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 	w := &window{name: name, call: rel.Form("", name+"("+form+")", args...), frame: k.frame(n)}
 	total := &rel.Aggregate{Function: name, Distinct: n.Flag("distinct"), Args: args}
 	if filter := n.Child("filter_expr"); filter != nil {
-		total.Filter = k.expr(filter)
+		total.Filter = rel.Cast(k.expr(filter), "BOOLEAN") // or DISTINCT would count a value for each way of being true
 		w.call = rel.SQL("? FILTER (WHERE ?)", w.call, total.Filter)
 	}
 	w.partition, w.order = rel.Each(n.Children("partitions"), k.expr), k.order(n.Children("orders"))
@@ -125,6 +125,7 @@ func (k *block) placeWindows() {
 		key := keys[rest[0]]
 		same, rest = rel.Part(rest, func(w *window) bool { return len(keys[w]) == len(key) && len(rel.Without(keys[w], key)) == 0 })
 		k.node = newWindow(k.node, key, outs(same)...)
+		k.node.OwnOrder = rel.All(same, func(w *window) bool { return len(w.order) > 0 })
 	}
 }
 
@@ -134,9 +135,7 @@ const manyRows = 100_000
 // joinTotals computes aggregates OVER () by themselves, and adds them to every row.
 func (k *block) joinTotals() {
 	totals, others := rel.Part(k.windows, func(w *window) bool { return w.total != nil })
-	sorted := false // another window may count on a subquery's order
-	k.node.Walk(func(n *rel.Node) { sorted = sorted || n.Op == rel.Sort })
-	if len(totals) == 0 || sorted || k.node.Sized().Size.Rows < manyRows {
+	if len(totals) == 0 || k.node.Sized().Size.Rows < manyRows {
 		return
 	}
 	all := &block{binder: k.binder}
@@ -153,7 +152,8 @@ func (k *block) joinTotals() {
 	}
 	all.node = again.node
 	all.group(nil)
-	k.node, k.windows = rel.NewJoin(rel.Scalar, k.node, all.node, nil), others
+	k.joinInner(rel.Scalar, inner{node: all.node}, nil)
+	k.windows = others
 }
 
 func newWindow(input *rel.Node, keys []*rel.Column, columns ...*rel.Column) *rel.Node {

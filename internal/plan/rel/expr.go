@@ -169,6 +169,16 @@ func (e *Expr) Raises() bool {
 	return e.Any(func(part *Expr) bool { return part.Op == "error" || part.Op == "assert_true" })
 }
 
+// TellsApart reports whether e might differ between equal values of one of the
+// columns, as signbit does between 0.0 and -0.0. A comparison never does.
+func (e *Expr) TellsApart(columns []*Column) bool {
+	if e.Column != nil {
+		return slices.Contains(columns, e.Column) && !IsPlain(e.Column.Type)
+	}
+	compares := mirrored[e.Op] != "" || e.Op == Same || e.Op == Between
+	return slices.ContainsFunc(e.Args, func(arg *Expr) bool { return (!compares || arg.Column == nil) && arg.TellsApart(columns) })
+}
+
 // Uses lists the columns that the expressions read, each once.
 func Uses(exprs ...*Expr) (columns []*Column) {
 	for _, e := range exprs {

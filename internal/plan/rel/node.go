@@ -78,6 +78,9 @@ type Node struct {
 	// Together keeps a Sort's rows in one place, for an operator above it that
 	// depends on their order.
 	Together bool
+	// OwnOrder says that each function of a Window has an ORDER BY, and so does
+	// not depend on that of the rows.
+	OwnOrder bool
 
 	From   [][]*Column
 	Shared *Shared
@@ -187,6 +190,25 @@ func Extend(input *Node, columns ...*Column) *Node {
 		return input
 	}
 	return (&Node{Op: Project, Inputs: []*Node{input}, Out: out}).Sized()
+}
+
+// InOrder sorts a node, if there is an order.
+func InOrder(input *Node, order []Order) *Node {
+	if len(order) == 0 {
+		return input
+	}
+	return (&Node{Op: Sort, Inputs: []*Node{input}, Out: input.Out, Order: order, Limit: NoLimit}).Sized()
+}
+
+// RowOrder gives the order in which DuckDB would give a node's rows, if they have one.
+func (n *Node) RowOrder() []Order {
+	switch {
+	case n.Op == Sort && n.Order != nil:
+		return n.Order
+	case n.Op == Sort, n.Op == Project, n.Op == Filter:
+		return n.Inputs[0].RowOrder()
+	}
+	return nil
 }
 
 // NewJoin joins two nodes. Only a Mark join has a mark.

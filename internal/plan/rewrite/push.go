@@ -101,8 +101,8 @@ func within(n *rel.Node) func(*rel.Expr) bool {
 	return func(cond *rel.Expr) bool { return cond.Within(n.Out) && !cond.Raises() }
 }
 
-// strict operators give NULL for any NULL operand.
-var strict = syntax.Set("= <> < <= > >= + - * / ~~ !~~ " + rel.CastOp)
+// strict operators give NULL for any NULL operand. Plus does not: it joins lists too.
+var strict = syntax.Set("= <> < <= > >= - * / ~~ !~~ " + rel.CastOp)
 
 // rejectsNulls reports whether a row fails the conditions if all the columns are NULL.
 func rejectsNulls(conds []*rel.Expr, columns []*rel.Column) bool {

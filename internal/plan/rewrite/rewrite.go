@@ -54,7 +54,7 @@ func settleOrder(n *rel.Node, kept bool) *rel.Node {
 	case below == nil:
 	case n.Op == rel.Sort && n.Order == nil:
 		n.Order = below.Order
-	case n.Op == rel.Window, n.Op == rel.Group && slices.ContainsFunc(n.Aggregates, isOrderlyDistinct):
+	case n.Op == rel.Window && !n.OwnOrder, n.Op == rel.Group && slices.ContainsFunc(n.Aggregates, isOrderlyDistinct):
 		below.Together = true
 	case n.Op == rel.Group:
 		for _, a := range n.Aggregates {

@@ -57,7 +57,7 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 			cold.in[i], warm.in[i] = f.where(rel.Not(isHot)), f.where(isHot)
 		}
 		warm.in[1-x].size = rel.Exactly(float64(len(hot)))
-		partners := s.gather(&warm.in[1-x], "the partners of hot keys", nil, j.Kind.Tests() && x == 0)
+		partners := s.gather(&warm.in[1-x], "the partners of hot keys", nil, j.ignoresRepeats(1-x))
 		if s.wholeCost(partners) > bytes {
 			continue // both inputs are hot, and the join's output dwarfs either
 		}
@@ -72,11 +72,10 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 	return flow{}, false
 }
 
-// canRecall reports whether an input's rows can be told apart by the columns
+// canRecall reports whether an input's rows can be known again by the columns
 // that the join compares.
 func (j join) canRecall(input int) bool {
-	compared := rel.Without(rel.Among(j.in[input].columns, rel.Uses(j.Conds...)), keys(j.Pairs, input))
-	return j.Kind != rel.AsOf && j.Kind != rel.AsOfLeft && rel.All(compared, func(c *rel.Column) bool { return rel.IsPlain(c.Type) })
+	return j.Kind != rel.AsOf && j.Kind != rel.AsOfLeft && j.treatsAlike(input)
 }
 
 // recall joins a copied input whose rows must come out once, or when they have

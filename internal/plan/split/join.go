@@ -31,6 +31,15 @@ func (j join) canCopy(input int) bool { return j.Kind == rel.Inner || input == 1
 // dropsUnmatched reports whether an input's rows without a partner are of no use.
 func (j join) dropsUnmatched(input int) bool { return j.canCopy(input) || j.Kind.DropsLeft() }
 
+// treatsAlike reports whether rows of an input that GROUP BY would put together
+// are sure to have the same partners.
+func (j join) treatsAlike(input int) bool {
+	return !rel.And(j.Conds...).TellsApart(j.in[input].columns)
+}
+
+// ignoresRepeats reports whether one of an input's equal rows will do for all.
+func (j join) ignoresRepeats(input int) bool { return input == 1 && j.Kind.Tests() && j.treatsAlike(1) }
+
 // bySize lists the inputs, the smaller first.
 func (j join) bySize() []int {
 	if j.in[0].bytes() < j.in[1].bytes() {
@@ -107,7 +116,7 @@ func (s *splitter) copyOrShuffle(j join) (flow, bool) {
 	var copies [2]gathered
 	copiable := rel.Keep(j.bySize(), func(i int) bool { return j.canCopy(i) && (len(j.Pairs) == 0 || !s.forgoes(piece.Copies)) })
 	for _, i := range copiable {
-		copies[i] = s.gather(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.Kind.Tests())
+		copies[i] = s.gather(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.ignoresRepeats(i))
 	}
 	sifted, cost := s.sift(j, false)
 	for _, i := range copiable {
@@ -254,7 +263,7 @@ func (s *splitter) joinSide(j join, input int, pairs []rel.Pair) flow {
 	if strict := rel.Keep(j.Pairs, func(p rel.Pair) bool { return !p.Nulls }); j.dropsUnmatched(input) && len(strict) > 0 {
 		f = f.where(rel.And(rel.Each(keys(strict, input), func(c *rel.Column) *rel.Expr { return rel.Postfix(rel.Ref(c), rel.IsNotNull) })...))
 	}
-	if input == 1 && j.Kind.Tests() {
+	if j.ignoresRepeats(input) {
 		f, combine = s.condense(f, f.columns, nil)
 	}
 	return s.exchange(f, j.step(), keys(pairs, input), combine)

@@ -101,7 +101,7 @@ func (s *splitter) sumBelow(j *join) {
 	_, kept := s.align(*j)
 	states := statesOf(j.above.Aggregates)
 	for x, f := range j.in {
-		if kept[x] || !j.canSum(x) || !rel.All(states, func(s rel.State) bool { return s.Def.Within(f.columns) }) {
+		if kept[x] || !j.canSum(x) || !j.treatsAlike(x) || !rel.All(states, func(s rel.State) bool { return s.Def.Within(f.columns) }) {
 			continue
 		}
 		by := keyFirst(rel.Among(f.columns, slices.Concat(rel.Uses(j.Conds...), j.above.Keys)), keys(j.Pairs, x))
@@ -119,7 +119,7 @@ func (s *splitter) dropRepeats(j *join) {
 	_, kept := s.align(*j)
 	for x, f := range j.in {
 		plain := rel.All(f.columns, func(c *rel.Column) bool { return rel.IsPlain(c.Type) })
-		if s.forgoes(piece.EarlySums) || !j.Set || !plain || kept[x] || j.combine[x] != "" || x == 1 && j.Kind.Tests() {
+		if s.forgoes(piece.EarlySums) || !j.Set || !plain || kept[x] || j.combine[x] != "" || j.ignoresRepeats(x) {
 			continue
 		}
 		if distinct, combine := s.condense(f, keyFirst(f.columns, keys(j.Pairs, x)), nil); distinct.bytes() < 0.7*f.bytes() {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
@@ -28,7 +29,7 @@ func (s *splitter) sift(j join, below bool) (sifted join, cost float64) {
 	_, kept := s.align(j)
 	for _, y := range j.bySize() {
 		x := 1 - y
-		f, pairs, bytes := j.in[x], j.Pairs, j.in[x].bytes()
+		f, pairs, bytes := j.in[x], rel.Keep(j.Pairs, hashesAlike), j.in[x].bytes()
 		if below {
 			pairs = rel.Keep(pairs, func(p rel.Pair) bool { return f.termOf(keys([]rel.Pair{p}, x)[0]) >= 0 })
 			bytes = f.draft.bytes()
@@ -54,6 +55,9 @@ func (s *splitter) sift(j join, below bool) (sifted join, cost float64) {
 	}
 	return j, s.shuffleCost(j)
 }
+
+// hashesAlike reports whether equal keys have equal hashes. Two VARIANTs need not.
+func hashesAlike(p rel.Pair) bool { return !strings.Contains(p.Left.Type, "VARIANT") }
 
 type sieve struct {
 	gathered

@@ -220,3 +220,22 @@ SELECT a.id, b.id FROM t1 a, t2 b WHERE a.id + 0.25 * (a.id % 2) IN (b.id::DECIM
 SELECT a.id, b.id FROM t1 a, t2 b WHERE (a.id + 0.25 * (a.id % 2), 1) = (b.id::DECIMAL(38,0), 1); -- whole
 SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b ON a.id % 2 = b.id % 2 AND a.id - 0.25 >= b.id::DECIMAL(38,0);
 SELECT id + 0.25 * (id % 2) FROM t1 EXCEPT ALL SELECT id::DECIMAL(38,0) FROM t2;
+SELECT id, count(DISTINCT k) FILTER (j) OVER (), sum(DISTINCT k) FILTER (m) OVER () FROM t1;
+SELECT unnest([k, j]) NOT IN (SELECT k FROM t2 WHERE k > 0), unnest([1, 2, 3]) FROM t1; -- whole
+SELECT 'x', 1 + 1, j, count(*) FROM t1 GROUP BY ROLLUP ('x', 1 + 1, j); -- whole
+SELECT id, x FROM t1 LEFT JOIN unnest(CASE WHEN b THEN array_value(k, j) END) u(x) ON true;
+SELECT * RENAME (id AS x) FROM (SELECT id, {k: j} AS b FROM t1) a, (SELECT k FROM t2) b WHERE b.k = 1; -- whole
+SELECT a.id FROM t1 a LEFT JOIN (SELECT id, [k] AS l FROM t2) b USING (id) WHERE l + [1] = [1];
+SELECT {"NULL": id, nothing: NULL}, [NULL] FROM t1;
+SELECT id FROM t1 a WHERE EXISTS (FROM (SELECT j, if(b, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS i FROM t2) b WHERE a.j = b.j AND day(d + i) = day(d));
+SELECT a.j, count(*) FROM (SELECT j, if(b, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS i FROM t2) a JOIN t1 b ON a.j = b.j AND day(d + i) = day(d) GROUP BY a.j;
+WITH top AS (SELECT id FROM t1 ORDER BY -id LIMIT 20) SELECT list(id), (SELECT string_agg(id, ',') FROM top) FROM top; -- whole
+WITH top AS (SELECT k, count(*) AS n FROM t1 GROUP BY k ORDER BY n DESC, k) SELECT (SELECT k FROM top LIMIT 1), (SELECT k FROM top LIMIT 1 OFFSET 1);
+WITH top AS (SELECT k, sum(id) AS n FROM t1 GROUP BY k ORDER BY n DESC, k LIMIT 9) SELECT k, n / (SELECT sum(n) FROM top) FROM top; -- ordered
+SELECT id, (SELECT max(id) FROM t2), (SELECT count(*) FROM t2 WHERE t2.j = t.j AND t2.id < t.id) FROM (FROM t1 ORDER BY id DESC) t LIMIT 3; -- ordered
+SELECT id, count(*) OVER () FROM (FROM t1 ORDER BY id DESC) LIMIT 3; -- ordered_whole
+SELECT id, rank() OVER (PARTITION BY j ORDER BY m) FROM (FROM t1 ORDER BY id DESC);
+SELECT k IN (SELECT k FROM t2), (SELECT 1), count(*) FROM t1 GROUP BY ROLLUP (k IN (SELECT k FROM t2), (SELECT 1), k); -- whole
+SELECT id FROM t1 WHERE EXISTS (FROM (SELECT unnest({k: id}) FROM t2) WHERE k = 12); -- whole
+SELECT a.id, b.id FROM (SELECT id, id::INT::VARIANT AS x FROM t1) a RIGHT JOIN (SELECT id, id::VARIANT AS x FROM t2 WHERE id::VARCHAR LIKE '%1') b USING (x);
+SELECT k IN (SELECT k FROM t2), count(*) FROM t1 GROUP BY k IN (SELECT k FROM t2); -- whole
