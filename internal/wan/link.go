@@ -49,7 +49,6 @@ type link struct {
 	down     bool
 	logged   stamp
 	checked  stamp // that the session's gateway still is one
-	pinged   stamp
 	awaiting stamp // since when a reply is due; 0 if none is
 	applied  int64 // of this session's bytes
 	movedAt  stamp // when that last rose, or there was nothing more to send
@@ -114,7 +113,7 @@ func (l *link) begin(s *session) {
 	if l.down {
 		slog.Info("link is up again", "to", l.dialer.to)
 	}
-	l.session, l.down, l.awaiting, l.pinged = s, false, 0, -idlePing
+	l.session, l.down, l.awaiting = s, false, 0
 	l.applied, l.movedAt = 0, l.now()
 	l.pacer.restart(l.now(), s.handshake/2)
 	l.wg.Go(func() {
@@ -225,12 +224,11 @@ func (l *link) pump(now stamp) time.Duration {
 
 // ping sends one if the last is older than the interval, and says when the next is due.
 func (l *link) ping(now stamp, interval time.Duration) time.Duration {
-	if due := l.pinged + interval - now; due > 0 {
+	if due := l.pacer.nextPing(interval) - now; due > 0 {
 		return due
 	}
-	l.session.ping(ping{Sent: now, Next: l.pacer.tick()})
-	l.pacer.spend(now, 0)
-	if l.pinged = now; l.awaiting == 0 {
+	l.session.ping(l.pacer.ping(now))
+	if l.awaiting == 0 {
 		l.awaiting = now
 	}
 	return interval

@@ -59,6 +59,7 @@ type pacer struct {
 
 	credit   float64 // bytes that may go now
 	creditAt stamp
+	pingedAt stamp
 	earlier  int64 // delivered in earlier sessions
 }
 
@@ -68,8 +69,8 @@ func newPacer() *pacer { return &pacer{rate: firstRate, pace: firstRate} }
 func (p *pacer) restart(now stamp, roundTrip time.Duration) {
 	p.earlier += p.path.latest.Received
 	p.path = newPath(now, roundTrip)
-	p.dryFor, p.plateau, p.last = 0, 0, sample{}
-	p.pace, p.probeFrom = p.rate*p.gain(now), now
+	p.dryFor, p.plateau, p.last, p.pingedAt = 0, 0, sample{}, now-idlePing
+	p.pace, p.probeFrom = p.rate*p.gain(), now
 }
 
 func (p *pacer) seed(now stamp, rate float64, age time.Duration) {
@@ -108,7 +109,7 @@ func (p *pacer) hear(now stamp, r report) {
 	p.path.recalibrate(now, p.target(), p.rate, p.inFlight() > p.window())
 	// Rising smoothly overshoots about half as far as rising in steps.
 	smooth := p.pace * math.Pow(rampGain, float64(elapsed)/float64(max(p.roundTrip(), leastRampStep)))
-	p.pace = max(leastRate, min(p.rate*p.gain(now), max(smooth, p.rate)))
+	p.pace = max(leastRate, min(p.rate*p.gain(), max(smooth, p.rate)))
 }
 
 func (p *pacer) learn(now stamp, s sample, elapsed time.Duration) {
@@ -152,11 +153,8 @@ func (p *pacer) measure(now stamp, flow, weight float64) {
 }
 
 // gain is the pace as a multiple of the rate.
-func (p *pacer) gain(now stamp) float64 {
-	target := p.target()
+func (p *pacer) gain() float64 {
 	switch {
-	case p.path.draining(now):
-		target = -target
 	case p.path.queue >= p.shallow():
 	case !p.known:
 		return rampGain * 1.25
@@ -164,7 +162,7 @@ func (p *pacer) gain(now stamp) float64 {
 		return 1 + min(1, firstStep*math.Exp2(float64(p.dryFor)/float64(p.lag())))
 	}
 	// Closing the gap over twice the time that it takes to see the effect keeps it from swinging.
-	return max(0.5, 1+float64(target-p.path.queue)/float64(2*p.lag()))
+	return max(0.5, 1+float64(p.target()-p.path.queue)/float64(2*p.lag()))
 }
 
 // target is the queue to keep. It rises above the noise of a busy machine, which
@@ -239,22 +237,47 @@ func (p *pacer) inFlight() int64 { return p.path.sent.bytes - p.path.latest.Rece
 
 // wait is how long the next batch must wait, unless a report comes first.
 func (p *pacer) wait(now stamp) time.Duration {
+	wait := p.waitForCredit(now)
+	if p.inFlight() >= p.window() || p.inFlight()+p.path.latest.Waiting >= maxUnapplied {
+		return p.tick()
+	}
+	return wait
+}
+
+// waitForCredit is how long the pace alone would have the next batch wait.
+func (p *pacer) waitForCredit(now stamp) time.Duration {
+	if until := p.path.pause.until; now < until {
+		p.credit, p.creditAt = min(p.credit, 0), until
+		return until - now
+	}
 	const lateness = 20 * time.Millisecond // that is made up for
 	p.credit = min(p.credit+p.speed()*(now-p.creditAt).Seconds(), max(burst, p.speed()*lateness.Seconds()))
 	p.creditAt = now
-	switch {
-	case p.inFlight() >= p.window(), p.inFlight()+p.path.latest.Waiting >= maxUnapplied:
-		return p.tick()
-	case p.credit < 0:
+	if p.credit < 0 {
 		return timeFor(-p.credit, p.speed()) + time.Microsecond
 	}
 	return 0
 }
 
-// spend counts a message that leaves now. A ping weighs nothing.
+// spend counts a batch that leaves now.
 func (p *pacer) spend(now stamp, weight int) {
 	p.credit -= float64(weight)
 	p.path.note(now, weight)
+}
+
+// nextPing is an interval after the last one, or at the end of a pause.
+func (p *pacer) nextPing(interval time.Duration) stamp {
+	if until := p.path.pause.until; p.path.pause.doubted > 0 && p.pingedAt < until {
+		return min(p.pingedAt+interval, until)
+	}
+	return p.pingedAt + interval
+}
+
+// ping counts one that leaves now.
+func (p *pacer) ping(now stamp) ping {
+	p.pingedAt = now
+	p.path.note(now, 0)
+	return ping{Sent: now, Next: p.tick()}
 }
 
 func (p *pacer) stats(now stamp) LinkStats {

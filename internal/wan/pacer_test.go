@@ -3,6 +3,7 @@ package wan
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -20,7 +21,6 @@ type modelSender struct {
 	rtt     time.Duration
 	offers  float64 // bytes a second that become ready to send
 	backlog float64
-	pinged  stamp
 	arrived int64
 	reports []report // on their way back
 	dueAt   []stamp
@@ -31,7 +31,7 @@ const modelStep = 500 * time.Microsecond
 func newModel(mbps float64, rtts ...time.Duration) *model {
 	m := &model{rate: mbps * 125_000}
 	for _, rtt := range rtts {
-		s := &modelSender{pacer: newPacer(), rtt: rtt, offers: 1e12, pinged: -time.Hour}
+		s := &modelSender{pacer: newPacer(), rtt: rtt, offers: 1e12}
 		s.restart(0, rtt)
 		m.senders = append(m.senders, s)
 	}
@@ -57,12 +57,12 @@ func (m *model) step(s *modelSender) {
 		s.hear(m.now, s.reports[0])
 		s.reports, s.dueAt = s.reports[1:], s.dueAt[1:]
 	}
-	if m.now-s.pinged >= s.tick() {
+	if m.now >= s.nextPing(s.tick()) {
 		at := max(m.now, m.freeAt) + s.rtt/2
 		there := at + time.Hour + clockOffset
 		s.reports = append(s.reports, report{At: there, Echo: m.now, Pinged: true, Delay: there - m.now, Received: s.arrived})
-		s.dueAt, s.pinged = append(s.dueAt, at+s.rtt/2), m.now
-		s.spend(m.now, 0)
+		s.dueAt = append(s.dueAt, at+s.rtt/2)
+		s.ping(m.now)
 	}
 	s.backlog = min(s.backlog+s.offers*modelStep.Seconds(), s.offers)
 	for {
@@ -188,18 +188,38 @@ func TestALongerRouteIsNotTakenForAQueue(t *testing.T) {
 	}
 }
 
-// A delay just over the target slows the link so gently that the target can rise to meet it.
-// That left 6% of a link. One just under the target can still cost half, until the floor is forgotten.
+// A delay near the target passes for a healthy queue, or slows the link so gently
+// that the target rises to meet it. That once left 6% of a link, and later 21%.
 func TestASlightlyLongerRouteDoesNotStarveALink(t *testing.T) {
 	for _, mbps := range []float64{5, 55, 500} {
-		for _, longer := range []time.Duration{8, 10, 12, 16, 20, 30} {
-			m := newModel(mbps, time.Millisecond)
-			m.run(8 * time.Second)
-			m.senders[0].rtt += longer * time.Millisecond
-			if used, _ := m.run(30 * time.Second); used < 0.45 {
-				t.Errorf("used %.2f of %g Mbps, once the round trip had grown by %d ms", used, mbps, longer)
+		for _, rtt := range []time.Duration{1, 30, 200} {
+			for _, longer := range []time.Duration{6, 7, 8, 10, 12, 14, 16, 20, 30} {
+				m := newModel(mbps, rtt*time.Millisecond)
+				m.run(8 * time.Second)
+				m.senders[0].rtt += longer * time.Millisecond
+				for range 2 {
+					if used, _ := m.run(30 * time.Second); used < 0.8 {
+						t.Errorf("used %.2f of %g Mbps until %v, once the round trip of %d ms had grown by %d", used, mbps, m.now, rtt, longer)
+					}
+				}
 			}
 		}
+	}
+}
+
+// Each link that comes later finds a queue, and takes it for a part of its route.
+func TestTheQueueOfASharedUplinkDoesNotCreep(t *testing.T) {
+	m := newModel(4, slices.Repeat([]time.Duration{100 * time.Millisecond}, 6)...)
+	for _, s := range m.senders {
+		s.offers = 0
+	}
+	for _, s := range m.senders {
+		s.offers = 1e12
+		m.run(2 * time.Second)
+	}
+	m.run(4 * floorMemory)
+	if used, longest := m.run(floorMemory); used < 0.98 || longest > 100*time.Millisecond {
+		t.Errorf("used %.3f of the uplink, with a queue of up to %v", used, longest)
 	}
 }
 

@@ -1,23 +1,13 @@
 package wan
 
 import (
-	"math"
 	"slices"
 	"time"
 )
 
 const (
-	// Floors are forgotten after one or two of these, since routes change and clocks drift.
-	floorMemory = time.Minute
-	// So the queue is emptied now and then, to see the floor again. Links that
-	// share a queue last saw it empty together, so they empty it together.
-	drainEvery = 40 * time.Second
-	drainLimit = 2 * time.Second
-	// A delay that backing off has not cured in this long is not of braid's making.
-	foreignAfter = 4 * time.Second
-	maxJitter    = 20 * time.Millisecond
-	maxHistory   = 64
-	never        = stamp(math.MaxInt64)
+	maxJitter  = 20 * time.Millisecond
+	maxHistory = 64
 )
 
 // A path turns one session's reports into measurements. It is pure.
@@ -35,17 +25,15 @@ type path struct {
 	marks   []mark // of what has not been reported yet
 	resting bool
 
-	emptyAt    stamp
-	longAt     stamp // since when the queue has been too long
-	longRate   float64
-	longTarget time.Duration
+	pause  pause
+	excess excess
 }
 
 // A mark is the sender's totals at one moment.
 type mark struct {
 	at     stamp
 	bytes  int64
-	rested time.Duration // with nothing to send
+	rested time.Duration // with nothing to send, or in a pause
 }
 
 type reading struct {
@@ -64,7 +52,7 @@ type sample struct {
 }
 
 func newPath(now stamp, roundTrip time.Duration) path {
-	p := path{sent: mark{at: now}, resting: true, emptyAt: now, longAt: never}
+	p := path{sent: mark{at: now}, resting: true, pause: pause{clearAt: now}}
 	p.trip.add(now, roundTrip)
 	return p
 }
@@ -122,32 +110,12 @@ func (p *path) sample(length time.Duration) (s sample, ok bool) {
 	return sample{}, false
 }
 
-func (p *path) draining(now stamp) bool { return now-p.emptyAt > drainEvery }
-
-// recalibrate keeps the floor true. A longer route, or others' traffic that fills
-// the queue whatever braid does, would otherwise make it yield for ever.
-func (p *path) recalibrate(now stamp, target time.Duration, rate float64, overdrawn bool) {
-	if p.queue < target/8 || now-p.emptyAt > drainEvery+drainLimit {
-		p.emptyAt = now
-	}
-	if p.longAt != never {
-		target = p.longTarget // it rises as the rate falls, and would come to meet any delay
-	}
-	switch {
-	case p.queue <= target || overdrawn:
-		p.longAt = never
-	case p.longAt == never:
-		p.longAt, p.longRate, p.longTarget = now, rate, target
-	case now-p.longAt > foreignAfter && rate < p.longRate/2:
-		p.trip, p.delay, p.longAt = floor{}, floor{}, never
-		p.trip.add(now, p.lastTrip)
-	}
-}
-
 // setResting says whether the sender has nothing to send, from now on.
 func (p *path) setResting(now stamp, resting bool) {
 	if p.resting {
 		p.sent.rested += now - p.sent.at
+	} else {
+		p.sent.rested += max(0, min(now, p.pause.until)-p.sent.at)
 	}
 	p.sent.at, p.resting = now, resting
 }
@@ -169,23 +137,3 @@ func (p *path) markAt(at stamp) mark {
 	}
 	return p.marks[0]
 }
-
-// A floor is the least of recent values.
-type floor struct {
-	set           bool
-	since         stamp
-	recent, older time.Duration
-}
-
-func (f *floor) add(now stamp, value time.Duration) {
-	switch {
-	case !f.set:
-		*f = floor{true, now, value, value}
-	case now-f.since > floorMemory:
-		*f = floor{true, now, value, f.recent}
-	default:
-		f.recent = min(f.recent, value)
-	}
-}
-
-func (f *floor) value() time.Duration { return min(f.recent, f.older) }
