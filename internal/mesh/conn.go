@@ -18,7 +18,7 @@ import (
 // that a node of any version can say what it lacks.
 const (
 	anyVersion  = "braid/"
-	thisVersion = anyVersion + "2/"
+	thisVersion = anyVersion + "3/"
 	noService   = anyVersion + "no-service"
 	noVersion   = anyVersion + "no-version"
 )
@@ -29,7 +29,7 @@ var (
 	// ErrNoService means that the node is up but does not offer the service now.
 	ErrNoService = errors.New("the node does not offer this service")
 	// ErrVersion means that the two nodes share no wire version.
-	ErrVersion = errors.New("the node does not speak wire version 1: run the same release of braid on both")
+	ErrVersion = errors.New("the node speaks another wire version: run the same release of braid on both")
 )
 
 // keepAlive clears away connections whose other end has vanished. It is only a

@@ -17,8 +17,8 @@ const (
 	idlePing = time.Second
 	// A session ends when a ping has gone unanswered for this long, and two round trips.
 	silence = 1500 * time.Millisecond
-	// Or when pings are answered but no batch is applied for this long: one lane
-	// has died alone, or the gateway's disk hangs.
+	// Or when pings are answered but no batch is applied for this long: all lanes
+	// have died, or the gateway's disk hangs.
 	stuckAfter = 8 * time.Second
 	// A link is down when it has had no session for four round trips and this
 	// long. If the mesh still gets through, the fault may be one gateway's.
@@ -127,7 +127,7 @@ func (l *link) lose(s *session, why error) {
 		return
 	}
 	slog.Info("link is reconnecting", "gateway", s.gateway, "why", why)
-	s.close()
+	s.fail(why)
 	l.session, l.lostAt = nil, l.now()
 	l.queue.restart()
 	if errors.Is(why, errMoving) || errors.Is(why, errStuck) {
@@ -145,6 +145,10 @@ func (l *link) hear(s *session, r reply) {
 	if r.Report != nil {
 		if applied := r.Report.Received - r.Report.Waiting; applied > l.applied || applied == l.pacer.path.sent.bytes && l.queue.empty() {
 			l.applied, l.movedAt = applied, l.now()
+		}
+		if stuck := s.outbox.hear(*r.Report, l.pacer.roundTrip()); stuck != nil {
+			slog.Debug("lane is stuck", "to", l.dialer.to, "lane", stuck.index, "late", len(s.outbox.late))
+			stuck.shunnedUntil = l.now() + shunFor
 		}
 		// Or the flow would seem to stop at each lost packet, and then to leap.
 		r.Report.Received += s.stranded()
@@ -187,7 +191,27 @@ func (l *link) step() time.Duration {
 		return redialEvery / 2
 	}
 	l.session.widen(l.pacer.lanes())
+	if wait := l.resend(now); wait > 0 {
+		return min(wait, l.ping(now, l.pacer.tick()))
+	}
 	return l.pump(now)
+}
+
+// resend sends late batches again, and says how long the next must wait. They
+// keep to the pace but not to the window, which they may be filling themselves.
+func (l *link) resend(now stamp) time.Duration {
+	for o := &l.session.outbox; len(o.late) > 0; {
+		if wait := l.pacer.waitForCredit(now); wait > 0 {
+			return wait
+		}
+		lane, _ := l.session.freeLane(now, o.late[0].weight(), o.late[0].lane)
+		if lane == nil {
+			return l.pacer.tick()
+		}
+		l.pacer.spendAgain(o.late[0].weight())
+		lane.send(o.resend(now, lane))
+	}
+	return 0
 }
 
 // pump sends what the pacer allows. A ping goes just ahead of a batch where it
@@ -199,7 +223,7 @@ func (l *link) pump(now stamp) time.Duration {
 		wait := l.pacer.wait(now)
 		lane := (*lane)(nil)
 		if wait == 0 {
-			lane, weight = l.session.freeLane(weight)
+			lane, weight = l.session.freeLane(now, weight, nil)
 		}
 		if lane == nil {
 			if wait == 0 {
@@ -212,7 +236,7 @@ func (l *link) pump(now stamp) time.Duration {
 		if l.pacer.probing(now) && l.queue.empty() {
 			b.Filler = max(0, weight-b.weight())
 		}
-		l.session.send(lane, b, now)
+		lane.send(l.session.outbox.add(now, b, lane))
 		l.pacer.spend(now, b.weight())
 		now = l.now()
 	}

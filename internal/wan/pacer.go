@@ -265,6 +265,10 @@ func (p *pacer) spend(now stamp, weight int) {
 	p.path.note(now, weight)
 }
 
+// spendAgain counts a copy of a batch. It adds nothing to what is in flight,
+// since the first may never arrive.
+func (p *pacer) spendAgain(weight int) { p.credit -= float64(weight) }
+
 // nextPing is an interval after the last one, or at the end of a pause.
 func (p *pacer) nextPing(interval time.Duration) stamp {
 	if until := p.path.pause.until; p.path.pause.doubted > 0 && p.pingedAt < until {

@@ -21,7 +21,7 @@ const (
 	maxAnswers    = 128 // in one reply
 )
 
-var errOverrun = errors.New("the sender repeated a batch or overran its window")
+var errOverrun = errors.New("the sender overran its window")
 
 // A receiver is the far end of all links that lead to this node.
 type receiver struct {
@@ -189,10 +189,16 @@ func (f *inflow) readPings(control net.Conn, in *bufio.Reader) error {
 func (f *inflow) take(b *batch) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if b.Seq < f.nextSeq || f.batches[b.Seq] != nil || f.tally.Waiting > maxUnapplied+maxBatch {
+	if b.Seq < f.nextSeq || f.batches[b.Seq] != nil {
+		return nil // it was late, and was sent again
+	}
+	if f.tally.Waiting > maxUnapplied+maxBatch {
 		return errOverrun
 	}
 	f.batches[b.Seq] = b
+	for f.batches[f.tally.Missing] != nil {
+		f.tally.Missing++
+	}
 	f.tally.Received += int64(b.weight())
 	f.tally.Waiting += int64(b.weight())
 	f.note(b.Sent, false)

@@ -3,8 +3,10 @@ package wan
 import (
 	"bufio"
 	"context"
+	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,18 +28,19 @@ type session struct {
 	pings     chan ping
 	lanes     []*lane
 	unopened  chan *lane
-	nextSeq   uint64
+	outbox    outbox
 	nextLane  int
 	starved   atomic.Bool // the link is waiting for a free lane
 }
 
 // A lane is one connection for batches.
 type lane struct {
-	index   int
-	conn    net.Conn // set before free first is
-	free    atomic.Bool
-	used    bool
-	batches chan *batch
+	index        int
+	conn         net.Conn // set before free first is
+	free         atomic.Bool
+	used         bool
+	shunnedUntil stamp
+	batches      chan batch
 }
 
 func newSession(ctx context.Context, d dialer, gateway piece.Node, control, first net.Conn, handshake time.Duration) *session {
@@ -115,7 +118,7 @@ func (s *session) runLane(l *lane, laneFree func()) {
 		}
 		select {
 		case b := <-l.batches:
-			_, err = l.conn.Write(frame(b, append(b.bytes, make([]byte, b.Filler)...)))
+			_, err = l.conn.Write(frame(b, append(slices.Clip(b.bytes), make([]byte, b.Filler)...)))
 		case <-s.ctx.Done():
 			return
 		}
@@ -124,7 +127,7 @@ func (s *session) runLane(l *lane, laneFree func()) {
 }
 
 func (s *session) addLane(conn net.Conn) {
-	l := &lane{index: len(s.lanes), conn: conn, batches: make(chan *batch, 1)}
+	l := &lane{index: len(s.lanes), conn: conn, batches: make(chan batch, 1)}
 	s.lanes = append(s.lanes, l)
 	s.unopened <- l
 }
@@ -137,19 +140,24 @@ func (s *session) widen(lanes int) {
 }
 
 // freeLane takes the lanes in turn, passing over those in which a batch would
-// have to wait: every later batch would then wait for it at the receiver. It
-// also says how much of the weight to put in.
-func (s *session) freeLane(weight int) (*lane, int) {
+// have to wait: every later batch would then wait for it at the receiver. A lane
+// that was stuck lately comes last, and except never. It also says how much of
+// the weight to put in.
+func (s *session) freeLane(now stamp, weight int, except *lane) (*lane, int) {
 	s.starved.Store(true)
 	var best *lane
 	var bestRoom int
 	for range s.lanes {
 		s.nextLane = (s.nextLane + 1) % len(s.lanes)
 		l := s.lanes[s.nextLane]
-		if !l.free.Load() {
+		if l == except || !l.free.Load() {
 			continue
 		}
-		if room := roomIn(l.conn); best == nil || room > bestRoom {
+		room := math.MinInt
+		if now >= l.shunnedUntil {
+			room = roomIn(l.conn)
+		}
+		if best == nil || room > bestRoom {
 			best, bestRoom = l, room
 		}
 		if bestRoom >= weight {
@@ -162,9 +170,8 @@ func (s *session) freeLane(weight int) (*lane, int) {
 	return best, min(weight, max(bestRoom, leastBatch))
 }
 
-func (s *session) send(l *lane, b *batch, now stamp) {
-	b.Seq, b.Sent = s.nextSeq, now
-	s.nextSeq++
+// send needs a lane that is free.
+func (l *lane) send(b batch) {
 	l.used = true
 	l.free.Store(false)
 	l.batches <- b

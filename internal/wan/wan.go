@@ -6,7 +6,8 @@
 // other site: a control connection, and several lanes. Parcels are cut into
 // small numbered batches, which take whichever lane has room and are put back in
 // order at the far end. So the choice of what goes next is made every few
-// milliseconds, and nothing waits for an answer unless it asked a question.
+// milliseconds, and nothing waits for an answer unless it asked a question. A
+// batch that is late is sent again by another lane.
 //
 // The pacer decides when a batch may go, from the one-way delay of pings on the
 // control connection. It also learns the link's rate, which under a shared uplink

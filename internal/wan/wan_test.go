@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"net"
 	"reflect"
 	"slices"
 	"sync"
@@ -154,6 +155,58 @@ func TestAParcelResumesOnANewSession(t *testing.T) {
 	result, l := from.crawl(t.Context(), p), from.link("b")
 	l.do(func() { l.lose(l.session, errSilent) })
 	from.requireSentOnce(p, result)
+}
+
+// A valve is a connection whose writes can be held up.
+type valve struct {
+	net.Conn
+	shut sync.RWMutex
+}
+
+func (v *valve) Write(b []byte) (int, error) {
+	v.shut.RLock()
+	defer v.shut.RUnlock()
+	return v.Conn.Write(b)
+}
+
+func TestAStuckLaneDoesNotHoldUpItsLink(t *testing.T) {
+	t.Parallel()
+	c := meshtest.New(t, "a/0", "b/0")
+	var valves sync.Map // by local address
+	to := newEnd(t, c.Restart("b/0"))
+	from := newEnd(t, c.Restart("a/0", func(config *mesh.Config) {
+		dial := config.DialTCP
+		config.DialTCP = func(ctx context.Context, addr string) (net.Conn, error) {
+			conn, err := dial(ctx, addr)
+			if err != nil {
+				return nil, err
+			}
+			v := &valve{Conn: conn}
+			valves.Store(conn.LocalAddr().String(), v)
+			return v, nil
+		}
+	}))
+	c.Settle()
+	p := from.parcel(8 << 20)
+	result, l := from.crawl(t.Context(), p), from.link("b")
+	var s *session
+	var addr string
+	l.do(func() { s, addr = l.session, l.session.lanes[0].conn.LocalAddr().String() })
+	l.do(func() {}) // waits for the one before
+	v, _ := valves.Load(addr)
+	v.(*valve).shut.Lock()
+	open := sync.OnceFunc(v.(*valve).shut.Unlock)
+	defer open()
+	context.AfterFunc(s.ctx, open)
+	from.requireSentOnce(p, result)
+
+	open() // what was stuck now arrives a second time
+	next := from.parcel(1 << 20)
+	must(t, from.Send(t.Context(), next))
+	must(t, errors.Join(to.store.Verify(p.Hash), to.store.Verify(next.Hash)))
+	if why := context.Cause(s.ctx); why != nil {
+		t.Errorf("the session ended: %v", why)
+	}
 }
 
 func TestAFileThatIsThereIsNotSentAgain(t *testing.T) {

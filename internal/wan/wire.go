@@ -100,8 +100,9 @@ type report struct {
 	Echo     stamp         // when that was sent
 	Pinged   bool          // it was a ping, not a batch
 	Delay    time.Duration // the least arrival minus Sent since the last report
-	Received int64         // the weight of all batches so far
+	Received int64         // the weight of all batches so far, each counted once
 	Waiting  int64         // the part of it that is not yet applied
+	Missing  uint64        // the first batch that has not arrived
 }
 
 type answer struct {
