@@ -38,9 +38,9 @@ type parkedDraft struct {
 	expiry *time.Timer
 }
 
-func newDepot(site piece.Site, s *store.Store, arrived func(Parcel)) *depot {
+func newDepot(site piece.Site, s *store.Store, arrived func(Parcel), find func(store.Hold)) *depot {
 	return &depot{
-		site: site, store: s, arrived: arrived, find: func(store.Hold) {}, slots: make(chan struct{}, maxSettling),
+		site: site, store: s, arrived: arrived, find: find, slots: make(chan struct{}, maxSettling),
 		parked: map[piece.File]parkedDraft{}, settling: map[piece.Hash]chan struct{}{},
 	}
 }

@@ -71,6 +71,7 @@ func (p *path) recalibrate(now stamp, target time.Duration, rate float64, overdr
 	}
 }
 
+// survivesPause begins and ends pauses, and says whether one has just left the delay as it was.
 func (p *path) survivesPause(now stamp, target time.Duration, rate float64) (survives bool) {
 	a := &p.pause
 	a.bestRate = max(a.bestRate, rate)
@@ -91,6 +92,7 @@ func (p *path) survivesPause(now stamp, target time.Duration, rate float64) (sur
 	return survives
 }
 
+// survivesYielding says whether the delay has stayed long, though the rate has been halved.
 func (p *path) survivesYielding(now stamp, target time.Duration, rate float64, overdrawn bool) bool {
 	if p.excess.since == 0 {
 		p.excess = excess{now, rate, target}

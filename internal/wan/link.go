@@ -167,27 +167,13 @@ func (l *link) hear(s *session, r reply) {
 func (l *link) step() time.Duration {
 	now := l.now()
 	defer l.show(now)
-	rtt := l.pacer.roundTrip()
-	if l.session != nil && l.awaiting > 0 && now-l.awaiting > silence+2*rtt {
-		l.lose(l.session, errSilent)
-	}
-	if l.session != nil && now-l.movedAt > stuckAfter+4*rtt {
-		l.lose(l.session, errStuck)
-	}
-	if l.session != nil && now-l.checked > time.Second {
-		// A site's first node is its lead and its only gateway, and should not stay both.
-		l.checked = now
-		if all := l.dialer.mesh.Gateways(l.dialer.to); len(all) > 0 && !slices.Contains(all, l.session.gateway) {
-			l.lose(l.session, errFormer)
+	if l.session != nil {
+		if why := l.fault(now); why != nil {
+			l.lose(l.session, why)
 		}
 	}
 	if l.session == nil {
-		without := now - l.lostAt - 4*rtt
-		if !l.down && (without > downAfterSlow || without > downAfter && !l.dialer.mesh.LinkUp(l.dialer.to)) {
-			slog.Warn("link is down", "to", l.dialer.to)
-			l.down = true
-			l.queue.failAll(ErrDown)
-		}
+		l.noticeDown(now)
 		return redialEvery / 2
 	}
 	l.session.widen(l.pacer.lanes())
@@ -195,6 +181,33 @@ func (l *link) step() time.Duration {
 		return min(wait, l.ping(now, l.pacer.tick()))
 	}
 	return l.pump(now)
+}
+
+// fault says why the session must end, if it must.
+func (l *link) fault(now stamp) error {
+	switch rtt := l.pacer.roundTrip(); {
+	case l.awaiting > 0 && now-l.awaiting > silence+2*rtt:
+		return errSilent
+	case now-l.movedAt > stuckAfter+4*rtt:
+		return errStuck
+	case now-l.checked > time.Second:
+		// A site's first node is its lead and its only gateway, and should not stay both.
+		l.checked = now
+		if all := l.dialer.mesh.Gateways(l.dialer.to); len(all) > 0 && !slices.Contains(all, l.session.gateway) {
+			return errFormer
+		}
+	}
+	return nil
+}
+
+// noticeDown fails the parcels of a link that has been without a session for too long.
+func (l *link) noticeDown(now stamp) {
+	without := now - l.lostAt - 4*l.pacer.roundTrip()
+	if !l.down && (without > downAfterSlow || without > downAfter && !l.dialer.mesh.LinkUp(l.dialer.to)) {
+		slog.Warn("link is down", "to", l.dialer.to)
+		l.down = true
+		l.queue.failAll(ErrDown)
+	}
 }
 
 // resend sends late batches again, and says how long the next must wait. They

@@ -105,7 +105,7 @@ func FuzzBatches(f *testing.F) {
 			if err := s.Verify(p.Hash); err != nil {
 				t.Error(err)
 			}
-		})
+		}, func(store.Hold) {})
 		defer d.close()
 		u := d.unpacker(func(answer) {})
 		defer u.close()

@@ -12,7 +12,6 @@ import (
 
 	"braid/internal/mesh"
 	"braid/internal/piece"
-	"braid/internal/store"
 )
 
 const (
@@ -33,11 +32,8 @@ type receiver struct {
 	opened   chan struct{} // closed when a session opens
 }
 
-func newReceiver(site piece.Site, s *store.Store, arrived func(Parcel)) *receiver {
-	return &receiver{
-		depot: newDepot(site, s, arrived), start: time.Now(),
-		sessions: map[piece.Node]*inflow{}, opened: make(chan struct{}),
-	}
+func newReceiver(d *depot) *receiver {
+	return &receiver{depot: d, start: time.Now(), sessions: map[piece.Node]*inflow{}, opened: make(chan struct{})}
 }
 
 func (r *receiver) serve(ctx context.Context, listener net.Listener) {

@@ -86,8 +86,8 @@ type Carrier struct {
 func New(m *mesh.Mesh, s *store.Store, arrived func(Parcel), find func(context.Context, store.Hold)) *Carrier {
 	c := &Carrier{mesh: m, store: s, links: map[piece.Site]*link{}, caps: map[piece.Site]float64{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	r, listener := newReceiver(m.Self().Site(), s, arrived), m.Listen(service)
-	r.depot.find = func(h store.Hold) { find(c.ctx, h) }
+	d := newDepot(m.Self().Site(), s, arrived, func(h store.Hold) { find(c.ctx, h) })
+	r, listener := newReceiver(d), m.Listen(service)
 	c.wg.Go(func() { r.serve(c.ctx, listener) })
 	return c
 }
