@@ -42,14 +42,14 @@ func newModel(net *network, demands []demand) *model {
 
 // offer returns the kind's option for a way, which it adds if it is new.
 func (m *model) offer(k *kind, w way) *option {
-	for _, o := range k.options {
+	for _, o := range k.byRoot[w.root] {
 		if o.way == w {
 			return o
 		}
 	}
 	m.buffer = m.uses(m.buffer[:0], &k.demand, w)
 	o := &option{way: w, uses: slices.Clone(m.buffer)}
-	k.options = append(k.options, o)
+	k.options, k.byRoot[o.root] = append(k.options, o), append(k.byRoot[o.root], o)
 	return o
 }
 
@@ -86,14 +86,15 @@ func (m *model) cost(t tariff, d *demand, w way) float64 {
 
 // quote is what one member pays for an option at the posted prices.
 func (m *model) quote(o *option) (cost float64) {
+	price := m.price
 	for _, u := range o.uses {
-		cost += m.price[u.resource] * u.bytes
+		cost += price[u.resource] * u.bytes
 	}
 	return cost
 }
 
-// A lead is a way that may be worth offering.
-type lead struct {
+// A prospect is a way that may be worth offering.
+type prospect struct {
 	way
 	cost float64
 }
@@ -107,25 +108,25 @@ func (m *model) explore(k *kind, paths []*tree, round int) {
 			dearest = max(dearest, m.quote(o))
 		}
 	}
-	k.options = slices.DeleteFunc(k.options, func(o *option) bool { return o.count == 0 && m.quote(o) > 1.1*dearest })
-	leads := make([]lead, 0, 64)
+	k.drop(func(o *option) bool { return o.count == 0 && m.quote(o) > 1.1*dearest })
+	prospects := make([]prospect, 0, 64)
 	for root := range k.choices.all() {
-		w := m.finish(m.posted, &k.demand, paths[root], true)
-		leads = append(leads, lead{w, m.cost(m.posted, &k.demand, w)})
+		w := m.wayAlong(m.posted, &k.demand, paths[root])
+		prospects = append(prospects, prospect{w, m.cost(m.posted, &k.demand, w)})
 	}
-	slices.SortStableFunc(leads, func(a, b lead) int { return cmp.Compare(a.cost, b.cost) })
+	slices.SortStableFunc(prospects, func(a, b prospect) int { return cmp.Compare(a.cost, b.cost) })
 	// Regrafting is dear, so the less promising reducers take turns at it.
-	for i, l := range leads[:min(len(leads), 8)] {
-		if l.merges && (i < 2 || (i+round)%3 == 0) {
-			plain := way{tree: l.tree, copy: l.copy}
-			if m.cost(m.posted, &k.demand, plain) < min(l.cost, dearest) {
+	for i, p := range prospects[:min(len(prospects), 8)] {
+		if p.merges && (i < 2 || (i+round)%3 == 0) {
+			plain := way{tree: p.tree, copy: p.copy}
+			if m.cost(m.posted, &k.demand, plain) < min(p.cost, dearest) {
 				m.offer(k, plain)
 			}
-			l.tree = m.regraft(m.posted, &k.demand, l.tree, -1)
-			l.cost = m.cost(m.posted, &k.demand, l.way)
+			p.tree = m.regraft(m.posted, &k.demand, p.tree, -1)
+			p.cost = m.cost(m.posted, &k.demand, p.way)
 		}
-		if l.cost < dearest {
-			m.offer(k, l.way)
+		if p.cost < dearest {
+			m.offer(k, p.way)
 		}
 	}
 	if m.Rebate > 0 && k.out > 0 && !m.Without.Relays {
@@ -135,19 +136,19 @@ func (m *model) explore(k *kind, paths []*tree, round int) {
 
 // exploreFunnels offers the few ways that look best once the rebate is counted.
 func (m *model) exploreFunnels(k *kind, paths []*tree, dearest float64) {
-	var leads []lead
+	var prospects []prospect
 	for root := range k.choices.all() {
 		for site := range (m.live[root] & k.choices).all() {
 			if m.live[site].has(root) && k.held[root] > 0 && !m.Links[root][site].Plain {
 				w := m.funnel(root, paths[site])
-				leads = append(leads, lead{w, m.cost(m.posted, &k.demand, w)})
+				prospects = append(prospects, prospect{w, m.cost(m.posted, &k.demand, w)})
 			}
 		}
 	}
-	slices.SortStableFunc(leads, func(a, b lead) int { return cmp.Compare(a.cost, b.cost) })
-	for _, l := range leads[:min(len(leads), 3)] {
-		if l.tree = m.regraft(m.posted, &k.demand, l.tree, l.copy); m.cost(m.posted, &k.demand, l.way) < dearest {
-			m.offer(k, l.way)
+	slices.SortStableFunc(prospects, func(a, b prospect) int { return cmp.Compare(a.cost, b.cost) })
+	for _, p := range prospects[:min(len(prospects), 3)] {
+		if p.tree = m.regraft(m.posted, &k.demand, p.tree, p.copy); m.cost(m.posted, &k.demand, p.way) < dearest {
+			m.offer(k, p.way)
 		}
 	}
 }
@@ -175,7 +176,7 @@ func (m *model) level(k *kind) {
 			continue
 		}
 		if best == nil || i%4 == 0 { // finding it costs more than pouring
-			best = k.least(func(other *option) float64 { return m.quote(other) + m.entry(k, other.root) })
+			best = leastOf(k.options, func(other *option) float64 { return m.quote(other) + m.entry(k, other.root) })
 		}
 		if o != best {
 			m.pour(k, o, best)
@@ -183,20 +184,15 @@ func (m *model) level(k *kind) {
 		if o.count == 0 || k.had[o.root] == 0 {
 			continue
 		}
-		if near := k.least(func(other *option) float64 {
-			if other.root != o.root {
-				return math.Inf(1)
-			}
-			return m.quote(other)
-		}); near != o && near != best {
+		if near := leastOf(k.byRoot[o.root], m.quote); near != o && near != best {
 			m.pour(k, o, near)
 		}
 	}
 }
 
-func (k *kind) least(cost func(*option) float64) (best *option) {
+func leastOf(options []*option, cost func(*option) float64) (best *option) {
 	var lowest float64
-	for _, o := range k.options {
+	for _, o := range options {
 		if c := cost(o); best == nil || c < lowest {
 			best, lowest = o, c
 		}

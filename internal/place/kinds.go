@@ -1,6 +1,9 @@
 package place
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A kind is groups of about one size and shape, with the same choices. The
 // model sees only kinds, so its work does not grow with the number of groups.
@@ -10,6 +13,7 @@ type kind struct {
 	had     []int     // by site: the members that were placed there before
 	seated  []float64 // by site: the members that the model has there now
 	options []*option
+	byRoot  [][]*option // the same, by reducer
 }
 
 // An option is a way that a kind might take.
@@ -17,6 +21,13 @@ type option struct {
 	way
 	uses  []use
 	count float64 // members on it; whole only after rounding
+}
+
+func (k *kind) drop(unwanted func(*option) bool) {
+	k.options = slices.DeleteFunc(k.options, unwanted)
+	for root, options := range k.byRoot {
+		k.byRoot[root] = slices.DeleteFunc(options, unwanted)
+	}
 }
 
 // sortKinds starts with one kind for each set of choices, and founds a new kind
@@ -60,7 +71,7 @@ func (net *network) sortKinds(demands []demand) []*kind {
 func (net *network) gatherKinds(demands []demand, kindOf []int, count int) []*kind {
 	kinds := make([]*kind, count)
 	for i := range kinds {
-		kinds[i] = &kind{had: make([]int, net.n), seated: make([]float64, net.n)}
+		kinds[i] = &kind{had: make([]int, net.n), seated: make([]float64, net.n), byRoot: make([][]*option, net.n)}
 	}
 	for g := range demands {
 		if d := &demands[g]; d.choices != 0 {

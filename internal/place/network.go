@@ -3,7 +3,6 @@ package place
 import (
 	"cmp"
 	"iter"
-	"math"
 	"math/bits"
 	"slices"
 )
@@ -162,63 +161,3 @@ func (net *network) span(load []float64) (seconds float64) {
 
 // crumb is the load, in bytes, below which only rounding error is left.
 const crumb = 0.01
-
-// A tree leads every site that can reach the root to it.
-type tree struct {
-	root  int
-	next  []int // -1 at the root and at sites that cannot reach it
-	order []int // all but the root, each before its next
-}
-
-func newTree(root int, next []int) *tree {
-	order := make([]int, 1, len(next))
-	order[0] = root
-	for i := 0; i < len(order); i++ {
-		for s, to := range next {
-			if to == order[i] {
-				order = append(order, s)
-			}
-		}
-	}
-	order = order[1:]
-	for i, j := 0, len(order)-1; i < j; i, j = i+1, j-1 {
-		order[i], order[j] = order[j], order[i]
-	}
-	return &tree{root: root, next: next, order: order}
-}
-
-// shortest finds the cheapest paths to the root, and what each costs. A link of
-// infinite cost is not used.
-func (net *network) shortest(root int, cost func(from, to int) float64) (next []int, distance []float64) {
-	next, distance = make([]int, net.n), make([]float64, net.n)
-	for s := range next {
-		next[s], distance[s] = -1, math.Inf(1)
-	}
-	distance[root] = 0
-	for open, to := net.up, root; to >= 0; to = open.least(func(s int) float64 { return distance[s] }) {
-		open &^= only(to)
-		for from := range open.all() {
-			if !net.live[from].has(to) {
-				continue
-			}
-			if d := distance[to] + cost(from, to); d < distance[from] {
-				next[from], distance[from] = to, d
-			}
-		}
-	}
-	return next, distance
-}
-
-// direct is the tree that uses the link to the root wherever that is not cut.
-func (net *network) direct(root int) *tree {
-	if net.straight[root] == nil {
-		next, _ := net.shortest(root, func(from, to int) float64 {
-			if to != root && net.live[from].has(root) {
-				return math.Inf(1)
-			}
-			return net.hopPace(from, to)
-		})
-		net.straight[root] = newTree(root, next)
-	}
-	return net.straight[root]
-}

@@ -114,9 +114,9 @@ func (m *model) market(demands []demand) *Market {
 func (m *model) fares(k *kind) [][]float64 {
 	fares := make([][]float64, m.n)
 	for root := range k.choices.all() {
-		w := m.finish(m.posted, &k.demand, m.cheapestPaths(m.posted, root, 1), true)
-		for _, o := range k.options {
-			if o.root == root && m.quote(o) < m.cost(m.posted, &k.demand, w) {
+		w := m.wayAlong(m.posted, &k.demand, m.cheapestPaths(m.posted, root, 1))
+		for _, o := range k.byRoot[root] {
+			if m.quote(o) < m.cost(m.posted, &k.demand, w) {
 				w = o.way
 			}
 		}

@@ -63,6 +63,7 @@ func sent(p Placement) (bytes float64) {
 }
 
 func TestPricedIsNearTheExactOptimum(t *testing.T) {
+	t.Parallel()
 	for _, w := range workloads {
 		for seed := range uint64(4) {
 			p := freight(w, seed, 5, 500)
@@ -167,6 +168,7 @@ func drivers(t *testing.T, seed uint64, sites, rounds int) float64 {
 }
 
 func TestDriversSettleNearTheJointOptimum(t *testing.T) {
+	t.Parallel()
 	var ratios []float64
 	for seed := range uint64(10) {
 		ratios = append(ratios, drivers(t, seed, 5, 12))
@@ -219,6 +221,7 @@ func flaps(seed uint64, factor float64, forgetful bool) float64 {
 }
 
 func TestAFlappingLinkMovesFewGroups(t *testing.T) {
+	t.Parallel()
 	const seeds = 4
 	var sticky, forgetful float64
 	for seed := range uint64(seeds) {
@@ -252,6 +255,7 @@ func gauged(known answers, seed uint64, w workload, shares ...float64) (most int
 }
 
 func TestAFlappingLinkMovesNoGroups(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -327,6 +331,7 @@ func drifting(t *testing.T, p Problem, horizon time.Duration) float64 {
 }
 
 func TestAnExchangeFollowsDrift(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(3) {
 		if ratio := drifting(t, freight(common, seed, 5, 600), 2*time.Second); ratio > 1.2 {
 			t.Errorf("seed %d: takes %.2f times the optimum", seed, ratio)

@@ -5,6 +5,13 @@
 // unsent and the network as it is now, offers the groups to a Gate in the
 // answer's Order, commits those that it admits, and asks again a little later.
 // A placement is only a hint: a stale one wastes time and nothing more.
+//
+// The Priced rule goes in four steps. It sorts the groups into a few kinds
+// (kinds.go). It spreads each kind over ways to a reducer as if it were a fluid, until
+// the busiest link or site is as idle as can be (fluid.go, strain.go); what one more
+// byte would then cost a link is its price. It rounds the result to whole seats at
+// each site (round.go). Last, the groups bid for those seats at those prices, and are
+// matched to them (market.go). The other rules are yardsticks (plain.go).
 package place
 
 import "time"

@@ -9,12 +9,10 @@ import (
 // share has not changed keeps its seats.
 func (m *model) round(k *kind) {
 	for site, seats := range apportion(k.seated, len(k.members)) {
-		var options []*option
+		options := k.byRoot[site]
 		var counts []float64
-		for _, o := range k.options {
-			if o.root == site {
-				options, counts = append(options, o), append(counts, o.count)
-			}
+		for _, o := range options {
+			counts = append(counts, o.count)
 		}
 		for i, count := range apportion(counts, seats) {
 			m.put(k, options[i], float64(count)-options[i].count)
@@ -76,7 +74,7 @@ func (m *model) cheapest(k *kind, d *demand, now way, sites siteSet) way {
 		}
 	}
 	afresh := func(t *tree) {
-		w := m.finish(lump, d, m.regraft(lump, d, t, -1), true)
+		w := m.wayAlong(lump, d, m.regraft(lump, d, t, -1))
 		try(w, m.cost(lump, d, w))
 	}
 	for _, o := range k.options {
@@ -102,7 +100,7 @@ func (m *model) cheapest(k *kind, d *demand, now way, sites siteSet) way {
 func (m *model) deal(reducers []int) []way {
 	ways := make([]way, len(reducers))
 	for _, k := range m.kinds {
-		k.options = slices.DeleteFunc(k.options, func(o *option) bool { return o.count == 0 })
+		k.drop(func(o *option) bool { return o.count == 0 })
 		dealt := make([]float64, len(k.options))
 		for _, g := range k.members {
 			best, least := -1, 0.0

@@ -123,6 +123,7 @@ func checkRoute(t *testing.T, p Problem, g Group, r Route) {
 }
 
 func TestEveryAnswerCanBeCarriedOut(t *testing.T) {
+	t.Parallel()
 	for seed := range uint64(600) {
 		p := wild(seed)
 		got := Solve(p)
@@ -168,6 +169,7 @@ func blockingPair(p Placement) (group, site int, found bool) {
 }
 
 func TestMatchingsAreStable(t *testing.T) {
+	t.Parallel()
 	contested := 0
 	for seed := range uint64(600) {
 		p := wild(1000 + seed)

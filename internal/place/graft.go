@@ -2,59 +2,7 @@ package place
 
 import (
 	"math"
-	"slices"
 )
-
-// carry is the cost of bytes going from one site to the next.
-func (m *model) carry(t tariff, from, to int, bytes float64) float64 {
-	cost := t(m.link(from, to), bytes)
-	if out := m.out(from); m.pace[out] > 0 {
-		cost += t(out, bytes)
-	}
-	if in := m.in(to); m.pace[in] > 0 {
-		cost += t(in, bytes)
-	}
-	return cost
-}
-
-// intern returns the one tree with these edges.
-func (m *model) intern(root int, next []int) *tree {
-	var key [65]byte
-	for s, to := range next {
-		key[s] = byte(to)
-	}
-	key[m.n] = byte(root)
-	t, ok := m.trees[string(key[:m.n+1])]
-	if !ok {
-		t = newTree(root, slices.Clone(next))
-		m.trees[string(key[:m.n+1])] = t
-	}
-	return t
-}
-
-// cheapestPaths is the best tree for pieces of one size that do not merge.
-func (m *model) cheapestPaths(t tariff, root int, bytes float64) *tree {
-	if m.Without.Relays {
-		return m.direct(root)
-	}
-	next, _ := m.shortest(root, func(from, to int) float64 { return m.carry(t, from, to, bytes) })
-	return m.intern(root, next)
-}
-
-// finish adds to a tree the cheapest link for the second copy.
-func (m *model) finish(t tariff, d *demand, along *tree, merges bool) way {
-	w := way{tree: along, merges: merges && m.keys != nil, copy: -1}
-	if d.out > 0 {
-		w.copy = m.keepers(m.live[w.root]).least(func(to int) float64 {
-			cost := m.carry(t, w.root, to, m.copySize(d, along, to))
-			if m.packs(w.root, to) {
-				cost += t(m.compute(to), d.out)
-			}
-			return cost
-		})
-	}
-	return w
-}
 
 // regraft improves a tree by hanging one branch at a time where it is cheapest.
 // With merging this is a Steiner problem, so the result is good, not the best.
@@ -81,14 +29,6 @@ func (m *model) regraft(t tariff, d *demand, start *tree, funnel int) *tree {
 		}
 	}
 	return m.intern(g.root, g.next)
-}
-
-// funnel gathers the other sites' pieces at one site, which sends them to the
-// root as one and takes the copy. It then knows most of the part already.
-func (m *model) funnel(root int, toward *tree) way {
-	next := slices.Clone(toward.next)
-	next[root], next[toward.root] = -1, root
-	return way{tree: m.intern(root, next), merges: m.keys != nil, copy: toward.root}
 }
 
 // A graft is a tree that is being changed. The model's bundles hold what

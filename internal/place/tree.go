@@ -1,0 +1,122 @@
+package place
+
+import (
+	"math"
+	"slices"
+)
+
+// A tree leads every site that can reach the root to it.
+type tree struct {
+	root  int
+	next  []int // -1 at the root and at sites that cannot reach it
+	order []int // all but the root, each before its next
+}
+
+func newTree(root int, next []int) *tree {
+	order := make([]int, 1, len(next))
+	order[0] = root
+	for i := 0; i < len(order); i++ {
+		for s, to := range next {
+			if to == order[i] {
+				order = append(order, s)
+			}
+		}
+	}
+	slices.Reverse(order[1:])
+	return &tree{root: root, next: next, order: order[1:]}
+}
+
+// shortest finds the cheapest paths to the root, and what each costs. A link of
+// infinite cost is not used.
+func (net *network) shortest(root int, cost func(from, to int) float64) (next []int, distance []float64) {
+	next, distance = make([]int, net.n), make([]float64, net.n)
+	for s := range next {
+		next[s], distance[s] = -1, math.Inf(1)
+	}
+	distance[root] = 0
+	for open, to := net.up, root; to >= 0; to = open.least(func(s int) float64 { return distance[s] }) {
+		open &^= only(to)
+		for from := range open.all() {
+			if !net.live[from].has(to) {
+				continue
+			}
+			if d := distance[to] + cost(from, to); d < distance[from] {
+				next[from], distance[from] = to, d
+			}
+		}
+	}
+	return next, distance
+}
+
+// direct is the tree that uses the link to the root wherever that is not cut.
+func (net *network) direct(root int) *tree {
+	if net.straight[root] == nil {
+		next, _ := net.shortest(root, func(from, to int) float64 {
+			if to != root && net.live[from].has(root) {
+				return math.Inf(1)
+			}
+			return net.hopPace(from, to)
+		})
+		net.straight[root] = newTree(root, next)
+	}
+	return net.straight[root]
+}
+
+// carry is the cost of bytes going from one site to the next.
+func (m *model) carry(t tariff, from, to int, bytes float64) float64 {
+	cost := t(m.link(from, to), bytes)
+	if out := m.out(from); m.pace[out] > 0 {
+		cost += t(out, bytes)
+	}
+	if in := m.in(to); m.pace[in] > 0 {
+		cost += t(in, bytes)
+	}
+	return cost
+}
+
+// intern returns the one tree with these edges.
+func (m *model) intern(root int, next []int) *tree {
+	var key [65]byte
+	for s, to := range next {
+		key[s] = byte(to)
+	}
+	key[m.n] = byte(root)
+	t, ok := m.trees[string(key[:m.n+1])]
+	if !ok {
+		t = newTree(root, slices.Clone(next))
+		m.trees[string(key[:m.n+1])] = t
+	}
+	return t
+}
+
+// cheapestPaths is the best tree for pieces of one size that do not merge.
+func (m *model) cheapestPaths(t tariff, root int, bytes float64) *tree {
+	if m.Without.Relays {
+		return m.direct(root)
+	}
+	next, _ := m.shortest(root, func(from, to int) float64 { return m.carry(t, from, to, bytes) })
+	return m.intern(root, next)
+}
+
+// wayAlong makes a way of a tree, with the cheapest link for the second copy.
+func (m *model) wayAlong(t tariff, d *demand, along *tree) way {
+	w := way{tree: along, merges: m.keys != nil, copy: -1}
+	if d.out > 0 {
+		w.copy = m.keepers(m.live[w.root]).least(func(to int) float64 {
+			cost := m.carry(t, w.root, to, m.copySize(d, along, to))
+			if m.packs(w.root, to) {
+				cost += t(m.compute(to), d.out)
+			}
+			return cost
+		})
+	}
+	return w
+}
+
+// funnel gathers the other sites' pieces at one site, which sends them to the
+// root as one and takes the copy. It then knows most of the part already.
+func (m *model) funnel(root int, toward *tree) way {
+	next := slices.Clone(toward.next)
+	next[root], next[toward.root] = -1, root
+	return way{tree: m.intern(root, next), merges: m.keys != nil, copy: toward.root}
+}
