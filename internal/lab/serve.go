@@ -18,7 +18,7 @@ import (
 	"braid/internal/piece"
 )
 
-// home is the folder of a standing lab's socket and lock. Only its user can reach it.
+// home is the folder of a standing lab's socket. Only its user can reach it.
 func home() (string, error) {
 	dir := filepath.Join(os.TempDir(), fmt.Sprint("braid-labs-", os.Getuid()))
 	if err := os.MkdirAll(dir, 0o700); err != nil {

@@ -27,7 +27,7 @@ func TestChaos(t *testing.T) {
 		return
 	}
 	var all []uint64
-	for i, from := range []uint64{0, Cramped, Hasty, Crowded} {
+	for i, from := range []uint64{0, firstCramped, firstHasty, firstCrowded} {
 		for n := range *seeds >> i {
 			all = append(all, from+*first+n)
 		}
@@ -89,7 +89,7 @@ func mustReach() []string {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(35) {
-		seed += (seed/20 + seed/30) * Cramped
+		seed += (seed/20 + seed/30) * firstCramped
 		var once, again strings.Builder
 		chaos(seed, &once)
 		if chaos(seed, &again); once.String() != again.String() {

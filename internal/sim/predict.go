@@ -46,10 +46,8 @@ const (
 
 // Predict plays a night without its data.
 func Predict(ctx context.Context, s Night) (Prediction, error) {
-	for _, j := range s.Jobs {
-		if len(s.Profile.Jobs[j.Name]) == 0 {
-			return Prediction{}, fmt.Errorf("job %s is not in the profile; write it with bench/model.py", j.Name)
-		}
+	if err := s.check(); err != nil {
+		return Prediction{}, err
 	}
 	w := newWorld(1, s.Trace)
 	const warmUp = 3 * time.Second // for leads to settle, before time 0
@@ -78,6 +76,20 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	return p, nil
 }
 
+func (s Night) check() error {
+	for _, j := range s.Jobs {
+		if len(s.Profile.Jobs[j.Name]) == 0 {
+			return fmt.Errorf("job %s is not in the profile; write it with bench/model.py", j.Name)
+		}
+	}
+	for _, site := range s.Sites {
+		if !slices.Contains(s.Profile.Sites, site.Name) {
+			return fmt.Errorf("site %s is not in the profile; write it with bench/model.py", site.Name)
+		}
+	}
+	return nil
+}
+
 func (w *world) carried() (bytes int64) {
 	w.eachLink(func(l *link) { bytes += int64(l.carried / goodput) })
 	return bytes
@@ -92,6 +104,7 @@ func (w *world) logProgress(zero time.Duration) {
 	})
 }
 
+// build makes the night's cluster, and sets its jobs and events to happen from the time zero.
 func (w *world) build(s Night, zero time.Duration) {
 	k := profiled{w, s.Profile}
 	w.kernel, w.pace = k, pace{tick: max(lead.Tick, s.Step), rest: max(time.Millisecond, s.Step), plan: planTime}
@@ -123,72 +136,6 @@ func (w *world) build(s Night, zero time.Duration) {
 	for _, e := range s.Events {
 		w.after(zero+e.At, func() { w.happen(s.Scenario, e) })
 	}
-}
-
-// chart traces each second how full each link was, in tenths, by sender.
-func (w *world) chart(carried map[*link]float64) {
-	var line []byte
-	w.eachLink(func(l *link) {
-		if l.to.number == 0 || l.from.number == 0 && l.to.number == 1 {
-			line = fmt.Appendf(line, " %.3s ", l.from.name)
-		}
-		l.serve()
-		line = append(line, ".123456789#"[min(10, int((l.carried-carried[l])/l.rate*10+0.5))])
-		carried[l] = l.carried
-	})
-	w.say("use:%s", line)
-	w.after(time.Second, func() { w.chart(carried) })
-}
-
-func (w *world) happen(s *scenario.Scenario, e scenario.Event) {
-	kind, target := e.What()
-	var cures []func()
-	switch named := slices.IndexFunc(w.queries, func(q *query) bool { return q.Name == target }); {
-	case kind == scenario.Reshape:
-		cures = w.reshape(e)
-	case kind == scenario.Cut:
-		cures = append(cures, raise(&w.byName[piece.Site(target)].dark))
-	case kind == scenario.Cancel && named >= 0:
-		w.cancel(w.queries[named])
-	case kind == scenario.Retry && named >= 0:
-		w.retry(w.queries[named], w.sites[0])
-	}
-	// A disk as it was at time 0 has only splits, so a rewind costs what a kill does.
-	strikes := map[scenario.Kind]func(*node) func(){
-		scenario.Kill: (*node).kill, scenario.Rewind: (*node).kill, scenario.Pause: (*node).pause,
-		scenario.Wipe: (*node).wipe, scenario.Corrupt: (*node).corrupt,
-	}
-	if strike := strikes[kind]; strike != nil {
-		for _, name := range s.Nodes(target) {
-			if cure := strike(w.nodes[name]); cure != nil {
-				cures = append(cures, cure)
-			}
-		}
-	}
-	w.rewire()
-	if e.For != nil {
-		w.after(*e.For, func() {
-			for _, cure := range cures {
-				cure()
-			}
-			w.rewire()
-		})
-	}
-}
-
-// reshape gives a link another rate, until the cure gives it the old one back.
-func (w *world) reshape(e scenario.Event) (cures []func()) {
-	a, b := w.byName[e.Link[0]], w.byName[e.Link[1]]
-	links := []*link{a.links[b.number], b.links[a.number]}
-	if e.OneWay {
-		links = links[:1]
-	}
-	for _, l := range links {
-		rate, cut := l.rate, l.cut
-		cures = append(cures, func() { l.rate, l.cut = rate, cut })
-		l.setRate(payload(*e.Mbps))
-	}
-	return cures
 }
 
 // payload is the bytes of files that so many megabits carry.

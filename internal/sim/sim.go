@@ -14,7 +14,6 @@
 package sim
 
 import (
-	"container/heap"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -95,23 +94,6 @@ func (w *world) play(script func()) (violation string) {
 	return
 }
 
-// runUntil looks at done once a second, and reports whether it came true in time.
-func (w *world) runUntil(limit time.Duration, done func() bool) bool {
-	for w.violation == "" && !done() {
-		if w.now >= limit {
-			return false
-		}
-		until := w.now + time.Second
-		for w.violation == "" && w.events[0].at <= until {
-			e := heap.Pop(&w.events).(*event)
-			w.now = e.at
-			e.do()
-		}
-		w.now = until
-	}
-	return true
-}
-
 func (w *world) violate(format string, args ...any) {
 	if w.violation == "" {
 		w.violation = fmt.Sprintf("at %v: ", w.now.Round(time.Millisecond)) + fmt.Sprintf(format, args...)
@@ -134,32 +116,3 @@ func (w *world) between(least, most time.Duration) time.Duration {
 }
 
 func pick[T any](rng *rand.Rand, from []T) T { return from[rng.IntN(len(from))] }
-
-func seconds(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
-
-type event struct {
-	at     time.Duration
-	number int64 // orders events of one instant
-	do     func()
-}
-
-type events []*event
-
-func (q events) Len() int      { return len(q) }
-func (q events) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *events) Push(e any)   { *q = append(*q, e.(*event)) }
-
-func (q events) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].number < q[j].number
-}
-
-func (q *events) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
-func (w *world) after(d time.Duration, do func()) {
-	w.posted++
-	heap.Push(&w.events, &event{w.now + d, w.posted, do})
-}

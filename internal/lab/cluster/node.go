@@ -1,7 +1,7 @@
 package cluster
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
@@ -193,13 +193,14 @@ func (n *Node) LogTail(lines int) string {
 func (n *Node) Slow() (undo func() error) {
 	stop, done := make(chan struct{}), make(chan error)
 	go func() {
+		var first error
 		for {
-			err := n.Pause()
+			first = cmp.Or(first, n.Pause())
 			time.Sleep(180 * time.Millisecond)
-			err = errors.Join(err, n.Resume())
+			first = cmp.Or(first, n.Resume())
 			select {
 			case <-stop:
-				done <- err
+				done <- first
 				return
 			case <-time.After(20 * time.Millisecond):
 			}

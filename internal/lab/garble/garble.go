@@ -24,8 +24,8 @@ func spoil(root reflect.Value, rng *rand.Rand) {
 		switch {
 		case !v.CanSet():
 		case v.Kind() == reflect.Struct:
-			for i := range v.NumField() {
-				walk(v.Field(i))
+			for _, field := range v.Fields() {
+				walk(field)
 			}
 		case v.Kind() == reflect.Pointer && !v.IsNil():
 			spots = append(spots, v)

@@ -6,6 +6,7 @@ package scenario
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -207,7 +208,7 @@ func (s *Scenario) hasJob(name string) bool {
 // Check says what is wrong with the scenario, if anything.
 func (s *Scenario) Check() error {
 	if len(s.Sites) == 0 {
-		return fmt.Errorf("there are no sites")
+		return errors.New("there are no sites")
 	}
 	for i, site := range s.Sites {
 		if site.Name == "" || site.Nodes < 1 || site.Cores < 0 || site.UplinkMbps < 0 {
