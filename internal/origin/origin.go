@@ -8,6 +8,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -30,8 +31,10 @@ var (
 	ErrRefused = errors.New("cannot be attached")
 )
 
-// stallLimit ends a transfer that has stopped without an error.
+// stallLimit ends a listing or a transfer that has stopped without an error.
 const stallLimit = time.Minute
+
+var errStalled = fmt.Errorf("nothing came for %v", stallLimit)
 
 // Config says what may be attached at a site. All its nodes should have the same.
 type Config struct {
@@ -162,15 +165,15 @@ func (p *Places) Fetch(ctx context.Context, name, version, to string) (piece.Fil
 	if err != nil {
 		return piece.File{}, err
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	sum, moved := sha256.New(), &meter{ctx: ctx, stall: time.AfterFunc(stallLimit, cancel)}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	sum, moved := sha256.New(), &meter{ctx: ctx, stall: time.AfterFunc(stallLimit, func() { cancel(errStalled) })}
 	defer moved.stall.Stop()
 	err = errors.Join(place.read(ctx, name, version, io.MultiWriter(moved, file, sum)), file.Close())
 	if errors.Is(err, ErrChanged) {
 		return piece.File{}, fmt.Errorf("%s %w", name, ErrChanged)
 	} else if err != nil {
-		return piece.File{}, fmt.Errorf("read %s: %w", name, err)
+		return piece.File{}, fmt.Errorf("read %s: %w", name, cmp.Or(context.Cause(ctx), err))
 	}
 	return piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: moved.bytes}, nil
 }

@@ -86,12 +86,17 @@ func bucketAndKey(name string) (bucket, key string) {
 }
 
 func (b *Bucket) list(ctx context.Context, location string, hidden func(string) bool) (files []File, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
+	defer stall.Stop()
 	bucket, prefix := bucketAndKey(location + "/")
 	for object := range b.client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
+		stall.Reset(stallLimit)
 		below := strings.TrimPrefix(object.Key, prefix)
 		switch name := location + "/" + below; {
 		case object.Err != nil:
-			return nil, object.Err
+			return nil, cmp.Or(context.Cause(ctx), object.Err)
 		case strings.HasSuffix(name, "/"), slices.ContainsFunc(strings.Split(below, "/"), hidden):
 		case object.ETag == "":
 			return nil, fmt.Errorf("%s %w: the store gives it no ETag, so a change could not be seen", name, ErrRefused)
@@ -99,7 +104,7 @@ func (b *Bucket) list(ctx context.Context, location string, hidden func(string) 
 			files = append(files, File{Name: name, Version: object.ETag, Size: object.Size})
 		}
 	}
-	return files, ctx.Err() // a listing that was cut short ends in silence
+	return files, context.Cause(ctx) // a listing that was cut short ends in silence
 }
 
 func (b *Bucket) read(ctx context.Context, name, version string, to io.Writer) error {
