@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -91,7 +92,9 @@ func Unloadable(path string) error {
 
 func (f *finder) add(path string, partitions []string) error {
 	real, err := filepath.EvalSymlinks(path)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("there is no file or folder %s", path)
+	} else if err != nil {
 		return err
 	}
 	info, err := os.Stat(real)
