@@ -306,7 +306,7 @@ type SubmitRequest struct {
 	Sql string `protobuf:"bytes,3,opt,name=sql,proto3" json:"sql,omitempty"`
 	// Higher goes first.
 	Priority int32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
-	// How long after its submission the job fails, if it has not finished.
+	// How long after its submission the job is due. If it then still waits for input, it fails.
 	Deadline *durationpb.Duration `protobuf:"bytes,5,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// priced, matching, single or hash. Empty is the cluster's default.
 	Placement string `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
@@ -3809,7 +3809,7 @@ type Node struct {
 	WideAddress string `protobuf:"bytes,3,opt,name=wide_address,json=wideAddress,proto3" json:"wide_address,omitempty"`
 	Alive       bool   `protobuf:"varint,4,opt,name=alive,proto3" json:"alive,omitempty"`
 	Draining    bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
-	// Any of lead, gateway, voter, learner and signer.
+	// Any of lead, gateway, voter, lost-voter, learner and signer.
 	Duties        []string `protobuf:"bytes,6,rep,name=duties,proto3" json:"duties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -5,10 +5,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
+	"braid/api"
+	"braid/client"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/scenario"
@@ -66,5 +69,30 @@ func followTutorial(t *testing.T, c *labtest.Cluster, path string) {
 				t.Errorf("%sgave %v and printed\n%swant\n%s", step[0], err, got, printed[i+1])
 			}
 		})
+	}
+}
+
+var crontab = regexp.MustCompile(`(?m)^    (PATH=.*)\n    (?:\S+ ){5} *(.*)$`)
+
+// The line runs as cron would run it: in sh, with next to no variables, and up to its first bare %.
+func TestTheCronExampleRunsANightOnce(t *testing.T) {
+	c, night := labtest.Start(t, labtest.Sites(1, 1)), t.TempDir()
+	text, err := os.ReadFile("../../docs/analysts.md")
+	c.Must(errors.Join(err, os.WriteFile(filepath.Join(night, "yesterday.sql"), []byte("SELECT $day::DATE"), 0o600)))
+	example := crontab.FindStringSubmatch(strings.NewReplacer("/usr/local/bin", filepath.Dir(labtest.Program(t)), "/etc/night", night).Replace(string(text)))
+	if example == nil {
+		t.Fatal("the tutorial has no crontab")
+	}
+	line := strings.ReplaceAll(regexp.MustCompile(`^(\\%|[^%])*`).FindString(example[2]), `\%`, "%")
+	for range 2 {
+		cmd := exec.CommandContext(c.Context(), "/bin/sh", "-c", line)
+		cmd.Env = append([]string{example[1], client.ProfileEnv + "=" + c.Profile("a")}, labtest.Env...)
+		if printed, err := cmd.CombinedOutput(); err != nil || !strings.Contains(string(printed), "(yesterday) finished") {
+			t.Fatalf("%s\ngave %v and printed\n%s", line, err, printed)
+		}
+	}
+	jobs, err := c.At("a").Jobs(c.Context(), new(api.JobsRequest))
+	if c.Must(err); len(jobs) != 1 && jobs[0].Sql == jobs[1].Sql { // midnight may have come between
+		t.Errorf("the night ran twice: %v", jobs)
 	}
 }
