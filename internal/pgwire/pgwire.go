@@ -25,6 +25,7 @@ import (
 	"braid/client"
 	"braid/internal/auth"
 	"braid/internal/kernel"
+	"braid/internal/ledger"
 	"braid/internal/pki"
 )
 
@@ -93,7 +94,9 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 		return err
 	}
 	profile := client.Profile{Addresses: []string{s.Address}, Authority: string(pki.PEM(s.Identity.Authority()))}
-	if profile.Token, err = s.login(ctx, wire); err != nil {
+	if profile.Token, err = s.login(ctx, wire); errors.Is(err, ledger.ErrUnavailable) {
+		return fatal(wire, unavailable, err) // the token may be good
+	} else if err != nil {
 		return fatal(wire, invalidPassword, err)
 	}
 	c, err := client.New(profile, client.Options{Patience: patience})
