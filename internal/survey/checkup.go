@@ -198,7 +198,7 @@ func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]i
 				return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)
 			}
 			for _, split := range splits {
-				if split.Origin == nil || !split.Origin.InPlace {
+				if !split.InPlace() {
 					hashes = append(hashes, split.Hash)
 				}
 			}

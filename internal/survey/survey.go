@@ -133,13 +133,17 @@ type Seat struct {
 
 // Look is for those who look again and again. It goes by recent answers, and
 // does not wait for a slow one if it has the one before.
-func (s *Surveyor) Look(ctx context.Context) Picture { return s.picture(ctx, 1) }
+func (s *Surveyor) Look(ctx context.Context) Picture {
+	return s.picture(ctx, ages{liveFor, seatsFor, checkupFor})
+}
 
 // Examine asks everything afresh, and waits.
-func (s *Surveyor) Examine(ctx context.Context) Picture { return s.picture(ctx, 0) }
+func (s *Surveyor) Examine(ctx context.Context) Picture { return s.picture(ctx, ages{}) }
 
-// picture takes answers up to a multiple of their usual age.
-func (s *Surveyor) picture(ctx context.Context, ages time.Duration) Picture {
+// ages say how old each kind of answer in a picture may be.
+type ages struct{ live, seats, checkup time.Duration }
+
+func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 	names := s.Mesh.Sites()
 	p := Picture{Node: s.Mesh.Self(), Sites: make([]Site, len(names))}
 	reports := make([]report, len(names))
@@ -147,20 +151,20 @@ func (s *Surveyor) picture(ctx context.Context, ages time.Duration) Picture {
 	for i, name := range names {
 		asking.Go(func() {
 			var err error
-			reports[i], err = s.reports.of(name).get(ctx, ages*liveFor, askLead[report](s, name, reportMethod))
+			reports[i], err = s.reports.of(name).get(ctx, oldest.live, askLead[report](s, name, reportMethod))
 			p.Sites[i].Name, p.Sites[i].Dark, p.Sites[i].Census = name, err != nil, reports[i].Census
 			if err == nil {
-				p.Sites[i].Checkup = s.checkupOf(ctx, name, ages*checkupFor)
+				p.Sites[i].Checkup = s.checkupOf(ctx, name, oldest.checkup)
 			}
 		})
 	}
-	asking.Go(func() { p.Seats = s.listSeats(ctx, ages*seatsFor) })
-	past, err := s.history.get(ctx, ages*liveFor, s.readHistory)
+	asking.Go(func() { p.Seats = s.listSeats(ctx, oldest.seats) })
+	past, err := s.history.get(ctx, oldest.live, s.readHistory)
 	if asking.Wait(); err != nil {
 		p.Unread = err.Error()
 	}
 	if dark := p.dark(); len(dark) > 0 {
-		p.Thin, _ = s.thin.get(ctx, ages*seatsFor, func(ctx context.Context, _ int) (int, error) { return s.countThin(ctx, past, dark) })
+		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ int) (int, error) { return s.countThin(ctx, past, dark) })
 	}
 	p.Now = time.Now()
 	p.addLinks(reports)
