@@ -13,7 +13,6 @@ package attach
 import (
 	"context"
 	"errors"
-	"io"
 	"maps"
 	"math/rand/v2"
 	"strings"
@@ -75,8 +74,6 @@ type Config struct {
 	Store  *store.Store
 	Pool   *kernel.Pool
 	Places *origin.Places
-	// Deal syncs a load's index'th split on as many of the site's nodes as input needs.
-	Deal func(ctx context.Context, hold store.Hold, index uint32, file io.ReaderAt) ([]piece.Node, error)
 }
 
 // A desk answers questions at one node. Two at once do no harm: the ledger's write decides.

@@ -7,11 +7,10 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/api"
+	"braid/internal/deal"
 	"braid/internal/keep"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
@@ -126,7 +125,7 @@ func (l *lister) record(ctx context.Context, table string, unread []file) (at le
 	}
 	renewing, stop := context.WithCancel(ctx)
 	defer stop()
-	go l.renew(renewing)
+	go keep.Hold(renewing, l.Mesh, l.site, l.Load)
 	if err = l.carryOver(ctx); err == nil {
 		err = l.readAll(ctx, table, unread)
 	}
@@ -147,24 +146,12 @@ func (l *lister) record(ctx context.Context, table string, unread []file) (at le
 	return at, nil
 }
 
-func (l *lister) renew(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(api.RenewEvery):
-			_ = keep.Renew(ctx, l.Mesh, l.site, l.Load) // if too many fail, the commit does
-		}
-	}
-}
-
 // carryOver has the holders of converted splits keep them for the new load too. No byte moves.
 func (l *lister) carryOver(ctx context.Context) error {
-	const copies = 3
 	holds := map[piece.Node][]store.Hold{}
 	for _, split := range l.Splits {
 		holders := l.holders[split.Hash]
-		for _, node := range holders[:min(copies, len(holders))] {
+		for _, node := range holders[:min(deal.Copies, len(holders))] {
 			holds[node] = append(holds[node], store.Hold{Owner: l.Load, File: split.File, Durable: true})
 		}
 	}

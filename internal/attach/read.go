@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/crash"
+	"braid/internal/deal"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/load"
@@ -239,6 +240,6 @@ func (r reader) keep(ctx context.Context, local string, index int) (piece.File, 
 		return piece.File{}, err
 	}
 	hold := store.Hold{Owner: r.Load, File: piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: size}, Durable: true}
-	_, err = r.Deal(ctx, hold, uint32(index), split)
+	_, err = deal.Split(ctx, r.Mesh, r.Store, hold, uint32(index), split)
 	return hold.File, err
 }

@@ -24,7 +24,7 @@ var layers = [][]string{
 	{"web", "pgwire"},
 	{"service"},
 	{"survey", "membership"},
-	{"driver", "site", "keep", "wan", "load", "attach", "auth"},
+	{"driver", "site", "keep", "wan", "load", "deal", "attach", "auth"},
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel", "origin"},
 	{"mesh", "client"},

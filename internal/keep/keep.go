@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"braid/api"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
 	"braid/internal/piece"
@@ -91,6 +92,18 @@ func New(config Config) *Keeper {
 func Renew(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner) error {
 	_, err := ask[piece.Owner, struct{}](ctx, m, site, renewMethod, load)
 	return err
+}
+
+// Hold renews a load until the context ends.
+func Hold(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(api.RenewEvery):
+			_ = Renew(ctx, m, site, load) // if too many fail, the load's commit does
+		}
+	}
 }
 
 // Lacks asks a site's lead for the parts of outputs that it should hold, and does not.

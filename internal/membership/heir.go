@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/api"
+	"braid/internal/deal"
 	"braid/internal/keep"
 	"braid/internal/lead"
 	"braid/internal/ledger"
@@ -29,7 +29,6 @@ const (
 	handOverGap  = 2 * time.Second
 	// Enough to fill a long link, and to overlap one load's repair with the next one's transfer.
 	loadsAtOnce, splitsAtOnce = 4, 16
-	splitCopies               = 3
 	bequestTries              = 10
 )
 
@@ -81,11 +80,7 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go func() {
-		for sleep(ctx, api.RenewEvery) {
-			_ = keep.Renew(ctx, d.Mesh, heir, owner) // if too many fail, the commit does
-		}
-	}()
+	go keep.Hold(ctx, d.Mesh, heir, owner)
 	// Trying again under one owner keeps the copies that have been made so far.
 	for try := 1; ; try++ {
 		if err = d.bequeath(ctx, bequest{load.ID, owner}, splits, heir); err == nil || try == bequestTries || !sleep(ctx, handOverGap) {
@@ -194,7 +189,7 @@ func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Spl
 	}
 	staying := slices.DeleteFunc(view.Nodes, func(n lead.NodeView) bool { return n.Draining })
 	// A node that is down counts, or a small site would take the rows with one copy.
-	need, byNode = max(1, min(splitCopies, len(staying)+len(view.Absent))), map[piece.Node][]store.Hold{}
+	need, byNode = max(1, min(deal.Copies, len(staying)+len(view.Absent))), map[piece.Node][]store.Hold{}
 	for i, nodes := range holders {
 		if len(nodes) == 0 {
 			return nil, 0, fmt.Errorf("site %s has lost a split that it was sent", here)

@@ -83,8 +83,11 @@ func Run(ctx context.Context, c Config) error {
 	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
 	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: office.Docket, Seats: seat.Standings})
 	web.Register(m, gate, surveyor)
-	public := service.Register(service.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs, BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, Ask: driver.Ask})
-	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Deal: public.Deal})
+	service.Register(service.Config{
+		Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs,
+		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, Ask: driver.Ask,
+	})
+	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})
 	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}
 
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)

@@ -13,8 +13,10 @@ import (
 
 	"braid/api"
 	"braid/internal/crash"
+	"braid/internal/keep"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
 )
@@ -114,6 +116,14 @@ func (s *Service) confirm(ctx context.Context, splits []piece.Split) error {
 	return nil
 }
 
+// RenewLoad keeps a load open.
+func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, error) {
+	if err := s.checkSite(req.Site); err != nil {
+		return nil, err
+	}
+	return new(api.Done), keep.Renew(ctx, s.Mesh, s.site, piece.Owner(req.Id))
+}
+
 // AbortLoad gives up a load that was not committed.
 func (s *Service) AbortLoad(ctx context.Context, req *api.AbortLoadRequest) (*api.Done, error) {
 	if open, err := s.findLoad(ctx, req.Load); errors.Is(err, ledger.ErrNotFound) {
@@ -183,4 +193,21 @@ func (s *Service) parseColumns(ctx context.Context, given []*api.Column) (column
 		return nil
 	})
 	return columns, err
+}
+
+// checkServing refuses new rows at a site that is leaving.
+func (s *Service) checkServing() error {
+	if s.Mesh.SiteStanding(s.site) != mesh.Serving {
+		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("site %s is being drained; load at another", s.site))
+	}
+	return nil
+}
+
+// checkSite refuses a request that was meant for another site.
+func (s *Service) checkSite(site string) error {
+	if site != string(s.site) {
+		return connect.NewError(connect.CodeFailedPrecondition,
+			fmt.Errorf("the profile is for site %q but reached %s; list only that site's nodes in it", site, s.Mesh.Self()))
+	}
+	return nil
 }

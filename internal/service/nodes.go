@@ -3,10 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"slices"
 
-	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"braid/api"
@@ -77,28 +74,4 @@ func (s *Service) Remove(ctx context.Context, req *api.RemoveRequest) (*api.Done
 	err := s.Desk.Remove(ctx, membership.Name(req.Name), req.Force)
 	auth.Audit(ctx, "remove", err, "name", req.Name, "force", req.Force)
 	return new(api.Done), err
-}
-
-// driverSite is where a new job is driven: here, unless this site is draining.
-func (s *Service) driverSite() piece.Site {
-	for _, site := range append([]piece.Site{s.site}, s.Mesh.Sites()...) {
-		if s.Mesh.SiteStanding(site) == mesh.Serving && s.Mesh.Reachable(site) {
-			return site
-		}
-	}
-	return s.site
-}
-
-// checkServing refuses new rows at a site that is leaving.
-func (s *Service) checkServing() error {
-	if s.Mesh.SiteStanding(s.site) != mesh.Serving {
-		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("site %s is being drained; load at another", s.site))
-	}
-	return nil
-}
-
-// drainingLast keeps the order of the nodes otherwise.
-func (s *Service) drainingLast(nodes []piece.Node) []piece.Node {
-	slices.SortStableFunc(nodes, func(a, b piece.Node) int { return cmp.Compare(s.Mesh.Standing(a), s.Mesh.Standing(b)) })
-	return nodes
 }

@@ -7,13 +7,9 @@ package service
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"io"
 	"net/http"
-	"regexp"
 	"time"
-	"unicode/utf8"
 
 	"connectrpc.com/connect"
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -74,7 +70,7 @@ type Service struct {
 }
 
 // Register serves the API on the node's port.
-func Register(config Config) *Service {
+func Register(config Config) {
 	s := &Service{
 		Config:   config,
 		site:     config.Mesh.Self().Site(),
@@ -94,7 +90,6 @@ func Register(config Config) *Service {
 			connect.WithCompression("gzip", nil, nil)) // parts are compressed already
 		config.Mesh.HandlePublic(http.MethodPost+" "+procedure, config.Gate.Require(role, handler))
 	}
-	return s
 }
 
 // roles says who may call what. A procedure that is not here is not served.
@@ -135,69 +130,4 @@ var roles = map[string]auth.Role{
 // patiently bounds a handler's wait for the ledger.
 func patiently(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, ledgerPatience)
-}
-
-// validName fits a file name and a command line, and has no other meaning in either.
-// A count in the pattern would cost every process 5 MB to compile.
-var validName = regexp.MustCompile(`^[\pL\pN_][\pL\pN_.=+@-]*$`)
-
-func checkName(what, name string) error {
-	if !validName.MatchString(name) || utf8.RuneCountInString(name) > 128 {
-		return invalid("%q cannot name a %s: use up to 128 letters, digits and _ . = + @ -", name, what)
-	}
-	return nil
-}
-
-// checkSite refuses a request that was meant for another site.
-func (s *Service) checkSite(site string) error {
-	if site != string(s.site) {
-		return connect.NewError(connect.CodeFailedPrecondition,
-			fmt.Errorf("the profile is for site %q but reached %s; list only that site's nodes in it", site, s.Mesh.Self()))
-	}
-	return nil
-}
-
-func invalid(format string, args ...any) error {
-	return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf(format, args...))
-}
-
-// coder gives every handler's error its code.
-type coder struct{}
-
-func (coder) WrapUnary(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-		res, err := next(ctx, req)
-		return res, coded(err)
-	}
-}
-
-func (coder) WrapStreamingHandler(next connect.StreamingHandlerFunc) connect.StreamingHandlerFunc {
-	return func(ctx context.Context, conn connect.StreamingHandlerConn) error { return coded(next(ctx, conn)) }
-}
-
-func (coder) WrapStreamingClient(next connect.StreamingClientFunc) connect.StreamingClientFunc {
-	return next
-}
-
-// coded says whose fault a handler's error is. What is not known to be the
-// request's is this node's or a passing one, so another try may do better.
-func coded(err error) error {
-	if _, has := err.(*connect.Error); has || err == nil {
-		return err
-	}
-	code := connect.CodeUnavailable
-	switch {
-	case errors.Is(err, ledger.ErrUnavailable):
-	case isRefusal(err), errors.Is(err, ledger.ErrInvalid):
-		code = connect.CodeInvalidArgument
-	case errors.Is(err, ledger.ErrNotFound):
-		code = connect.CodeNotFound
-	case errors.Is(err, ledger.ErrFinished), errors.Is(err, ledger.ErrFenced), errors.Is(err, ledger.ErrForged):
-		code = connect.CodeFailedPrecondition
-	case errors.Is(err, ledger.ErrChanged):
-		code = connect.CodeAborted
-	case errors.Is(err, auth.ErrForbidden):
-		code = connect.CodePermissionDenied
-	}
-	return connect.NewError(code, err)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -13,10 +12,11 @@ import (
 	"braid/api"
 	"braid/internal/auth"
 	"braid/internal/crash"
+	"braid/internal/mesh"
+	"braid/internal/piece"
 
 	"braid/internal/job"
 	"braid/internal/ledger"
-	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 )
 
@@ -33,33 +33,43 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 	if err != nil {
 		return nil, err
 	}
-	query, err := s.prepare(ctx, spec)
-	var naming errgroup.Group
-	if err == nil {
-		// Finding a name free takes a round too. An administrator cannot be refused it, so need not wait.
-		claim := ctx
-		if naming.Go(func() error { return s.claimName(claim, spec.Name) }); !auth.From(ctx).May(auth.Administer) {
-			err = naming.Wait()
-		}
-	}
-	if err == nil && program != nil {
-		spec.Program, err = s.storeProgram(ctx, spec, *program)
-	}
-	ctx, cancel := patiently(ctx)
-	defer cancel()
+	j, err := s.submit(ctx, spec, program)
 	if isRefusal(err) || errors.Is(err, auth.ErrForbidden) {
-		// It may have been accepted before its table was dropped.
-		if j, lookup := s.Ledger.Job(ctx, ledger.IDOf(spec.User, spec.RequestID)); !errors.Is(lookup, ledger.ErrNotFound) {
-			return jobOf(j), lookup
+		// This may be a repeat of one that was accepted before its table was dropped.
+		ctx, cancel := patiently(ctx)
+		defer cancel()
+		if first, lookup := s.Ledger.Job(ctx, ledger.IDOf(spec.User, spec.RequestID)); !errors.Is(lookup, ledger.ErrNotFound) {
+			j, err = first, lookup
 		}
 	}
+	return jobOf(j), err
+}
+
+func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
+	query, err := s.prepare(ctx, spec)
 	if err != nil {
-		return nil, err
+		return j, err
 	}
+	// Finding a name free takes a round too. An administrator cannot be refused it, so need not wait.
+	var naming errgroup.Group
+	naming.Go(func() error { return s.claimName(ctx, spec.Name) })
+	if !auth.From(ctx).May(auth.Administer) {
+		if err := naming.Wait(); err != nil {
+			return j, err
+		}
+	}
+	if program != nil {
+		if spec.Program, err = s.storeProgram(ctx, spec, *program); err != nil {
+			return j, err
+		}
+	}
+	writing, cancel := patiently(ctx)
+	defer cancel()
 	spec.Tables, spec.Inputs = query.names, query.inputs
-	j, err := s.Ledger.Submit(ctx, spec, s.driverSite(), query.tables, !slices.ContainsFunc(query.tables, awaited))
+	pinNow := !slices.ContainsFunc(query.tables, awaited)
+	j, err = s.Ledger.Submit(writing, spec, s.driverSite(), query.tables, pinNow)
 	crash.JobSubmitted.Reach()
-	return jobOf(j), cmp.Or(err, naming.Wait())
+	return j, cmp.Or(err, naming.Wait())
 }
 
 func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
@@ -92,56 +102,12 @@ func needsSeals(t ledger.Table) bool { return len(t.SealBy) > 0 }
 // awaited reports whether a job must wait for the table's seals or listings before it is pinned.
 func awaited(t ledger.Table) bool { return needsSeals(t) || len(t.Attachments) > 0 }
 
-func isRefusal(err error) bool { return errors.As(err, new(*plan.Refusal)) }
-
-// claimName keeps a user from replacing another's output. A name is its
-// output's owner's or, until it has an output, its first user's. An administrator
-// may take any, on the record, and so spends no write on a claim.
-func (s *Service) claimName(ctx context.Context, name string) error {
-	if name == "" {
-		return nil
-	}
-	ctx, cancel := patiently(ctx)
-	defer cancel()
-	user := auth.From(ctx)
-	output, err := s.Ledger.Local().Output(ctx, name)
-	owner := output.User
-	if errors.Is(err, ledger.ErrNotFound) {
-		if user.May(auth.Administer) {
-			return nil
+// driverSite is where a new job is driven: here, unless this site is draining.
+func (s *Service) driverSite() piece.Site {
+	for _, site := range append([]piece.Site{s.site}, s.Mesh.Sites()...) {
+		if s.Mesh.SiteStanding(site) == mesh.Serving && s.Mesh.Reachable(site) {
+			return site
 		}
-		owner, err = s.firstUser(ctx, name, user.Name)
 	}
-	if err != nil || owner == user.Name {
-		return err
-	}
-	if !user.May(auth.Administer) {
-		err = fmt.Errorf("%w: the name %s is %s's; choose another", auth.ErrForbidden, name, owner)
-	}
-	auth.Audit(ctx, "take another user's name", err, "name", name, "owner", owner)
-	return err
+	return s.site
 }
-
-// firstUser says whose a name without an output is, and claims it if it is
-// free. SQL ignores case, so a job of the name in any case holds it.
-func (s *Service) firstUser(ctx context.Context, name, user string) (owner string, err error) {
-	jobs, err := s.Ledger.Jobs(ctx)
-	if err != nil {
-		return "", err
-	}
-	name = syntax.Fold(name)
-	for _, j := range jobs {
-		if j.User != user && syntax.Fold(j.Name) == name && j.Life(j.Attempt) != ledger.Dead {
-			return j.User, nil
-		}
-	}
-	err = s.claims().Update(ctx, name, func(first *string) (*string, error) {
-		if owner = user; first != nil {
-			owner = *first
-		}
-		return &owner, nil
-	})
-	return owner, err
-}
-
-func (s *Service) claims() ledger.Shelf[string] { return ledger.NewShelf[string](s.Ledger, "claim") }

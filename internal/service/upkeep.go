@@ -10,7 +10,6 @@ import (
 	"braid/api"
 	"braid/internal/auth"
 	"braid/internal/keep"
-	"braid/internal/piece"
 )
 
 // Keep gives the policy in force, after changing the times that are set.
@@ -45,12 +44,4 @@ func (s *Service) Backup(ctx context.Context, _ *api.BackupRequest, stream *conn
 	}
 	auth.Audit(ctx, "back up the ledger", err)
 	return err
-}
-
-// RenewLoad keeps a load open.
-func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, error) {
-	if err := s.checkSite(req.Site); err != nil {
-		return nil, err
-	}
-	return new(api.Done), keep.Renew(ctx, s.Mesh, s.site, piece.Owner(req.Id))
 }

@@ -1,0 +1,82 @@
+// Package deal puts a split of input on the disks of its site.
+//
+// Input is kept nowhere else, so a split is synced on three nodes before the load
+// that names it is committed. Any node can deal, and dealing a split again does no
+// harm. From then on it is the site's lead that replaces a lost copy.
+package deal
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+// Copies is how many nodes hold each split, at a site that has so many.
+const Copies = 3
+
+// Split syncs a load's index'th split on live nodes of this node's site, and lists
+// them. A node that fails is passed over for the next. If too few could store it,
+// the error's code says whether another try may do better.
+func Split(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, index uint32, file io.ReaderAt) (holders []piece.Node, err error) {
+	next := turn(m.Live(), hold.Owner, index)
+	slices.SortStableFunc(next, func(a, b piece.Node) int { return cmp.Compare(m.Standing(a), m.Standing(b)) }) // draining nodes last
+	var failures []error
+	for len(holders) < Copies && len(next) > 0 {
+		round := next[:min(Copies-len(holders), len(next))]
+		next = next[len(round):]
+		errs := make([]error, len(round))
+		var pushing sync.WaitGroup
+		for i, node := range round {
+			pushing.Go(func() { errs[i] = push(ctx, m, own, node, hold, io.NewSectionReader(file, 0, hold.Size)) })
+		}
+		pushing.Wait()
+		for i, err := range errs {
+			if err == nil {
+				holders = append(holders, round[i])
+			} else {
+				failures = append(failures, err)
+			}
+		}
+	}
+	need := enough(len(m.Live()), len(m.Roster()))
+	if len(holders) >= need {
+		return holders, nil
+	}
+	code := connect.CodeUnavailable
+	if len(failures) > 0 && !slices.ContainsFunc(failures, func(err error) bool { return !errors.Is(err, store.ErrFull) }) {
+		code = connect.CodeResourceExhausted
+	}
+	short := fmt.Errorf("a split needs %d nodes of %s, and only %d could store it", need, m.Self().Site(), len(holders))
+	return nil, connect.NewError(code, errors.Join(append([]error{short}, failures...)...))
+}
+
+// enough is the fewest copies that will do. It excuses one for a node that is down,
+// and no more: a node that is cut off sees only itself alive, and must not trust that.
+func enough(live, all int) int { return max(min(Copies, live), min(Copies, all)-1) }
+
+// turn orders the nodes so that a load's splits go round them evenly, whichever
+// node deals each, and different loads begin at different nodes.
+func turn(nodes []piece.Node, load piece.Owner, index uint32) []piece.Node {
+	first := (uint64(crc32.ChecksumIEEE([]byte(load))) + uint64(index)*Copies) % uint64(len(nodes))
+	return slices.Concat(nodes[first:], nodes[:first])
+}
+
+func push(ctx context.Context, m *mesh.Mesh, own *store.Store, to piece.Node, hold store.Hold, file io.Reader) error {
+	if to == m.Self() {
+		return own.Put(hold, file)
+	}
+	ctx, cancel := m.WhileAlive(ctx, to)
+	defer cancel()
+	return store.Push(ctx, m, to, hold, file)
+}

@@ -1,0 +1,45 @@
+package service
+
+import (
+	"cmp"
+	"context"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/crash"
+	"braid/internal/ledger"
+)
+
+// Drop removes an output, a table or a table's partition.
+func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, error) {
+	defer crash.Dropped.Reach()
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if req.GetTable() == "" {
+		return new(api.Done), s.dropOutput(ctx, req.GetOutput())
+	}
+	err := cmp.Or(auth.From(ctx).Need(auth.Administer), checkPartition(req.Partition))
+	if err == nil {
+		_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), req.Partition, req.Version)
+	}
+	auth.Audit(ctx, "drop input", err, "table", req.GetTable(), "partition", req.Partition)
+	return new(api.Done), err
+}
+
+func (s *Service) dropOutput(ctx context.Context, ref string) error {
+	find := func(ctx context.Context, name string) (ledger.Job, error) { return s.findOutput(ctx, s.Ledger, name) }
+	if isJobID(ref) {
+		find = s.findNear // the write checks the rest
+	}
+	j, err := find(ctx, ref)
+	if err != nil {
+		return err
+	}
+	if err := mayChange(ctx, "drop", j); err != nil {
+		return err
+	}
+	if _, err := s.Ledger.DropOutput(ctx, j.ID, "by "+auth.From(ctx).Name); err != nil || j.Name == "" {
+		return err
+	}
+	return s.releaseName(ctx, j)
+}
