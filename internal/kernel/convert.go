@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 const (
@@ -108,29 +108,6 @@ func (c clerk) writeOrBlame(b batch, columns []piece.Column, fixed map[string]st
 	return nil
 }
 
-// partitionValues gives SQL for each of the partition's columns, by its name in lower case.
-func (c clerk) partitionValues(sources []Source) (map[string]string, error) {
-	partition := sources[0].Partition
-	if slices.ContainsFunc(sources, func(s Source) bool { return s.Partition != partition }) {
-		return nil, errorf(Input, "convert %s: its batch spans several partitions", sources[0].Path)
-	}
-	if partition == "" {
-		return nil, nil
-	}
-	query, err := c.readPartitions([]string{partition}, ", hive_types_autocast = false")
-	if err != nil {
-		return nil, err
-	}
-	rows, err := c.db.Texts("SELECT lower(name), value IS NULL, value FROM (" + query + ") UNPIVOT INCLUDE NULLS (value FOR name IN (COLUMNS(*)))")
-	values := map[string]string{}
-	for _, row := range rows {
-		if values[row[0]] = duck.Quote(row[2]); row[1] == "true" {
-			values[row[0]] = "NULL"
-		}
-	}
-	return values, err
-}
-
 func (c clerk) writeSplits(b batch, columns []piece.Column, fixed map[string]string, dir string) error {
 	rows, present, err := c.read(b, slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return fixed[strings.ToLower(c.Name)] != "" }))
 	if err != nil {
@@ -139,16 +116,16 @@ func (c clerk) writeSplits(b batch, columns []piece.Column, fixed map[string]str
 	query := "SELECT " + join(columns, func(_ int, column piece.Column) string {
 		value := "NULL"
 		if find(present, column.Name) >= 0 {
-			value = duck.Name(column.Name)
+			value = sqltext.Name(column.Name)
 		}
-		return Cast(cmp.Or(fixed[strings.ToLower(column.Name)], value), column.Type)
+		return cast(cmp.Or(fixed[strings.ToLower(column.Name)], value), column.Type)
 	}) + " FROM (" + rows + ")"
 	return exactly(columns, func(stored []piece.Column) error {
 		write := func(limit string) error {
 			if err := os.RemoveAll(dir); err != nil {
 				return err
 			}
-			return c.db.Exec(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), duck.Quote(dir), splitOptions, limit))
+			return c.db.Exec(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), sqltext.Quote(dir), splitOptions, limit))
 		}
 		// DuckDB takes one limit at a time, and few rows are so wide as to need the second.
 		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", splitRowGroups)); err != nil || largestFile(dir) <= maxSplitBytes {
@@ -189,7 +166,7 @@ func (c clerk) read(b batch, columns []piece.Column) (query string, present []pi
 			differing = append(differing, present[i])
 		}
 	}
-	spell := func(_ int, c piece.Column) string { return duck.Quote(c.Name) + ": " + duck.Quote(c.Type) }
+	spell := func(_ int, c piece.Column) string { return sqltext.Quote(c.Name) + ": " + sqltext.Quote(c.Type) }
 	switch {
 	case len(differing) == 0:
 		return b.query(""), present, nil

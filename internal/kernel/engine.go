@@ -1,18 +1,16 @@
 package kernel
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"braid/internal/kernel/duck"
-	"braid/internal/kernel/lane"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // An engine is the locked instance that runs tasks. It lasts from task to task,
@@ -34,11 +32,67 @@ func (w *worker) openEngine() (*engine, error) {
 		return nil, err
 	}
 	db, err := duck.Open(w.settings(filepath.Join(w.dir, "spill")) +
-		"SET allowed_directories = " + duck.List([]string{jail}) + ";" + lockDown)
+		"SET allowed_directories = " + sqltext.List([]string{jail}) + ";" + lockDown)
 	if err != nil {
 		return nil, errorf(Crash, "%v", err)
 	}
 	return &engine{db: db, jail: jail, memory: w.memory, keys: map[piece.ID]string{}}, nil
+}
+
+// engineLife is how many tasks an engine runs. It bounds what it gathers from them: types and keys.
+const engineLife = 5000
+
+func (w *worker) withEngine(use func(*engine) error) (err error) {
+	if w.engine != nil && w.engine.tasks >= engineLife {
+		w.engine.db.Close()
+		w.engine = nil
+	}
+	if w.engine == nil {
+		if w.engine, err = w.openEngine(); err != nil {
+			return err
+		}
+	}
+	w.engine.tasks++
+	err = use(w.engine)
+	if problem := w.engine.emptyJail(); problem != nil {
+		return errorf(Disk, "clean up after a task: %v", problem)
+	}
+	return w.engine.explain(err)
+}
+
+func (e *engine) run(t *Task, hidden []string) (Result, error) {
+	if t.Stage != nil && t.Stage.Program != nil {
+		e.hidden = hidden
+		defer os.Remove(t.programRows())
+	}
+	switch {
+	case t.Stage == nil:
+	case t.Op == Map && t.Side >= 0 && t.Side < len(t.Stage.Sides):
+		return e.mapSide(t)
+	case t.Op == Combine:
+		return e.combine(t)
+	case t.Op == Reduce:
+		return e.reduce(t)
+	case t.Op == Pack && len(t.Inputs) > 0:
+		return e.pack(t)
+	case t.Op == Unpack && len(t.Inputs) > 0:
+		return e.unpack(t)
+	}
+	return Result{}, errorf(Query, "a task of op %d lacks its stage, its side (%d) or its input", t.Op, t.Side)
+}
+
+// explain drops DuckDB's quotation of SQL that the user never wrote, and tells
+// a bad split from a bad query.
+func (e *engine) explain(err error) error {
+	failure := classify(err)
+	if failure == nil {
+		return nil
+	}
+	failure.Text, _, _ = strings.Cut(failure.Text, "\n\nLINE ")
+	if failure.Class == Query && strings.HasPrefix(failure.Text, "Invalid") && strings.Contains(failure.Text, e.jail) {
+		failure.Class = Input
+	}
+	return failure
 }
 
 // cell names a new file in the jail.
@@ -85,121 +139,4 @@ func linkOrCopy(from, to string) error {
 	}
 	_, err = io.Copy(target, source)
 	return errors.Join(err, target.Close())
-}
-
-func typesOf(db *duck.DB, columns []piece.Column) ([]*duck.Type, error) {
-	names := make([]string, len(columns))
-	for i, c := range columns {
-		names[i], _ = splitType(c.Type)
-	}
-	return db.Types(names)
-}
-
-// A scope is the views that one statement reads.
-type scope struct {
-	engine  *engine
-	views   []string
-	sources []*duck.Source
-}
-
-func (s *scope) define(name, query string) {
-	s.views = append(s.views, name+" AS NOT MATERIALIZED ("+query+")")
-}
-
-// defineRows makes a view of some blocks.
-func (s *scope) defineRows(name string, columns []piece.Column, blocks []lane.Extent) error {
-	types, err := typesOf(s.engine.db, columns)
-	if err != nil {
-		return err
-	}
-	s.define(name, named(columns, duck.Scan(len(s.sources))))
-	s.sources = append(s.sources, newSource(types, blocks))
-	return nil
-}
-
-// defineParts makes a view of an earlier stage's parts, which name their columns.
-func (s *scope) defineParts(name string, paths []string) error {
-	files, err := openAll(paths)
-	if err != nil {
-		return err
-	}
-	var columns []piece.Column
-	if len(files) == 0 || json.Unmarshal(files[0].Label, &columns) != nil {
-		return errorf(Input, "read %s: %v are not parts of a stage", name, paths)
-	}
-	return s.defineRows(name, columns, blocksOf(files, 0))
-}
-
-func (s *scope) defineWholes(stages []piece.ID, paths map[piece.ID][]string) error {
-	for _, stage := range stages {
-		if err := s.defineParts(piece.WholeView(stage), paths[stage]); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// stream runs a query over the views. See duck.DB.Stream.
-func (s *scope) stream(query string, types []*duck.Type, into *lane.Block, each func() error) error {
-	if len(s.views) > 0 {
-		query = "WITH " + strings.Join(s.views, ", ") + " " + query
-	}
-	return s.engine.db.Stream(query, s.sources, types, into, each)
-}
-
-// fill streams a query into the block, and calls flush when it is full and at the end.
-func (s *scope) fill(query string, types []*duck.Type, block *lane.Block, flush func() error) error {
-	err := s.stream(query, types, block, func() error {
-		if isFull(block) {
-			return flush()
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
-func openAll(paths []string) (files []*lane.File, err error) {
-	files = make([]*lane.File, len(paths))
-	for i, path := range paths {
-		if files[i], err = lane.Open(path); err != nil {
-			return nil, errorf(Input, "%v", err)
-		}
-	}
-	return files, nil
-}
-
-func blocksOf(files []*lane.File, side int) (blocks []lane.Extent) {
-	for _, file := range files {
-		for _, block := range file.Blocks {
-			if block.Tag == side {
-				blocks = append(blocks, block)
-			}
-		}
-	}
-	return blocks
-}
-
-func newSource(types []*duck.Type, blocks []lane.Extent) *duck.Source {
-	kinds := duck.Kinds(types...)
-	source := &duck.Source{Types: types}
-	for _, block := range blocks {
-		source.Rows += int64(block.Rows)
-	}
-	source.Open = func(wanted []bool) func() (*lane.Block, error) {
-		reader, rest := lane.Reader{Wanted: wanted}, blocks
-		return func() (*lane.Block, error) {
-			if len(rest) == 0 {
-				return nil, nil
-			}
-			b, err := reader.Read(rest[0])
-			if rest = rest[1:]; err == nil && !slices.Equal(b.Kinds()[:len(kinds)], kinds) {
-				err = fmt.Errorf("%w: they have other columns than their stage", lane.ErrCorrupt)
-			}
-			return b, err
-		}
-	}
-	return source
 }

@@ -9,6 +9,7 @@ import (
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // A Format is a kind of file that Export writes.
@@ -77,7 +78,7 @@ func isText(block *lane.Block, columns int) bool {
 
 // readParts goes by position, as a job's columns may share a name.
 func readParts(paths []string, columns []piece.Column) string {
-	return shaped(columns, "FROM read_parquet("+duck.List(paths)+", hive_partitioning = false, union_by_name = true)")
+	return shaped(columns, "FROM read_parquet("+sqltext.List(paths)+", hive_partitioning = false, union_by_name = true)")
 }
 
 func (c clerk) export(x *export) error {
@@ -89,7 +90,7 @@ func (c clerk) export(x *export) error {
 		return err
 	}
 	write := func(columns []piece.Column, options string) error {
-		return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", readParts(literally(x.Parts), columns), duck.Quote(path), options))
+		return c.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s)", readParts(literally(x.Parts), columns), sqltext.Quote(path), options))
 	}
 	switch x.Format {
 	case Parquet:

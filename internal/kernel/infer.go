@@ -2,16 +2,11 @@ package kernel
 
 import (
 	"context"
-	"fmt"
-	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
 
-	"braid/internal/kernel/duck"
 	"braid/internal/piece"
 )
 
@@ -61,46 +56,6 @@ const FilesAtOnce = 200
 type inference struct {
 	Sources []Source
 	Found   [][]piece.Column
-}
-
-// A clerk works on the user's own files. It runs no SQL of a job's, so its
-// instance is not locked.
-type clerk struct {
-	db  *duck.DB
-	dir string
-	// atOnce is how many text files DuckDB may open together. It keeps 32 MiB for
-	// each that it has sniffed, however small.
-	atOnce int
-}
-
-// handfuls cuts a batch into those that DuckDB can read together.
-func (c clerk) handfuls(b batch) (all []batch) {
-	if b.reader == parquetReader {
-		return []batch{b}
-	}
-	for paths := range slices.Chunk(b.paths, c.atOnce) {
-		all = append(all, batch{b.reader, paths})
-	}
-	return all
-}
-
-func (w *worker) withClerk(use func(clerk) error) (err error) {
-	if w.unlocked == nil {
-		if w.unlocked, err = duck.Open(w.settings(filepath.Join(w.dir, "clerk-spill"))); err != nil {
-			return errorf(Crash, "%v", err)
-		}
-	}
-	c := clerk{w.unlocked, filepath.Join(w.dir, "clerk"), int(min(max(duckMemory(w.memory)/(96<<20), 1), 16))}
-	defer os.RemoveAll(c.dir)
-	return use(c)
-}
-
-func (c clerk) describe(query string) (columns []piece.Column, err error) {
-	rows, err := c.db.Script("DESCRIBE " + query)
-	for _, row := range rows {
-		columns = append(columns, piece.Column{Name: row[0], Type: row[1]})
-	}
-	return columns, err
 }
 
 func (c clerk) sniff(sources []Source) ([]piece.Column, error) {
@@ -210,60 +165,4 @@ func (c clerk) markEmpty(b batch, columns []piece.Column) ([]piece.Column, error
 		columns[i].Type = unknownType
 	}
 	return columns, nil
-}
-
-// readPartitions is a query with a row for each partition. It reads made-up
-// files in folders of those names, so that types and escapes are DuckDB's own.
-func (c clerk) readPartitions(partitions []string, options string) (string, error) {
-	var paths []string
-	for _, partition := range partitions {
-		if !filepath.IsLocal(partition) {
-			return "", errorf(Input, "%q is no partition; keep all of a table's files in folders named column=value, or none", partition)
-		}
-		path := filepath.Join(c.dir, partition, "row.csv")
-		if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-			return "", err
-		}
-		if err := os.WriteFile(path, []byte("1\n"), 0o600); err != nil {
-			return "", err
-		}
-		paths = append(paths, path)
-	}
-	return fmt.Sprintf("SELECT * EXCLUDE (braid_row) FROM read_csv(%s, columns = {braid_row: 'INT'}, auto_detect = false, hive_partitioning = true%s)",
-		duck.List(literally(paths)), options), nil
-}
-
-func (c clerk) addPartitions(columns []piece.Column, sources []Source) ([]piece.Column, error) {
-	partitions := map[string]bool{}
-	for _, source := range sources {
-		partitions[source.Partition] = true
-	}
-	if len(partitions) == 1 && partitions[""] {
-		return columns, nil
-	}
-	query, err := c.readPartitions(slices.Sorted(maps.Keys(partitions)), "")
-	if err != nil {
-		return nil, err
-	}
-	added, err := c.describe(query)
-	if err != nil {
-		return nil, errorf(Input, "%s; give every file's folders the same columns", strings.ReplaceAll(firstLine(err), c.dir+"/", ""))
-	}
-	for _, column := range added {
-		if i := find(columns, column.Name); i >= 0 {
-			columns[i].Type = column.Type
-		} else {
-			columns = append(columns, column)
-		}
-	}
-	return columns, nil
-}
-
-func find(columns []piece.Column, name string) int {
-	return slices.IndexFunc(columns, func(c piece.Column) bool { return strings.EqualFold(c.Name, name) })
-}
-
-func firstLine(err error) string {
-	line, _, _ := strings.Cut(err.Error(), "\n")
-	return line
 }

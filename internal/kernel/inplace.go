@@ -7,8 +7,8 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // A Plain is a user's own Parquet file, read as it is.
@@ -51,7 +51,7 @@ func readFixed(paths []string, columns []piece.Column, fixed map[string]string) 
 	stored := slices.Clone(columns)
 	for i, c := range columns {
 		if value, ok := fixed[strings.ToLower(c.Name)]; ok {
-			replaced = append(replaced, Cast(value, c.Type)+" AS "+duck.Name(c.Name))
+			replaced = append(replaced, cast(value, c.Type)+" AS "+sqltext.Name(c.Name))
 			stored[i].Type = "VARCHAR" // whatever the file may have under that name casts to this
 		}
 	}

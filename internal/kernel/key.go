@@ -2,9 +2,10 @@ package kernel
 
 import (
 	"fmt"
-	"strings"
+	"slices"
 
 	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 )
 
@@ -13,15 +14,15 @@ func keyProbe(side *piece.Side) string {
 	return "SELECT " + join(side.Key, func(_ int, t piece.KeyTerm) string { return t.Expr }) + " FROM (" + noRows(side.Columns) + ")"
 }
 
-// keySQL gives a row's piece.Key. DuckDB's create_sort_key knows nothing of
-// collations, so this applies them as ORDER BY does.
+// keySQL gives a row's piece.Key: bytes that are equal where GROUP BY holds the terms
+// equal, and that sort as ORDER BY does. The planner keeps collations out of keys.
 func keySQL(db *duck.DB, side *piece.Side) (string, error) {
 	// A last term of no fixed size makes the key a BLOB, and never empty.
 	const last = "NULL::BLOB, 'ASC NULLS LAST')"
 	if len(side.Key) == 0 {
 		return "create_sort_key(" + last, nil
 	}
-	columns, err := describe(db, keyProbe(side))
+	columns, err := described(db.Texts("DESCRIBE " + keyProbe(side)))
 	if err != nil {
 		return "", err
 	}
@@ -37,8 +38,7 @@ func keySQL(db *duck.DB, side *piece.Side) (string, error) {
 		if t.NullsFirst {
 			nulls = "FIRST"
 		}
-		_, collation := splitType(columns[i].Type)
-		return fmt.Sprintf("%s, '%s NULLS %s'", collated(types[i].Comparable("("+t.Expr+")"), collation), order, nulls)
+		return fmt.Sprintf("%s, '%s NULLS %s'", types[i].Comparable("("+t.Expr+")"), order, nulls)
 	}) + ", " + last, nil
 }
 
@@ -52,25 +52,23 @@ func (e *engine) keySQL(side *piece.Side) (sql string, err error) {
 	return sql, err
 }
 
-// collated applies a collation such as "noaccent.de". A language's comes last,
-// as it gives bytes.
-func collated(expr, collation string) string {
-	language := ""
-	for name := range strings.SplitSeq(strings.ToLower(strings.ReplaceAll(collation, `"`, "")), ".") {
-		switch name {
-		case "", "binary", "c", "posix":
-		case "nocase":
-			expr = "lower(" + expr + ")"
-		case "noaccent":
-			expr = "strip_accents(" + expr + ")"
-		case "nfc":
-			expr = "nfc_normalize(" + expr + ")"
-		default:
-			language = name
-		}
-	}
-	if language != "" {
-		return duck.Name("collate_"+language) + "(" + expr + ")"
-	}
-	return expr
+// keyed is a side's columns and then its key, which takes two lanes: a flag
+// that is never set, and the bytes.
+type keyed struct {
+	key   string // SQL
+	types []*duck.Type
+	block *lane.Block
 }
+
+func (e *engine) newKeyed(side *piece.Side) (k keyed, err error) {
+	if k.key, err = e.keySQL(side); err != nil {
+		return k, err
+	}
+	k.types, err = typesOf(e.db, append(slices.Clip(side.Columns), piece.Column{Type: "BLOB"}))
+	k.block = lane.NewBlock(duck.Kinds(k.types...))
+	return k, err
+}
+
+func keysOf(b *lane.Block) *lane.Lane { return &b.Lanes[len(b.Lanes)-1] }
+
+func withoutKeys(b *lane.Block) *lane.Block { return lane.NewBlock(b.Kinds()[:len(b.Lanes)-2]) }

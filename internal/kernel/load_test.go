@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // source writes a file, from text or from a query.
@@ -65,7 +65,7 @@ func TestLoadEqualsDuckDBReadingByName(t *testing.T) {
 	for _, want := range r.columns(whole) {
 		equal(t, columns[find(columns, want.Name)], want)
 		const values = "SELECT %s FROM (%s) ORDER BY n"
-		equal(t, r.rows(values, duck.Name(want.Name), readParquet(files, columns)), r.rows(values, duck.Name(want.Name), whole))
+		equal(t, r.rows(values, sqltext.Name(want.Name), readParquet(files, columns)), r.rows(values, sqltext.Name(want.Name), whole))
 	}
 }
 

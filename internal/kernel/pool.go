@@ -6,9 +6,15 @@
 // child and nothing else. Children start on demand, end when idle, and die with
 // their parent. A program that uses a Pool must call RunChildIfAsked first.
 //
+// A child serves three kinds of request, each with its own instance of DuckDB:
+//
+//   - A job's tasks (Pool.Run) go to the engine, whose SQL is the user's and is locked in.
+//   - The user's own files (Infer, Convert, Survey, Export) go to the clerk, which
+//     reaches any file and so runs only braid's SQL.
+//   - The planner's questions go to a Session, which reaches no file at all.
+//
 // The same task over the same inputs, in the same order and with the same memory,
-// writes the same bytes.
-// Every error from a child has a Class.
+// writes the same bytes. Every error from a child has a Class.
 package kernel
 
 import (
@@ -97,6 +103,15 @@ func (p *Pool) Close() {
 	if p.aside != nil {
 		p.aside.Close()
 	}
+}
+
+// ask has a child answer one request, once a slot is free.
+func (p *Pool) ask(ctx context.Context, req request, each func(*reply) error) (rep *reply, err error) {
+	err = p.with(ctx, p.slots, func(c *child) error {
+		rep, err = c.call(ctx, req, each)
+		return err
+	})
+	return rep, err
 }
 
 // with lends a child to use, once there is room in the queue.

@@ -73,8 +73,6 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 	return after, after.defineRows(st.view, ProgramColumns(), blocksOf(files, 0))
 }
 
-func (t *Task) programRows() string { return filepath.Join(t.Dir, "program.rows") }
-
 // writeLines gives a file without a name, open for reading only.
 func (s *scope) writeLines(path, query string) (lines *os.File, size int64, err error) {
 	types, err := s.engine.db.Types([]string{"VARCHAR"})

@@ -9,6 +9,7 @@ import (
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 const partOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, WRITE_BLOOM_FILTER false"
@@ -20,8 +21,7 @@ var inexact = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(U?HUGEINT|INTERVAL|TIME WIT
 func storedAs(columns []piece.Column, hugeint string) []piece.Column {
 	stored := slices.Clone(columns)
 	for i, c := range columns {
-		name, _ := splitType(c.Type)
-		stored[i].Type = inexact.ReplaceAllStringFunc(name, func(found string) string {
+		stored[i].Type = inexact.ReplaceAllStringFunc(c.Type, func(found string) string {
 			switch parts := inexact.FindStringSubmatch(found); parts[1] {
 			case "":
 				return found
@@ -53,7 +53,7 @@ func (e *engine) publish(rows *duck.Source, columns []piece.Column, to string) e
 		}
 		cell, source := e.cell(), &duck.Source{Types: rows.Types, Rows: rows.Rows}
 		source.Open = func([]bool) func() (*lane.Block, error) { return chunks.take }
-		sql := fmt.Sprintf("COPY (%s) TO %s (%s, ROW_GROUP_SIZE %d)", named(stored, duck.Scan(0)), duck.Quote(cell), partOptions, rowGroupRows(chunks.chunk))
+		sql := fmt.Sprintf("COPY (%s) TO %s (%s, ROW_GROUP_SIZE %d)", named(stored, duck.Scan(0)), sqltext.Quote(cell), partOptions, rowGroupRows(chunks.chunk))
 		if err := e.db.Run(sql, source); err != nil {
 			return err
 		}

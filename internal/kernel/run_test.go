@@ -11,6 +11,7 @@ import (
 
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // A rig runs tasks, beside a plain DuckDB to compare them with.
@@ -43,7 +44,7 @@ func (r *rig) rows(format string, args ...any) [][]string {
 
 func (r *rig) columns(query string) []piece.Column {
 	r.Helper()
-	columns, err := describe(r.db, query)
+	columns, err := described(r.db.Texts("DESCRIBE " + query))
 	check(r, err)
 	return columns
 }
@@ -141,7 +142,7 @@ func TestRollupEqualsOneRun(t *testing.T) {
 		}
 		parts = append(parts, part)
 	}
-	equal(t, r.rows("FROM read_parquet(%s)", duck.List(parts)),
+	equal(t, r.rows("FROM read_parquet(%s)", sqltext.List(parts)),
 		r.rows("SELECT k, count(*), sum(v), max(tag) FROM (%s) GROUP BY k ORDER BY k", all))
 }
 
@@ -182,7 +183,7 @@ func TestEveryTypeSurvivesBetweenStages(t *testing.T) {
 	part := paths(r.through(second, true, paths(first)...))[0]
 	for _, c := range columns {
 		count := "SELECT %s::VARCHAR, count(*) FROM (%s) GROUP BY ALL ORDER BY ALL"
-		equal(t, r.rows(count, duck.Name(c.Name), "FROM '"+part+"'"), r.rows(count, duck.Name(c.Name), all))
+		equal(t, r.rows(count, sqltext.Name(c.Name), "FROM '"+part+"'"), r.rows(count, sqltext.Name(c.Name), all))
 	}
 }
 
@@ -194,8 +195,8 @@ func TestPublishedTypesCastBack(t *testing.T) {
 	} {
 		part := paths(r.through(r.literal(query), true))[0]
 		for _, c := range r.columns(query) {
-			name := duck.Name(c.Name)
-			if got, want := r.rows("SELECT %s FROM '%s'", Cast(name, c.Type), part), r.rows("SELECT %s FROM (%s)", name, query); !slices.EqualFunc(got, want, slices.Equal) {
+			name := sqltext.Name(c.Name)
+			if got, want := r.rows("SELECT %s FROM '%s'", cast(name, c.Type), part), r.rows("SELECT %s FROM (%s)", name, query); !slices.EqualFunc(got, want, slices.Equal) {
 				t.Errorf("%s: got %q, want %q", c.Name, got, want)
 			}
 		}
@@ -214,8 +215,7 @@ func TestKeysGroupAndSortAsDuckDBDoes(t *testing.T) {
 		{"unnest(['b', 'a', NULL]::ENUM('b', 'a')[])", "x"},
 		{"unnest(['1', '01', '10', '001', '0']::BIT[])", "x"},
 		{"unnest([[], [NULL], [1], [1, NULL], [1, 2], NULL])", "x"},
-		{words, "x"}, {words + " COLLATE nocase", "x"}, {words, "x COLLATE nocase.noaccent"}, {words, "x COLLATE nfc"},
-		{words + " COLLATE sv", "x"}, {words, "x COLLATE de.nocase"},
+		{words, "x"},
 		{spans, "x"}, {spans, "[{a: x}]"}, {spans, "MAP {1: x}"}, {spans, "row(x, true)"}, {spans, "array_value(x)"},
 		{"unnest([1::VARIANT, 1.0::VARIANT, 0.5::VARIANT, 'a'::VARIANT, [1]::VARIANT, 10::VARIANT, 2::DOUBLE::VARIANT])", "x"},
 		{spans, "x::UNION(a INTERVAL, b INT)"},

@@ -66,8 +66,8 @@ func TestNoRowsIsStillAnAnswer(t *testing.T) {
 func TestMapReadsWholesAndKnowsItsPlace(t *testing.T) {
 	r := newRig(t, Config{})
 	id := piece.Name("small")
-	wholes := map[piece.ID][]string{id: paths(r.through(r.literal("SELECT 'a' COLLATE nocase AS w"), false), r.through(r.literal("SELECT 'b' COLLATE nocase AS w"), false))}
-	stage := r.withMap("SELECT w || braid_share() || braid_batch() FROM " + piece.WholeView(id) + " WHERE w = 'B'")
+	wholes := map[piece.ID][]string{id: paths(r.through(r.literal("SELECT 'a' AS w"), false), r.through(r.literal("SELECT 'b' AS w"), false))}
+	stage := r.withMap("SELECT w || braid_share() || braid_batch() FROM " + piece.WholeView(id) + " WHERE w = 'b'")
 	stage.Sides[0].Wholes, stage.Wholes = []piece.ID{id}, []piece.ID{id}
 	stage.Reduce = "SELECT x || (SELECT count(*) FROM " + piece.WholeView(id) + ") FROM side0"
 	mapped := r.run(Task{Op: Map, Stage: stage, Wholes: wholes, Share: 3, Batch: 4})

@@ -15,6 +15,7 @@ import (
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // childVariable holds a child's memory limit and its folder.
@@ -145,5 +146,5 @@ const lockDown = "SET enable_external_access = false; SET lock_configuration = t
 // settings begins every set-up script.
 func (w *worker) settings(spill string) string {
 	return fmt.Sprintf(`SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = 'gregorian'; SET enable_external_file_cache = false;
-		SET memory_limit = '%dB'; SET temp_directory = %s;`, duckMemory(w.memory), duck.Quote(spill))
+		SET memory_limit = '%dB'; SET temp_directory = %s;`, duckMemory(w.memory), sqltext.Quote(spill))
 }

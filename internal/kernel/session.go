@@ -15,10 +15,10 @@ type Session struct {
 }
 
 type statement struct {
-	SQL              string
-	Args             []string
-	Script, Describe bool
-	KeyOf            *piece.Side
+	SQL    string
+	Args   []string
+	Script bool
+	KeyOf  *piece.Side
 }
 
 // Session lends a new session to use. It never waits behind tasks. Sessions
@@ -50,16 +50,9 @@ func (s *Session) Exec(ctx context.Context, script string) error {
 	return err
 }
 
-// Describe gives a query's columns as DESCRIBE does. But if the query's text
-// says COLLATE, a collated column's type is such as "VARCHAR COLLATE nocase",
-// which tasks honour and Cast writes as SQL. Collations inside lists and
-// structs are not seen, and so are lost between stages.
+// Describe gives a query's columns.
 func (s *Session) Describe(ctx context.Context, query string) ([]piece.Column, error) {
-	rep, err := s.child.call(ctx, request{Statement: &statement{SQL: query, Describe: true}}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return rep.Columns, nil
+	return described(s.Query(ctx, "DESCRIBE "+query))
 }
 
 // KeySQL gives the BLOB expression, over a side's Columns, whose bytes are a
@@ -73,7 +66,7 @@ func (s *Session) KeySQL(ctx context.Context, side piece.Side) (string, error) {
 }
 
 func (s *statement) onlyReads() bool {
-	return !s.Script && !s.Describe && strings.HasPrefix(s.SQL, "SELECT ")
+	return !s.Script && strings.HasPrefix(s.SQL, "SELECT ")
 }
 
 func (w *worker) execute(s *statement, rep *reply) (err error) {
@@ -88,8 +81,6 @@ func (w *worker) execute(s *statement, rep *reply) (err error) {
 		err = w.session.Exec(s.SQL)
 	case s.KeyOf != nil:
 		rep.Text, err = keySQL(w.session, s.KeyOf)
-	case s.Describe:
-		rep.Columns, err = describe(w.session, s.SQL)
 	default:
 		rep.Rows, err = w.session.Texts(s.SQL, s.Args...)
 	}

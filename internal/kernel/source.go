@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"braid/internal/kernel/duck"
+	"braid/internal/sqltext"
 )
 
 // A Source is a user's file of Parquet, CSV or JSON lines, told by its name.
@@ -87,7 +87,7 @@ func (b batch) query(options string) string {
 	if b.reader == csvReader {
 		options += ", header = true"
 	}
-	return fmt.Sprintf("FROM %s(%s, union_by_name = true, hive_partitioning = false%s)", b.reader, duck.List(literally(b.paths)), options)
+	return fmt.Sprintf("FROM %s(%s, union_by_name = true, hive_partitioning = false%s)", b.reader, sqltext.List(literally(b.paths)), options)
 }
 
 // advice is where DuckDB's messages turn to options that braid does not have.

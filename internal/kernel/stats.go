@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"braid/internal/kernel/duck"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // maxStatLength keeps long strings out of the ledger.
@@ -33,7 +33,7 @@ func (c clerk) measureAll(dir string, columns []piece.Column) (splits []Converte
 
 // extremes is SQL for text that bounds a column, or empty if its type has none.
 func extremes(column piece.Column) string {
-	name := duck.Name(column.Name)
+	name := sqltext.Name(column.Name)
 	switch t := column.Type; {
 	case t == "VARCHAR":
 		return fmt.Sprintf("left(min(%s), %d), if(length(max(%[1]s)) > %[2]d, left(max(%[1]s), %[2]d) || chr(1114111), max(%[1]s))", name, maxStatLength)
@@ -53,16 +53,16 @@ const registers = `array_to_string(CAST(approx_count_distinct(%[2]s) EXPORT_STAT
 func (c clerk) measure(path string, columns []piece.Column, fixed map[string]string) (Converted, error) {
 	paths := literally([]string{path})
 	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
-	query, from := "SELECT count(*)", "FROM read_parquet("+duck.List(paths)+")"
+	query, from := "SELECT count(*)", "FROM read_parquet("+sqltext.List(paths)+")"
 	for _, column := range columns {
-		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s), "+registers, extremes(column), duck.Name(column.Name))
+		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s), "+registers, extremes(column), sqltext.Name(column.Name))
 		from = readFixed(paths, columns, fixed)
 	}
 	rows, err := c.db.Texts(query + " " + from)
 	if err != nil {
 		return Converted{}, err
 	}
-	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + duck.List(paths) + ") GROUP BY 1")
+	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + sqltext.List(paths) + ") GROUP BY 1")
 	split := Converted{Path: path, Rows: number(rows[0][0])}
 	for i, column := range columns {
 		row := rows[0][1+5*i:]

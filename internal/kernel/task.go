@@ -1,6 +1,9 @@
 package kernel
 
 import (
+	"context"
+	"fmt"
+	"path/filepath"
 	"time"
 
 	"braid/internal/piece"
@@ -73,3 +76,21 @@ type Output struct {
 	// Sum, from Map and Reduce, fingerprints all columns but the loose ones.
 	Sum piece.Fingerprint
 }
+
+// Run waits for a slot and does the task. Cancelling kills its child.
+func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
+	if task.Stage != nil && task.Stage.Program != nil && !p.config.Programs {
+		return Result{}, errorf(Query, "this node runs no programs; an operator can allow them in each node's configuration")
+	}
+	rep, err := p.ask(ctx, request{Task: &task, Hidden: p.config.Hidden}, nil)
+	if err != nil {
+		return Result{}, err
+	}
+	return rep.Result, nil
+}
+
+func (t *Task) output(i int) string { return filepath.Join(t.Dir, fmt.Sprint(i, ".rows")) }
+
+func (t *Task) part() string { return filepath.Join(t.Dir, "part.parquet") }
+
+func (t *Task) programRows() string { return filepath.Join(t.Dir, "program.rows") }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -56,13 +55,10 @@ func (l *Ledger) readingTable(ctx context.Context, pin Pin) (Table, error) {
 	return table, nil
 }
 
-// AsStored gives an output's columns as its readers see them. Parquet keeps no
-// collation, and a float that has been published can no longer differ.
+// AsStored gives an output's columns as its readers see them: a float that has
+// been published can no longer differ.
 func AsStored(columns []piece.Column) (stored []piece.Column) {
 	for _, c := range columns {
-		if strings.HasPrefix(c.Type, "VARCHAR COLLATE ") {
-			c.Type = "VARCHAR"
-		}
 		stored = append(stored, piece.Column{Name: c.Name, Type: c.Type})
 	}
 	return stored

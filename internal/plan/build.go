@@ -12,6 +12,7 @@ import (
 	"braid/internal/plan/rewrite"
 	"braid/internal/plan/split"
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // A builder makes the plan of a query that DuckDB has accepted.
@@ -107,6 +108,6 @@ var untagged = strings.NewReplacer("braid_share()", "0", "braid_batch()", "0")
 
 func emptyView(name string, columns []piece.Column) string {
 	return name + " AS (SELECT " + strings.Join(rel.Each(columns, func(c piece.Column) string {
-		return fmt.Sprintf("CAST(NULL AS %s) AS %s", c.Type, syntax.Name(c.Name))
+		return fmt.Sprintf("CAST(NULL AS %s) AS %s", c.Type, sqltext.Name(c.Name))
 	}), ", ") + ")"
 }

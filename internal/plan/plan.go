@@ -1,5 +1,11 @@
 // Package plan turns one SELECT into stages.
 //
+// A query goes one way, through a package for each step: syntax has DuckDB parse
+// it and refuses what a job may not do; bind makes it a tree of rel's operators;
+// rewrite improves the tree; and split cuts it into stages. This package asks
+// DuckDB on their behalf, and has it check the stages. It also says which splits
+// a scan must read (Prune) and which partitions a job must wait for (Partitions).
+//
 // Planning is deterministic: the same Query gives the same stages on any node,
 // and a stage is named by what it contains. The answer never depends on the
 // statistics or on what was observed; only the bytes do.
@@ -18,6 +24,7 @@ import (
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // A Query is all that a plan is made from.
@@ -82,7 +89,9 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err erro
 		if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
 			return err
 		}
-		plan, err = builder{d, Query{Tables: tables, Observed: q.Observed, Forgo: q.Forgo, Rate: q.Rate}, tree, columns}.build()
+		b := builder{duck: d, Query: q, tree: tree, columns: columns}
+		b.Tables = tables // only those that the query names
+		plan, err = b.build()
 		return err
 	})
 	return plan, err
@@ -130,7 +139,7 @@ var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)
 func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err error) {
 	var script strings.Builder
 	for _, t := range tables {
-		fmt.Fprintf(&script, "CREATE OR REPLACE VIEW %s;", emptyView(syntax.Name(t.Name), t.Columns))
+		fmt.Fprintf(&script, "CREATE OR REPLACE VIEW %s;", emptyView(sqltext.Name(t.Name), t.Columns))
 	}
 	rows, err := d.askAfter(script.String(), "DESCRIBE\n"+sql)
 	if err != nil {

@@ -6,7 +6,7 @@ import (
 
 	"braid/internal/kernel"
 	"braid/internal/piece"
-	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // Stream plans a map-reduce program over a table. The mapper gets a line for each
@@ -16,7 +16,7 @@ import (
 func Stream(table Table, program piece.Program) *Plan {
 	fields := make([]string, len(table.Columns))
 	for i, c := range table.Columns {
-		field := fmt.Sprintf(`replace(replace(%s::VARCHAR, chr(10), '\n'), chr(13), '\r')`, syntax.Name(c.Name))
+		field := fmt.Sprintf(`replace(replace(%s::VARCHAR, chr(10), '\n'), chr(13), '\r')`, sqltext.Name(c.Name))
 		if len(fields) > 1 {
 			field = fmt.Sprintf(`replace(%s, chr(9), '\t')`, field)
 		}

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"strconv"
 
@@ -26,24 +25,12 @@ type SiteStats struct {
 	Stats []piece.Stats
 }
 
-// Summarize adds up the splits of one table at one site.
-func Summarize(site piece.Site, splits []piece.Split) SiteStats {
-	parts := make([]SiteStats, len(splits))
-	for i, s := range splits {
-		parts[i] = SiteStats{Rows: s.Rows, Bytes: s.Size, Stats: s.Stats}
-	}
-	sum := Sum(parts...)
-	sum.Site = site
-	return sum
-}
-
-// Sum adds up statistics of one table, such as those of a site's loads. The
-// sum has the site of the first.
-func Sum(parts ...SiteStats) (sum SiteStats) {
+// addUp sums statistics of one table.
+func addUp(parts ...SiteStats) (sum SiteStats) {
 	type tally struct{ distinct, sketched float64 } // if no two parts had a value in common
 	index, apart := map[string]int{}, []tally{}
 	for _, part := range parts {
-		sum.Site, sum.Rows, sum.Bytes = cmp.Or(sum.Site, part.Site), sum.Rows+part.Rows, sum.Bytes+part.Bytes
+		sum.Rows, sum.Bytes = sum.Rows+part.Rows, sum.Bytes+part.Bytes
 		for _, s := range part.Stats {
 			i, seen := index[s.Column]
 			if !seen {
@@ -98,21 +85,21 @@ func rowsBySite(tables []Table) map[string]map[piece.Site]float64 {
 	return rows
 }
 
-func (s SiteStats) of(column string) (piece.Stats, bool) {
-	i := slices.IndexFunc(s.Stats, func(st piece.Stats) bool { return syntax.Fold(st.Column) == syntax.Fold(column) })
+func statsOf(all []piece.Stats, column string) (piece.Stats, bool) {
+	i := slices.IndexFunc(all, func(st piece.Stats) bool { return syntax.Fold(st.Column) == syntax.Fold(column) })
 	if i < 0 {
 		return piece.Stats{}, false
 	}
-	return s.Stats[i], true
+	return all[i], true
 }
 
 // shaped guesses from the statistics what the table's columns are like.
 func (t Table) shaped() *rel.Table {
-	sum := Sum(t.Sites...)
+	sum := addUp(t.Sites...)
 	table := &rel.Table{Name: t.Name, Columns: t.Columns, Rows: float64(sum.Rows)}
 	for _, c := range t.Columns {
 		shape := rel.Shape{Distinct: max(1, table.Rows), TableRows: table.Rows, Width: rel.TypeWidth(c.Type)}
-		if stats, ok := sum.of(c.Name); ok {
+		if stats, ok := statsOf(sum.Stats, c.Name); ok {
 			t.refine(&shape, c, stats)
 		}
 		table.Shapes = append(table.Shapes, shape)
@@ -125,7 +112,7 @@ func (t Table) refine(shape *rel.Shape, c piece.Column, sum piece.Stats) {
 		shape.Width = float64(sum.Bytes) / max(1, shape.TableRows)
 	}
 	for _, site := range t.Sites {
-		stats, _ := site.of(c.Name)
+		stats, _ := statsOf(site.Stats, c.Name)
 		shape.AtSites += float64(stats.Distinct)
 	}
 	distinct := float64(sum.Distinct)
@@ -150,8 +137,8 @@ func (t Table) isLocal(column string) bool {
 	pairs, apart := 0, 0
 	for i, site := range t.Sites {
 		for _, other := range t.Sites[:i] {
-			a, _ := site.of(column)
-			b, _ := other.of(column)
+			a, _ := statsOf(site.Stats, column)
+			b, _ := statsOf(other.Stats, column)
 			if pairs++; a.Min != "" && b.Min != "" && (less(a.Max, b.Min) || less(b.Max, a.Min)) {
 				apart++
 			}

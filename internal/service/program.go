@@ -12,7 +12,7 @@ import (
 	"braid/api"
 	"braid/internal/ledger"
 	"braid/internal/piece"
-	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // maxProgram is room for a small Go program. Every voter stores it, and every task gets it.
@@ -37,7 +37,7 @@ func (s *Service) programOf(req *api.SubmitRequest, spec *ledger.Spec) (*piece.P
 			return nil, invalid("%q is not a plain file name", name)
 		}
 	}
-	spec.SQL = "FROM " + syntax.Name(p.Table)
+	spec.SQL = "FROM " + sqltext.Name(p.Table)
 	return &piece.Program{Mapper: p.Mapper, Combiner: p.Combiner, Reducer: p.Reducer, Files: p.Files, Patience: max(0, p.Patience.AsDuration())}, nil
 }
 

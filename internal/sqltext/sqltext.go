@@ -1,4 +1,5 @@
-// Package sqltext finds statements and parameters in SQL without parsing it.
+// Package sqltext quotes values and names, and finds statements and parameters
+// in SQL without parsing it.
 //
 // It knows only where strings, quoted names and comments begin and end. Safety rests
 // on IsEnclosed alone: whatever the rest makes is then parsed and checked as a job.
@@ -136,6 +137,18 @@ func Bind(sql string, literal func(name string) (string, error)) (string, error)
 
 // Quote is a string literal.
 func Quote(value string) string { return "'" + strings.ReplaceAll(value, "'", "''") + "'" }
+
+// List is a list of string literals.
+func List(values []string) string {
+	quoted := make([]string, len(values))
+	for i, value := range values {
+		quoted[i] = Quote(value)
+	}
+	return "[" + strings.Join(quoted, ", ") + "]"
+}
+
+// Name is a quoted identifier.
+func Name(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
 var number = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
 

@@ -19,21 +19,6 @@ type Error string
 
 func (e Error) Error() string { return string(e) }
 
-// Quote writes text as a SQL string.
-func Quote(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-
-// Name writes a name as a SQL identifier.
-func Name(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
-
-// List writes texts as a SQL list of strings.
-func List(texts []string) string {
-	quoted := make([]string, len(texts))
-	for i, text := range texts {
-		quoted[i] = Quote(text)
-	}
-	return "[" + strings.Join(quoted, ", ") + "]"
-}
-
 // A DB is an instance of DuckDB in memory, with one thread and one connection.
 type DB struct {
 	db      c.Database

@@ -7,6 +7,7 @@ import (
 	c "github.com/duckdb/duckdb-go-bindings"
 
 	"braid/internal/kernel/lane"
+	"braid/internal/sqltext"
 )
 
 // A layout is how DuckDB keeps a type in memory.
@@ -203,5 +204,5 @@ func (t *Type) field(expr string, i int) string {
 	case i == 0:
 		return "union_tag(" + expr + ")"
 	}
-	return fmt.Sprintf("union_extract(%s, %s)", expr, Quote(t.members[i-1]))
+	return fmt.Sprintf("union_extract(%s, %s)", expr, sqltext.Quote(t.members[i-1]))
 }

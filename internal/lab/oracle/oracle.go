@@ -13,6 +13,7 @@ import (
 
 	"braid/internal/kernel/duck"
 	"braid/internal/lab/scenario"
+	"braid/internal/sqltext"
 )
 
 // Floats may differ by these shares of the value and of the column's largest value.
@@ -24,7 +25,7 @@ func Write(path, sql string, setup ...string) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	db, err := duck.Open(fmt.Sprintf("SET TimeZone = 'UTC'; %s; COPY (%s) TO %s", strings.Join(setup, ";"), sql, duck.Quote(path)))
+	db, err := duck.Open(fmt.Sprintf("SET TimeZone = 'UTC'; %s; COPY (%s) TO %s", strings.Join(setup, ";"), sql, sqltext.Quote(path)))
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -57,10 +58,10 @@ func open(data []scenario.Folder) (*duck.DB, error) {
 	for table, byReader := range files {
 		var reads []string
 		for reader, paths := range byReader {
-			reads = append(reads, fmt.Sprintf("FROM %s(%s, union_by_name = true)", reader, duck.List(paths)))
+			reads = append(reads, fmt.Sprintf("FROM %s(%s, union_by_name = true)", reader, sqltext.List(paths)))
 		}
 		slices.Sort(reads)
-		script += fmt.Sprintf("CREATE VIEW %s AS %s;", duck.Name(table), strings.Join(reads, " UNION ALL BY NAME "))
+		script += fmt.Sprintf("CREATE VIEW %s AS %s;", sqltext.Name(table), strings.Join(reads, " UNION ALL BY NAME "))
 	}
 	return duck.Open(script)
 }
@@ -95,7 +96,7 @@ func Check(data []scenario.Folder, sql, dir string, order Order) error {
 		return err
 	}
 	defer db.Close()
-	output := fmt.Sprintf("read_parquet(%s, hive_partitioning = false)", duck.List(parts))
+	output := fmt.Sprintf("read_parquet(%s, hive_partitioning = false)", sqltext.List(parts))
 	if err := db.Exec("CREATE TEMP TABLE wanted AS " + strings.TrimRight(sql, "; \n")); err != nil {
 		return fmt.Errorf("single-machine DuckDB says: %w", err)
 	}
@@ -117,7 +118,7 @@ func Check(data []scenario.Folder, sql, dir string, order Order) error {
 func compare(db *duck.DB, columns [][]string, order Order) error {
 	var exact, floats, same []string
 	for _, column := range columns {
-		c := duck.Name(column[0])
+		c := sqltext.Name(column[0])
 		equal := fmt.Sprintf("wanted_row.%s IS NOT DISTINCT FROM found_row.%[1]s", c)
 		if column[1] == "DOUBLE" || column[1] == "FLOAT" {
 			floats = append(floats, "TRY_CAST("+c+" AS FLOAT)") // coarsely, so that rounding does not reorder

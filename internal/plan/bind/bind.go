@@ -61,14 +61,6 @@ func unnamed(columns []*rel.Column) []field {
 	return rel.Each(columns, func(c *rel.Column) field { return field{column: c} })
 }
 
-// A cte is one WITH entry, linked to those that it can see.
-type cte struct {
-	name   string
-	entry  syntax.Node
-	before *cte
-	reuse  func() relation // once it is known to be shared
-}
-
 func newBinder(t *rel.Typist, tree syntax.Node, tables []*rel.Table) *binder {
 	b := &binder{Typist: t, tables: tables, reads: map[string]int{}}
 	tree.Walk(func(n syntax.Node) bool {
@@ -91,9 +83,9 @@ func (b *binder) step() {
 }
 
 func (b *binder) finish(bind func() relation) (q *rel.Query, err error) {
-	defer func() {
-		if b.steps > maxSteps {
-			q, err = nil, recover().(error)
+	defer func() { // this panic passes every attempt, since a smaller query would only go on
+		if b.steps > maxSteps && recover() != nil {
+			q, err = nil, errTooLarge
 		}
 	}()
 	r, err := attempt(bind)
@@ -156,103 +148,6 @@ func collates(n syntax.Node) bool {
 	return n.Any(func(m syntax.Node) bool {
 		return m.Text("class") == "COLLATE" || syntax.Fold(m.Text("alias")) == "collation"
 	})
-}
-
-func with(n syntax.Node, ctes *cte) *cte {
-	for _, entry := range n.Child("cte_map").Children("map") {
-		ctes = &cte{name: syntax.Fold(entry.Text("key")), entry: entry.Child("value"), before: ctes}
-	}
-	return ctes
-}
-
-// named reads a table or a WITH entry.
-func (b *binder) named(ref syntax.Node, ctes *cte) relation {
-	b.step()
-	name := syntax.Fold(ref.Text("table_name"))
-	for c := ctes; c != nil && ref.Text("schema_name") == ""; c = c.before {
-		if c.name == name {
-			return b.readCTE(c)
-		}
-	}
-	i := slices.IndexFunc(b.tables, func(t *rel.Table) bool { return syntax.Fold(t.Name) == name })
-	if i < 0 {
-		giveUp("a query that names itself")
-	}
-	r := relation{node: &rel.Node{Op: rel.Scan, Table: b.tables[i]}}
-	for j, source := range b.tables[i].Columns {
-		c := b.Column(source.Name, nil)
-		c.Type, c.Shape = source.Type, b.tables[i].Shapes[j]
-		r.fields = append(r.fields, field{name: source.Name, column: c})
-	}
-	r.node.Out = r.columns()
-	r.node.Sized()
-	return r
-}
-
-// readCTE binds an entry afresh for each reader where that is only a scan.
-// Other entries are computed once, so that all readers see the same rows.
-func (b *binder) readCTE(c *cte) relation {
-	if c.reuse != nil {
-		return c.reuse()
-	}
-	body := c.entry.Child("query_node")
-	if body.Text("type") == "RECURSIVE_CTE_NODE" {
-		r := b.recursive(c)
-		c.reuse = b.share(r)
-		return c.reuse()
-	}
-	r := b.query(body, c.before).renamed("", c.entry.Texts("aliases"))
-	costly := false
-	r.node.Walk(func(n *rel.Node) {
-		costly = costly || n.Op == rel.Join || n.Op == rel.Group || n.Op == rel.Window || n.Op == rel.Opaque ||
-			n.Op == rel.Sort && n.Limit != rel.NoLimit
-	})
-	if b.reads[c.name] == 1 || !costly {
-		return r
-	}
-	c.reuse = b.shareInOrder(r)
-	return c.reuse()
-}
-
-// recursive binds "WITH RECURSIVE c AS (...) FROM c".
-func (b *binder) recursive(c *cte) relation {
-	if collates(c.entry) {
-		giveUp("a collation")
-	}
-	n, err := syntax.Parse(b.Ask, fmt.Sprintf("WITH %s AS (SELECT 1) FROM %[1]s", syntax.Name(c.name)))
-	must(err)
-	n.Child("cte_map").Children("map")[0]["value"] = map[string]any(c.entry)
-	return b.newOpaque(n, c.before).finish("a recursive query")
-}
-
-// share returns a way to read the same rows many times.
-func (b *binder) share(r relation) func() relation {
-	shared := &rel.Shared{Node: r.node}
-	b.shared = append(b.shared, shared)
-	return func() relation {
-		reader := relation{fields: slices.Clone(r.fields)}
-		for i, f := range r.fields {
-			reader.fields[i].column = b.Copy(f.column)
-		}
-		reader.node = &rel.Node{Op: rel.Reuse, Shared: shared, Out: reader.columns(), From: [][]*rel.Column{r.columns()}}
-		reader.node.Sized()
-		return reader
-	}
-}
-
-// shareInOrder is share for rows that may have an order. Stored rows lose it, so
-// each reader sorts them again; rewrite drops that where nothing depends on it.
-func (b *binder) shareInOrder(r relation) func() relation {
-	order, width := r.node.RowOrder(), len(r.fields)
-	r.fields = slices.Concat(r.fields, unnamed(rel.Without(rel.Uses(rel.Terms(order)...), r.columns())))
-	read := b.share(r)
-	return func() relation {
-		reader, own := read(), slices.Clone(order)
-		for i, o := range own {
-			own[i].Expr = o.Expr.Rename(r.columns(), reader.columns())
-		}
-		return relation{rel.InOrder(reader.node, own), reader.fields[:width]}
-	}
 }
 
 // renamed gives a relation a table's name, and its first columns new names.

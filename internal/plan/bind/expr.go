@@ -7,6 +7,7 @@ import (
 
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 var comparisons = map[string]string{
@@ -60,7 +61,7 @@ func literal(n syntax.Node) *rel.Expr {
 		return rel.Constant("NULL", "")
 	case "STRING":
 		if !strings.Contains(text, rel.Hole) {
-			return rel.Constant(syntax.String(text), text)
+			return rel.Constant(sqltext.Quote(text), text)
 		}
 	case "INTEGER", "NUMERIC", "BOOLEAN":
 		if strings.HasPrefix(text, "-") {
@@ -68,7 +69,7 @@ func literal(n syntax.Node) *rel.Expr {
 		}
 		return rel.Constant(text, text)
 	case "HEX":
-		return rel.Constant("x"+syntax.String(text), "")
+		return rel.Constant("x"+sqltext.Quote(text), "")
 	}
 	panic(unfollowed("a literal of this form"))
 }
@@ -85,7 +86,7 @@ func typeName(n syntax.Node) string {
 	}
 	parts := rel.Each(n.Children("children"), func(child syntax.Node) string {
 		if alias := child.Text("alias"); alias != "" {
-			return syntax.Name(alias) + " " + typeName(child)
+			return sqltext.Name(alias) + " " + typeName(child)
 		}
 		return typeName(child)
 	})
@@ -95,7 +96,7 @@ func typeName(n syntax.Node) string {
 	case syntax.Fold(name) == "array" && len(parts) == 2:
 		return parts[0] + "[" + parts[1] + "]"
 	case !simpleName.MatchString(name) || syntax.Fold(name) == "null":
-		name = syntax.Name(name)
+		name = sqltext.Name(name)
 	}
 	if len(parts) == 0 {
 		return name
@@ -163,7 +164,7 @@ func (k *block) alias(name string) *rel.Expr {
 
 func member(e *rel.Expr, path []string) *rel.Expr {
 	for _, name := range path {
-		e = rel.Form("", "("+rel.Hole+")."+syntax.Name(name), e)
+		e = rel.Form("", "("+rel.Hole+")."+sqltext.Name(name), e)
 	}
 	return e
 }
@@ -187,7 +188,7 @@ func (k *block) function(n syntax.Node) *rel.Expr {
 	case simpleName.MatchString(name) && !keywords[name]:
 		return rel.Form(name, name+"("+form+")", args...)
 	}
-	return rel.Form(name, syntax.Name(name)+"("+form+")", args...)
+	return rel.Form(name, sqltext.Name(name)+"("+form+")", args...)
 }
 
 // keywords are functions whose names have a grammar of their own.
@@ -206,9 +207,9 @@ func (k *block) namedArguments(n syntax.Node) (args []*rel.Expr, form string) {
 	for _, argument := range syntax.Arguments(n) {
 		hole, value := rel.Hole, argument.Child("expression")
 		if name := argument.Text("name"); name != "" {
-			hole = syntax.Name(name) + " := " + hole
+			hole = sqltext.Name(name) + " := " + hole
 		} else if path := value.Texts("column_names"); len(path) > 0 && namesFields(n) && (len(holes) > 0 || namesFirst(n)) {
-			hole = syntax.Name(path[len(path)-1]) + " := " + hole
+			hole = sqltext.Name(path[len(path)-1]) + " := " + hole
 		}
 		args, holes = append(args, k.expr(value)), append(holes, hole)
 	}

@@ -34,6 +34,30 @@ func (b *binder) from(ref syntax.Node, ctes *cte) relation {
 	panic(unfollowed("a " + strings.ToLower(ref.Text("type")) + " of this form"))
 }
 
+// named reads a table or a WITH entry.
+func (b *binder) named(ref syntax.Node, ctes *cte) relation {
+	b.step()
+	name := syntax.Fold(ref.Text("table_name"))
+	for c := ctes; c != nil && ref.Text("schema_name") == ""; c = c.before {
+		if c.name == name {
+			return b.readCTE(c)
+		}
+	}
+	i := slices.IndexFunc(b.tables, func(t *rel.Table) bool { return syntax.Fold(t.Name) == name })
+	if i < 0 {
+		giveUp("a query that names itself")
+	}
+	r := relation{node: &rel.Node{Op: rel.Scan, Table: b.tables[i]}}
+	for j, source := range b.tables[i].Columns {
+		c := b.Column(source.Name, nil)
+		c.Type, c.Shape = source.Type, b.tables[i].Shapes[j]
+		r.fields = append(r.fields, field{name: source.Name, column: c})
+	}
+	r.node.Out = r.columns()
+	r.node.Sized()
+	return r
+}
+
 func (b *binder) inline(ref syntax.Node) relation {
 	n, err := syntax.Parse(b.Ask, "FROM t")
 	must(err)

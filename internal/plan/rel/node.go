@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"braid/internal/piece"
-	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // An Op is what a node does to its inputs' rows.
@@ -106,7 +106,7 @@ type View struct {
 
 // Over defines the view over a query that gives its columns, for a WITH.
 func (v View) Over(query string) string {
-	names := strings.Join(Each(v.Names, syntax.Name), ", ")
+	names := strings.Join(Each(v.Names, sqltext.Name), ", ")
 	return fmt.Sprintf("%s(%s) AS (SELECT %s FROM (%s))", v.Name, names, List(v.Columns), query)
 }
 

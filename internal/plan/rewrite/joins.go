@@ -145,3 +145,19 @@ func (r *region) cheapestPair() (first, second int) {
 	best := slices.MinFunc(pairs, func(a, b pair) int { return cmp.Or(a.loose-b.loose, cmp.Compare(a.rows, b.rows)) })
 	return best.i, best.j
 }
+
+// findKeys turns a join's equalities into pairs of columns.
+func findKeys(t *rel.Typist, n *rel.Node) {
+	n.Conds = slices.Clone(n.Conds)
+	for i, cond := range n.Conds {
+		left, right, ok := cond.Sides(n.Inputs[0].Out, n.Inputs[1].Out)
+		if !ok {
+			continue
+		}
+		if l, r, ok := t.Keys(left, right); ok {
+			n.Inputs[0], n.Inputs[1] = rel.Extend(n.Inputs[0], l), rel.Extend(n.Inputs[1], r)
+			n.Conds[i] = rel.Infix(cond.Op, rel.Ref(l), rel.Ref(r))
+			n.Pairs = append(n.Pairs, rel.Pair{Left: l, Right: r, Nulls: cond.Op == rel.Same})
+		}
+	}
+}

@@ -9,6 +9,14 @@ import (
 // A pruner drops unread columns. It gathers what is read of each shared tree.
 type pruner map[*rel.Shared][]*rel.Column
 
+func pruneColumns(q *rel.Query) {
+	p := pruner{}
+	q.Root = p.prune(q.Root, q.Columns)
+	for _, shared := range slices.Backward(q.Shared) {
+		shared.Node = p.prune(shared.Node, p[shared])
+	}
+}
+
 func (p pruner) prune(n *rel.Node, needed []*rel.Column) *rel.Node {
 	out := rel.Among(n.Out, needed)
 	reads := slices.Concat(out, rel.Uses(n.Conds...), n.Keys, rel.Uses(rel.Terms(n.Order)...))

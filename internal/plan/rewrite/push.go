@@ -13,6 +13,19 @@ type pusher struct {
 	wanted map[*rel.Shared][]*rel.Expr
 }
 
+// pushFilters also orders the joins. A shared tree comes after all its readers, and keeps
+// the rows that any of them wants. One that nothing reads is dropped.
+func pushFilters(q *rel.Query) {
+	p := pusher{wanted: map[*rel.Shared][]*rel.Expr{}}
+	q.Root = p.push(q.Root, nil)
+	for _, shared := range slices.Backward(q.Shared) {
+		if wanted := p.wanted[shared]; len(wanted) > 0 {
+			shared.Node = p.push(shared.Node, rel.Conjuncts(rel.Or(wanted...)))
+		}
+	}
+	q.Shared = rel.Keep(q.Shared, func(shared *rel.Shared) bool { return len(p.wanted[shared]) > 0 })
+}
+
 // push returns a node with the rows of n that pass the conditions.
 func (p pusher) push(n *rel.Node, conds []*rel.Expr) *rel.Node {
 	if inRegion(n, conds) {

@@ -9,7 +9,7 @@ import (
 var blindToRepeats = syntax.Set("min max bool_and bool_or bit_and bit_or approx_count_distinct")
 
 // markRepeats finds the joins of whose rows only the distinct ones count. Set says
-// that of n.
+// whether that is so of n's own rows.
 func markRepeats(n *rel.Node, set bool) {
 	switch n.Op {
 	case rel.Group:

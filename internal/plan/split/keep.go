@@ -4,6 +4,7 @@ import (
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // Keep writes piece.Scan.Keep for a scan's filter.
@@ -43,7 +44,7 @@ func at(statistic string, cond *rel.Expr) *rel.Expr {
 
 // Bound names a column's statistic in piece.Scan.Keep.
 func Bound(statistic, column string) string {
-	return syntax.Name(statistic + ":" + syntax.Fold(column))
+	return sqltext.Name(statistic + ":" + syntax.Fold(column))
 }
 
 func bound(statistic string, c *rel.Column) *rel.Expr { return rel.Form("", Bound(statistic, c.Label)) }

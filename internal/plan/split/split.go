@@ -19,7 +19,7 @@ import (
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
-	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // A Job is what stages are made from.
@@ -167,7 +167,7 @@ func scan(n *rel.Node) flow {
 	var renames []string
 	for _, c := range n.Out {
 		source.Columns = append(source.Columns, piece.Column{Name: c.Label, Type: c.Type})
-		renames = append(renames, syntax.Name(c.Label)+" AS "+c.Name)
+		renames = append(renames, sqltext.Name(c.Label)+" AS "+c.Name)
 	}
 	if len(n.Out) == 0 {
 		source.Columns, renames = n.Table.Columns[:1], []string{list(nil)}
@@ -240,7 +240,7 @@ func (s *splitter) output(f flow) piece.ID {
 	columns := slices.Clone(s.Columns)
 	names := make([]string, len(columns))
 	for i, c := range s.Query.Columns {
-		names[i], columns[i].Loose = c.Name+" AS "+syntax.Name(columns[i].Name), c.Loose
+		names[i], columns[i].Loose = c.Name+" AS "+sqltext.Name(columns[i].Name), c.Loose
 	}
 	return s.closeAs(f.opened().query(f.columns, strings.Join(names, ", "), ""), columns)
 }

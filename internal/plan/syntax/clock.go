@@ -4,6 +4,8 @@ import (
 	"maps"
 	"strings"
 	"time"
+
+	"braid/internal/sqltext"
 )
 
 // clocks gives, for each way to read the clock, what it means at the instant @.
@@ -44,7 +46,7 @@ func FixClock(ask Ask, query Node, now time.Time, columns map[string]bool) error
 		}
 		return true
 	})
-	instant := String(now.UTC().Format("2006-01-02 15:04:05.999999"))
+	instant := sqltext.Quote(now.UTC().Format("2006-01-02 15:04:05.999999"))
 	for i := range readers {
 		n := readers[len(readers)-1-i] // innermost first, as an argument may read the clock too
 		meaning, argument := clockReading(n, columns)

@@ -167,12 +167,6 @@ func point(sql string, position any) string {
 	return "\n\n" + label + line + "\n" + strings.Repeat(" ", len([]rune(label+sql[start:at]))) + "^"
 }
 
-// Name quotes an identifier.
-func Name(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
-
-// String quotes a string.
-func String(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-
 // Fold is the form in which DuckDB compares names: it ignores case in ASCII only.
 func Fold(name string) string {
 	return strings.Map(func(r rune) rune {

@@ -1,0 +1,62 @@
+package kernel
+
+import (
+	"slices"
+
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+// A block is large enough to code well, and small enough that a few of them
+// are nothing beside the memory limit.
+const blockRows, blockBytes = 1 << 16, 8 << 20
+
+func isFull(b *lane.Block) bool { return b.Rows >= blockRows || b.Size() >= blockBytes }
+
+// counted marks the lanes that go into a fingerprint.
+func counted(columns []piece.Column, types []*duck.Type) (counts []bool) {
+	for i, c := range columns {
+		counts = append(counts, slices.Repeat([]bool{!c.Loose}, len(duck.Kinds(types[i])))...)
+	}
+	return counts
+}
+
+func openAll(paths []string) (files []*lane.File, err error) {
+	files = make([]*lane.File, len(paths))
+	for i, path := range paths {
+		if files[i], err = lane.Open(path); err != nil {
+			return nil, errorf(Input, "%v", err)
+		}
+	}
+	return files, nil
+}
+
+func blocksOf(files []*lane.File, side int) (blocks []lane.Extent) {
+	for _, file := range files {
+		for _, block := range file.Blocks {
+			if block.Tag == side {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
+}
+
+func newFiles(t *Task) []*lane.Writer {
+	files := make([]*lane.Writer, len(t.Bounds)+1)
+	for g := range files {
+		files[g] = lane.NewWriter(t.output(g), nil)
+	}
+	return files
+}
+
+func closeAll(files []*lane.Writer) (result Result, err error) {
+	for _, file := range files {
+		if err := file.Close(); err != nil {
+			return Result{}, err
+		}
+		result.Outputs = append(result.Outputs, Output{Path: file.Path, Rows: file.Rows})
+	}
+	return result, nil
+}

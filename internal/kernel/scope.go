@@ -1,0 +1,108 @@
+package kernel
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+// A scope is the views that one statement reads.
+type scope struct {
+	engine  *engine
+	views   []string
+	sources []*duck.Source
+}
+
+func (s *scope) define(name, query string) {
+	s.views = append(s.views, name+" AS NOT MATERIALIZED ("+query+")")
+}
+
+// defineRows makes a view of some blocks.
+func (s *scope) defineRows(name string, columns []piece.Column, blocks []lane.Extent) error {
+	types, err := typesOf(s.engine.db, columns)
+	if err != nil {
+		return err
+	}
+	s.define(name, named(columns, duck.Scan(len(s.sources))))
+	s.sources = append(s.sources, newSource(types, blocks))
+	return nil
+}
+
+// defineParts makes a view of an earlier stage's parts, which name their columns.
+func (s *scope) defineParts(name string, paths []string) error {
+	files, err := openAll(paths)
+	if err != nil {
+		return err
+	}
+	var columns []piece.Column
+	if len(files) == 0 || json.Unmarshal(files[0].Label, &columns) != nil {
+		return errorf(Input, "read %s: %v are not parts of a stage", name, paths)
+	}
+	return s.defineRows(name, columns, blocksOf(files, 0))
+}
+
+func (s *scope) defineWholes(stages []piece.ID, paths map[piece.ID][]string) error {
+	for _, stage := range stages {
+		if err := s.defineParts(piece.WholeView(stage), paths[stage]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stream runs a query over the views. See duck.DB.Stream.
+func (s *scope) stream(query string, types []*duck.Type, into *lane.Block, each func() error) error {
+	if len(s.views) > 0 {
+		query = "WITH " + strings.Join(s.views, ", ") + " " + query
+	}
+	return s.engine.db.Stream(query, s.sources, types, into, each)
+}
+
+// fill streams a query into the block, and calls flush when it is full and at the end.
+func (s *scope) fill(query string, types []*duck.Type, block *lane.Block, flush func() error) error {
+	err := s.stream(query, types, block, func() error {
+		if isFull(block) {
+			return flush()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return flush()
+}
+
+func newSource(types []*duck.Type, blocks []lane.Extent) *duck.Source {
+	kinds := duck.Kinds(types...)
+	source := &duck.Source{Types: types}
+	for _, block := range blocks {
+		source.Rows += int64(block.Rows)
+	}
+	source.Open = func(wanted []bool) func() (*lane.Block, error) {
+		reader, rest := lane.Reader{Wanted: wanted}, blocks
+		return func() (*lane.Block, error) {
+			if len(rest) == 0 {
+				return nil, nil
+			}
+			b, err := reader.Read(rest[0])
+			if rest = rest[1:]; err == nil && !slices.Equal(b.Kinds()[:len(kinds)], kinds) {
+				err = fmt.Errorf("%w: they have other columns than their stage", lane.ErrCorrupt)
+			}
+			return b, err
+		}
+	}
+	return source
+}
+
+func typesOf(db *duck.DB, columns []piece.Column) ([]*duck.Type, error) {
+	names := make([]string, len(columns))
+	for i, c := range columns {
+		names[i] = c.Type
+	}
+	return db.Types(names)
+}

@@ -1,0 +1,13 @@
+package plan
+
+import (
+	"braid/internal/piece"
+	"braid/internal/plan/rel"
+)
+
+// Summarize adds up the splits of one table at one site, as the ledger does for a job.
+func Summarize(site piece.Site, splits []piece.Split) SiteStats {
+	sum := addUp(rel.Each(splits, func(s piece.Split) SiteStats { return SiteStats{Rows: s.Rows, Bytes: s.Size, Stats: s.Stats} })...)
+	sum.Site = site
+	return sum
+}

@@ -1,0 +1,156 @@
+package plan
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"braid/internal/kernel"
+	"braid/internal/piece"
+	"braid/internal/plan/rel"
+	"braid/internal/plan/split"
+	"braid/internal/plan/syntax"
+)
+
+// maxNamed bounds the partitions that a filter can name: ten years of days.
+const maxNamed = 3660
+
+// Partitions lists the partitions of a table that must be sealed before the
+// plan's input is pinned: those that its filters name, and those that were
+// begun and that the filters do not exclude. By names the columns of a
+// partition, in order.
+func Partitions(ctx context.Context, pool *kernel.Pool, plan *Plan, table string, by, begun []string) (needed []string, err error) {
+	scans := rel.Keep(plan.scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(table) })
+	if len(scans) == 0 { // a program has no filter
+		return begun, nil
+	}
+	err = consult(ctx, pool, func(d *duck) error {
+		needed = nil
+		for _, n := range scans {
+			candidates := slices.Concat(begun, named(d, n, by, begun))
+			scan := &piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}
+			if scan.Keep != "" && len(candidates) > 0 {
+				candidates = rel.Each(survivors(d, scan, rel.Each(candidates, asSplit)), func(s piece.Split) string { return s.Partition })
+			}
+			needed = append(needed, candidates...)
+		}
+		return nil
+	})
+	slices.Sort(needed)
+	return slices.Compact(needed), err
+}
+
+// asSplit describes a partition as a split of one row.
+func asSplit(partition string) piece.Split {
+	s := piece.Split{Rows: 1, Partition: partition}
+	for part := range strings.SplitSeq(partition, "/") {
+		column, value, _ := strings.Cut(part, "=")
+		if plain, err := url.PathUnescape(value); err == nil {
+			value = plain
+		}
+		if value != "NULL" && value != "__HIVE_DEFAULT_PARTITION__" {
+			s.Stats = append(s.Stats, piece.Stats{Column: column, Min: value, Max: value})
+		}
+	}
+	return s
+}
+
+// named lists the partitions that a scan's filter names. Where it names only
+// some of their columns, the others take the values that have been begun.
+func named(d *duck, scan *rel.Node, by, begun []string) []string {
+	partitions, names := []string{""}, false
+	for i, column := range by {
+		values := namedValues(d, scan, column)
+		names = names || len(values) > 0
+		parts := rel.Each(values, func(value string) string { return column + "=" + value })
+		for _, partition := range begun {
+			if have := strings.Split(partition, "/"); len(values) == 0 && i < len(have) {
+				parts = append(parts, have[i])
+			}
+		}
+		var longer []string
+		for _, part := range slices.Compact(slices.Sorted(slices.Values(parts))) {
+			for _, before := range partitions[:min(len(partitions), maxNamed)] {
+				longer = append(longer, strings.TrimPrefix(before+"/"+part, "/"))
+			}
+		}
+		partitions = longer
+	}
+	if !names {
+		return nil
+	}
+	// A folder may spell a value otherwise than DuckDB does, as in month=01.
+	spelled := rel.Each(begun, canonical)
+	return rel.Keep(partitions, func(p string) bool { return !slices.Contains(spelled, canonical(p)) })
+}
+
+func canonical(partition string) string {
+	return fmt.Sprint(rel.Each(asSplit(partition).Stats, func(s piece.Stats) string {
+		if n, err := strconv.ParseInt(s.Min, 10, 64); err == nil {
+			return strconv.FormatInt(n, 10)
+		}
+		return s.Min
+	}))
+}
+
+// namedValues lists the values that a filter gives a column by = or IN, or the
+// days between two bounds. Some may yet be excluded by other conditions.
+func namedValues(d *duck, scan *rel.Node, column string) (values []string) {
+	i := slices.IndexFunc(scan.Out, func(c *rel.Column) bool { return syntax.Fold(c.Label) == syntax.Fold(column) })
+	if i < 0 {
+		return nil
+	}
+	c := scan.Out[i]
+	evaluate := func(constants ...*rel.Expr) (values []string) {
+		rows, _ := d.ask(fmt.Sprintf("SELECT * FROM unnest([%s]) t(v) WHERE v IS NOT NULL",
+			rel.List(rel.Each(constants, func(e *rel.Expr) *rel.Expr { return rel.Call("try", rel.Cast(e, c.Type)) }))))
+		return slices.Concat(rows...) // none if the filter is in error, which the job will report
+	}
+	var from, to []string
+	for _, cond := range slices.Concat(rel.Each(scan.Conds, (*rel.Expr).Bounds)...) {
+		if constants := equalTo(cond, c); len(constants) > 0 {
+			return evaluate(constants...)
+		}
+		if compared, op, constant := cond.Comparison(); compared == c && op[0] == '>' {
+			from = append(from, evaluate(constant)...)
+		} else if compared == c && op != "<>" {
+			to = append(to, evaluate(constant)...)
+		}
+	}
+	if len(from) == 0 || len(to) == 0 {
+		return nil
+	}
+	return days(slices.Max(from), slices.Min(to))
+}
+
+// equalTo lists the constants of which a condition says that c is one.
+func equalTo(cond *rel.Expr, c *rel.Column) (constants []*rel.Expr) {
+	if compared, op, constant := cond.Comparison(); compared == c && op == "=" {
+		return []*rel.Expr{constant}
+	}
+	switch {
+	case cond.Op == rel.InOp && cond.Args[0].Column == c:
+		return rel.Keep(cond.Args[1:], (*rel.Expr).IsConstant)
+	case cond.Op == rel.OrOp, cond.Op == rel.AndOp:
+		for _, part := range cond.Args {
+			constants = append(constants, equalTo(part, c)...)
+		}
+	}
+	return constants
+}
+
+func days(from, to string) (all []string) {
+	first, errFirst := time.Parse(time.DateOnly, from)
+	last, errLast := time.Parse(time.DateOnly, to)
+	if errFirst != nil || errLast != nil || last.After(first.AddDate(0, 0, maxNamed)) {
+		return nil
+	}
+	for day := first; !day.After(last); day = day.AddDate(0, 0, 1) {
+		all = append(all, day.Format(time.DateOnly))
+	}
+	return all
+}
