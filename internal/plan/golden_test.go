@@ -24,6 +24,9 @@ func sketch(name string, rows int64, columns ...string) plan.Table {
 			s := &table.Sites[i]
 			s.Site, s.Rows = piece.Site(fmt.Sprint("site", i)), rows
 			stats := piece.Stats{Column: c.Name, Distinct: min(distinct, rows), Bytes: 3 * rows}
+			if c.Type == "UUID" {
+				stats.Bytes = 16 * rows
+			}
 			if c.Name == "depot" {
 				stats.Min, stats.Max = string(s.Site)+"-a", string(s.Site)+"-z"
 			}
@@ -37,6 +40,7 @@ var freight = []plan.Table{
 	sketch("shipments", 4e6, "shipment BIGINT 4000000", "route INTEGER 5000", "depot VARCHAR 40", "grams BIGINT 900000", "price DECIMAL(12,2) 90000"),
 	sketch("payments", 4e6, "shipment BIGINT 4000000", "card BIGINT 2000000", "amount DECIMAL(12,2) 90000", "disputed BOOLEAN 2"),
 	sketch("routes", 2000, "route INTEGER 2000", "corridor VARCHAR 60"),
+	sketch("scans", 4e6, "hour INTEGER 24", "scanner UUID 100000", "label UUID 4000000"),
 }
 
 // TestPlans keeps plans as transcripts. "plan" plans a query, for links of some mbps, and "mapped"

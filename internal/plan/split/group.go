@@ -150,9 +150,23 @@ func (s *splitter) spread(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle
 	if !b.spreads() {
 		return s.fill(n, b, f)
 	}
-	columns := slices.Concat(n.Keys, b.operands)
 	b.distinct, b.summed = false, true
-	return s.fill(n, b, s.distinct(f, columns))
+	return s.fill(n, b, s.distinct(f, s.pairOrder(f, n.Keys, b.operands)))
+}
+
+// pairOrder says whether keys or values lead when distinct pairs are exchanged. Pieces
+// are sorted, so what leads is sent once however many pairs it is in. But if values
+// lead, every site is left with every key, and the next exchange is the larger.
+func (s *splitter) pairOrder(f flow, keys, values []*rel.Column) []*rel.Column {
+	atASite := func(columns []*rel.Column) float64 {
+		return rel.Groups(f.size.Times(rel.Exactly(1/float64(s.sites))), columns).Rows
+	}
+	pairs := atASite(slices.Concat(keys, values))
+	saved := func(leading []*rel.Column) float64 { return (pairs - atASite(leading)) * rel.Width(leading) }
+	if again := atASite(keys) * (rel.Width(keys) + rel.TypeWidth("BIGINT")); saved(values) > saved(keys)+again {
+		return slices.Concat(values, keys)
+	}
+	return slices.Concat(keys, values)
 }
 
 func (b bundle) spreads() bool {
