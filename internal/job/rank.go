@@ -10,8 +10,9 @@ import (
 // This file is the job among others. Its rank orders its tasks and parcels at every
 // site, and drivers tell each other their loads so as not to choose the same links.
 
-// rerank sets the job's rank by the work that it has left, counted in bytes to
-// exchange. It gains on smaller jobs as it waits.
+// rerank sets the job's rank by the work that is left of the stages under way, counted
+// in bytes to exchange. Later ones do not count, or a moment's work that they all
+// wait for would queue as if it were long. It gains on smaller jobs as it waits.
 func (d *Driver) rerank() {
 	const (
 		// Mapping a batch takes about as long as so many bytes take to exchange.
@@ -21,7 +22,12 @@ func (d *Driver) rerank() {
 	)
 	left := int64(2 << 20) // all jobs below this are alike, and go in their order
 	var guessed int64
+	d.rank = d.Rank
 	for _, st := range d.stages {
+		if st.feed == nil {
+			d.rank.Later += count(st.needed)
+			continue
+		}
 		if st.layout != nil {
 			left += st.sizes.total / int64(len(st.groups)) * int64(len(st.groups)-st.done)
 			continue
@@ -35,7 +41,6 @@ func (d *Driver) rerank() {
 		}
 	}
 	left += guessed
-	d.rank = d.Rank
 	d.rank.Work = bits.Len64(uint64(left)) - bits.Len64(uint64((d.now-d.began)/(2*time.Minute)))
 }
 

@@ -29,6 +29,10 @@ func (a *attempt) wantsLinks() bool { return a.rank.Work >= 26 }
 // isLarge reports whether the job, with 64 MiB or more, keeps links busy for long.
 func (a *attempt) isLarge() bool { return a.rank.Work >= 27 }
 
+// length counts a job as four times as large for each stage to come. Left to the
+// end, its stages would run one after another with nothing else to fill the gaps.
+func (a *attempt) length() int { return a.rank.Work + 2*a.rank.Later }
+
 // A quota is a share of the site's slots. It counts time, not tasks: a large
 // job's tasks are far longer than a small one's, and a small site has no whole
 // slot to give.
@@ -76,14 +80,14 @@ func (l *Lead) turns() (turns []turn) {
 }
 
 // turnsAmong orders jobs of one priority and deadline. The links' quota goes to
-// the groups that are under way, and then to the largest job. Every lead sees
+// probes and the groups that are under way, and then to the longest job. Every lead sees
 // the same ranks, so all work on the same one.
 func (l *Lead) turnsAmong(peers []*attempt) (turns []turn) {
 	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return !a.isLarge() })
 	for _, a := range large {
 		turns = append(turns, turn{a, &l.forLinks, true})
 	}
-	slices.SortStableFunc(large, func(a, b *attempt) int { return b.rank.Work - a.rank.Work })
+	slices.SortStableFunc(large, func(a, b *attempt) int { return b.length() - a.length() })
 	for _, a := range large {
 		turns = append(turns, turn{attempt: a, quota: &l.forLinks})
 	}

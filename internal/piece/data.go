@@ -93,6 +93,9 @@ type Rank struct {
 	Deadline int64 // then earlier, in Unix seconds; 0 is none
 	Work     int   // then less work left, as a power of two
 	Seq      int64 // then older
+	// Later counts the stages that wait for those under way. It is not compared,
+	// but leads begin sooner on a large job that has some.
+	Later int `cbor:",omitempty"`
 }
 
 // Compare is negative if r goes before s.
