@@ -25,6 +25,8 @@ func (d *Driver) lay(st *stage) {
 	open := st.unsampled()
 	if open == 0 {
 		d.observeSides(st)
+	} else {
+		d.foreseeSkew(st, open)
 	}
 	switch {
 	case d.planIsStale():
@@ -47,12 +49,39 @@ func (st *stage) unsampled() (open piece.Cover) {
 }
 
 func (d *Driver) observeSides(st *stage) {
-	if _, seen := d.observed[st.spec.ID]; !seen {
-		sides := sample.Observe(len(st.spec.Sides), st.samples(0))
-		// A lone rollup leaves the planner no choice to think over, unless it took it for small.
-		if len(d.stages) > 1 || st.spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
-			d.observe(st, piece.Observed{Sides: sides})
+	if _, seen := d.observed[st.spec.ID]; seen && !st.foreseen {
+		return
+	}
+	sides := sample.Observe(len(st.spec.Sides), st.samples(0))
+	// A lone rollup leaves the planner no choice to think over, unless it took it for small.
+	if st.foreseen || len(d.stages) > 1 || st.spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
+		st.foreseen = false
+		d.observe(st, piece.Observed{Sides: sides})
+	}
+}
+
+// foreseeSkew tells the planner of a hot key as soon as every open share has given a
+// glimpse, for the rest of the map would be wasted if the stage is then dropped. If
+// it is kept, the planner is told again when all is mapped.
+func (d *Driver) foreseeSkew(st *stage, open piece.Cover) {
+	if _, seen := d.observed[st.spec.ID]; seen || st.layout != nil || st.spec.Single {
+		return
+	}
+	samples := make([]sample.Share, len(st.shares))
+	for i, sh := range st.shares {
+		if samples[i] = sh.sample; open.Contains(piece.Share(i)) {
+			samples[i] = sh.glimpse
 		}
+		if samples[i] == nil {
+			return
+		}
+	}
+	for _, sh := range st.shares {
+		sh.glimpse = nil
+	}
+	if sides := sample.Observe(len(st.spec.Sides), samples); slices.ContainsFunc(sides, piece.ObservedSide.Skewed) {
+		st.foreseen = true
+		d.observe(st, piece.Observed{Sides: sides})
 	}
 }
 

@@ -19,6 +19,8 @@ type stage struct {
 
 	feed   *order.Feed
 	shares []*share
+	// foreseen says that what the planner was told of its sides came from glimpses.
+	foreseen bool
 
 	exchange
 }
@@ -47,6 +49,7 @@ type share struct {
 	order.Progress
 	// sample is of its whole map. Until then the layout goes by foresight.
 	sample, foresight sample.Share
+	glimpse           sample.Share       // until it has been looked at
 	firstRun          *piece.Fingerprint // of a program, whose reruns may not differ
 	fed               time.Duration      // when it was
 	missing           time.Duration      // since when Missing has been as it is
@@ -144,6 +147,9 @@ func (sh *share) hear(feed *order.Feed, r order.Report, now time.Duration) {
 			sh.missing = now
 		}
 		sh.Progress = p
+		if len(p.Glimpse) == len(feed.Stage.Sides) {
+			sh.glimpse = p.Glimpse
+		}
 		if p.Sample != nil {
 			sh.sample = p.Sample
 		} else if len(p.Foresight) == 1 && feed.Waves != nil {

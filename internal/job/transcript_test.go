@@ -130,6 +130,9 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 		p := order.Progress{Feed: c.memo.Feeds[0].ID, Mapped: 1, Batches: 8, Head: new(piece.Fingerprint(number(words[0]))), Foresight: shareOf(largeGroups, largePiece)}
 		p.Foresight[0].Mapped = p.Foresight[0].Bytes * 100 / int64(100-number(append(words, "0")[1]))
 		return order.Report{Progress: []order.Progress{p}}
+	case "glimpses": // PERCENT of its rows on one key
+		share := sample.Share{{Rows: 100, Bytes: 1e9, Marks: []sample.Mark{{Key: piece.Key("k"), Rows: int64(number(words[0]))}}}}
+		return order.Report{Progress: []order.Progress{{Feed: c.memo.Feeds[0].ID, Mapped: 2, Batches: 9, Glimpse: share}}}
 	case "holds": // covers such as 01, and parts such as part1 [of GROUP]
 		return order.Report{Holdings: c.holdings(words)}
 	case "confirms", "denies":
@@ -222,6 +225,9 @@ func (c *conversation) describe(o order.Orders) (said []string) {
 	for _, feed := range o.Feeds {
 		c.memo.Feeds = []*order.Feed{feed}
 		say(true, "feed %v", feed.Sites)
+	}
+	for _, seen := range o.Observed {
+		say(true, "observed %d rows", seen.Sides[0].Rows)
 	}
 	for _, layout := range o.Layouts {
 		if c.memo.Layouts = o.Layouts; !slices.Contains(c.layouts, layout.ID) {

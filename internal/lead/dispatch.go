@@ -112,12 +112,15 @@ func (l *Lead) anyNode(w work, free []*node) *node {
 	return l.idlest(free, t.failedOn)
 }
 
-// stepNode is anyNode for the tasks of groups that are under way.
+// stepNode picks a node only for probes, and for the tasks of groups that are under way.
 func (l *Lead) stepNode(w work, free []*node) *node {
-	if !w.isStep() {
-		return nil
+	switch {
+	case w.isProbe():
+		return cmp.Or(l.localNode(w, free), l.anyNode(w, free))
+	case w.isStep():
+		return l.anyNode(w, free)
 	}
-	return l.anyNode(w, free)
+	return nil
 }
 
 // idlest picks the node with the most free slots, and of those the one that has

@@ -14,10 +14,11 @@ const progressEvery = 500 * time.Millisecond
 
 // progress is what the driver has been told of a share.
 type progress struct {
-	told    order.Progress
-	toldAt  time.Duration
-	begun   bool
-	missing *order.Missing // as the planner last found it
+	told     order.Progress
+	toldAt   time.Duration
+	begun    bool
+	glimpsed bool
+	missing  *order.Missing // as the planner last found it
 }
 
 func (l *Lead) report(a *attempt) {
@@ -68,6 +69,9 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 	case !mapped && l.now < p.toldAt+progressEvery:
 		a.wake = min(a.wake, p.toldAt+progressEvery)
 		return
+	}
+	if !p.glimpsed && !mapped && st.layout == nil {
+		now.Glimpse, p.glimpsed = st.glimpse()
 	}
 	p.told, p.toldAt = now, l.now
 	a.report.Progress = append(a.report.Progress, now)

@@ -26,6 +26,7 @@ type batch struct {
 	side   int
 	splits []piece.File
 	groups []int // of the stage before
+	probe  bool
 	// inPlace are splits that no node holds, and unread is why the last task could not fetch them.
 	inPlace []piece.Split
 	unread  string
@@ -83,6 +84,7 @@ func (st *stage) divide(splits [][]piece.Split) {
 		}
 	}
 	st.batches = spreadHead(st.batches, st.headBatches())
+	st.pickProbes()
 	st.resolved, st.all, st.head = true, sheaf{unmapped: len(st.batches)}, sheaf{unmapped: st.headBatches()}
 }
 
@@ -187,10 +189,12 @@ func (p planner) adoptOutputs() {
 }
 
 func (p planner) mapAll() {
-	for i := range p.stage.batches {
-		if p.mapped(i) == nil {
-			p.stage.effort++
-			p.planMap(i)
+	for _, first := range []bool{true, false} {
+		for i, b := range p.stage.batches {
+			if first == (b.probe || i < p.stage.headBatches()) && p.mapped(i) == nil {
+				p.stage.effort++
+				p.planMap(i)
+			}
 		}
 	}
 }

@@ -16,12 +16,14 @@ type race struct {
 	*lead.Lead
 	now     time.Duration
 	took    map[piece.Owner]time.Duration
+	ends    map[time.Duration][]lead.Outcome
 	crowded bool
 	aside   []lead.Task
 }
 
 func newRace(slots int) *race {
 	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }}), took: map[piece.Owner]time.Duration{}}
+	r.ends = map[time.Duration][]lead.Outcome{}
 	r.Heard("a/0", lead.News{Slots: slots, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
 	return r
 }
@@ -39,13 +41,13 @@ func (r *race) enter(job piece.Owner, rank piece.Rank, eachTask time.Duration) {
 // shares runs for a minute, and gives each job's share of the slots' time. No
 // task leaves a file, so each is wanted again.
 func (r *race) shares() map[piece.Owner]float64 {
-	shares, ends, all := map[piece.Owner]float64{}, map[time.Duration][]lead.Outcome{}, 0.0
+	shares, all := map[piece.Owner]float64{}, 0.0
 	for end := r.now + time.Minute; r.now < end; r.now += lead.Tick {
-		r.Heard("a/0", lead.News{Outcomes: ends[r.now], Crowded: r.crowded})
+		r.Heard("a/0", lead.News{Outcomes: r.ends[r.now], Crowded: r.crowded})
 		for _, d := range r.Decide(r.now).Directives {
 			for _, task := range d.Start {
 				took := r.took[task.Owner]
-				ends[r.now+took] = append(ends[r.now+took], lead.Outcome{Task: task.ID})
+				r.ends[r.now+took] = append(r.ends[r.now+took], lead.Outcome{Task: task.ID})
 				if task.Aside {
 					r.aside = append(r.aside, task)
 					continue
@@ -63,6 +65,7 @@ func (r *race) shares() map[piece.Owner]float64 {
 
 func (r *race) expect(t *testing.T, want map[piece.Owner]float64) {
 	t.Helper()
+	r.shares() // the probes
 	got := r.shares()
 	for job := range r.took {
 		if math.Abs(got[job]-want[job]) > 0.04 {
@@ -79,6 +82,30 @@ func TestTheLargestJobHasItsShareOfAnySite(t *testing.T) {
 		r.enter("large", piece.Rank{Work: 28, Seq: 3}, time.Second)
 		r.enter("largest", piece.Rank{Work: 31, Seq: 4}, time.Second)
 		r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "largest": 2.0 / 3})
+	}
+}
+
+func TestAJobWithStagesToComeGoesBeforeOneALittleLarger(t *testing.T) {
+	r := newRace(3)
+	r.enter("small", piece.Rank{Work: 22, Seq: 1}, lead.Tick)
+	r.enter("largest", piece.Rank{Work: 29, Seq: 2}, time.Second)
+	r.enter("chain", piece.Rank{Work: 28, Later: 1, Seq: 3}, time.Second)
+	r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "chain": 2.0 / 3})
+}
+
+func TestProbesFromAllOverAShareGoBeforeALargerJob(t *testing.T) {
+	r := newRace(60)
+	r.enter("largest", piece.Rank{Work: 31, Seq: 1}, time.Hour)
+	r.enter("large", piece.Rank{Work: 28, Seq: 2}, time.Hour)
+	r.enter("small", piece.Rank{Work: 22, Seq: 3}, time.Hour)
+	var batches []int
+	for _, task := range r.Decide(time.Second).Directives[0].Start {
+		if task.Owner == "large" {
+			batches = append(batches, task.Outputs[0].Batch)
+		}
+	}
+	if len(batches) != 14 || batches[0] > 20 || batches[13] < 180 {
+		t.Errorf("the large job began with batches %v, want 14 from all over its 200", batches)
 	}
 }
 

@@ -42,7 +42,9 @@ type Progress struct {
 	// sent once, is the sample that the head leads the site to expect.
 	Head      *piece.Fingerprint `cbor:",omitempty"`
 	Foresight sample.Share       `cbor:",omitempty"`
-	Missing   *Missing           `cbor:",omitempty"`
+	// Glimpse, sent once, is what a few batches from all over the share say of its hot keys.
+	Glimpse sample.Share `cbor:",omitempty"`
+	Missing *Missing     `cbor:",omitempty"`
 }
 
 // Missing names a split that no live node holds.

@@ -96,7 +96,7 @@ func WholeView(stage ID) string { return "whole_" + stage.String() }
 // Observed is what running a stage has shown so far. A plan is made again with
 // it, and may change its mind.
 type Observed struct {
-	Sides   []ObservedSide // known once every site has mapped
+	Sides   []ObservedSide // known once every site has mapped, or foreseen sooner if a key is hot
 	Reduced bool           // Rows and Bytes are known
 	Rows    int64
 	Bytes   int64
@@ -108,6 +108,14 @@ type ObservedSide struct {
 	Bytes int64
 	// Hot lists the keys that alone would overfill a group, the heaviest first.
 	Hot []Mark
+}
+
+// HotShare of a side's rows on one key is worth mapping again for, by another plan.
+const HotShare = 0.05
+
+// Skewed reports whether some key has that share.
+func (s ObservedSide) Skewed() bool {
+	return len(s.Hot) > 0 && float64(s.Hot[0].Rows) >= HotShare*float64(s.Rows)
 }
 
 // A Demand is a guess, from statistics alone, at what a stage must move.

@@ -104,3 +104,24 @@ func TestOnlyAKeyThatOverfillsAGroupIsHot(t *testing.T) {
 		t.Errorf("hot keys are %+v, want only 7", hot)
 	}
 }
+
+func TestAGlimpseShowsOnlyAKeyThatIsHotThroughout(t *testing.T) {
+	file := func(from, hot uint64) sample.File {
+		rows := map[uint64]int64{hot: 10_000}
+		for k := range uint64(40_000) {
+			rows[from+k] = 1
+		}
+		return mapped(rows)
+	}
+	side, ok := sample.Glimpse([]sample.File{file(1e6, 7), file(2e6, 7)}, 20, false)
+	if !ok || len(side.Marks) != 1 || side.Rows != 1e6 || side.Marks[0].Rows != 200_000 {
+		t.Errorf("foresaw %+v (%v), want a million rows, and one mark with a fifth of them", side, ok)
+	}
+	days := []sample.File{file(1e6, 7), file(2e6, 8)}
+	if _, ok := sample.Glimpse(days, 20, false); ok {
+		t.Error("two files with a hot key each were taken to speak for twenty")
+	}
+	if side, ok := sample.Glimpse(days, 2, false); !ok || len(side.Marks) != 2 {
+		t.Errorf("of all the files of a side it made %+v (%v), want both hot keys", side, ok)
+	}
+}

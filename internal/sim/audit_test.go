@@ -23,6 +23,8 @@ type audit struct {
 	wholes map[ownedFile]bool
 	// laid has the last layout that each driver sent.
 	laid map[*attempt]*order.Layout
+	// glimpsed has the stage of which a driver's latest report gave a glimpse.
+	glimpsed map[*attempt]piece.ID
 }
 
 type shareOf struct {
@@ -37,9 +39,10 @@ type ownedFile struct {
 
 func newAudit() audit {
 	return audit{
-		wholes:  map[ownedFile]bool{},
-		steps:   map[piece.ID]*step{},
-		layouts: map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
+		wholes:   map[ownedFile]bool{},
+		steps:    map[piece.ID]*step{},
+		glimpsed: map[*attempt]piece.ID{},
+		layouts:  map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
 		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[shareOf][]row{}, laid: map[*attempt]*order.Layout{},
 	}
 }

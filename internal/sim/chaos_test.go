@@ -72,7 +72,7 @@ func mustReach() []string {
 		"a job finished while a site was dark", "a job was taken over", "a new driver recalled a layout",
 		"a plan changed under way", "a rerun differed, and its stage was laid out again", "a retried job finished",
 		"a site had two leads", "a stale driver was refused", "pieces were merged on the way", "a piece was relayed",
-		"a whole was taken from the shelf",
+		"a whole was taken from the shelf", "a hot key was foreseen",
 		"a relay died with a piece under way", "a group moved from a site that stayed dark", "links shared an uplink",
 		"a task ran beside the slots", "a map was recalled", "a map had been forgotten",
 		"aimed at: relay", "aimed at: confirm", "aimed at: publish", "fault: crash a kernel",

@@ -95,6 +95,9 @@ func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes flo
 		for _, row := range rows {
 			product.Sample = append(product.Sample, piece.Mark{Key: row.Key(), Side: row.side, Lot: uint32(mix(uint64(row.key)) % (math.MaxUint32 / uint64(s.scale))), Rows: 1})
 		}
+		if s.rethink >= 0 && !w.hasty && len(rows) > 0 { // a plan that changes has a hot key to show for it
+			product.Sample = append(product.Sample, piece.Mark{Key: row{}.Key(), Side: r.Side, Rows: product.Rows / 4})
+		}
 	}
 	w.tamper(&product)
 	r.hold(r.Owner, file.File, r.Durable)

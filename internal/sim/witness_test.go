@@ -22,6 +22,9 @@ func (w *trial) ordered(a *attempt, o job.Orders) {
 	for _, layout := range o.Layouts {
 		w.noteLayout(a, layout)
 	}
+	if !o.Fresh && slices.ContainsFunc(o.Observed, func(seen order.Observation) bool { return seen.Stage == w.audit.glimpsed[a] }) {
+		w.reach("a hot key was foreseen")
+	}
 }
 
 func (w *trial) noteLayout(a *attempt, layout *order.Layout) {
@@ -45,8 +48,12 @@ func (w *trial) noteLayout(a *attempt, layout *order.Layout) {
 }
 
 func (w *trial) reported(a *attempt, from piece.Site, r *order.Report) {
+	delete(w.audit.glimpsed, a)
 	for _, p := range r.Progress {
 		if feed := w.audit.feeds[p.Feed]; feed != nil {
+			if p.Glimpse != nil {
+				w.audit.glimpsed[a] = feed.Stage.ID
+			}
 			w.audit.batches[shareOf{p.Feed, slices.Index(feed.Sites, from)}] = p.Batches
 		}
 	}

@@ -8,9 +8,6 @@ import (
 	"braid/internal/plan/rel"
 )
 
-// hotShare of a side's rows on one key is worth mapping again for.
-const hotShare = 0.05
-
 // isSkewed reports whether the flow's stage has been seen to have a hot key.
 func (s *splitter) isSkewed(f flow) bool {
 	keys, _ := s.hotKeys(f)
@@ -28,7 +25,7 @@ func (s *splitter) hotKeys(f flow) (keys []piece.Key, bytes float64) {
 			keys, bytes, worst = append(keys, mark.Key), bytes+share*float64(seen.Bytes), max(worst, share)
 		}
 	}
-	if worst < hotShare || bytes < stageBytes {
+	if worst < piece.HotShare || bytes < stageBytes {
 		return nil, 0
 	}
 	return keys, bytes

@@ -1,0 +1,63 @@
+package lead
+
+import (
+	"math"
+
+	"braid/internal/sample"
+)
+
+// A hot key may make the planner drop a stage, and all that was mapped for it. So
+// a few batches of each side, the probes, are mapped before the others, and the
+// driver is given a glimpse of the share by them.
+
+// pickProbes takes them from all over each side, since logs lie in order of time.
+// A head is such a pick already, and nothing should go before it.
+func (st *stage) pickProbes() {
+	if head := st.headBatches(); head > 1 {
+		for _, b := range st.batches[:head] {
+			b.probe = true
+		}
+		return
+	}
+	for s := range st.feed.Stage.Sides {
+		batches := st.batchesOf(s)
+		n := min(len(batches), max(2, int(math.Sqrt(float64(len(batches))))))
+		for _, b := range spreadHead(batches, n)[:n] {
+			b.probe = true
+		}
+	}
+}
+
+// isProbe is only so of a first try, lest a probe that is lost again and again keep its place in front.
+func (w work) isProbe() bool {
+	return w.key.op == Map && w.stage.batches[w.key.index].probe && w.tries.started == 0
+}
+
+func (st *stage) batchesOf(side int) (batches []*batch) {
+	for _, b := range st.batches {
+		if b.side == side {
+			batches = append(batches, b)
+		}
+	}
+	return batches
+}
+
+// glimpse is taken once the probes are mapped. It is nil if they are no guide to the rest.
+func (st *stage) glimpse() (share sample.Share, taken bool) {
+	var probes []*batch
+	for _, b := range st.batches {
+		if b.probe && b.output == nil {
+			return nil, false
+		} else if b.probe {
+			probes = append(probes, b)
+		}
+	}
+	for s, side := range st.feed.Stage.Sides {
+		seen, ok := sample.Glimpse(sampled(probes, s), len(st.batchesOf(s)), side.Combine != "")
+		if !ok {
+			return nil, true
+		}
+		share = append(share, seen)
+	}
+	return share, true
+}
