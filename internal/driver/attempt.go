@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -16,8 +17,11 @@ import (
 	"braid/internal/plan"
 )
 
-// publishWithin is how long the sites' confirmation stays good for.
-const publishWithin = 5 * time.Second
+const (
+	// publishWithin is how long the sites' confirmation stays good for.
+	publishWithin = 5 * time.Second
+	checkEvery    = 2 * time.Second
+)
 
 // An attempt is a job that this office drives. It is pinned first, then queued,
 // and then given a decider.
@@ -28,17 +32,27 @@ type attempt struct {
 	record ledger.Job // as it was when this driver began
 
 	// The term's lock guards the rest.
-	waiting   string
-	inTurn    bool // what it waits for is another job, which is no trouble, any more than a queue
-	query     plan.Query
-	config    *job.Config // once pinned
-	small     bool        // by its first plan
-	overtook  bool        // it has one of the small jobs' places
+	waiting wait
+
+	// These are set once it is pinned.
+	config *job.Config
+	query  plan.Query
+	small  bool // by its first plan
+
+	// These are set once it is admitted.
 	driver    *job.Driver
+	overtook  bool // it has one of the small jobs' places
 	stirred   bool // something has happened since it last decided
-	heldUp    bool
-	late      int // checks in a row that found it so
 	checkedAt time.Duration
+	heldUp    bool // the last check found it waiting
+	late      int  // checks in a row that expected it to miss its deadline
+}
+
+// A wait is why an attempt has no decider.
+type wait struct {
+	why string
+	// inTurn says that it is only behind other jobs, which is no trouble.
+	inTurn bool
 }
 
 func (t *term) begin(j ledger.Job, recall bool) *attempt {
@@ -46,34 +60,35 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 	a := &attempt{term: t, record: j}
 	a.ctx, a.cancel = context.WithCancel(t.ctx)
 	t.running[j.Attempt] = a
-	t.work.Go(func() {
-		tables, ok := persist(a, "pin its input", a.pinned)
-		if !ok {
-			return
-		}
-		query := Query(j.Spec, tables)
-		if query.Program, ok = persist(a, "read its program", func(ctx context.Context) (*piece.Program, error) { return t.Ledger.Program(ctx, j) }); !ok {
-			return
-		}
-		config, err := a.configure(tables, recall)
-		if err != nil {
-			a.fail(err.Error())
-			return
-		}
-		query.Forgo = config.Forgo
-		first, ok := a.planned(query)
-		if !ok {
-			return
-		}
-		var guess float64
-		for _, stage := range first.Stages {
-			guess += float64(stage.Bytes)
-		}
-		t.with(func() {
-			a.query, a.config, a.small, a.waiting = query, config, guess <= smallBytes, "it is queued behind other jobs"
-		})
-	})
+	t.work.Go(func() { a.prepare(recall) })
 	return a
+}
+
+// prepare pins the job's input, plans it once to see how large it looks, and queues it.
+func (a *attempt) prepare(recall bool) {
+	tables, ok := persist(a, "pin its input", a.pinned)
+	if !ok {
+		return
+	}
+	program, ok := persist(a, "read its program", func(ctx context.Context) (*piece.Program, error) { return a.term.Ledger.Program(ctx, a.record) })
+	if !ok {
+		return
+	}
+	config, err := a.configure(tables, recall)
+	if err != nil {
+		a.fail(err.Error())
+		return
+	}
+	query := Query(a.record.Spec, tables)
+	query.Program, query.Forgo = program, config.Forgo
+	first, ok := a.planned(query)
+	if !ok {
+		return
+	}
+	a.term.with(func() {
+		a.query, a.config, a.small = query, config, looksSmall(first)
+		a.waiting = wait{why: "it is queued behind other jobs", inTurn: true}
+	})
 }
 
 func (a *attempt) configure(tables []ledger.Table, recall bool) (*job.Config, error) {
@@ -129,11 +144,35 @@ func (a *attempt) decide() {
 		t.work.Go(func() { a.publish(*manifest, story) })
 	}
 	if decisions.Fail != "" {
-		a.driver, a.config, a.waiting = nil, nil, decisions.Fail
+		a.driver, a.config, a.waiting = nil, nil, wait{why: decisions.Fail}
 		t.work.Go(func() { a.fail(decisions.Fail) })
-	} else if t.now()-a.checkedAt > 2*time.Second {
-		a.checkedAt, a.heldUp = t.now(), a.driver.Waiting() != ""
-		a.watchDeadline()
+	} else if t.now()-a.checkedAt > checkEvery {
+		a.check()
+	}
+}
+
+// check looks at what is too costly to look at for every decision.
+func (a *attempt) check() {
+	a.checkedAt, a.heldUp = a.term.now(), a.driver.Waiting() != ""
+	a.watchDeadline()
+}
+
+// lateChecks in a row must agree, since the first estimates go by links not yet measured.
+const lateChecks = 2
+
+// watchDeadline logs when a job comes to look late, and when it no longer does.
+func (a *attempt) watchDeadline() {
+	outlook := a.driver.Outlook()
+	slog.Debug("outlook", "job", a.record.ID, "left", outlook.Left.Seconds())
+	by := a.record.Late(time.Now(), outlook.Left)
+	if by == 0 {
+		if a.late >= lateChecks {
+			slog.Info("job is expected to meet its deadline after all", "job", a.record.ID)
+		}
+		a.late = 0
+	} else if a.late++; a.late == lateChecks {
+		slog.Warn("job is expected to miss its deadline", "job", a.record.ID, "name", a.record.Name,
+			"deadline", a.record.Deadline, "by", by.Round(time.Second), "why", cmp.Or(a.driver.Waiting(), outlook.Pace))
 	}
 }
 

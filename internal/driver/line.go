@@ -53,18 +53,6 @@ func (t *term) connect() (changed <-chan struct{}) {
 	return changed
 }
 
-// startOver drives every job afresh, from the pieces that exist. A driver knows
-// only the sites that there were when it began, and may find none of them fit
-// for a second copy once a site has left, or a lone site has been joined.
-func (t *term) startOver() {
-	for _, e := range t.cases {
-		if e.attempt != nil {
-			t.stop(e)
-			e.inherited = true
-		}
-	}
-}
-
 func (t *term) hold(ctx context.Context, site piece.Site, l *line) {
 	for ctx.Err() == nil {
 		call, cancel := context.WithCancel(ctx)

@@ -19,42 +19,41 @@ const sealsEvery = 500 * time.Millisecond
 
 // pinned returns the job's input, once all that it waits for is there (rule 1).
 func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
-	j, book := a.record, a.term.Ledger
-	listed := listings{}
+	j, book, listed := a.record, a.term.Ledger, listings{}
 	for from := book.Local(); j.State == ledger.Waiting; {
-		tables, missing, err := a.readInput(ctx, from)
-		inTurn := missing != "" // after another job
-		if err == nil && missing == "" {
-			missing, err = listed.unlisted(ctx, a.term.Mesh, tables)
+		tables, w, err := a.input(ctx, from, listed)
+		var pinned ledger.Job
+		if err == nil && w.why == "" {
+			pinned, err = book.Pin(ctx, j.Attempt, j.Epoch, tables)
 		}
-		if err == nil && missing == "" {
-			missing, err = unsealed(ctx, a.term.Pool, j.Spec, tables)
-		}
-		if errors.Is(err, ledger.ErrChanged) {
-			from = book
-			continue
-		} else if err != nil {
+		switch {
+		case errors.Is(err, ledger.ErrChanged):
+			from = book // the nearest voter may be behind
+		case err != nil:
 			return nil, err
-		}
-		if missing != "" {
-			if !j.Deadline.IsZero() && time.Now().After(j.Deadline) {
-				return nil, refusal{errors.New("the deadline passed while " + missing)}
-			}
-			a.term.with(func() { a.waiting, a.inTurn = missing, inTurn })
+		case w.why == "":
+			j = pinned
+		case !j.Deadline.IsZero() && time.Now().After(j.Deadline):
+			return nil, refusal{errors.New("the deadline passed while " + w.why)}
+		default:
+			a.term.with(func() { a.waiting = w })
 			from = book.Local()
 			pause(ctx, sealsEvery)
-			continue
 		}
-		pinned, err := book.Pin(ctx, j.Attempt, j.Epoch, tables)
-		if errors.Is(err, ledger.ErrChanged) {
-			from = book
-			continue
-		} else if err != nil {
-			return nil, err
-		}
-		j = pinned
 	}
 	return book.Pinned(ctx, j.Pin...)
+}
+
+// input reads the job's tables, or says what it waits for: another job, a listing or a seal.
+func (a *attempt) input(ctx context.Context, from *ledger.Ledger, listed listings) (tables []ledger.Table, w wait, err error) {
+	if tables, w.why, err = a.readInput(ctx, from); err != nil || w.why != "" {
+		return nil, wait{why: w.why, inTurn: true}, err
+	}
+	if w.why, err = listed.unlisted(ctx, a.term.Mesh, tables); err != nil || w.why != "" {
+		return nil, w, err
+	}
+	w.why, err = unsealed(ctx, a.term.Pool, a.record.Spec, tables)
+	return tables, w, err
 }
 
 // readInput reads the job's tables, or says which other job it must wait for.

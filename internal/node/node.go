@@ -71,17 +71,17 @@ func Run(ctx context.Context, c Config) error {
 	for to, mbps := range c.LinkCaps {
 		worker.Carrier().Cap(to, mbps*1e6/8)
 	}
-	head := site.NewHead(m, book, pool)
-	office := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: head.Ended, Post: head.Post})
+	leading := site.NewOffice(m, book, pool)
+	driving := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post})
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
 	desk, err := membership.Open(membership.Config{
-		Mesh: m, Ledger: book, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: head.Ship,
+		Mesh: m, Ledger: book, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: leading.Ship,
 	})
 	if err != nil {
 		return err
 	}
-	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: head.Ship})
-	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: office.Docket, Seats: seat.Standings})
+	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: leading.Ship})
+	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: driving.Docket, Seats: seat.Standings})
 	web.Register(m, gate, surveyor)
 	service.Register(service.Config{
 		Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs,
@@ -93,7 +93,7 @@ func Run(ctx context.Context, c Config) error {
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return desk.Run(ctx) })
-	together(ctx, files.Scrub, worker.Run, postgres.Serve, func(ctx context.Context) { whileLeading(ctx, m, head.Lead, office.Run, keeper.Run, desk.Lead) })
+	together(ctx, files.Scrub, worker.Run, postgres.Serve, func(ctx context.Context) { whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, desk.Lead) })
 	return running.Wait()
 }
 

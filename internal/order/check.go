@@ -102,6 +102,3 @@ func rises(numbers []int, least, end int) bool {
 	}
 	return true
 }
-
-// Cuts reports whether the layout is one of this feed.
-func (l *Layout) Cuts(f *Feed) bool { return l.Feed == f.ID && len(l.Bands) == len(f.Sites) }

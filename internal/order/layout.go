@@ -43,18 +43,11 @@ type Head struct {
 	Bands []int
 }
 
-// Head says how many of a share's batches are its head: about an eighth in whole
-// waves, and never more than a quarter.
-func (f *Feed) Head(share, batches int) int {
-	if len(f.Waves) == 0 {
-		return 0
-	}
-	wave := f.Waves[share]
-	return min(max(1, batches/8/wave)*wave, (batches+2)/4)
-}
-
 // Groups counts the groups.
 func (l *Layout) Groups() int { return len(l.Bounds) + 1 }
+
+// Cuts reports whether the layout is one of this feed.
+func (l *Layout) Cuts(f *Feed) bool { return l.Feed == f.ID && len(l.Bands) == len(f.Sites) }
 
 // HasFewGroups reports whether the stage is so small that a round trip costs it more
 // than a poor route or a needless file would.

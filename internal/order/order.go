@@ -10,7 +10,6 @@
 package order
 
 import (
-	"cmp"
 	"slices"
 
 	"braid/internal/piece"
@@ -40,6 +39,16 @@ func (o Orders) Empty() bool {
 	return !o.Fresh && len(o.Feeds)+len(o.Layouts)+len(o.Observed)+len(o.Steps)+len(o.Rest) == 0 && o.Confirm == nil
 }
 
+// Service names the stream that a site's drivers keep to each lead. Orders go
+// one way, and Updates the other.
+const Service = "orders"
+
+// An Update is one or the other. A stream's first is a bulletin.
+type Update struct {
+	Report   *Report   `cbor:",omitempty"`
+	Bulletin *Bulletin `cbor:",omitempty"`
+}
+
 // A Memo holds the choices that give pieces their meaning. Every site gets all
 // of them, so any site can tell a new driver.
 type Memo struct {
@@ -52,57 +61,6 @@ type Memo struct {
 type Observation struct {
 	Stage piece.ID
 	piece.Observed
-}
-
-// A Feed is a stage with its exact input, divided into shares.
-type Feed struct {
-	ID    piece.ID // of everything below
-	Stage *piece.Stage
-	// Versions has the pinned version of each table.
-	Versions map[string]int64
-	// Sites has, for each share, the site where its rows lie.
-	Sites   []piece.Site
-	Sources []Source `cbor:",omitempty"`
-	// Publish marks the last stage, whose parts are the job's output.
-	Publish bool
-	// Waves, if set, asks each site to map its head first, and to say what that foretells.
-	// It has, by share, the batches that the site can map at once.
-	Waves  []int  `cbor:",omitempty"`
-	Limits Limits `cbor:",omitzero"` // zero for the usual ones
-}
-
-// Limits keep what is held and done for a stage from growing with its square.
-// Low ones let a test reach, with little data, what otherwise takes terabytes.
-type Limits struct {
-	Batches int   // of a side, beyond which they grow instead
-	Fan     int   // the most files that one cut writes
-	Effort  int   // tasks in a plan, beyond which it is not made again for all news
-	Window  int   // groups that the driver matches at once: enough to show every kind that a stage has
-	Early   int64 // the least bytes of a stage that is laid out before all is mapped
-}
-
-// Limited returns the limits that apply.
-func (f *Feed) Limited() Limits {
-	return cmp.Or(f.Limits, Limits{Batches: 4096, Fan: 256, Effort: 512, Window: 2048, Early: 32 << 20})
-}
-
-// A Source is one run of an earlier stage's output.
-type Source struct {
-	Stage, Layout piece.ID
-	Rows          int64
-	Sums          []piece.Fingerprint // by group
-	// Homes has each group's share. It is empty if the stage is only read whole.
-	Homes []int
-}
-
-// Source finds what the feed reads of an earlier stage.
-func (f *Feed) Source(stage piece.ID) *Source {
-	for i := range f.Sources {
-		if f.Sources[i].Stage == stage {
-			return &f.Sources[i]
-		}
-	}
-	return nil
 }
 
 // Steps are all that one site should do for one group. They replace that

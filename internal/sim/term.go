@@ -18,7 +18,7 @@ const (
 	postEvery  = 400 * time.Millisecond
 )
 
-// A term is one spell as a site's lead. It stands for site.Head.
+// A term is one spell as a site's lead. It stands for site.Office.
 type term struct {
 	*process
 	began   time.Duration

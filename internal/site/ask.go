@@ -1,8 +1,9 @@
 package site
 
 import (
+	"cmp"
 	"context"
-	"fmt"
+	"errors"
 
 	"braid/internal/lead"
 	"braid/internal/mesh"
@@ -36,25 +37,45 @@ func Overview(ctx context.Context, m *mesh.Mesh, site piece.Site) (View, error) 
 	return mesh.CallLead[struct{}, View](ctx, m, site, overviewMethod, struct{}{})
 }
 
-func (h *Head) serveQuestions() {
-	answer(h, locateMethod, func(l *lead.Lead, files []piece.Hash) [][]piece.Node {
+// Ship sends a file from this site to another, and returns once it is synced
+// there. Only the node that leads can.
+func (o *Office) Ship(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site) error {
+	t, err := o.present()
+	if err != nil {
+		return err
+	}
+	ended := make(chan lead.Outcome, 1)
+	t.with(func(l *lead.Lead) { l.Ship(owner, file, to, func(outcome lead.Outcome) { ended <- outcome }) })
+	select {
+	case outcome := <-ended:
+		if outcome.Fault != lead.None {
+			return errors.New(cmp.Or(outcome.Error, "the node that carried the link has left"))
+		}
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (o *Office) serveQuestions() {
+	answer(o, locateMethod, func(l *lead.Lead, files []piece.Hash) [][]piece.Node {
 		holders := make([][]piece.Node, len(files))
 		for i, hash := range files {
 			holders[i] = l.Locate(hash)
 		}
 		return holders
 	})
-	answer(h, overviewMethod, func(l *lead.Lead, _ struct{}) View {
+	answer(o, overviewMethod, func(l *lead.Lead, _ struct{}) View {
 		short, fresh := l.Short()
-		return View{Lead: h.mesh.Self(), Nodes: l.Nodes(), Absent: l.Absent(), Links: l.Bulletin().Links, Short: short, Fresh: fresh}
+		return View{Lead: o.mesh.Self(), Nodes: l.Nodes(), Absent: l.Absent(), Links: l.Bulletin().Links, Short: short, Fresh: fresh}
 	})
 }
 
-func answer[Q, A any](h *Head, method string, read func(*lead.Lead, Q) A) {
-	mesh.Serve(h.mesh, method, func(_ context.Context, question *Q) (*A, error) {
-		t := h.term.Load()
-		if t == nil {
-			return nil, fmt.Errorf("%s does not lead its site now; ask again", h.mesh.Self())
+func answer[Q, A any](o *Office, method string, read func(*lead.Lead, Q) A) {
+	mesh.Serve(o.mesh, method, func(_ context.Context, question *Q) (*A, error) {
+		t, err := o.present()
+		if err != nil {
+			return nil, err
 		}
 		<-t.settled
 		t.mu.Lock()

@@ -76,7 +76,7 @@ func FuzzDirectives(f *testing.F) {
 		s.obey(ctx, d)
 		s.tasks.Wait()
 		s.links.changes()
-		w.takeNews()
+		w.inventory.takeNews()
 		if beside := ok(os.ReadDir(dir)); len(beside) != 1 {
 			t.Errorf("where the store was, there is now %v", beside)
 		}

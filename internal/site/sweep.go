@@ -28,8 +28,8 @@ type question struct {
 
 // Ended says that the ledger shows an attempt as over, so that its tasks stop
 // and its files go without waiting for the next sweep.
-func (h *Head) Ended(attempt piece.Owner) {
-	t := h.term.Load()
+func (o *Office) Ended(attempt piece.Owner) {
+	t := o.term.Load()
 	if t == nil {
 		return
 	}

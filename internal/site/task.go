@@ -8,7 +8,6 @@ import (
 	"os"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/crash"
@@ -42,13 +41,13 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 		err = w.confirm(t)
 		crash.PartsConfirmed.Reach()
 	case lead.Reuse:
-		err = w.recall(t)
+		err = w.reuse(t)
 	default:
 		err = w.compute(ctx, t, borrower)
 	}
 	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
 	if err == nil {
-		return lead.Outcome{Task: t.ID, Remembered: t.Recipe != nil && w.memo.has(*t.Recipe)}
+		return lead.Outcome{Task: t.ID, Remembered: t.Recipe != nil && w.cache.has(*t.Recipe)}
 	}
 	// A link that is down says so once, and not for each try of each of its parcels.
 	if ctx.Err() == nil && !errors.Is(err, wan.ErrDown) && !errors.Is(err, errForgotten) {
@@ -192,34 +191,7 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 		}
 	}
 	profileTask(t, result, products)
-	w.announce(products...)
-	return nil
-}
-
-func (w *Worker) send(ctx context.Context, t lead.Task, borrower piece.Owner) error {
-	if w.carrier.Stats()[t.To].Down { // and so not worth a fetch
-		return fmt.Errorf("%w to %s: %w", errThere, t.To, wan.ErrDown)
-	}
-	if _, err := w.gather(ctx, borrower, t.Inputs); err != nil {
-		return err
-	}
-	parcel := wan.Parcel{Hold: store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: t.Durable}, To: t.To, Rank: t.Rank, Seq: t.Seq, Again: t.Again}
-	var err error
-	if t.Product != nil { // a copy of a published part has no label
-		// The parcel names its owner and its file already.
-		product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum, Recipe: t.Product.Recipe}
-		product.Label.Attempt = ""
-		if l := product.Label; profiling() {
-			parcel.About = fmt.Sprintf("%v/%d/%d", l.Of, l.Group, uint64(l.Cover))
-		}
-		parcel.Label, err = cbor.Marshal(product)
-	}
-	if err == nil {
-		err = w.carrier.Send(ctx, parcel)
-	}
-	if err != nil {
-		return fmt.Errorf("%w to %s: %w", errThere, t.To, err)
-	}
+	w.inventory.announce(products...)
 	return nil
 }
 

@@ -2,9 +2,8 @@ package site
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
-	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,18 +14,21 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/order"
 	"braid/internal/piece"
-	"braid/internal/plan"
 )
 
-// settleFor bounds a new lead's wait for its nodes. Deciding without them would
-// take their files for lost.
-const settleFor = 1500 * time.Millisecond
+const (
+	// settleFor bounds a new lead's wait for its nodes. Deciding without them would
+	// take their files for lost.
+	settleFor = 1500 * time.Millisecond
+	// restFactor is how many times as long as a decision took the lead waits before the next.
+	restFactor = 4
+	// A bulletin goes out no more often than this, so as not to load a link. Loads
+	// change all the time, and are worth one less often.
+	postEvery, postLoadsEvery = 400 * time.Millisecond, time.Second
+)
 
-// restFactor is how many times as long as a decision took the lead waits before the next.
-const restFactor = 4
-
-// A Head is a node's readiness to lead. It turns callers away unless Lead is running.
-type Head struct {
+// An Office is a node's readiness to lead. It turns callers away unless Lead is running.
+type Office struct {
 	mesh   *mesh.Mesh
 	ledger *ledger.Ledger
 	pool   *kernel.Pool
@@ -35,7 +37,7 @@ type Head struct {
 
 // A term is one unbroken spell as the lead.
 type term struct {
-	*Head
+	*Office
 	ctx     context.Context
 	began   time.Time
 	kick    chan struct{}
@@ -51,34 +53,34 @@ type term struct {
 	postedAt time.Time
 }
 
-// NewHead offers the lead's services on the node's port.
-func NewHead(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool) *Head {
-	h := &Head{mesh: m, ledger: l, pool: pool}
+// NewOffice offers the lead's services on the node's port.
+func NewOffice(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool) *Office {
+	o := &Office{mesh: m, ledger: l, pool: pool}
 	mesh.AcceptStreams(m, workService, func(s *mesh.Stream[lead.Directive, lead.News]) {
-		if t := h.term.Load(); t != nil && s.Peer().Site() == m.Self().Site() {
+		if t := o.term.Load(); t != nil && s.Peer().Site() == m.Self().Site() {
 			t.hearNode(s)
 		}
 	})
 	mesh.AcceptStreams(m, order.Service, func(s *mesh.Stream[order.Update, order.Orders]) {
-		if t := h.term.Load(); t != nil {
+		if t := o.term.Load(); t != nil {
 			t.hearDriver(s)
 		}
 	})
-	h.serveQuestions()
-	return h
+	o.serveQuestions()
+	return o
 }
 
 // Lead runs the site until the context ends.
-func (h *Head) Lead(ctx context.Context) {
+func (o *Office) Lead(ctx context.Context) {
 	t := &term{
-		Head: h, ctx: ctx, began: time.Now(),
+		Office: o, ctx: ctx, began: time.Now(),
 		kick: make(chan struct{}, 1), settled: make(chan struct{}), ended: make(chan piece.Owner, 1024),
-		decider: lead.New(lead.Config{Site: h.mesh.Self().Site(), Copies: copies}),
+		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: copies}),
 		nodes:   map[piece.Node]*mesh.Stream[lead.Directive, lead.News]{},
 		drivers: map[piece.Site]*mesh.Stream[order.Update, order.Orders]{},
 	}
-	h.term.Store(t)
-	defer h.term.CompareAndSwap(t, nil)
+	o.term.Store(t)
+	defer o.term.CompareAndSwap(t, nil)
 	for time.Since(t.began) < settleFor && !t.allHere() && ctx.Err() == nil {
 		pause(ctx, lead.Tick)
 	}
@@ -102,6 +104,13 @@ func (h *Head) Lead(ctx context.Context) {
 		case <-ticker.C:
 		}
 	}
+}
+
+func (o *Office) present() (*term, error) {
+	if t := o.term.Load(); t != nil {
+		return t, nil
+	}
+	return nil, fmt.Errorf("%s does not lead its site now; ask again", o.mesh.Self())
 }
 
 // copies is the design's: input on three nodes, output on two at each site.
@@ -164,15 +173,16 @@ func (t *term) decide() (took time.Duration) {
 	return time.Since(began)
 }
 
-// post sends the bulletin when it has changed, but not so often as to load a link.
+// post sends the bulletin when it has changed.
 func (t *term) post() {
-	if time.Since(t.postedAt) < 400*time.Millisecond {
+	since := time.Since(t.postedAt)
+	if since < postEvery {
 		return
 	}
 	now, was := t.decider.Bulletin(), t.bulletin
 	now.Loads = t.loads
-	same := maps.EqualFunc(was.Links, now.Links, func(a, b order.Link) bool { return !b.Differs(a, 0.06) })
-	if same && now.Slots == was.Slots && now.Queue == was.Queue && now.Full == was.Full && (len(now.Loads)+len(was.Loads) == 0 || time.Since(t.postedAt) < time.Second) {
+	loadsDue := len(now.Loads)+len(was.Loads) > 0 && since >= postLoadsEvery
+	if !now.Differs(was) && !loadsDue {
 		return
 	}
 	t.bulletin, t.postedAt = now, time.Now()
@@ -182,8 +192,8 @@ func (t *term) post() {
 }
 
 // Post gives the loads of the jobs that are driven from this site, for its bulletin.
-func (h *Head) Post(loads []order.Load) {
-	if t := h.term.Load(); t != nil {
+func (o *Office) Post(loads []order.Load) {
+	if t := o.term.Load(); t != nil {
 		t.mu.Lock()
 		t.loads = loads
 		t.mu.Unlock()
@@ -245,53 +255,4 @@ func (t *term) hearDriver(stream *mesh.Stream[order.Update, order.Orders]) {
 			return
 		}
 	}
-}
-
-// resolve looks up this site's splits for a feed, for as long as the attempt lives.
-func (t *term) resolve(r lead.Resolve) {
-	for t.ctx.Err() == nil {
-		ctx, cancel := context.WithTimeout(t.ctx, 10*time.Second)
-		splits, err := t.splits(ctx, r.Attempt, r.Feed)
-		if err == nil || errors.As(err, new(*plan.Refusal)) || errors.Is(err, ledger.ErrForged) {
-			cancel()
-			t.with(func(l *lead.Lead) { l.Resolved(r, splits, err) })
-			return
-		}
-		slog.Warn("look up a job's splits", "attempt", r.Attempt, "err", err)
-		fate, err := t.ledger.Fate(ctx, r.Attempt)
-		cancel()
-		if err == nil && fate.Life > ledger.Alive {
-			return
-		}
-		pause(t.ctx, 500*time.Millisecond)
-	}
-}
-
-func (t *term) splits(ctx context.Context, attempt piece.Owner, feed *order.Feed) ([][]piece.Split, error) {
-	bySide := make([][]piece.Split, len(feed.Stage.Sides))
-	for s, side := range feed.Stage.Sides {
-		if side.Scan == nil {
-			continue
-		}
-		table, err := t.ledger.PinnedBy(ctx, attempt, ledger.Pin{Table: side.Scan.Table, Version: feed.Versions[side.Scan.Table]})
-		if err != nil {
-			return nil, err
-		}
-		for _, load := range table.Loads {
-			if load.Site != t.mesh.Self().Site() {
-				continue
-			}
-			splits, err := t.ledger.Splits(ctx, load)
-			if err != nil {
-				return nil, err
-			}
-			bySide[s] = append(bySide[s], splits...)
-		}
-		all := bySide[s]
-		if bySide[s], err = plan.Prune(ctx, t.pool, side.Scan, all); err != nil {
-			return nil, err
-		}
-		profileScan(attempt, feed.Stage, s, all, bySide[s])
-	}
-	return bySide, nil
 }

@@ -16,16 +16,16 @@ import (
 
 const (
 	// A map is worth remembering if it leaves little of what it reads.
-	memoFile = 1 << 20
-	// A generation of the memo ends at so many bytes a slot, or at this age.
-	memoBytes = 8 << 20
-	memoAge   = 5 * time.Minute
+	largestRemembered = 1 << 20
+	// A generation of the cache ends at so many bytes a slot, or at this age.
+	generationBytes = 8 << 20
+	generationAge   = 5 * time.Minute
 )
 
-// A memo has the latest small map outputs, by their recipes. They are in memory
+// A cache has the latest small map outputs, by their recipes. They are in memory
 // and nobody's, so no owner's files outlive it (rule 6). What one generation
 // does not use is forgotten with the next.
-type memo struct {
+type cache struct {
 	limit int
 
 	mu            sync.Mutex
@@ -39,7 +39,7 @@ type remembered struct {
 	data []byte
 }
 
-func (m *memo) add(recipe piece.ID, r remembered) {
+func (m *cache) add(recipe piece.ID, r remembered) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if _, known := m.recent[recipe]; known {
@@ -55,7 +55,7 @@ func (m *memo) add(recipe piece.ID, r remembered) {
 	}
 }
 
-func (m *memo) find(recipe piece.ID) (remembered, bool) {
+func (m *cache) find(recipe piece.ID) (remembered, bool) {
 	m.mu.Lock()
 	r, ok := m.recent[recipe]
 	if !ok {
@@ -68,43 +68,43 @@ func (m *memo) find(recipe piece.ID) (remembered, bool) {
 	return r, ok
 }
 
-func (m *memo) age() {
+func (m *cache) age() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if time.Since(m.began) > memoAge {
+	if time.Since(m.began) > generationAge {
 		m.turn()
 	}
 }
 
-func (m *memo) turn() {
+func (m *cache) turn() {
 	m.recent, m.older, m.bytes, m.began = map[piece.ID]remembered{}, m.recent, 0, time.Now()
 }
 
-func (m *memo) recipes() []piece.ID {
+func (m *cache) recipes() []piece.ID {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return slices.AppendSeq(slices.Collect(maps.Keys(m.older)), maps.Keys(m.recent))
 }
 
-func (m *memo) has(recipe piece.ID) bool {
+func (m *cache) has(recipe piece.ID) bool {
 	_, ok := m.find(recipe)
 	return ok
 }
 
 // remember keeps what a task made, if it has a recipe and is small.
 func (w *Worker) remember(t lead.Task, p lead.Product) {
-	if t.Recipe == nil || p.File.Size > memoFile {
+	if t.Recipe == nil || p.File.Size > largestRemembered {
 		return
 	}
 	if loan, ok := w.store.Borrow(p.File.Hash); ok {
-		if data, err := os.ReadFile(loan.Path); err == nil { // recall checks it
-			w.memo.add(*t.Recipe, remembered{p, data})
+		if data, err := os.ReadFile(loan.Path); err == nil { // reuse checks it
+			w.cache.add(*t.Recipe, remembered{p, data})
 		}
 	}
 }
 
-func (w *Worker) recall(t lead.Task) error {
-	r, ok := w.memo.find(*t.Recipe)
+func (w *Worker) reuse(t lead.Task) error {
+	r, ok := w.cache.find(*t.Recipe)
 	if !ok {
 		return errForgotten
 	}
@@ -114,6 +114,6 @@ func (w *Worker) recall(t lead.Task) error {
 	r.Label = t.Outputs[0]
 	t.Op = lead.Map // to a profile, it is one that cost nothing
 	profileTask(t, kernel.Result{Tight: r.Tight}, []lead.Product{r.Product})
-	w.announce(r.Product)
+	w.inventory.announce(r.Product)
 	return nil
 }
