@@ -134,7 +134,7 @@ class Run:
 
     def cost(self, op, tasks):
         """A task costs what the run's least ones of its sort did, and the rest is for its bytes."""
-        tasks = [t for t in tasks if t.cpu_s]  # the others were recalled, and the simulator has its own such
+        tasks = [t for t in tasks if t.cpu_s]  # the others were reused, and the simulator has its own such
         if not tasks:
             return {"Task": self.overhead, "Byte": CHECKING}
         mean = sum(t.cpu_s for t in tasks) / len(tasks)

@@ -17,7 +17,7 @@ def traces(logs):
     return {
         "whose share was cut in rounds": find(r"msg=task op=cut owner=(\S+) inputs=(?:[2-9]|\d\d)"),
         "that found a small table at a site already": find(r'is at this site already" owner=(\S+)'),
-        "that used another job's map": find(r"msg=task op=recall owner=(\S+)"),
+        "that used another job's map": find(r"msg=task op=reuse owner=(\S+)"),
         "that made a piece before all had mapped": early_starters(logs),
     }
 

@@ -17,7 +17,7 @@ Pruning, which reads each split's least and greatest values anyway, says which t
 without those terms, and of the hashes of its splits and wholes. Going term by term, the split at a period's edge is shared by all jobs with that edge.
 
 **Where it is kept.** Outputs of up to 1 MiB stay in the node's memory, in two generations of 8 MiB a slot or five minutes. The lead remembers
-which node has which recipe, as a hint, and has it *recall* the file without a slot. That is then the asking job's own, like any other.
+which node has which recipe, as a hint, and has it *recall* (in the code now, *reuse*) the file without a slot. That is then the asking job's own, like any other.
 Keeping files in the store would have needed an owner that outlives its job; in memory, rule 6 is as it was.
 
 **Why it is safe.**

@@ -37,13 +37,13 @@ func TestJobsShareTheMapsOfSplitsThatTheirFiltersPassWhole(t *testing.T) {
 	for i, hour := range []string{"range % 10", "10 + range % 10", "20 + range % 10", "nullif(30 + range % 10, 33)"} {
 		c.Load("a", "t", fmt.Sprintf("SELECT %s AS hour, range %% 7 AS k, range * %d AS v FROM range(300000)", hour, i+1))
 	}
-	recalled := 0
+	reused := 0
 	ask := func(selected, filter string, shared int) {
 		t.Helper()
 		c.Check(c.Submit("b", fmt.Sprintf("SELECT k, %s AS x FROM t WHERE %s GROUP BY k", selected, filter)))
-		was := recalled
-		if recalled = logged(c, "op=recall"); recalled-was != shared {
-			t.Errorf("%s where %s shared %d maps, want %d", selected, filter, recalled-was, shared)
+		was := reused
+		if reused = logged(c, "op=reuse"); reused-was != shared {
+			t.Errorf("%s where %s shared %d maps, want %d", selected, filter, reused-was, shared)
 		}
 	}
 	ask("sum(v)", "hour >= 5 AND hour < 40", 0)

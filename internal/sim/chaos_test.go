@@ -74,7 +74,7 @@ func mustReach() []string {
 		"a site had two leads", "a stale driver was refused", "pieces were merged on the way", "a piece was relayed",
 		"a whole was taken from the shelf", "a hot key was foreseen",
 		"a relay died with a piece under way", "a group moved from a site that stayed dark", "links shared an uplink",
-		"a task ran beside the slots", "a map was recalled", "a map had been forgotten",
+		"a task ran beside the slots", "a map was reused", "a map had been forgotten",
 		"aimed at: relay", "aimed at: confirm", "aimed at: publish", "fault: crash a kernel",
 		"a stage was laid out before all was mapped", "a head arrived before all was mapped", "a new driver found a run left open",
 		"a share arrived before another was mapped", "an early layout missed a hot range", "a rerun differed under an early layout", "aimed at: head",

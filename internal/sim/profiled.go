@@ -64,8 +64,8 @@ func (k profiled) run(r *run) lead.Fault {
 	return lead.None
 }
 
-// recall is a map that takes no time.
-func (k profiled) recall(r *run) {
+// reuse is a map that takes no time.
+func (k profiled) reuse(r *run) {
 	if !r.remembered() {
 		r.finish(lead.Lost)
 		return

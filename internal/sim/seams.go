@@ -18,8 +18,8 @@ type kernel interface {
 	// duration is how long a task computes. Then run stores and announces its products.
 	duration(r *run) time.Duration
 	run(r *run) lead.Fault
-	// recall finishes a task that asks for a map's remembered result.
-	recall(r *run)
+	// reuse finishes a task that asks for a map's remembered result.
+	reuse(r *run)
 	// refuses reports whether the job's own rows may make it fail.
 	refuses(q *query) bool
 	checkOutput(q *query, pins []ledger.Pin, m piece.Manifest)

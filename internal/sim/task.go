@@ -28,7 +28,7 @@ func (s *shift) begin(task lead.Task) {
 	if task.Op == lead.Confirm {
 		r.then(time.Millisecond, r.confirm)
 	} else if task.Op == lead.Reuse {
-		r.then(time.Millisecond, func() { r.kernel.recall(r) })
+		r.then(time.Millisecond, func() { r.kernel.reuse(r) })
 	} else if wait, fault := r.gather(); fault != lead.None {
 		r.then(wait, func() { r.finish(fault) })
 	} else {

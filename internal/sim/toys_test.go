@@ -104,8 +104,8 @@ func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes flo
 	r.announce(product)
 }
 
-// recall stands for the node's memo, which forgets now and then.
-func (w *trial) recall(r *run) {
+// reuse stands for the node's cache, which forgets now and then.
+func (w *trial) reuse(r *run) {
 	switch {
 	case !r.remembered() || r.chance(10):
 		r.reach("a map had been forgotten")
@@ -113,7 +113,7 @@ func (w *trial) recall(r *run) {
 	case r.full > 0:
 		r.finish(lead.Full)
 	default:
-		r.reach("a map was recalled")
+		r.reach("a map was reused")
 		s, known := w.audit.steps[r.Stage.ID], w.files[r.process.memo[*r.Recipe].Hash]
 		r.Op = lead.Map
 		w.checkMapped(r, known.rows)
