@@ -26,6 +26,7 @@ func weights(groups int) (sizes []int64) {
 	return sizes
 }
 
+// markCrumbs finds them by their size: under half the average.
 func (st *stage) markCrumbs() {
 	n := len(st.groups)
 	for _, g := range st.groups {

@@ -7,6 +7,7 @@ import (
 	"braid/internal/piece"
 )
 
+// markNeeded works back from the output. An earlier stage is needed again if a later one loses a part.
 func (d *Driver) markNeeded() {
 	for i, st := range slices.Backward(d.stages) {
 		needed := st.last || slices.ContainsFunc(d.stages[i+1:], func(later *stage) bool {
@@ -25,41 +26,42 @@ func (d *Driver) feed(st *stage) {
 	if !st.needed || d.planIsStale() || st.feed != nil && d.darkSite(st) == "" {
 		return
 	}
-	feed := &order.Feed{Stage: st.spec, Versions: d.Versions, Publish: st.last, Limits: d.Limits}
-	for _, side := range st.spec.Sides {
-		if side.Scan != nil {
-			feed.Sites = append(feed.Sites, d.Holders[side.Scan.Table]...)
-		}
-	}
-	var sources []*stage
-	for _, earlier := range d.stages {
-		if !st.follows(earlier) {
-			continue
-		}
-		if !earlier.isFinal() {
-			return
-		}
-		sources = append(sources, earlier)
-		if asSide, _ := reads(st.spec, earlier.spec.ID); asSide {
-			for _, g := range earlier.groups {
-				feed.Sites = append(feed.Sites, d.sites[g.home()].name)
-			}
-		}
-	}
-	slices.Sort(feed.Sites)
-	feed.Sites = slices.Clip(slices.Compact(feed.Sites))
-	if st.feed != nil && slices.ContainsFunc(feed.Sites, func(name piece.Site) bool { return !d.sites[d.number(name)].live }) {
+	sources := d.before(st)
+	if slices.ContainsFunc(sources, func(earlier *stage) bool { return !earlier.isFinal() }) {
 		return
 	}
-	for _, earlier := range sources {
-		feed.Sources = append(feed.Sources, d.source(st, earlier, feed.Sites))
+	sites := d.inputSites(st, sources)
+	if st.feed != nil && slices.ContainsFunc(sites, func(name piece.Site) bool { return !d.sites[d.number(name)].live }) {
+		return
 	}
-	feed.Waves = d.waves(st, feed.Sites)
+	feed := &order.Feed{Stage: st.spec, Versions: d.Versions, Sites: sites, Publish: st.last, Waves: d.waves(st, sites), Limits: d.Limits}
+	for _, earlier := range sources {
+		feed.Sources = append(feed.Sources, d.source(st, earlier, sites))
+	}
 	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Waves, feed.Limits)
 	d.reset(st)
 	d.setFeed(st, feed)
 }
 
+// inputSites lists the sites that hold the splits or the parts that a stage maps.
+func (d *Driver) inputSites(st *stage, sources []*stage) (sites []piece.Site) {
+	for _, side := range st.spec.Sides {
+		if side.Scan != nil {
+			sites = append(sites, d.Holders[side.Scan.Table]...)
+		}
+	}
+	for _, earlier := range sources {
+		if asSide, _ := reads(st.spec, earlier.spec.ID); asSide {
+			for _, g := range earlier.groups {
+				sites = append(sites, d.sites[g.home()].name)
+			}
+		}
+	}
+	slices.Sort(sites)
+	return slices.Clip(slices.Compact(sites))
+}
+
+// source names the run of each group of an earlier stage (rule 4).
 func (d *Driver) source(st, earlier *stage, sites []piece.Site) order.Source {
 	source := order.Source{Stage: earlier.spec.ID, Layout: earlier.layout.ID}
 	asSide, _ := reads(st.spec, earlier.spec.ID)

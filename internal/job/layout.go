@@ -48,6 +48,7 @@ func (st *stage) unsampled() (open piece.Cover) {
 	return open
 }
 
+// observeSides has the plan made again with the stage's whole sample, once.
 func (d *Driver) observeSides(st *stage) {
 	if _, seen := d.observed[st.spec.ID]; seen && !st.foreseen {
 		return
@@ -85,6 +86,7 @@ func (d *Driver) foreseeSkew(st *stage, open piece.Cover) {
 	}
 }
 
+// cut makes the stage's first layout, in which some shares may be open.
 func (d *Driver) cut(st *stage, open piece.Cover) {
 	samples := st.samples(open)
 	layout := &order.Layout{Stage: st.spec.ID, Feed: st.feed.ID, Open: open, Overlaps: sample.Overlaps(st.spec, samples)}

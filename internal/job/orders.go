@@ -114,6 +114,7 @@ func (d *Driver) send() {
 	}
 }
 
+// allOrders is everything that a site should know, for when it may know nothing.
 func (d *Driver) allOrders(s int) order.Orders {
 	o := order.Orders{Fresh: true, Recall: len(d.stages) == 0, Confirm: d.publishing.asked[s]}
 	for _, id := range slices.SortedFunc(maps.Keys(d.observed), func(a, b piece.ID) int { return slices.Compare(a[:], b[:]) }) {

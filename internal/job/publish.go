@@ -23,6 +23,7 @@ type publishing struct {
 	notBefore time.Duration
 }
 
+// publish draws up the manifest once every part is kept at enough sites, and asks them to confirm it.
 func (d *Driver) publish() {
 	p := &d.publishing
 	for i, s := range d.sites {

@@ -26,6 +26,7 @@ func (r *recall) hear(from piece.Site, memo *order.Memo) {
 	r.Observed = append(r.Observed, memo.Observed...)
 }
 
+// finishRecall ends the wait once every site in reach has answered, or after recallFor.
 func (d *Driver) finishRecall() {
 	r := d.recall
 	if r == nil || r.over {

@@ -85,6 +85,16 @@ func (st *stage) follows(earlier *stage) bool {
 	return asSide || whole
 }
 
+// before lists the stages that a stage reads.
+func (d *Driver) before(st *stage) (sources []*stage) {
+	for _, earlier := range d.stages {
+		if st.follows(earlier) {
+			sources = append(sources, earlier)
+		}
+	}
+	return sources
+}
+
 func (d *Driver) readWhole(st *stage) bool {
 	return slices.ContainsFunc(d.stages, func(later *stage) bool { _, whole := reads(later.spec, st.spec.ID); return whole })
 }
@@ -166,6 +176,7 @@ func (d *Driver) reset(st *stage) {
 	}
 }
 
+// unlay takes a stage back to fed, and all that descends from it to unfed.
 func (d *Driver) unlay(st *stage) {
 	for _, g := range st.groups {
 		d.owe(g, nil)
@@ -193,10 +204,8 @@ func (d *Driver) conclude(st *stage) {
 		return // the job's end rests it, and saves a message
 	}
 	d.tellAll(func(o *order.Orders) { o.Rest = append(o.Rest, st.spec.ID) })
-	for _, earlier := range d.stages {
-		if st.follows(earlier) {
-			earlier.touchAll()
-		}
+	for _, earlier := range d.before(st) {
+		earlier.touchAll()
 	}
 	if seen := d.observed[st.spec.ID]; !seen.Reduced {
 		seen.Reduced = true

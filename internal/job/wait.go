@@ -49,8 +49,8 @@ func (d *Driver) holdUp(st *stage) (why string, hopeless bool) {
 	if why := cmp.Or(d.fullSite(st), d.darkSite(st), d.noSecondSite(st)); why != "" || st.isFinal() {
 		return why, false
 	}
-	for _, earlier := range d.stages {
-		if st.follows(earlier) && (st.layout == nil || slices.Contains(st.spec.Wholes, earlier.spec.ID) || d.lacksPieces(st)) {
+	for _, earlier := range d.before(st) {
+		if st.layout == nil || slices.Contains(st.spec.Wholes, earlier.spec.ID) || d.lacksPieces(st) {
 			if why, hopeless := d.holdUp(earlier); why != "" {
 				return why, hopeless
 			}

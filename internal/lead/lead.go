@@ -6,7 +6,7 @@
 // Each decision goes this way:
 //
 //	plan.go      list afresh the work that each job wants: the steps for groups
-//	             under way (steps.go), then combines, cuts (rounds.go) and maps (share.go)
+//	             under way (steps.go), then combines, cuts (bands.go) and maps (share.go)
 //	report.go    tell each driver what has changed
 //	turns.go     say in what order jobs are offered the free slots
 //	dispatch.go  give each piece of work to a node, and race the stragglers

@@ -18,8 +18,6 @@ const (
 	oldestShare = 1.0 / 16
 )
 
-// Rank.Work is the bits in the number of bytes that a job has left.
-
 // isSmall reports whether the job, with under 16 MiB, is over in a moment.
 func (a *attempt) isSmall() bool { return a.rank.Work <= 24 }
 

@@ -1,6 +1,8 @@
 package piece_test
 
 import (
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"strings"
 	"testing"
@@ -96,5 +98,25 @@ func TestRanksGoByPriorityThenDeadlineThenWork(t *testing.T) {
 		if inOrder[i].Compare(inOrder[i+1]) >= 0 {
 			t.Errorf("%+v does not go before %+v", inOrder[i], inOrder[i+1])
 		}
+	}
+}
+
+func TestSketchesCountSharedValuesOnce(t *testing.T) {
+	sketch := func(from, before int) piece.Sketch {
+		registers := make([]byte, 256)
+		for value := from; value < before; value++ {
+			hash := piece.Name(value)
+			registers[hash[0]] = max(registers[hash[0]], byte(bits.LeadingZeros64(binary.BigEndian.Uint64(hash[1:]))+1))
+		}
+		return piece.NewSketch(registers)
+	}
+	for _, n := range []int{10, 10_000} {
+		count := sketch(0, 2*n).With(sketch(n, 3*n)).Count()
+		if want := float64(3 * n); count < 0.75*want || count > 1.25*want {
+			t.Errorf("%v distinct values are counted as %.0f", want, count)
+		}
+	}
+	if count := sketch(0, 10).With(nil).Count(); count != 0 {
+		t.Errorf("with an unknown sketch, the count is %.0f and not unknown", count)
 	}
 }

@@ -1,0 +1,37 @@
+package piece
+
+// A Split is an immutable Parquet file of input rows. It stays at its site. It
+// holds the partition's columns too, but may lack columns that the table
+// gained later, or hold them in a narrower type.
+type Split struct {
+	File
+	Rows      int64
+	Partition string  // such as "day=2027-01-04/region=eu", or empty
+	Stats     []Stats // for the columns that have them
+	Origin    *Origin `cbor:",omitempty"` // if it is from an attached file
+	// Meets has a bit for each of one scan's Terms that all its rows meet. Pruning sets it.
+	Meets uint64 `cbor:"-" json:"-"`
+}
+
+// An Origin is one version of a file in a site's own store or shared folder.
+type Origin struct {
+	Name, Version string
+	// InPlace says that the split is that very file, and no node holds it.
+	InPlace bool `cbor:",omitempty"`
+	// Fixed then has SQL for the partition's columns, by their names in lower case.
+	Fixed map[string]string `cbor:",omitempty"`
+}
+
+// InPlace reports whether the split is read where it lies.
+func (s Split) InPlace() bool { return s.Origin != nil && s.Origin.InPlace }
+
+// Stats bound one column's values. Min and Max cast to the column's type.
+type Stats struct {
+	Column   string
+	Min, Max string
+	Nulls    int64
+	Distinct int64 // an estimate
+	Bytes    int64 // as stored
+	// Sketch tells how Distinct adds up. The ledger keeps it only for a whole load.
+	Sketch Sketch `cbor:",omitempty"`
+}
