@@ -116,7 +116,7 @@ Found with CPU profiles of the full-size runs, after [the rounds of cuts](teraby
 | 6 | Two maps were nearly empty, but had once held every split or every group. A Go map never shrinks, and going through one costs what it once held | 10% and 4% | they are made anew (`81efdbf`) |
 
 **Where it moved.** Most of the time is cache misses in the leads' catalogs, and garbage collection; then `place.Solve`, some
-40 ms a second for each large stage under way. Not mended: at every sweep `Lead.Release` sorts all the files of each finished job again, which was 11% late in the full night.
+40 ms a second for each large stage under way. At every sweep `Lead.Release` sorted all the files of each finished job again, which was 11% late in the full night; it now [only walks them](tidying.md).
 
 ## Wrong guesses
 
