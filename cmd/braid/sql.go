@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"slices"
 	"sync"
@@ -86,7 +87,10 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err == nil {
 		d, err = q.download(ctx, out, "")
 	}
-	if q.name == "" && q.requestID == "" { // nobody can ask for it again
+	if err != nil && ctx.Err() == nil {
+		return fmt.Errorf("%w\n%s has finished, so `braid get %s -` can try again", err, label(job), job.Id)
+	}
+	if q.name == "" && q.requestID == "" { // nobody will ask for it again
 		var dropping sync.WaitGroup
 		dropping.Go(func() { q.Discard(job) })
 		defer dropping.Wait()

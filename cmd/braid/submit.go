@@ -58,7 +58,7 @@ func submitVerb() *cobra.Command {
 		if *wait {
 			return s.waitFor(ctx, job.Id)
 		}
-		if job.State.Ended() {
+		if flags.requestID != "" && job.State.Ended() {
 			return s.say(job, "%s\nthat is the job of this request id; --retry starts it again, unless it has finished", headline(&api.JobStatus{Job: job}))
 		}
 		return s.say(job, "%s is submitted\nnext: `braid wait %s`", label(job), job.Id)
