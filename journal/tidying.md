@@ -37,3 +37,29 @@ Fifteen new transcripts tell the newer paths, among them `keysRecur` on either s
 - `Lead.Release` goes through a kept owner's files whenever the ledger is asked about it. It sorts only those that go, the ledger's
   answer is a list as long, and `site/sweep.go` spaces both out to a twentieth of a core.
 - The simulator's lead posts a bulletin at any change of a link, and the real one only at one of 6%.
+
+## The ways in
+
+A cluster was set up by the operators' guide, and its verbs were given wrong input. That found more than reading did.
+
+| Fault | Now | Commit |
+|---|---|---|
+| `get JOB notes.txt` deleted that file to make its folder. As root, `get JOB /dev/stdout --format csv` put a file in the place of the machine's link. | `get` and `backup` replace only a plain file, and only with a file | 6c60071 |
+| After `declare --seal-by dya`, no job waited for any late log, and nothing said so | Refused, if the table has partitions and none has that column. Before the first load a typo still passes, and that load is refused | a062f6e |
+| A psql query with `' FROM pg_catalog.pg_policy '` in a string was taken for psql's own, and got no rows | The pattern cannot match inside quotes | 7befe20 |
+| A failed `init` left a profile that stopped the next try; a node could join at a running node's address | It cleans up; refused | 9e6ca3f |
+| A request id that was used again for other SQL, or whose job had failed, gave "is submitted" | It warns, and says how the job ended | b8f9e0c |
+| `braid sql` dropped its output even when fetching it had failed (found by reading) | It keeps it, and names the `get` | |
+| A store that stopped in the middle of a listing held every later job on the table (found by reading) | A listing stalls out as a transfer does | 9f808fe |
+| Under Debian's cron the guide's line gave `braid: not found` | It sets `PATH`, and a test runs it | f556728 |
+
+- **Verbs** added themselves in `init`, so no file said what braid can do, and the help was 31 verbs by the alphabet. `allVerbs`
+  lists them by purpose.
+- **`deal`** is a package. It was a method of the API's handlers that `node` handed down to `attach`, against the direction of
+  imports, and "three copies" was written in three places. `keep.Hold` replaces two copies of one loop (bb1c8f3).
+- **`service.Submit`** carried one error through five steps. It is now a straight line, and the look for an earlier submission
+  stands apart. Names, drops and error codes have their own files.
+
+Left as it is: a `braid drain` that is still waiting begins the drain again after an `--undo`, as its help now says; two
+administrators who revoke each other at once may both succeed; the claim on a name is freed by `drop` but not by expiry; and a
+link cap for a mistyped site caps nothing, since that site may be yet to join.
