@@ -49,7 +49,7 @@ A cluster was set up by the operators' guide, and its verbs were given wrong inp
 | A psql query with `' FROM pg_catalog.pg_policy '` in a string was taken for psql's own, and got no rows | The pattern cannot match inside quotes | 7befe20 |
 | A failed `init` left a profile that stopped the next try; a node could join at a running node's address | It cleans up; refused | 9e6ca3f |
 | A request id that was used again for other SQL, or whose job had failed, gave "is submitted" | It warns, and says how the job ended | b8f9e0c |
-| `braid sql` dropped its output even when fetching it had failed (found by reading) | It keeps it, and names the `get` | |
+| `braid sql` dropped its output even when fetching it had failed (found by reading) | It keeps it, and names the `get` | 86f70e0 |
 | A store that stopped in the middle of a listing held every later job on the table (found by reading) | A listing stalls out as a transfer does | 9f808fe |
 | Under Debian's cron the guide's line gave `braid: not found` | It sets `PATH`, and a test runs it | f556728 |
 
