@@ -10,7 +10,7 @@ some of which had to be reset by hand with the layout.
 
 - **One file for each step,** listed in order at the top of `job` (`b3c3c82`) and `lead` (`49e0083`).
 - **What is lost together is one struct.** A stage's `exchange` is all that it has under one layout, and goes in one assignment.
-- **A decision has one view of the network.** A closure for making it had been passed through seven functions, while others made their own.
+- **A decision has one view of the network.** A closure for making it had been passed through five functions, while others made their own.
 - **One meaning for a word.** *Recall* and *memo* were both a new driver's and the shared maps', which are now *reused* from a *cache*
   (the debug log says `op=reuse`). `site.Head` had nothing to do with a share's head, and is an `Office`. A job's size is asked by
   name (`isSmall`, `isLarge`), and an operation's sort likewise, where both were compared with numbers.
