@@ -75,7 +75,9 @@ func (p *path) recalibrate(now stamp, target time.Duration, rate float64, overdr
 func (p *path) survivesPause(now stamp, target time.Duration, rate float64) (survives bool) {
 	a := &p.pause
 	a.bestRate = max(a.bestRate, rate)
-	costly := rate < suspectShare*a.bestRate && p.queue > target/2 && p.queue < target+hiccup
+	// A route's delay is steady. One that is changing is a queue, and needs no pause to tell.
+	steady := p.queue > target/2 && p.queue < target+hiccup && p.step.Abs() < p.queue/16 && p.jitter < p.queue/4
+	costly := steady && rate < suspectShare*a.bestRate
 	switch {
 	case a.doubted > 0:
 		if p.latest.Echo >= a.until {
