@@ -33,4 +33,12 @@ Verifying after every task costs little: SHA-256 read 1.2 GB/s, and the XXH3 dig
 **The cost, seen later.** In one `drift` run (seed 9101, `2c3af94`) a link fell to a fifth, and then one lane trickled for 17 s while
 the others kept the link full. Nothing was applied but the trickle, so the link was neither stuck nor slow by any of our measures, and the job
 ended 5 s after all its other links. No other of some twenty logged runs had a stall of over 4 s. Starting the session again would throw away all that waits at
-the receiver, which on a busy link costs more than it saves. The cure is to send the missing batch again by another lane. It is not built.
+the receiver, which on a busy link costs more than it saves.
+
+**The cure** (`b98684f`) is to send it again by another lane. Reports name the first batch that is missing, which made wire version 3, and the sender keeps batches until they
+have arrived. One is late when a ping has arrived that left half a second and three round trips after it. Pings wait in the same queue, so a slow link makes nothing late. All that the
+lane holds then goes again, and for 10 s it is used only if no other is free. Rejected unbuilt: inferring the batch from the bytes applied, which takes a slow disk for a stuck lane; and
+replacing the connection, since a burst of losses would then cost every lane a handshake.
+
+`TestAStuckLaneDoesNotHoldUpItsLink` blocks one connection; without the cure the link stands until its session is ended, 8 s later. In one `drift` run at half scale, seven lanes were called stuck,
+all in the links' first seconds, and 23 batches went twice. At 2 Gbps none was. The trickle itself has not recurred, so the cure has not been seen at work on one.

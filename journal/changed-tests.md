@@ -28,3 +28,10 @@
 
 **Left open.** The skew test does not assert that it laid out early. No test is aimed at `keysRecur` itself, and sampling noise alone
 brought it to 0.19 of its 0.25 there, where no key recurs: it may sometimes withhold heads that would pay.
+
+## Changes that await a review
+
+| Change | Why |
+|---|---|
+| `TestASlightlyLongerRouteDoesNotStarveALink` asks for 80%, on all its old routes and more, for twice as long (`3c21f99`). The model now asks the pacer when a ping is due | Its limit had been lowered from 55% to 45% to make it pass. [The pacer is mended](pacing.md) |
+| `TestANodeThatCannotReachItsLeadDoesNotRivalIt` also heals the cut, and the site must settle (`dc701c9`) | [It did not](site-leads.md) |

@@ -114,8 +114,41 @@ then starve a slow one in a queue that they share. Instead the allowance for noi
 The ledger's own figure shows no gain that can be told from the noise: a 99th percentile of 2.2 and 2.8 before (at loads of 45 and 150), and 3.3 after (at 150).
 It also depends on where the ledger's leader happens to be, since an idle write at one site took 52 ms in some runs and 130 ms in others.
 
+## A longer route: pause, and see whether the delay moves
+
+**Problem.** A route that grows by about the target looks like a healthy queue, so the pacer stays at whatever rate it had backed off to. The test of this had been
+[fitted to the code](thousand-machines.md). A wider sweep of the model in `pacer_test.go` (168 mixes of rate, round trip and 2 to 60 ms more) showed worse: the gentle
+drain every 40 s, meant to find the floor again, could not empty a delay that was no queue, and cut the rate once more.
+
+**Options.** Taking the delay as the floor after a smaller loss than half was rejected unbuilt: a link that yields its share of an uplink sees the same, and all would raise
+their floors in turn. So was draining sooner, since the others fill what one gives up gently. **Chosen: a pause** (`3c21f99`). Once yielding has cost 15%, the link sends nothing
+for eight times the queue, and then a ping. A queue shrinks, even one that eight links share, and a route does not. The pause also replaces the drain. It takes 2% of the time at most.
+
+| In the model | Before | After (`8a82394`) |
+|---|---|---|
+| Worst use of a link in the 30 s after its route grew | 50% | 79% |
+| and in the next 30 s | 21% | 80% |
+| Queue of six links on an uplink of 4 Mbps, after ten minutes | 468 ms | 20 ms |
+| The same on 400 Mbps, with unlike round trips | 172 ms | 10 ms |
+
+The last two were a surprise. Each link that came later took the queue for part of its route, and the drain had never put that right. The test's limit is now 80%, on more routes and for twice as long.
+
+**A wrong first version** forgot its best rate after a pause that proved nothing, and stayed at 63 to 77% in two mixes. It also paused for queues that were plainly draining;
+now the delay must be steady, which took `BenchmarkLedger` from 60 pauses to 36. None of those raised a floor.
+
+Every run on shaped links, at loads of 50 to 140. Runs marked * are from before `8a82394`. The differences are within those between runs of one version:
+
+| | Before (`a7dfca9`) | After, with [resending](carrying.md) |
+|---|---|---|
+| Ledger write on full links, 99th percentile | 2.25, 2.25 | 2.75*, 2.21*, 2.36 |
+| 2 Gbps at 200 ms, goodput % | 96, 88, 82, 80 | 90*, 82*, 89, 79 |
+| Shared uplink, goodput % and the 5th percentile of shares | 93, 0.78 | 94, 0.33*; 94, 0.72* |
+| `bench/run drift --scale 0.5`, seed 2, seconds | 15.9, 20.5, 21.2 | 19.7*, 21.2*, 15.3 |
+| seeds 3 and 4 | 29.0 and 40.9 | 29.9* and 41.8 |
+
 ## Limits
 
+- In the model, links that share a fast uplink fill it but do not share it evenly: at 400 Mbps the least can get under a tenth of an even share. It was so before the pause too.
 - The trip is over twice idle where the round trip is short and the link slow (4 Mbps at 30 ms), since two packets each way
   are already a large part of it, and for a few seconds after a 1 Mbps link's first ramp.
 - Against others' traffic that fills the queue regardless, braid yields for 4 s at a time and then takes the longer delay as

@@ -41,5 +41,9 @@ new connection, so handshakes took all the time and no site settled.
 stayed one. `TestANodeThatCannotReachItsLeadDoesNotRivalIt` showed it. Now an answer also says whether its sender has just heard
 from its lead, and no node leads while another is content (ca48f87).
 
+**That cure had a bug of its own.** A node that had once failed to reach its lead did not ask it again, so as not to wait for a dead one, and it did not lead either while
+others were content. After a short cut it stayed out of its site for as long as that lead lived. `TestLeadsSettleAfterRandomFaults` drew it (seed 10997831836402007171, stuck in 9 of 12 replays).
+Now a node asks any lead that another still hears (`dc701c9`). That seed then settled in 12 of 12 replays, and so did 48 others. The test above now heals its cut, and fails without the fix.
+
 **Still open.** A node that is cut off from all of its site but not from the other sites leads itself, and the other sites hear
 of both leads in turn until that ends.

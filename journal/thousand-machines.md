@@ -128,6 +128,7 @@ delay was set, so the way grew by 15 ms. The pacer logged a steady queue of 14 m
 such a queue; and then the queue is not too long, so it is not recognised as foreign. The set-up caused it here, but a real change of route would too.
 The pacer's model reproduces it: of 72 mixes of rate, round trip and added delay, the worst used 6% of the link over the next 30 s. There were two causes, the rising target and a band
 just above it in which the pacer backed off without ever calling the queue too long. With both gone the worst uses 50%: a delay just *under* the target still passes for a healthy queue, until the floor is
-forgotten a minute or two later. `TestASlightlyLongerRouteDoesNotStarveALink` holds it there, and no higher. Its limit was first written as 55%, and lowered to 45% when that case failed.
+forgotten a minute or two later. `TestASlightlyLongerRouteDoesNotStarveALink` held it there, and no higher. Its limit was first written as 55%, and lowered to 45% when that case failed.
+The pacer has since been [mended](pacing.md), and the limit is 80%.
 
 This cost about 200 core-hours, 26 of them for a rehearsal.

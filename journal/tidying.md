@@ -63,3 +63,12 @@ A cluster was set up by the operators' guide, and its verbs were given wrong inp
 Left as it is: a `braid drain` that is still waiting begins the drain again after an `--undo`, as its help now says; two
 administrators who revoke each other at once may both succeed; the claim on a name is freed by `drop` but not by expiry; and a
 link cap for a mistyped site caps nothing, since that site may be yet to join.
+
+## `wan`, `mesh`, `pki`, `store` and `ledger`
+
+Files that held two ideas were parted: floors from a path's measurements, rerouting from dialling, fetching and scrubbing from transfers and checks, and drops from the rest of a table.
+The two ways to begin a load became one. `DropPartitions`, which only tests called, went in `42ea073`. `pki` needed nothing. Besides [a node that never came back to its lead](site-leads.md), there were three bugs:
+
+- A process that ran out of open files just as it confirmed a durable hold took that for a failed sync, and deleted its copy (`8618e45`).
+- Submitting a finished program's job again left the program, of up to 4 MiB, in the ledger (`42ea073`). One whose job is never recorded still stays, since nothing proves it dead.
+- If writing the file of peers and decrees failed, it was not tried again until they changed (`a536dea`). This one has no test.
