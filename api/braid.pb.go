@@ -1960,7 +1960,9 @@ type Output struct {
 	Job     *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	Columns []*Column              `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
 	// In order, their rows are the output's rows in order.
-	Parts         []*Part `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	Parts []*Part `protobuf:"bytes,3,rep,name=parts,proto3" json:"parts,omitempty"`
+	// As in the request.
+	Unconfirmed   bool `protobuf:"varint,4,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2014,6 +2016,13 @@ func (x *Output) GetParts() []*Part {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *Output) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
 }
 
 // A File is named by its SHA-256.
@@ -4686,11 +4695,12 @@ const file_braid_proto_rawDesc = "" +
 	"\x04type\x18\x02 \x01(\tR\x04type\"C\n" +
 	"\rOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12 \n" +
-	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\"{\n" +
+	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\"\x9d\x01\n" +
 	"\x06Output\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +
-	"\x05parts\x18\x03 \x03(\v2\x0e.braid.v1.PartR\x05parts\".\n" +
+	"\x05parts\x18\x03 \x03(\v2\x0e.braid.v1.PartR\x05parts\x12 \n" +
+	"\vunconfirmed\x18\x04 \x01(\bR\vunconfirmed\".\n" +
 	"\x04File\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\"T\n" +

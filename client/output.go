@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
@@ -16,13 +17,31 @@ import (
 	"braid/api"
 )
 
-// partsAtOnce is enough streams to fill a long link, and to use several.
-const partsAtOnce = 12
+const (
+	// partsAtOnce is enough streams to fill a long link, and to use several.
+	partsAtOnce = 12
+	// confirmLimit outlasts an election and the replacing of a voter, but not
+	// the command line's usual patience.
+	confirmLimit = 50 * time.Second
+)
 
 // Output describes a finished job's output. A name means the output that was
 // last published under it, even while a newer job of that name runs.
+//
+// If the ledger stays silent, an id gets its UnconfirmedOutput, since an id never
+// has another. A name goes on waiting: it might give last night's.
 func (c *Client) Output(ctx context.Context, job string) (*api.Output, error) {
-	return ask(ctx, c, api.BraidClient.GetOutput, &api.OutputRequest{Job: job})
+	req := &api.OutputRequest{Job: job}
+	soon, cancel := context.WithTimeout(ctx, confirmLimit)
+	defer cancel()
+	out, err := ask(soon, c, api.BraidClient.GetOutput, req)
+	if err == nil || soon.Err() == nil || ctx.Err() != nil {
+		return out, err
+	}
+	if out, err := c.UnconfirmedOutput(ctx, job); err == nil && out.Job.Id == job {
+		return out, nil
+	}
+	return ask(ctx, c, api.BraidClient.GetOutput, req)
 }
 
 // UnconfirmedOutput is Output for when most of the ledger is out of reach. What

@@ -13,7 +13,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Shared uplinks](shared-uplinks.md): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
 - [Flapping](flapping.md): a link's history, not a switching cost, tells a flap from a fall
 - [Drift](drift.md): work leaves a fallen link in 2 to 4 s; what is lost is the idle start, multiplied; what real link speeds found
-- [Reading after a drop](reading-after-a-drop.md): only two sites need to read without the ledger; elsewhere the reader must ask for that
+- [Reading after a drop](reading-after-a-drop.md): wait for the ledger, and only then read without it, by id and with a warning
 - [The client](client.md): pings find a stalled node, every call is repeated, and those that destroy are aimed at what they meant
 - [Loading](loading.md): a file is known by its path and its bytes; tiny files cost a guess each, so they go in parallel lots
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port

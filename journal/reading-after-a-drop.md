@@ -9,13 +9,17 @@ never takes the ledger away. There the fallback bought only a faster read during
 
 | Option | For | Against |
 |---|---|---|
-| Keep it, and document it | Reads never wait | Someone who drops an output for a reason cannot know when it is gone. The check cannot tell this from a lost drop |
-| Fall back later, say after 30 s | One constant | Rarer, and so harder to find, but as wrong |
-| A drop waits for every voter | Reads never wait | One dark site stops every drop |
-| **Confirm each read, unless the reader says otherwise or there are under three sites** | A fault costs time, and never a wrong answer | A site that is cut off must ask for its own output with a flag |
+| Keep it, and document it | Reads never wait | Any election may serve what was dropped, silently. The check cannot tell this from a lost drop |
+| A drop waits for every voter | Reads never wait, and are never stale | One dark site fails every drop |
+| Confirm each read, unless the reader waives it or there are under three sites (`a278677`) | Never stale | After two sites' loss, a plain `get` fails though the output is there |
+| **The same, but after 50 s an id is read unconfirmed, with a warning** | Elections and short cuts cost only time, and output is never out of reach | A site that is cut off for longer still serves it |
 
-None was timed: a read on a healthy cluster went by the leader before, and does now. `braid get` names `--unconfirmed` when it gives up. That flag also
-reads by name, which the old fallback could not. A job's *status* still falls back, as finished is final.
+**A second wrong guess:** that nothing needed to read without the majority. `keep`'s `TestAnOutputOutlivesBothItsFirstSites` does, and failed on `a278677`. The test is
+right, and is unchanged. A lone site cannot tell whether the others are dead or only cut off, so no design passes both it and the check under an outage of any
+length, unless drops wait for all. An unread night is worse than a late drop, so the read wins in the end, but only after a long wait, and it says so.
 
-Reading without the majority had no test at all. Now there is one for two sites, and one that cuts a holder off, drops the output elsewhere,
-and asks the holder for it both ways. The second fails on the old rule.
+A *name* never falls back, since it might give last night's rows: that would be a wrong answer. `braid get --unconfirmed` reads either at once. A job's *status*
+falls back as before, as finished is final. No option was timed: on a healthy cluster a read went by the leader before, and does now.
+
+Two tests are new: one for two sites, and one that cuts a holder off, drops the output elsewhere, and asks the holder for it. The second fails on the old rule.
+The check's clients give up after 4 s and try again, so they never reach the fallback; only `keep`'s test does.

@@ -38,7 +38,8 @@ appears until all of it is there.
 
 The ledger confirms that the output is still kept, which takes most of its
 voters. While they are out of reach, --unconfirmed fetches the output all the
-same: whole and right, but perhaps dropped or replaced since.
+same: whole and right, but perhaps dropped or replaced since. After 50 seconds an
+id is fetched so unasked, with a warning. A name never is.
 
 In an S3-compatible store, a prefix is whole once it has the object _SUCCESS.
 The store and your keys are taken from $AWS_ENDPOINT_URL, $AWS_REGION, and
@@ -86,6 +87,8 @@ func (s *session) findOutput(ctx context.Context, job string, unconfirmed bool) 
 	out, err := s.Output(ctx, job)
 	if client.IsUnavailable(err) {
 		err = fmt.Errorf("%w; `braid get --unconfirmed` does without the ledger's majority", err)
+	} else if out.GetUnconfirmed() {
+		fmt.Fprintln(os.Stderr, "warning: most of the ledger is out of reach, so this output may have been dropped since")
 	}
 	return out, err
 }

@@ -38,7 +38,7 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 		return nil, err
 	}
 	manifest, err := s.Ledger.Manifest(ctx, j)
-	return &api.Output{Job: jobOf(j), Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf)}, err
+	return &api.Output{Job: jobOf(j), Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf), Unconfirmed: req.Unconfirmed}, err
 }
 
 // findOutput reads a finished job by its id, or the one whose output has a name.
