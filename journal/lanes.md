@@ -32,4 +32,4 @@ An adaptive binary coder would need no tables, but takes several unpredictable b
   when the key is short. `TestKeysGroupAndSortAsDuckDBDoes` holds the corrections. DESCRIBE hides collations too; a table's definition shows them.
 - Inside a MAP or a UNION, DuckDB groups intervals as equal that it sorts apart. Keys follow the grouping.
 
-**Limits.** A collation inside a list or struct is lost between stages. The decoder was fuzzed for 3.2 million inputs without a finding; patches (`lane.Diff.Join`) were not fuzzed.
+**Limits.** Collations were carried between stages until `5319881`; the planner never used that ([tidying](tidying.md)). The decoder was fuzzed for 3.2 million inputs without a finding; patches (`lane.Diff.Join`) were not fuzzed.

@@ -80,3 +80,29 @@ The first 20,000 had not met this, which says how little such a count proves abo
 The next 20,000 (`85f9713`, worlds 91000 to 91401) had no difference, but query 21 of world 91231 never ended. With a join's hot keys taken out, the next most common
 were 5% of what was left, so they were taken out too, and each round cost a map and two stages. Since `1fd6346` it is done once for a join.
 After that, 20,000 more (`46aeb7d`, worlds 92000 to 92399) all ended and had no difference, but for one fault of DuckDB's own optimizer.
+
+## Queries written against the code
+
+Reading the planner line by line, and writing a query for each place where it assumed something, found far more than the last 60,000 random queries had.
+About 1,000 queries took half an hour. Each finding is now in `testdata/cases.sql`.
+
+| Assumed | A query for which it was false | Now |
+|---|---|---|
+| A WITH entry that is read twice needs no order | `WITH top AS (... ORDER BY n DESC) SELECT (FROM top LIMIT 1), ...`; `string_agg` over it | Each reader sorts it again, if anything depends on that |
+| Nor do rows that meet a subquery, or DISTINCT ON | `SELECT DISTINCT ON (j) * FROM (... ORDER BY id DESC)` | They keep the order of their FROM |
+| Only LIMIT picks rows by chance | A WITH entry with OFFSET, joined to itself, gave two sets of rows | It is computed once |
+| Nobody sees a column's name before the output | UNPIVOT and `to_json` gave `sum_9` for `sum(k)`, `ID` for `id`, and the name of a view | Names are DuckDB's throughout |
+| An operand can be written twice | `unnest(l) IN (subquery)` doubled its rows | Left to DuckDB |
+| Equal values have the same partners | One month and 30 days were merged below a join that added them to dates | Rows are merged only if the join just compares such columns |
+| Equal keys have equal hashes | A sieve dropped VARIANT keys | They are not sifted |
+| `+` gives NULL for NULL | It joins lists too, so a LEFT JOIN was wrongly made an inner one | Not assumed |
+| A FILTER is true or false | `count(DISTINCT k) FILTER (j) OVER ()` counted a value for each number `j` | Cast to BOOLEAN |
+| A constant or a subquery is no key of ROLLUP | It stayed where DuckDB gives NULL | Left to DuckDB |
+| A name that is not found is not there | `EXCLUDE ("max(id)")`; a member named by `unnest`; `b.k` with both a table and a struct `b` | Left to DuckDB |
+
+Four more were refused or failed for no reason: GROUP BY a subquery that the select list repeats, `main.t.x`, LEFT JOIN `unnest` of an array, and a struct's field named NULL.
+
+**A wrong guess.** I expected types to be the weak place. 38 kinds of value in 16 roles (`types_test.go` keeps most) found only the VARIANT, and that only once I had read why it should fail.
+Names and order were the weak places, and the generator varies neither.
+
+**Left.** Where DuckDB disagrees with itself, braid may too: `text > ANY (SELECT an ENUM)`, and a join on UNIONs whose member is NULL.

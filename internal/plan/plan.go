@@ -78,7 +78,8 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err erro
 		if err != nil {
 			return err
 		}
-		tables, err := find(tableNames(tree), q.Tables)
+		names := tableNames(tree)
+		tables, err := find(names, q.Tables)
 		if err != nil {
 			return err
 		}
@@ -86,6 +87,7 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err erro
 		if err != nil {
 			return err
 		}
+		syntax.DropSchemas(tree, names)
 		if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
 			return err
 		}

@@ -48,9 +48,16 @@ type field struct {
 	hidden      bool // by USING: reached only through the table's name
 }
 
+func (f field) isUnnamed() bool { return f.name == "" }
+
+// isUnder reports whether the field can be reached through a table's name or, if that is empty, without one.
+func (f field) isUnder(table string) bool {
+	return table == "" && !f.hidden || table != "" && syntax.Fold(f.table) == syntax.Fold(table)
+}
+
 // mayBeMember reports whether the field may be a struct's, and named after it by unnest.
 func (f field) mayBeMember() bool {
-	return f.name == "" && f.column.Def != nil && f.column.Def.Expands()
+	return f.isUnnamed() && f.column.Def != nil && f.column.Def.Expands()
 }
 
 func (r relation) columns() []*rel.Column {

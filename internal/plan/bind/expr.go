@@ -138,6 +138,21 @@ func (k *block) column(path []string) *rel.Expr {
 	panic(unfollowed("a name that only DuckDB can resolve, " + strings.Join(path, ".")))
 }
 
+// spelling gives the last name of a path in the case that its table has it in.
+// DuckDB names the value so, and UNPIVOT and to_json make values of names.
+func (k *block) spelling(path []string) string {
+	table, name := "", path[len(path)-1]
+	if len(path) > 1 {
+		table = path[len(path)-2]
+	}
+	for scope := k; scope != nil; scope = scope.outer {
+		if found := lookup(scope.fields, table, name); len(found) > 0 {
+			return found[0].name
+		}
+	}
+	return name
+}
+
 // havingColumn resolves a name in HAVING, where an alias hides a column unless
 // that column is grouped by.
 func (k *block) havingColumn(f field) *rel.Expr {
@@ -209,7 +224,7 @@ func (k *block) namedArguments(n syntax.Node) (args []*rel.Expr, form string) {
 		if name := argument.Text("name"); name != "" {
 			hole = sqltext.Name(name) + " := " + hole
 		} else if path := value.Texts("column_names"); len(path) > 0 && namesFields(n) && (len(holes) > 0 || namesFirst(n)) {
-			hole = sqltext.Name(path[len(path)-1]) + " := " + hole
+			hole = sqltext.Name(k.spelling(path)) + " := " + hole
 		}
 		args, holes = append(args, k.expr(value)), append(holes, hole)
 	}

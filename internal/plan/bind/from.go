@@ -37,12 +37,10 @@ func (b *binder) from(ref syntax.Node, ctes *cte) relation {
 // named reads a table or a WITH entry.
 func (b *binder) named(ref syntax.Node, ctes *cte) relation {
 	b.step()
-	name := syntax.Fold(ref.Text("table_name"))
-	for c := ctes; c != nil && ref.Text("schema_name") == ""; c = c.before {
-		if c.name == name {
-			return b.readCTE(c)
-		}
+	if c := ctes.find(ref); c != nil {
+		return b.readCTE(c)
 	}
+	name := syntax.Fold(ref.Text("table_name"))
 	i := slices.IndexFunc(b.tables, func(t *rel.Table) bool { return syntax.Fold(t.Name) == name })
 	if i < 0 {
 		giveUp("a query that names itself")
@@ -148,7 +146,7 @@ func (k *block) mergeUsing(pair [2]field, how string) {
 		merged.column = k.compute(rel.Call("coalesce", rel.Ref(pair[0].column), rel.Ref(pair[1].column)))[0]
 	case rel.Left:
 		if how == "RIGHT" {
-			merged.column = pair[1].column
+			merged.name, merged.column = pair[1].name, pair[1].column
 		}
 	}
 	l, r := slices.Index(k.fields, pair[0]), slices.Index(k.fields, pair[1])
@@ -186,10 +184,5 @@ func (b *binder) unnest(ref syntax.Node, left relation, ctes *cte) (relation, bo
 
 // lookup finds the fields that a name may mean. The table may be empty.
 func lookup(fields []field, table, name string) []field {
-	return rel.Keep(fields, func(f field) bool {
-		if syntax.Fold(f.name) != syntax.Fold(name) {
-			return false
-		}
-		return table == "" && !f.hidden || table != "" && syntax.Fold(f.table) == syntax.Fold(table)
-	})
+	return rel.Keep(fields, func(f field) bool { return syntax.Fold(f.name) == syntax.Fold(name) && f.isUnder(table) })
 }

@@ -21,7 +21,9 @@ type opaque struct {
 }
 
 func (b *binder) newOpaque(n syntax.Node, ctes *cte) *opaque {
-	return &opaque{b, n.Clone(), ctes, &rel.Node{Op: rel.Opaque}, syntax.Mentions(n)}
+	o := &opaque{binder: b, tree: n.Clone(), ctes: ctes, node: &rel.Node{Op: rel.Opaque}, mentions: syntax.Mentions(n)}
+	must(syntax.KeepNames(b.Ask, o.tree))
+	return o
 }
 
 // opaque leaves to DuckDB as little of a query as it can: WITH entries,
@@ -80,14 +82,26 @@ func (o *opaque) cutFrom(ref syntax.Node, conds []syntax.Node) {
 	case "PIVOT":
 		o.cutFrom(ref.Child("source"), nil)
 	case "BASE_TABLE":
-		o.cut(ref, o.filtered(o.named(ref, o.ctes), ref, conds))
+		o.cut(ref, o.filtered(o.table(ref), ref, conds))
 	case "SUBQUERY":
 		body := ref.Child("subquery").Child("node")
 		r, err := attempt(func() relation { return o.query(body, o.ctes).renamed("", nil) })
-		if err == nil && !collates(body) && !slices.ContainsFunc(r.fields, func(f field) bool { return f.name == "" }) {
+		if err == nil && !collates(body) && !slices.ContainsFunc(r.fields, field.isUnnamed) {
 			o.cut(ref, o.filtered(r, ref, conds))
 		}
 	}
+}
+
+// table reads a table or a WITH entry, and gives every column the name that DuckDB
+// does. UNPIVOT and to_json would show any other.
+func (o *opaque) table(ref syntax.Node) relation {
+	r := o.named(ref, o.ctes)
+	if !slices.ContainsFunc(r.fields, field.isUnnamed) {
+		return r
+	}
+	c := o.ctes.find(ref)
+	asDuckDB := o.newOpaque(c.entry.Child("query_node"), c.before).finish("").renamed("", c.entry.Texts("aliases"))
+	return r.renamed("", rel.Each(asDuckDB.fields, func(f field) string { return f.name }))
 }
 
 // filtered applies those conditions that can be read from this input alone.
@@ -121,9 +135,9 @@ func (o *opaque) cut(ref syntax.Node, r relation) {
 	view := rel.View{Name: o.Column("braid_view", nil).Name}
 	for i, f := range r.fields {
 		last := i == len(r.fields)-1 && len(view.Names) == 0
-		if ref.Text("type") == "SUBQUERY" || f.name == "" || o.mentions(ref.Text("table_name"), f.name) || last {
+		if ref.Text("type") == "SUBQUERY" || o.mentions(ref.Text("table_name"), f.name) || last {
 			view.Columns = append(view.Columns, f.column)
-			view.Names = append(view.Names, cmp.Or(f.name, f.column.Name))
+			view.Names = append(view.Names, f.name)
 		}
 	}
 	o.node.Inputs, o.node.Views = append(o.node.Inputs, r.node), append(o.node.Views, view)
@@ -143,7 +157,7 @@ func (o *opaque) cutRest() {
 		case views[table] != "":
 			syntax.Redirect(ref, views[table])
 		default:
-			o.cut(ref, o.named(ref, o.ctes))
+			o.cut(ref, o.table(ref))
 			views[table] = ref.Text("table_name")
 		}
 	})

@@ -59,38 +59,46 @@ func (b *binder) newBlock(n syntax.Node, ctes *cte, outer *block) *block {
 const maxItemLength = 1 << 20
 
 func (k *block) selectItem(n syntax.Node) {
-	if n.Text("class") != "STAR" {
-		it := item{name: n.Text("alias"), aliased: n.Text("alias") != "", expr: k.expr(n)}
-		if len(it.expr.String()) > maxItemLength {
-			giveUp("aliases that expand to very long SQL")
-		}
-		if path := n.Texts("column_names"); len(path) > 0 {
-			it.name = cmp.Or(it.name, path[len(path)-1])
-		}
-		k.items = append(k.items, it)
+	if n.Text("class") == "STAR" {
+		k.star(n)
 		return
 	}
+	it := item{name: n.Text("alias"), aliased: n.Text("alias") != "", expr: k.expr(n)}
+	if len(it.expr.String()) > maxItemLength {
+		giveUp("aliases that expand to very long SQL")
+	}
+	if path := n.Texts("column_names"); len(path) > 0 {
+		it.name = cmp.Or(it.name, k.spelling(path))
+	}
+	k.items = append(k.items, it)
+}
+
+func (k *block) star(n syntax.Node) {
 	if n.Flag("columns") || n["expr"] != nil || len(n.List("rename_list"))+len(n.List("qualified_exclude_list")) > 0 ||
 		n.Text("alias") != "" {
 		giveUp("COLUMNS or RENAME")
 	}
-	table, before := syntax.Fold(n.Text("relation_name")), len(k.items)
-	excluded := rel.Each(n.Texts("exclude_list"), syntax.Fold)
-	for _, f := range k.fields {
-		if table == "" && f.hidden || table != "" && syntax.Fold(f.table) != table || slices.Contains(excluded, syntax.Fold(f.name)) {
-			continue
-		}
-		it := item{name: f.name, expr: rel.Ref(f.column)}
-		for _, replacement := range n.Children("replace_list") {
-			if syntax.Fold(replacement.Text("key")) == syntax.Fold(f.name) {
-				it.expr, it.aliased = k.expr(replacement.Child("value")), true
-			}
-		}
-		k.items = append(k.items, it)
-	}
-	if len(k.items) == before {
+	table := syntax.Fold(n.Text("relation_name"))
+	fields := rel.Keep(k.fields, func(f field) bool { return f.isUnder(table) })
+	if len(fields) == 0 {
 		giveUp("a star over a struct")
 	}
+	items := rel.Each(fields, func(f field) item { return item{name: f.name, expr: rel.Ref(f.column)} })
+	for _, replacement := range n.Children("replace_list") {
+		name := replacement.Text("key")
+		found := lookup(fields, table, name)
+		if len(found) != 1 {
+			giveUp("an unclear name in REPLACE, %s", name)
+		}
+		items[slices.Index(fields, found[0])] = item{name: name, aliased: true, expr: k.expr(replacement.Child("value"))}
+	}
+	for _, name := range n.Texts("exclude_list") {
+		if len(lookup(fields, table, name)) == 0 {
+			giveUp("an unclear name in EXCLUDE, %s", name)
+		}
+		items = rel.Keep(items, func(it item) bool { return syntax.Fold(it.name) != syntax.Fold(name) })
+	}
+	k.items = append(k.items, items...)
 }
 
 func (k *block) where(clause syntax.Node) {
@@ -211,11 +219,7 @@ func (k *block) output(m modifiers) relation {
 	}
 	switch {
 	case len(on) > 0:
-		first := k.Column("place", rel.SQL("row_number() OVER (?)", overClause(rel.Refs(on), m.order)))
-		must(k.Type(first))
-		ranked := newWindow(k.node, rel.Merge(on), first)
-		ranked.OwnOrder = len(m.order) > 0
-		k.node = rel.NewFilter(ranked, rel.Infix("=", rel.Ref(first), rel.Constant("1", "1")))
+		k.keepFirst(on, m.order)
 	case m.distinct:
 		if len(rel.Without(terms, columns)) > 0 {
 			giveUp("DISTINCT with an ORDER BY on other columns")
@@ -233,4 +237,16 @@ func (k *block) output(m modifiers) relation {
 		r.fields = append(r.fields, field{name: it.name, column: columns[i]})
 	}
 	return r
+}
+
+// keepFirst binds DISTINCT ON. Without an order of its own it follows that of the rows.
+func (k *block) keepFirst(on []*rel.Column, order []rel.Order) {
+	if order == nil {
+		order = k.node.RowOrder()
+	}
+	place := k.Column("place", rel.SQL("row_number() OVER (?)", overClause(rel.Refs(on), order)))
+	must(k.Type(place))
+	ranked := newWindow(k.node, rel.Merge(on), place)
+	ranked.OwnOrder = true
+	k.node = rel.NewFilter(ranked, rel.Infix("=", rel.Ref(place), rel.Constant("1", "1")))
 }

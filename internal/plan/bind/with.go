@@ -24,6 +24,16 @@ func with(n syntax.Node, ctes *cte) *cte {
 	return ctes
 }
 
+// find gives the entry that a table reference means, or nil.
+func (c *cte) find(ref syntax.Node) *cte {
+	for ; c != nil && ref.Text("schema_name") == ""; c = c.before {
+		if c.name == syntax.Fold(ref.Text("table_name")) {
+			return c
+		}
+	}
+	return nil
+}
+
 // readCTE binds an entry afresh for each reader where that is only a scan.
 // Other entries are computed once, so that all readers see the same rows.
 func (b *binder) readCTE(c *cte) relation {
@@ -37,16 +47,16 @@ func (b *binder) readCTE(c *cte) relation {
 		return c.reuse()
 	}
 	r := b.query(body, c.before).renamed("", c.entry.Texts("aliases"))
-	costly := false
-	r.node.Walk(func(n *rel.Node) {
-		costly = costly || n.Op == rel.Join || n.Op == rel.Group || n.Op == rel.Window || n.Op == rel.Opaque ||
-			n.Op == rel.Sort && n.Limit != rel.NoLimit
-	})
-	if b.reads[c.name] == 1 || !costly {
+	if b.reads[c.name] == 1 || isOnlyScan(r.node) {
 		return r
 	}
 	c.reuse = b.shareInOrder(r)
 	return c.reuse()
+}
+
+// isOnlyScan reports whether a tree is cheap to compute again, and sure to give the same rows.
+func isOnlyScan(n *rel.Node) bool {
+	return n.Op != rel.Join && n.Op != rel.Group && n.Op != rel.Window && n.Op != rel.Opaque && !n.Cuts() && rel.All(n.Inputs, isOnlyScan)
 }
 
 // recursive binds "WITH RECURSIVE c AS (...) FROM c".

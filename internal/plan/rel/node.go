@@ -223,6 +223,9 @@ func NewJoin(kind Kind, left, right *Node, mark *Column, conds ...*Expr) *Node {
 	return n.Sized()
 }
 
+// Cuts reports whether the node is a Sort that leaves out rows.
+func (n *Node) Cuts() bool { return n.Op == Sort && (n.Limit != NoLimit || n.Offset > 0) }
+
 // Computed lists the columns that a Project or a Window makes.
 func (n *Node) Computed() []*Column { return Without(n.Out, n.Inputs[0].Out) }
 

@@ -38,7 +38,7 @@ func settleOrder(n *rel.Node, kept bool) *rel.Node {
 		}
 		n.Inputs[i] = settleOrder(input, kept && (n.Op == rel.Project || n.Op == rel.Filter))
 	}
-	if n.Op == rel.Sort && n.Limit == rel.NoLimit && n.Offset == 0 && !kept && !n.Together {
+	if n.Op == rel.Sort && !n.Cuts() && !kept && !n.Together {
 		return n.Inputs[0]
 	}
 	return n
@@ -58,7 +58,7 @@ func sortOf(n *rel.Node) *rel.Node {
 	for n.Op == rel.Project || n.Op == rel.Filter {
 		n = n.Inputs[0]
 	}
-	if n.Op == rel.Sort && n.Limit == rel.NoLimit && n.Offset == 0 {
+	if n.Op == rel.Sort && !n.Cuts() {
 		return n
 	}
 	return nil

@@ -44,7 +44,7 @@ func (p pusher) push(n *rel.Node, conds []*rel.Expr) *rel.Node {
 		keys := rel.Keep(n.CommonKeys(), func(c *rel.Column) bool { return rel.IsPlain(c.Type) })
 		below[0], conds = rel.Part(conds, func(cond *rel.Expr) bool { return cond.Within(keys) && !cond.IsConstant() })
 	case rel.Sort:
-		if n.Limit == rel.NoLimit && n.Offset == 0 {
+		if !n.Cuts() {
 			below[0], conds = conds, nil
 		}
 	case rel.Union:

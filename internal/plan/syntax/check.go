@@ -1,9 +1,7 @@
 package syntax
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
 	"strings"
 )
 
@@ -58,77 +56,4 @@ func objection(n Node) string {
 		return fmt.Sprintf("a job may not call %s(): it reads the state of a node", function)
 	}
 	return ""
-}
-
-// FreeTables visits each reference to a table that the query does not define
-// for itself with WITH.
-func FreeTables(query Node, visit func(ref Node)) { freeTables(query, nil, visit) }
-
-func freeTables(root Node, outer map[string]bool, visit func(Node)) {
-	defined := map[string]bool{}
-	maps.Copy(defined, outer)
-	for _, cte := range root.Child("cte_map").Children("map") {
-		freeTables(cte.Child("value"), defined, visit)
-		defined[Fold(cte.Text("key"))] = true
-	}
-	rest := maps.Clone(root)
-	delete(rest, "cte_map")
-	if root.Text("type") == "RECURSIVE_CTE_NODE" {
-		freeTables(root.Child("left"), defined, visit)
-		delete(rest, "left")
-		defined[Fold(root.Text("cte_name"))] = true
-	}
-	rest.Walk(func(n Node) bool {
-		if n.Child("cte_map") != nil {
-			freeTables(n, defined, visit)
-			return false
-		}
-		if n.Text("type") == "BASE_TABLE" {
-			schema := Fold(n.Text("schema_name"))
-			if schema == "main" || !defined[Fold(n.Text("table_name"))] {
-				visit(n)
-			}
-		}
-		return true
-	})
-}
-
-// Redirect makes a table reference read another table, under its old name.
-func Redirect(ref Node, table string) {
-	ref["alias"] = cmp.Or(ref.Text("alias"), ref.Text("table_name"))
-	ref["catalog_name"], ref["schema_name"], ref["table_name"] = "", "", table
-	ref["qualified_name"] = map[string]any{"path": []any{table}}
-}
-
-// Mentions returns a test of whether the query may read a column of a table
-// that it names. It errs towards yes.
-func Mentions(query Node) func(table, column string) bool {
-	named, alone, aliases := map[string]bool{}, map[string]bool{}, map[string][]string{}
-	all := query.Any(func(n Node) bool {
-		path := n.Texts("column_names")
-		for _, name := range append(n.Texts("using_columns"), path...) {
-			named[Fold(name)] = true
-		}
-		if len(path) > 0 {
-			alone[Fold(path[len(path)-1])] = true
-		}
-		if n.Text("class") == "FUNCTION" { // x.lower() reads x
-			for _, name := range n.Child("qualified_name").Texts("path") {
-				named[Fold(name)] = true
-			}
-			alone[Fold(n.Text("schema"))] = true
-		}
-		table := Fold(n.Text("table_name"))
-		aliases[table] = append(aliases[table], Fold(cmp.Or(n.Text("alias"), table)))
-		return n.Text("class") == "STAR" || n.Text("class") == "POSITIONAL_REFERENCE" || n.Text("type") == "PIVOT" ||
-			n.Text("ref_type") == "NATURAL" || table != "" && len(n.List("column_name_alias")) > 0
-	})
-	return func(table, column string) bool {
-		for _, alias := range aliases[Fold(table)] {
-			if alone[alias] { // the whole row, as a struct
-				return true
-			}
-		}
-		return all || named[Fold(column)]
-	}
 }

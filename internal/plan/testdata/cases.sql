@@ -239,3 +239,14 @@ SELECT k IN (SELECT k FROM t2), (SELECT 1), count(*) FROM t1 GROUP BY ROLLUP (k 
 SELECT id FROM t1 WHERE EXISTS (FROM (SELECT unnest({k: id}) FROM t2) WHERE k = 12); -- whole
 SELECT a.id, b.id FROM (SELECT id, id::INT::VARIANT AS x FROM t1) a RIGHT JOIN (SELECT id, id::VARIANT AS x FROM t2 WHERE id::VARCHAR LIKE '%1') b USING (x);
 SELECT k IN (SELECT k FROM t2), count(*) FROM t1 GROUP BY k IN (SELECT k FROM t2); -- whole
+WITH rest AS (SELECT id FROM t2 OFFSET 30) SELECT count(*) FROM rest a JOIN rest b USING (id); -- whole
+SELECT DISTINCT ON (j) j, id FROM (FROM t2 ORDER BY id DESC);
+SELECT main.t1.id, memory.MAIN.t1.k FROM main.t1 WHERE main.t1.b;
+WITH c AS (SELECT sum(k), max(j) + 1, min(id) AS least FROM t1) UNPIVOT c ON COLUMNS(*);
+WITH c AS (SELECT k, count(*) FROM t1 GROUP BY k) FROM c a NATURAL JOIN c b; -- whole
+UNPIVOT (SELECT ID, t1.K, to_json(struct_pack(J))::VARCHAR = '{"j":1}' AS one FROM t1) ON id, k;
+UNPIVOT (SELECT * REPLACE (j + 1 AS J) FROM (SELECT id, j FROM t1) RIGHT JOIN (SELECT id AS "ID" FROM t2) USING (id)) ON COLUMNS(*);
+SELECT count(*) FROM (SELECT DISTINCT * EXCLUDE ("max(id)") FROM (SELECT j % 2, max(id) FROM t1 GROUP BY j)); -- whole
+SELECT * REPLACE (0 AS k) FROM (SELECT id, k FROM t1) a JOIN (SELECT id, k FROM t2) b ON a.id = b.id; -- whole
+UNPIVOT (SELECT (SELECT max(id) FROM t2), max(id) + (SELECT count(*) FROM t2) FROM t1) ON COLUMNS(*); -- whole
+SELECT * REPLACE ((SELECT max(id) FROM t2) AS k), COLUMNS('^[kj]$') + (SELECT min(id) FROM t2) FROM t1; -- whole

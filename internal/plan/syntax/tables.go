@@ -1,0 +1,122 @@
+package syntax
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// FreeTables visits each reference to a table that the query does not define
+// for itself with WITH.
+func FreeTables(query Node, visit func(ref Node)) { freeTables(query, nil, visit) }
+
+func freeTables(root Node, outer map[string]bool, visit func(Node)) {
+	defined := map[string]bool{}
+	maps.Copy(defined, outer)
+	for _, cte := range root.Child("cte_map").Children("map") {
+		freeTables(cte.Child("value"), defined, visit)
+		defined[Fold(cte.Text("key"))] = true
+	}
+	rest := maps.Clone(root)
+	delete(rest, "cte_map")
+	if root.Text("type") == "RECURSIVE_CTE_NODE" {
+		freeTables(root.Child("left"), defined, visit)
+		delete(rest, "left")
+		defined[Fold(root.Text("cte_name"))] = true
+	}
+	rest.Walk(func(n Node) bool {
+		if n.Child("cte_map") != nil {
+			freeTables(n, defined, visit)
+			return false
+		}
+		if n.Text("type") == "BASE_TABLE" {
+			schema := Fold(n.Text("schema_name"))
+			if schema == "main" || !defined[Fold(n.Text("table_name"))] {
+				visit(n)
+			}
+		}
+		return true
+	})
+}
+
+// Redirect makes a table reference read another table, under its old name.
+func Redirect(ref Node, table string) {
+	ref["alias"] = cmp.Or(ref.Text("alias"), ref.Text("table_name"))
+	ref["catalog_name"], ref["schema_name"], ref["table_name"] = "", "", table
+	ref["qualified_name"] = map[string]any{"path": []any{table}}
+}
+
+// KeepNames comes before Redirect. DuckDB names a column after its SQL, so one
+// whose SQL names a table is given that name as an alias.
+func KeepNames(ask Ask, query Node) (err error) {
+	namesTable := func(n Node) bool { return n.Text("type") == "BASE_TABLE" }
+	isMany := func(n Node) bool { return n.Flag("columns") || len(n.List("replace_list")) > 0 }
+	query.Any(func(n Node) bool {
+		for _, item := range n.Children("select_list") {
+			if err == nil && item.Text("alias") == "" && item.Any(namesTable) && !item.Any(isMany) {
+				item["alias"], err = printExpression(ask, item)
+			}
+		}
+		return err != nil
+	})
+	return err
+}
+
+func printExpression(ask Ask, e Node) (string, error) {
+	query, err := Parse(ask, "SELECT 1")
+	if err != nil {
+		return "", err
+	}
+	query["select_list"] = []Node{e}
+	sql, err := Print(ask, query)
+	return strings.TrimPrefix(sql, "SELECT "), err
+}
+
+// DropSchemas turns main.t.x into t.x, for each of the tables, whose names are folded.
+// A stage reads a table as a view of its own, which is in no schema.
+func DropSchemas(query Node, tables []string) {
+	query.Walk(func(n Node) bool {
+		path := n.Texts("column_names")
+		for _, schema := range []string{"memory.main", "main"} {
+			if i := strings.Count(schema, ".") + 1; len(path) > i+1 && Fold(strings.Join(path[:i], ".")) == schema && slices.Contains(tables, Fold(path[i])) {
+				n["column_names"] = n.List("column_names")[i:]
+				break
+			}
+		}
+		return true
+	})
+}
+
+// Mentions returns a test of whether the query may read a column of a table
+// that it names. It errs towards yes.
+func Mentions(query Node) func(table, column string) bool {
+	named, alone, aliases := map[string]bool{}, map[string]bool{}, map[string][]string{}
+	all := query.Any(func(n Node) bool {
+		path := n.Texts("column_names")
+		for _, name := range append(n.Texts("using_columns"), path...) {
+			named[Fold(name)] = true
+		}
+		if len(path) > 0 {
+			alone[Fold(path[len(path)-1])] = true
+		}
+		if n.Text("class") == "FUNCTION" { // x.lower() reads x
+			for _, name := range n.Child("qualified_name").Texts("path") {
+				named[Fold(name)] = true
+			}
+			alone[Fold(n.Text("schema"))] = true
+		}
+		table := Fold(n.Text("table_name"))
+		aliases[table] = append(aliases[table], Fold(cmp.Or(n.Text("alias"), table)))
+		return n.Text("class") == "STAR" || n.Text("class") == "POSITIONAL_REFERENCE" || n.Text("type") == "PIVOT" ||
+			n.Text("ref_type") == "NATURAL" || table != "" && len(n.List("column_name_alias")) > 0
+	})
+	return func(table, column string) bool {
+		for _, alias := range aliases[Fold(table)] {
+			if alone[alias] { // the whole row, as a struct
+				return true
+			}
+		}
+		return all || named[Fold(column)]
+	}
+}
