@@ -106,3 +106,4 @@ Four more were refused or failed for no reason: GROUP BY a subquery that the sel
 Names and order were the weak places, and the generator varies neither.
 
 **Left.** Where DuckDB disagrees with itself, braid may too: `text > ANY (SELECT an ENUM)`, and a join on UNIONs whose member is NULL.
+A column that reads the clock and has no alias is misnamed under UNPIVOT.

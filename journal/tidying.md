@@ -72,3 +72,21 @@ The two ways to begin a load became one. `DropPartitions`, which only tests call
 - A process that ran out of open files just as it confirmed a durable hold took that for a failed sync, and deleted its copy (`8618e45`).
 - Submitting a finished program's job again left the program, of up to 4 MiB, in the ledger (`42ea073`). One whose job is never recorded still stays, since nothing proves it dead.
 - If writing the file of peers and decrees failed, it was not tried again until they changed (`a536dea`). This one has no test.
+
+## The planner and the kernel
+
+The planner's packages already followed a query's way, so the work was mostly a hunt for wrong answers. It found
+[eleven false assumptions](planner.md#queries-written-against-the-code), all in unusual SQL.
+
+- **The kernel no longer knows collations** (`5319881`). It spelled them into types, found them by creating a table, and applied them to
+  keys. But the binder leaves any query with a collation whole, and a table cannot have one, so only tests ever did this. With it went
+  the one place where a type's text stood outside its brackets.
+- **One way to quote.** Strings were quoted in three packages and names in two. Now `sqltext` does it.
+- **A file for each idea.** The kernel's `run.go` held parts of five other files; the clerk, partitions, scopes and blocks now have their own, and the
+  package opens with its three kinds of request. In `plan`, pruning and seals are apart, `rewrite.Query` is a list of its passes, and WITH, the
+  modifiers, keys and types each have a file.
+- **A row's order is an operator.** Where order must outlive a join or a stored stage, the binder adds a Sort, and one pass drops all that
+  nothing depends on. Before, each place that could lose the order had to remember it, and most did not.
+
+**Left as it was.** An exact quantile other than the median still needs one reducer's memory for all of a key's values. Computing it from counts
+needs DuckDB's own interpolation: the obvious formulas gave its very bits in 89% of 9,000 groups of integers, and in 99.9% of decimals.
