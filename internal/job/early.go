@@ -52,10 +52,15 @@ func (d *Driver) ripe(st *stage, open piece.Cover) bool {
 		!slices.ContainsFunc(sample.Observe(len(st.spec.Sides), samples), func(side piece.ObservedSide) bool { return len(side.Hot) > 0 })
 }
 
+// alone reports whether no other large job is under way at the stage's sites.
+func (st *stage) alone() bool {
+	return !slices.ContainsFunc(st.shares, func(sh *share) bool { return sh.Rivals })
+}
+
 // lagging picks the open shares that are dark or far from done, once most of the stage is mapped.
 func (d *Driver) lagging(st *stage, open piece.Cover) (late piece.Cover) {
 	var ahead, batches int
-	alone := !slices.ContainsFunc(st.shares, func(sh *share) bool { return sh.Rivals })
+	alone := st.alone()
 	for i, sh := range st.shares {
 		batches += sh.Batches
 		if !open.Contains(piece.Share(i)) {

@@ -19,6 +19,7 @@ func (d *Driver) bounds(st *stage, samples []sample.Share) piece.Bounds {
 
 // groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
 // slow link keeps the later hops of its group waiting, and processors are to spare.
+// With rivals neither is so: they fill the links' gaps, and want the processors.
 func (d *Driver) groupsFor(st *stage, samples []sample.Share) int {
 	const (
 		aSecond = 12   // groups, for each that the slowest share needs to leave
@@ -29,7 +30,10 @@ func (d *Driver) groupsFor(st *stage, samples []sample.Share) int {
 	if d.readWhole(st) {
 		return usual // whatever the links, so that a small table is the same files for every job
 	}
-	groups := max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), finest))
+	groups := usual
+	if st.alone() {
+		groups = max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), finest))
+	}
 	// Every reduce reads the wholes anew. That should not dwarf the reading of its own group.
 	if wholes := d.wholeBytes(st); wholes > 0 {
 		groups = min(groups, max(int(4*total/wholes), sample.Fewest(total), 4*d.slots()))
