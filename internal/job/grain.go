@@ -18,22 +18,24 @@ func (d *Driver) bounds(st *stage, samples []sample.Share) piece.Bounds {
 }
 
 // groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a
-// slow link keeps the later hops of its group waiting, and processors are to spare.
-// With rivals neither is so: they fill the links' gaps, and want the processors.
+// slow link keeps the later hops of its group waiting, and processors are to spare,
+// unless they are few and other jobs want them.
 func (d *Driver) groupsFor(st *stage, samples []sample.Share) int {
 	const (
-		aSecond = 12   // groups, for each that the slowest share needs to leave
-		finest  = 2000 // groups, beyond which only their bytes call for more
+		aSecond   = 12   // groups, for each that the slowest share needs to leave
+		slotsEach = 3    // for each of those, among rivals
+		finest    = 2000 // groups, beyond which only their bytes call for more
 	)
 	total, seconds := bytesOf(samples), slices.Max(append(d.sendingTimes(st, samples), 0))
 	usual := sample.Groups(total)
 	if d.readWhole(st) {
 		return usual // whatever the links, so that a small table is the same files for every job
 	}
-	groups := usual
-	if st.alone() {
-		groups = max(usual, min(int(aSecond*seconds), 3*usual, int(total/sample.Smallest), finest))
+	pace := float64(aSecond)
+	if !st.alone() {
+		pace = min(pace, float64(d.slots())/slotsEach)
 	}
+	groups := max(usual, min(int(pace*seconds), 3*usual, int(total/sample.Smallest), finest))
 	// Every reduce reads the wholes anew. That should not dwarf the reading of its own group.
 	if wholes := d.wholeBytes(st); wholes > 0 {
 		groups = min(groups, max(int(4*total/wholes), sample.Fewest(total), 4*d.slots()))

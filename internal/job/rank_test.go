@@ -3,16 +3,11 @@ package job_test
 import (
 	"testing"
 
-	"braid/internal/job"
 	"braid/internal/piece"
 )
 
 func TestAShortStageIsNotRankedByTheLongOneThatWaitsForIt(t *testing.T) {
-	c := &conversation{atlas: job.NewAtlas()}
-	for _, site := range sites {
-		c.atlas.Add(site, 0)
-		c.connect(site)
-	}
+	c := newConversation()
 	c.tell(t, "drive", nil)
 	long := stage
 	long.ID, long.Wholes, long.Bytes = piece.Name("long"), []piece.ID{stage.ID}, 1e9

@@ -23,11 +23,7 @@ import (
 // -rewrite to accept new answers.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		c := &conversation{atlas: job.NewAtlas(), plan: []piece.Stage{stage}}
-		for _, site := range sites {
-			c.atlas.Add(site, 0)
-			c.connect(site)
-		}
+		c := newConversation()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var words []string
 			for _, arg := range d.CmdArgs {
@@ -60,6 +56,15 @@ type conversation struct {
 	layouts []piece.ID
 	round   int
 	out     strings.Builder
+}
+
+func newConversation() *conversation {
+	c := &conversation{atlas: job.NewAtlas(), plan: []piece.Stage{stage}}
+	for _, site := range sites {
+		c.atlas.Add(site, 0)
+		c.connect(site)
+	}
+	return c
 }
 
 // bulletin gives b the slowest links, and leaves out those to the sites that are cut.
