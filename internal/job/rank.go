@@ -17,7 +17,7 @@ func (d *Driver) rerank() {
 	const (
 		// Mapping a batch takes about as long as so many bytes take to exchange.
 		batchWork = 128 << 10
-		// A plan's guess may be far too large, so it never makes a job a large one.
+		// A plan's guess may be far too large, so it never puts a job before one that is known to be large.
 		guessedWork = 32 << 20
 	)
 	left := int64(2 << 20) // all jobs below this are alike, and go in their order

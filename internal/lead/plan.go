@@ -69,6 +69,18 @@ func (w work) readsBatches() bool { return w.key.op == Map || w.key.op == Cut }
 // isStep reports whether a group that is under way waits for it.
 func (w work) isStep() bool { return !w.readsBatches() && (!w.isBand() || w.eager) }
 
+// load is the slot time that the work stands for. A batch is mapped, cut and combined, each
+// wanted only when the step before has ended, and each is taken to be as long as the map.
+func (w work) load() time.Duration {
+	switch w.key.op {
+	case Map:
+		return 3 * w.stage.took[Map].median
+	case Cut:
+		return 2 * w.stage.took[Map].median
+	}
+	return w.stage.took[w.key.op].median
+}
+
 // plan lists an attempt's work afresh, and stops the tasks that are not on the list.
 func (l *Lead) plan(a *attempt) {
 	for a.dirty = true; a.dirty; { // planning may find that a batch has another run
@@ -99,7 +111,7 @@ func (a *agenda) carryOver() (unwanted []*run) {
 		if w.key.op == Send {
 			a.sends = append(a.sends, *w)
 		} else {
-			a.load += w.stage.took[w.key.op].median
+			a.load += w.load()
 		}
 	}
 	for key, t := range a.tries {

@@ -21,10 +21,10 @@ const (
 // isSmall reports whether the job, with under 16 MiB, is over in a moment.
 func (a *attempt) isSmall() bool { return a.rank.Work <= 24 }
 
-// wantsLinks reports whether the job, with 32 MiB or more, has a use for links that another leaves idle.
+// wantsLinks reports whether the job, with 32 MiB or more, can keep links busy.
 func (a *attempt) wantsLinks() bool { return a.rank.Work >= 26 }
 
-// isLarge reports whether the job, with 64 MiB or more, keeps links busy for long.
+// isLarge reports whether the job, with 64 MiB or more, takes much room on the disks.
 func (a *attempt) isLarge() bool { return a.rank.Work >= 27 }
 
 // length counts a job as four times as large for each stage to come. Left to the
@@ -81,7 +81,7 @@ func (l *Lead) turns() (turns []turn) {
 // probes and the groups that are under way, and then to the longest job. Every lead sees
 // the same ranks, so all work on the same one.
 func (l *Lead) turnsAmong(peers []*attempt) (turns []turn) {
-	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return !a.isLarge() })
+	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return !a.wantsLinks() })
 	for _, a := range large {
 		turns = append(turns, turn{a, &l.forLinks, true})
 	}

@@ -89,7 +89,7 @@ func TestAJobWithStagesToComeGoesBeforeOneALittleLarger(t *testing.T) {
 	r := newRace(3)
 	r.enter("small", piece.Rank{Work: 22, Seq: 1}, lead.Tick)
 	r.enter("largest", piece.Rank{Work: 29, Seq: 2}, time.Second)
-	r.enter("chain", piece.Rank{Work: 28, Later: 1, Seq: 3}, time.Second)
+	r.enter("chain", piece.Rank{Work: 26, Later: 2, Seq: 3}, time.Second)
 	r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "chain": 2.0 / 3})
 }
 
@@ -152,5 +152,14 @@ func TestANewLeadLearnsWhatNodesRemember(t *testing.T) {
 	mapped := firstTask()
 	if again := firstTask(*mapped.Recipe); mapped.Op != lead.Map || again.Op != lead.Reuse {
 		t.Errorf("it began with %v, and then with %v", mapped.Op, again.Op)
+	}
+}
+
+func TestTheQueueCountsWhatMustFollowAMap(t *testing.T) {
+	r := newRace(2)
+	r.enter("large", piece.Rank{Work: 30}, time.Second)
+	r.shares()
+	if queue := r.Bulletin().Queue; queue < 250*time.Second || queue > 300*time.Second {
+		t.Errorf("200 maps of a second on 2 slots make a queue of %v, want about thrice their own 100 s", queue)
 	}
 }

@@ -10,7 +10,7 @@ import (
 // A Bulletin is what a site tells every driver about itself, when it changes.
 type Bulletin struct {
 	Slots int
-	// Queue is how long the slots need for the tasks that are wanted now, in whole seconds.
+	// Queue is how long the slots need for the tasks that are wanted now and those that must follow, in whole seconds.
 	Queue time.Duration       `cbor:",omitempty"`
 	Links map[piece.Site]Link // outgoing
 	// Full says that no node has room for another file.
