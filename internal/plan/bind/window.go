@@ -118,14 +118,18 @@ func (k *block) placeWindows() {
 		return rel.Each(windows, func(w *window) *rel.Column { return w.out })
 	}
 	must(k.Type(outs(k.windows)...))
-	rest := slices.Clone(k.windows)
+	rest, order := slices.Clone(k.windows), k.node.RowOrder()
 	slices.SortStableFunc(rest, func(a, b *window) int { return len(keys[b]) - len(keys[a]) })
 	for len(rest) > 0 {
 		var same []*window
 		key := keys[rest[0]]
 		same, rest = rel.Part(rest, func(w *window) bool { return len(keys[w]) == len(key) && len(rel.Without(keys[w], key)) == 0 })
+		ownOrder := rel.All(same, func(w *window) bool { return len(w.order) > 0 })
+		if !ownOrder { // the windows before may have upset that of the rows
+			k.node = rel.InOrder(k.node, order)
+		}
 		k.node = newWindow(k.node, key, outs(same)...)
-		k.node.OwnOrder = rel.All(same, func(w *window) bool { return len(w.order) > 0 })
+		k.node.OwnOrder = ownOrder
 	}
 }
 

@@ -228,7 +228,8 @@ SELECT * RENAME (id AS x) FROM (SELECT id, {k: j} AS b FROM t1) a, (SELECT k FRO
 SELECT a.id FROM t1 a LEFT JOIN (SELECT id, [k] AS l FROM t2) b USING (id) WHERE l + [1] = [1];
 SELECT {"NULL": id, nothing: NULL}, [NULL] FROM t1;
 SELECT id FROM t1 a WHERE EXISTS (FROM (SELECT j, if(b, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS i FROM t2) b WHERE a.j = b.j AND day(d + i) = day(d));
-SELECT a.j, count(*) FROM (SELECT j, if(b, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS i FROM t2) a JOIN t1 b ON a.j = b.j AND day(d + i) = day(d) GROUP BY a.j;
+SELECT count(*) FROM (SELECT b, if(up, INTERVAL 1 MONTH, INTERVAL 30 DAY) AS i FROM (SELECT b, j > 0 AS up FROM t2)) x
+  LEFT JOIN t3 ON x.b = t3.b AND day(d + i) = day(d);
 WITH top AS (SELECT id FROM t1 ORDER BY -id LIMIT 20) SELECT list(id), (SELECT string_agg(id, ',') FROM top) FROM top; -- whole
 WITH top AS (SELECT k, count(*) AS n FROM t1 GROUP BY k ORDER BY n DESC, k) SELECT (SELECT k FROM top LIMIT 1), (SELECT k FROM top LIMIT 1 OFFSET 1);
 WITH top AS (SELECT k, sum(id) AS n FROM t1 GROUP BY k ORDER BY n DESC, k LIMIT 9) SELECT k, n / (SELECT sum(n) FROM top) FROM top; -- ordered
@@ -240,7 +241,8 @@ SELECT id FROM t1 WHERE EXISTS (FROM (SELECT unnest({k: id}) FROM t2) WHERE k = 
 SELECT a.id, b.id FROM (SELECT id, id::INT::VARIANT AS x FROM t1) a RIGHT JOIN (SELECT id, id::VARIANT AS x FROM t2 WHERE id::VARCHAR LIKE '%1') b USING (x);
 SELECT k IN (SELECT k FROM t2), count(*) FROM t1 GROUP BY k IN (SELECT k FROM t2); -- whole
 WITH rest AS (SELECT id FROM t2 OFFSET 30) SELECT count(*) FROM rest a JOIN rest b USING (id); -- whole
-SELECT DISTINCT ON (j) j, id FROM (FROM t2 ORDER BY id DESC);
+SELECT DISTINCT ON (s) s, id FROM (FROM t3 ORDER BY hash(id));
+SELECT id, lag(id) OVER (), rank() OVER (PARTITION BY j ORDER BY id) FROM (FROM t2 ORDER BY hash(id)); -- whole
 SELECT main.t1.id, memory.MAIN.t1.k FROM main.t1 WHERE main.t1.b;
 WITH c AS (SELECT sum(k), max(j) + 1, min(id) AS least FROM t1) UNPIVOT c ON COLUMNS(*);
 WITH c AS (SELECT k, count(*) FROM t1 GROUP BY k) FROM c a NATURAL JOIN c b; -- whole
