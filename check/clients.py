@@ -159,6 +159,28 @@ class Client:
         self.lab.psql(self.site(), self.salted(self.draw.choice(["rollup", "sort", "join", "three tables"])))
         time.sleep(5)
 
+    def prompt(self):
+        self.lab.sql(self.site(), self.salted(self.draw.choice(["rollup", "sort", "join"])))
+        time.sleep(3)
+
+    def fumble(self):
+        """Repeats a request id with other SQL, tries to change the finished job, and saves it over the user's files."""
+        if not (job := self.submit(ask := self.salted(self.draw.choice(["rollup", "sort"])))):
+            return
+        other, request = ask | {"salt": ask["salt"] + 1}, job["request_id"]
+        self.ask("submit", *job_of(other), "--request-id", request, ask=other, request=request, reused=True)
+        if self.wait(job):
+            self.lab.call(self.site(), self.draw.choice(["cancel", "retry"]), job["id"])
+            for mine in ("rows.parquet", self.draw.choice(["notes", "folder/notes"])):
+                self.lab.save(self.site(), job["id"], mine)
+        self.collect(job)
+        self.lab.save(self.site(), job["id"], "rows.parquet")
+        self.lab.get(self.site(), job["id"], "--unconfirmed", what="fetch")
+
+    def read_unconfirmed(self):
+        self.lab.get(self.site(), self.draw.choice(SHARED_NAMES), "--unconfirmed", what="fetch")
+        time.sleep(2)
+
     def overstep(self):
         """Users try what their roles forbid, on a job that is not theirs and a table that others are reading."""
         if not (job := self.submit(self.salted("median"))):
@@ -307,4 +329,5 @@ CREW = [
     [Client.reload],
     [Client.postgres, Client.overstep],
     [Client.change_files],
+    [Client.fumble, Client.prompt, Client.read_unconfirmed],
 ]

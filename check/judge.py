@@ -12,14 +12,20 @@ import disks
 from answers import CHANGING, Oracle
 from history import History, earliest, settled
 
+LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
-def downloads(history):
-    for get in history.all("get", exit=0):
-        yield get, history.jobs[get["got"][0]["job"]["id"]]
+
+def downloads(history, *more):
+    """A "fetch" may have skipped the ledger. It must be whole and right, but does not show that an output is kept."""
+    for what in ("get", *more):
+        for get in history.all(what, exit=0):
+            yield get, history.jobs[get["got"][0]["job"]["id"]]
 
 
 def outputs(history):
-    return {(job.id, tuple(get["files"])): (job, get["files"]) for get, job in downloads(history)}.values()
+    saves = [(save, history.jobs[save["sent"][1]]) for save in history.all("save") if save["files"]]
+    calls = [*downloads(history, "fetch"), *saves]
+    return {(job.id, tuple(get["files"])): (job, get["files"]) for get, job in calls}.values()
 
 
 def right_answers(history, oracle):
@@ -35,9 +41,9 @@ def right_answers(history, oracle):
             lots = {load["lot"] for load in loads if load["exit"] == 0} | (lots & unknown)
         for wrong in oracle.wrongs(job.ask, files, lots):
             yield f"job {job.id} ({job.ask}) has {wrong}"
-    for call in history.all("psql", exit=0):
+    for call in history.all("psql", exit=0) + history.all("sql", exit=0):
         for wrong in oracle.wrongs(call["ask"], [call["file"]]):
-            yield f"psql at {call['began']} ({call['ask']}) got {wrong}"
+            yield f"{call['what']} at {call['began']} ({call['ask']}) got {wrong}"
 
 
 def pinned_input(history, oracle):
@@ -107,8 +113,11 @@ def finished_is_final(history, _):
         for seen in job.sightings:
             if seen["state"] != "finished" and seen["began"] > job.finished_by:
                 yield f"job {job.id} was finished by {job.finished_by}, and {seen['state']} at {seen['began']}"
-        if len({tuple(get["files"]) for get, of in downloads(history) if of is job}) > 1:
+        if len({tuple(get["files"]) for get, of in downloads(history, "fetch") if of is job}) > 1:
             yield f"job {job.id} gave different files to two downloads"
+        for call in history.calls_on("cancel", job) + history.calls_on("retry", job):
+            if call["exit"] == 0 and call["began"] > job.finished_by:
+                yield f"job {job.id} was finished by {job.finished_by}, yet a later {call['what']} succeeded"
 
 
 def cancel_hides_output(history, _):
@@ -124,15 +133,36 @@ def cancel_hides_output(history, _):
 
 
 def whole_downloads(history, _):
-    for get in history.all("get"):
+    for get in history.all("get") + history.all("fetch"):
         if get["exit"] not in (0, None) and get["files"]:
             yield f"the failed download at {get['began']} left {len(get['files'])} files"
-    for get, job in downloads(history):
+    for get, job in downloads(history, "fetch"):
         (reply,) = get["got"]
         if reply["job"]["state"] != "finished" or get["sent"][1] not in (job.id, job.name):
             yield f"`get {get['sent'][1]}` at {get['began']} gave job {job.id}, which is {reply['job']['state']}"
         if reply["parts"] and get["files"] != [part["file"]["hash"] for part in reply["parts"]]:
             yield f"the files of job {job.id} at {get['began']} are not those of its manifest"
+
+
+def users_files_are_safe(history, _):
+    """Only a file may take a file's place, and only if the download did not fail. right_answers judges that file."""
+    for save in history.all("save"):
+        replaced = save["files"] and save["sent"][2].endswith(".parquet") and save["exit"] in (0, None)
+        if not replaced and (save["exit"] == 0 or not save["intact"]):
+            yield f"{save['sent']} at {save['began']} exited with {save['exit']}; intact: {save['intact']}"
+
+
+def reads_without_the_ledger(history, _):
+    for get, job in downloads(history, "fetch"):
+        if get["what"] == "get" or "--unconfirmed" in get["sent"]:
+            continue
+        dropped = earliest([drop for drop in history.calls_on("drop", job) if drop["exit"] == 0], "ended")
+        if dropped < get["began"] or get["got"][0]["unconfirmed"]:
+            if get["sent"][1] != job.id or get["ended"] - get["began"] < LEDGER_WAIT or "warning" not in get["error"]:
+                yield f"`get {get['sent'][1]}` at {get['began']} did without the ledger: by name, too soon or silently"
+    for get in history.all("fetch"):
+        if get["exit"] != 0 and get["ended"] < get.get("owed_until", -math.inf):
+            yield f"{get['site']} holds the output, but failed {get['sent']} at {get['began']}: {get['error']}"
 
 
 def names_and_drops(history, _):
@@ -177,6 +207,9 @@ def one_job_a_request(history, _):
     for job in history.jobs.values():
         jobs[job.sightings[0]["request_id"]].append(job.id)
     yield from (f"request {request} made the jobs {ids}" for request, ids in jobs.items() if len(ids) > 1)
+    for again in history.all("submit", exit=0, reused=True):
+        if again["got"][0]["sql"] == again["sent"][1] or "warning" not in again["error"]:
+            yield f"request {again['request']} was repeated with other SQL, which it took, or did not warn of"
 
 
 def two_sites_at_success(history, _):
@@ -239,7 +272,7 @@ def repair_and_cleanup(history, _):
 CHECKS = [
     right_answers, pinned_input, seals, failures_have_cause, finished_is_final, cancel_hides_output, whole_downloads,
     names_and_drops, nothing_is_forgotten, one_job_a_request, two_sites_at_success, survives_a_site, work_goes_on,
-    roles_hold, repair_and_cleanup,
+    roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger,
 ]  # fmt: skip
 
 

@@ -99,8 +99,8 @@ class Lab:
             self.entries.append(entry)
         return entry
 
-    def client(self, site, args, kill_after, profile=None):
-        flags = ["--json", "--patience", "4s", "--profile", profile or self.profile(site)]
+    def client(self, site, args, kill_after, profile=None, patience=4):
+        flags = ["--json", "--patience", f"{patience}s", "--profile", profile or self.profile(site)]
         return self.run(site, args, kill_after, flags)
 
     def psql(self, site, ask):
@@ -110,11 +110,19 @@ class Lab:
         reply = self.run(site, ["env", "--profile", self.profile(site), "--", *psql], 30)
         self.record("psql", began, **reply, ask=ask, file=file)
 
-    def run(self, site, args, kill_after, flags=()):
+    def sql(self, site, ask):
+        """The same through `braid sql`, which prints the rows."""
+        began, file = self.now(), f"{next(self.serial)}.csv"
+        with open(self.folder / "received" / file, "w") as rows:
+            flags = ["--patience", "4s", "--profile", self.profile(site)]
+            reply = self.run(site, ["sql", UNFOLLOWED + sql_of(ask)], 30, flags, rows)
+        self.record("sql", began, **reply, ask=ask, file=file)
+
+    def run(self, site, args, kill_after, flags=(), stdout=subprocess.PIPE):
         """Runs braid at a site. `exit` is None if it was killed, which leaves the outcome unknown."""
         args = [str(arg) for arg in args]
         line = [self.braid, "lab", "exec", self.world.host(site), "--", self.braid, *args, *flags]
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "stdin": subprocess.DEVNULL}
+        pipes = {"stdout": stdout, "stderr": subprocess.PIPE, "stdin": subprocess.DEVNULL}
         with subprocess.Popen(line, env=self.env, text=True, start_new_session=True, **pipes) as process:
             try:
                 out, error = process.communicate(timeout=kill_after)
@@ -122,7 +130,7 @@ class Lab:
                 os.killpg(process.pid, signal.SIGKILL)
                 error = f"{process.communicate()[1]}the check killed the client"
                 return {"site": site, "sent": args, "exit": None, "got": [], "error": error}
-        got = [json.loads(line) for line in out.splitlines() if "--json" in flags]
+        got = [json.loads(line) for line in out.splitlines()] if "--json" in flags else []
         return {"site": site, "sent": args, "exit": process.returncode, "got": got, "error": error.strip()}
 
     def call(self, site, *args, kill_after=30, profile=None, **notes):
@@ -136,15 +144,28 @@ class Lab:
         stages = [{key: stage[key] for key in ("title", "sites", "groups")} for stage in stages]
         self.record("explain", began, **reply | {"got": []}, job=job, stages=stages)
 
-    def get(self, site, job):
-        """Downloads an output, and moves whatever appeared to received/."""
+    def get(self, site, job, *flags, patience=4, what="get", **notes):
+        """Downloads an output, and moves whatever appeared to received/. One that may skip the ledger is a "fetch"."""
         began, target = self.now(), self.folder / f"download-{next(self.serial)}"
-        reply, files = self.client(site, ["get", job, target], 30), []
+        reply, files = self.client(site, ["get", job, target, *flags], patience + 26, patience=patience), []
         for path in sorted(target.glob("*")):
             files.append(sha256(path))
             path.rename(self.folder / "received" / files[-1])
         shutil.rmtree(target, ignore_errors=True)
-        return self.record("get", began, **reply, files=files)
+        return self.record(what, began, **reply, files=files, **notes)
+
+    def save(self, site, job, mine):
+        """Downloads an output onto a file of the user's, or onto the folder that holds it."""
+        began, home = self.now(), self.folder / f"download-{next(self.serial)}"
+        (path := home / mine).parent.mkdir(parents=True)
+        path.write_text("the user's own")
+        before = sha256(path)
+        reply = self.client(site, ["get", job, home / mine.split("/")[0]], 30)
+        after = sha256(path) if path.is_file() else None
+        if files := [after] if after not in (before, None) else []:
+            path.rename(self.folder / "received" / after)
+        shutil.rmtree(home)
+        return self.record("save", began, **reply, files=files, intact=after == before)
 
     def data(self, node):
         return self.root / "nodes" / node / "data"

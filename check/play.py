@@ -1,5 +1,6 @@
 """Plays one seed: sieges, rounds of faults, lone jobs, healing, and the loss of a site for good."""
 
+import functools
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -14,17 +15,18 @@ from upkeep import Operator, done
 from world import World
 
 PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
+LONG_CUT = 80  # Seconds: time for a drop, and then for a download to use up its default patience.
 CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died).*", re.MULTILINE)
 
 
-def play(braid, seed, folder, faults, only):
+def play(braid, seed, folder, faults, only, long_cut):
     world = World(seed, folder / "world")
     world.write()
     with Lab(braid, world, folder) as lab:
         restart_configured(lab)
         run = Run(lab)
         try:
-            run.storm(faults, only)
+            run.storm(faults, only, long_cut)
             for step in (run.solos, run.heal, run.lose_site, run.drop_everything):
                 if not run.history().all("gave up"):
                     step()
@@ -64,7 +66,7 @@ class Run:
     def history(self):
         return History(list(self.lab.entries))
 
-    def storm(self, faults, only):
+    def storm(self, faults, only, long_cut):
         self.renew_patience()
         self.client.ask("policy", *(f"--{name}={seconds}s" for name, seconds in POLICY.items()))
         self.client.prepare_tables()
@@ -76,6 +78,8 @@ class Run:
                 self.siege(*self.nemesis.siege())
                 cut, blow = self.nemesis.detour()
                 self.siege(cut, "sort", blow, ["priced", "priced,cramped", "hash"])
+                if long_cut:
+                    self.long_cut()
                 operator = Operator(self.lab, self.shift, self.nemesis)
                 changes = pool.submit(operator.carry_out)
                 self.nemesis.rounds(faults - 2, only, lambda: not changes.done())
@@ -120,6 +124,31 @@ class Run:
             self.lab.command("event", f"link: [{', '.join(fault.targets)}], mbps: {mbps}")
         else:
             time.sleep(fault.seconds - 1.5)
+
+    def long_cut(self):
+        """Cuts off a site that holds an output, drops the output elsewhere, and asks that site for it in every way."""
+        shift = Shift(self.world.sites)
+        shift.give_up = self.lab.now() + PATIENCE
+        client = Client(self.lab, shift, "long cut")
+        job = client.submit(client.salted("median"), placement="single")
+        if not job or not client.wait(job) or (get := client.get(job["id"]))["exit"] != 0:
+            return
+        site = client.draw.choice(sorted(set.intersection(*(set(part["sites"]) for part in get["got"][0]["parts"]))))
+        time.sleep(3)  # Its member of the ledger must have heard of the output.
+        shift.sites.remove(site)
+        shift.give_up = until = self.lab.now() + LONG_CUT
+        self.nemesis.inject(self.nemesis.make("cut site", LONG_CUT, site))
+        client.ask("drop", job["id"])
+        fetch = functools.partial(self.lab.get, site, what="fetch", patience=60)
+        with ThreadPoolExecutor() as pool:
+            reads = [
+                pool.submit(fetch, job["name"]),
+                pool.submit(fetch, job["id"], owed_until=until),
+                pool.submit(fetch, job["name"], "--unconfirmed", owed_until=until),
+            ]
+        for read in reads:
+            read.result()
+        time.sleep(max(0, until - self.lab.now()))
 
     def solos(self):
         """Strikes a node early in a large job that is alone, since only such a job sends while sites still map."""

@@ -68,6 +68,9 @@ def reached(history):
         if job.seen("failed") and job.ask["query"].startswith(("gates", "fickle", "broken")):
             yield f"jobs that failed as documented ({job.ask['query']})"
     yield from (f"jobs {trace['path']}" for trace in history.all("trace") for _ in trace["attempts"])
+    for get in history.all("fetch", exit=0):
+        if get["got"][0]["unconfirmed"]:
+            yield "unconfirmed reads, " + ("asked for" if "--unconfirmed" in get["sent"] else "after the long wait")
     yield from changes(history)
 
 

@@ -24,6 +24,7 @@ def tally(history):
     counts.update(("jobs", job.sightings[-1]["state"]) for job in history.jobs.values())
     counts.update(("outputs compared with DuckDB", job.ask["query"]) for job, _ in outputs(history))
     counts.update(("outputs compared with DuckDB", "through psql") for _ in history.all("psql", exit=0))
+    counts.update(("outputs compared with DuckDB", "through braid sql") for _ in history.all("sql", exit=0))
     counts.update(("paths provably taken", path) for path in reached(history))
     return counts
 
@@ -35,7 +36,7 @@ def one_seed(seed, options):
     folder, began = options.out / str(seed), time.time()
     folder.mkdir()
     try:
-        play(options.out / "braid", seed, folder, options.faults, options.only)
+        play(options.out / "braid", seed, folder, options.faults, options.only, options.long_cut)
         history = History.read(folder)
         counts, problems = tally(history), judge(history, Oracle(folder))
         if (landed := len(history.all("fault", landed=True))) < options.faults:
@@ -70,6 +71,7 @@ def main():
     parser.add_argument("--jobs", type=int, default=5, help="how many labs at once")
     parser.add_argument("--faults", type=int, default=21, help="how many faults must land in each")
     parser.add_argument("--only", default="", help="rounds without rest, of the faults that have this word")
+    parser.add_argument("--long-cut", action="store_true", help="also cut a site off until it reads without the ledger")
     parser.add_argument("--minutes", type=float, default=math.inf, help="start no seed after this long")
     parser.add_argument("--keep", action="store_true", help="keep the runs that pass, too")
     options = parser.parse_args()

@@ -260,11 +260,13 @@ class Doctored(unittest.TestCase):
             self.add("explain", job="j", stages=[{"title": "", "sites": sites, "groups": groups}])
             self.assertEqual(list(reached(History(self.entries))), paths)
 
-    def test_postgres_client_gets_part_of_an_answer(self):
+    def test_psql_or_braid_sql_gets_part_of_an_answer(self):
         for sql, *checks in [[RIGHT], [f"{RIGHT} LIMIT 1000", "right_answers"]]:
             self.db.execute(f"COPY ({sql}) TO '{self.folder}/received/rows.csv'")
-            self.call("psql", ask=ROLLUP, file="rows.csv")
-            self.expect(*checks)
+            for what in ("psql", "sql"):
+                self.call(what, ask=ROLLUP, file="rows.csv")
+                self.expect(*checks)
+                self.entries.pop()
 
     def test_reader_outlives_its_failed_input(self):
         self.submit({"query": "orphan", "input": "n"})
@@ -335,6 +337,74 @@ class Doctored(unittest.TestCase):
         self.call("drop", "j")
         self.get()
         self.expect("names_and_drops")
+
+    def fetch(self, *flags, sql=RIGHT, by=None, took=0.5, error=""):
+        self.get(sql, by=by)
+        get = self.entries[-1]
+        get |= {"what": "fetch", "sent": [*get["sent"], *flags], "ended": get["began"] + took, "error": error}
+        get["got"][0]["unconfirmed"] = True
+
+    def test_dropped_output_only_on_request_or_by_id_late_and_with_a_warning(self):
+        self.submit()
+        self.call("drop", "j")
+        for flags, how, *checks in [
+            [["--unconfirmed"], {"by": "n"}],
+            [["--unconfirmed"], {"sql": f"{RIGHT} LIMIT 9"}, "right_answers"],
+            [[], {"took": 51, "error": "warning"}],
+            [[], {"took": 51}, "reads_without_the_ledger"],
+            [[], {"took": 49, "error": "warning"}, "reads_without_the_ledger"],
+            [[], {"took": 51, "error": "warning", "by": "n"}, "reads_without_the_ledger"],
+        ]:
+            self.fetch(*flags, **how)
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_cut_off_holder_never_serves(self):
+        self.call("fetch", "j", exit=5, files=[], site="a", owed_until=80)
+        self.expect("reads_without_the_ledger")
+
+    def test_unconfirmed_read_does_not_show_survival(self):
+        self.submit()
+        self.get()
+        self.lose_site()
+        self.fetch("--unconfirmed")
+        self.expect("survives_a_site")
+
+    def test_download_destroys_a_users_file(self):
+        self.submit()
+        short = self.get(f"{RIGHT} LIMIT 9")
+        self.entries.pop()
+        whole = self.get()
+        for path, exit, files, intact, *checks in [
+            ["rows.parquet", 0, [whole], False],
+            ["notes", 1, [], True],
+            ["notes", 0, [], False, "users_files_are_safe"],
+            ["rows.parquet", 5, [], False, "users_files_are_safe"],
+            ["rows.parquet", 0, [], True, "users_files_are_safe"],
+            ["rows.parquet", None, [short], False, "right_answers"],
+        ]:
+            self.call("save", "j", path, exit=exit, files=files, intact=intact)
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_request_is_repeated_with_other_sql(self):
+        self.submit()
+        self.get()
+        for sql, error, *checks in [
+            ["old", "warning"],
+            ["old", "", "one_job_a_request"],
+            ["new", "warning", "one_job_a_request"],
+        ]:
+            job = self.job("finished") | {"sql": sql}
+            self.add("submit", "new", exit=0, got=[job], error=error, request="j", reused=True)
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_finished_job_is_said_to_be_retried(self):
+        self.submit()
+        self.get()
+        self.call("retry", "j")
+        self.expect("finished_is_final")
 
     def test_job_forgotten(self):
         self.submit()

@@ -29,6 +29,14 @@
 **Left open.** The skew test does not assert that it laid out early. No test is aimed at `keysRecur` itself, and sampling noise alone
 brought it to 0.19 of its 0.25 there, where no key recurs: it may sometimes withhold heads that would pay.
 
+## A third review, by someone who wrote none of the above
+
+| Change | Verdict |
+|---|---|
+| `678ab33`, in `check/judge.py` and `check/history.py` | **Stricter.** Both edits only shrink a set of excuses. The removals that excuse a missing seal or a node's exit are the old ones less those refused. The lots in doubt are the old ones less those whose calls all ended before their site began to leave; a lot is loaded at one site only, so none is added. No limit, workload or draw changed. Its two new tests fail on the judge from before it, and pass on its own |
+
+**Left open.** A drain that is undone still excuses that site's refused loads for the rest of the run, as it did before.
+
 ## Changes that await a review
 
 | Change | Why |

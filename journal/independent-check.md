@@ -184,3 +184,26 @@ Two other sweeps did run on 2c3af94, and each failed once:
 |---|---|
 | `internal/sim`, `-run Chaos -first 2000000 -seeds 100000`, in eight parts | No wrong answer. In `-seed 1002092839` a job ended 7 s after the limit of four minutes. It had asked for `hash` placement, which sends its one group of 108 MB over direct links of 0.26 to 0.65 MB/s, and that alone takes the time. The test is unchanged, and that seed still fails. |
 | `internal/plan`, `-run Random -seed 90000 -worlds 400`, in eight parts: 20,000 queries | **One wrong answer,** 73 rows for 26: `-run 'TestRandomQueries/90319/10$' -seed 90319`. Its plan rounds a DECIMAL join key to the other side's scale, which was the cause ([mended](planner.md#a-wrong-answer-and-a-plan-without-end)). |
+
+## The third round: reads without the ledger, and the user's own files
+
+**Problem.** The rule for [reading after a drop](reading-after-a-drop.md) had changed, and the check could not reach the new one: its clients give up
+after 4 s, and an id is read without the ledger only after 50. So it would have stopped flagging dropped outputs whether or not that rule held.
+A third checker, who also read no Go, added to the check, and loosened nothing.
+
+| Added | Aimed at |
+|---|---|
+| `--long-cut`: under load, a site that holds an output is cut off for 80 s, and the output is dropped elsewhere | An id is served only after 50 s, with a warning; a name never; `--unconfirmed` must be served |
+| A fifteenth client, with draws of its own | `get --unconfirmed`, downloads over the user's files, a request id with other SQL, `braid sql` |
+| A rule on the old calls | No cancel or retry of a finished job succeeds |
+
+The long cut is a flag because it adds a third to a run, and most of that is waiting. A read that may have skipped the ledger is recorded as
+a "fetch": it is compared with DuckDB, but never counts as proof that an output survived. There are now 47 unit tests.
+
+| Seeds | Code | Check | Faults | Outputs compared | Runs that failed |
+|---|---|---|---|---|---|
+| 4000 to 4005 | ae2d6b3 | as before | 281 | 987 | none |
+| 4006, 4007 | ae2d6b3 | with these additions, and `--long-cut` | 96 | 376 | none |
+
+In both long cuts the dropped output was served by its id after 50.1 to 50.2 s, with the warning. The read by name waited until the cut ended, and was then
+refused. That took 76 and 80 s under `--patience 60s`, so patience is not a limit on the whole call.
