@@ -31,17 +31,16 @@ const (
 // If the ledger stays silent, an id gets its UnconfirmedOutput, since an id never
 // has another. A name goes on waiting: it might give last night's.
 func (c *Client) Output(ctx context.Context, job string) (*api.Output, error) {
-	req := &api.OutputRequest{Job: job}
-	soon, cancel := context.WithTimeout(ctx, confirmLimit)
-	defer cancel()
-	out, err := ask(soon, c, api.BraidClient.GetOutput, req)
-	if err == nil || soon.Err() == nil || ctx.Err() != nil {
+	began := time.Now()
+	return ask(ctx, c, func(node api.BraidClient, ctx context.Context, req *api.OutputRequest) (*api.Output, error) {
+		out, err := node.GetOutput(ctx, req)
+		if IsUnavailable(err) && time.Since(began) > confirmLimit {
+			if out, err := node.GetOutput(ctx, &api.OutputRequest{Job: job, Unconfirmed: true}); err == nil && out.Job.Id == job {
+				return out, nil
+			}
+		}
 		return out, err
-	}
-	if out, err := c.UnconfirmedOutput(ctx, job); err == nil && out.Job.Id == job {
-		return out, nil
-	}
-	return ask(ctx, c, api.BraidClient.GetOutput, req)
+	}, &api.OutputRequest{Job: job})
 }
 
 // UnconfirmedOutput is Output for when most of the ledger is out of reach. What

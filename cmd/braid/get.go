@@ -38,7 +38,7 @@ appears until all of it is there.
 
 The ledger confirms that the output is still kept, which takes most of its
 voters. While they are out of reach, --unconfirmed fetches the output all the
-same: whole and right, but perhaps dropped or replaced since. After 50 seconds an
+same: whole and right, but perhaps dropped or replaced since. After 50 to 65 s an
 id is fetched so unasked, with a warning. A name never is.
 
 In an S3-compatible store, a prefix is whole once it has the object _SUCCESS.
