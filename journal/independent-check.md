@@ -182,7 +182,7 @@ Two other sweeps did run on 2c3af94, and each failed once:
 
 | Sweep | Result |
 |---|---|
-| `internal/sim`, `-run Chaos -first 2000000 -seeds 100000`, in eight parts | No wrong answer. In `-seed 1002092839` a job ended 7 s after the limit of four minutes. It had asked for `hash` placement, which sends its one group of 108 MB over direct links of 0.26 to 0.65 MB/s, and that alone takes the time. The test is unchanged, and that seed still fails. |
+| `internal/sim`, `-run Chaos -first 2000000 -seeds 100000`, in eight parts | No wrong answer. In `-seed 1002092839` a job ended 7 s after the limit of four minutes. It had asked for `hash` placement, which sends its one group of 108 MB over direct links of 0.26 to 0.65 MB/s, and that alone takes the time. The test is unchanged, and the seed now passes ([the cause](simulator.md#a-job-that-ended-late)). |
 | `internal/plan`, `-run Random -seed 90000 -worlds 400`, in eight parts: 20,000 queries | **One wrong answer,** 73 rows for 26: `-run 'TestRandomQueries/90319/10$' -seed 90319`. Its plan rounds a DECIMAL join key to the other side's scale, which was the cause ([mended](planner.md#a-wrong-answer-and-a-plan-without-end)). |
 
 ## The third round: reads without the ledger, and the user's own files

@@ -2,7 +2,7 @@
 
 Every figure here is **simulated** unless it says real.
 
-**In short.** It predicted 40 of 43 real runs within 20%, and is more often too hopeful than not. The 5 TB exchange plays whole, in 0.50 to 0.81
+**In short.** It predicted 40 of 43 real runs within 20%, and is more often too hopeful than not. The 5 TB exchange plays whole, in 0.51 to 0.81
 of its ideal. The reference night takes 2.1 to 2.6 hours, but **with a twentieth of its data**: no run at full size was finished.
 
 ## Problem
@@ -68,39 +68,45 @@ miss came with the outage, and the larger run also had a link idle by a bug that
 
 ## The two large runs
 
-Both have 1,000 nodes of 8 cores, real link speeds, and the deciders of `2c3af94`. To fit, those decide only once in a `--step`, which counts against braid.
+Both have 1,000 nodes of 8 cores, real link speeds, and the deciders of `8241ddb`. To fit, those decide only once in a `--step`, which counts against braid.
 The simulator is checked on nothing over 100 GB, so all this is extrapolation.
 
-**The exchange, whole.** The profile is `common-keys` at scale 0.5, from `8105c55`. Each run takes 11 to 15 minutes of one core, in 10 GB.
+The commands below need nothing but the repository. They enlarge three real runs of seed 21 at `a7dfca9`, on a busy machine, which `bench/record.py` keeps in
+`bench/recorded` (550 KB): `common-keys` at scale 0.5, and `night` at scales 0.5 and 1. For the nights braid was built with `maxWholeRows` at 6,000, so that the planner
+chose as it would for terabytes. "Earlier" is the same seed at `2c3af94`, from other recordings and through a harness, neither of which was kept.
 
-    bench/reference.py exchange DIR --seed N --run RUN@0.5 && braid lab predict DIR --step 1s
+**The exchange, whole.** Each run takes 10 to 14 minutes of one core, with `GOMEMLIMIT=11GiB`.
 
-| Seed | Links change at | Ideal | Simulated | Ratio (target 1.1) | On the links |
-|---|---|---|---|---|---|
-| 1 | 3,120 s | 6,236 s | 3,148 s | 0.50 | 5.9 TB |
-| 2 | 1,810 s | 3,619 s | 2,549 s | 0.70 | 5.5 TB |
-| 3 | 2,950 s | 5,909 s | 4,773 s | 0.81 | 5.6 TB |
+    bench/reference.py exchange DIR --seed N && braid lab predict DIR --step 1s
+
+| Seed | Links change at | Ideal | Simulated | Ratio (target 1.1) | On the links | Earlier |
+|---|---|---|---|---|---|---|
+| 1 | 3,120 s | 6,236 s | 3,174 s | 0.51 | 6.0 TB | 3,148 s |
+| 2 | 1,810 s | 3,619 s | 2,693 s | 0.74 | 5.5 TB | 2,549 s |
+| 3 | 2,950 s | 5,909 s | 4,802 s | 0.81 | 5.7 TB | 4,773 s |
 
 The ideal neither merges on the way nor packs the second copy, which is how braid gets under it. The change comes at half the *ideal* time, so in seed 1 braid had all but
-finished, and that row says little about drift. With the change halfway through braid's own time, and a tenth of the data, seed 1 took 554 s against 784 s: 0.71.
+finished, and that row says little about drift. With the change halfway through braid's own time, and a tenth of the data, seed 1 took 554 s against 784 s: 0.71 (`2c3af94`).
 
 **The night, at a twentieth.** The data and the times of jobs and faults are divided by 20; nodes, links, splits, round trips and timeouts are not. So each fixed delay weighs
-twenty times too much, while the leads have a twentieth as much to keep. Each run takes 5 to 13 minutes, in 5 to 9 GB.
+twenty times too much, while the leads have a twentieth as much to keep. Each run takes 5 to 8 minutes.
 
-    bench/reference.py night DIR --seed N --shrink 20 --run RUN@0.5 --run RUN@1 && braid lab predict DIR --step 500ms
+    bench/reference.py night DIR --seed N --shrink 20 && braid lab predict DIR --step 500ms
 
-| Seed | Simulated | Times 20 (target 6 hours) | On the links, times 20 |
-|---|---|---|---|
-| 1 | 393 s | 2.2 hours | 8.1 TB |
-| 2 | 387 s | 2.1 hours | 7.1 TB |
-| 3 | 475 s | 2.6 hours | 8.7 TB |
+| Seed | Simulated | Times 20 (target 6 hours) | On the links, times 20 | Earlier |
+|---|---|---|---|---|
+| 1 | 387 s | 2.1 hours | 8.0 TB | 393 s |
+| 2 | 377 s | 2.1 hours | 7.1 TB | 387 s |
+| 3 | 473 s | 2.6 hours | 9.0 TB | 475 s |
 
-The last job is submitted after 1.7 hours. The profiles are `night` seed 21 at scales 0.5 and 1, on `f12c51c` built with `maxWholeRows` at 6,000, so that the planner chose as it would for terabytes.
+The last job is submitted after 1.7 hours. Seed 2 took 398 s with the deciders of `2b7306e`.
 
-**The night at full size did not finish.** Seed 2 (`4665904`, `--step 1s`) played its first 46 minutes, 100 submissions and 5.8 TB, in 36 minutes of CPU and 19 GB, with no failure.
-I stopped it to make room for the runs above; it needed perhaps an hour more. While three large jobs mapped and cut at once, some small jobs waited over a minute.
+**The night at full size** plays on two cores, in 32 GB:
 
-The large runs were played through the same `sim` code from a small harness that also printed memory and each large job's end.
+    bench/reference.py night DIR --seed 2 && GOGC=300 GOMEMLIMIT=34GiB braid lab predict DIR --step 1s
+
+Its first 50 minutes, with 107 submissions and 6.1 TB on the links, took half an hour and had no failure. A first try (`4665904`) was stopped after 46 minutes of
+the night, to make room. In that, while three large jobs mapped and cut at once, some small jobs waited over a minute.
 
 ## Bottlenecks
 

@@ -67,6 +67,18 @@ as the ledger answers. (A real driver now waits 2 s between claims of a job; the
 
 A pause between the driver's last decision and its write can still make a confirmation stale. Only the write's timeout bounds that.
 
+### A job that ended late
+
+Seed 1002092839, one of 187,500, gave the right answer 7 s after the limit. Its job is one stage of 108 MB, under `hash`, with no fault that matters.
+
+- **Why one group.** The seed's plan marks the stage `Single`, as the planner does where rows have no key to be cut by. More groups would be a wrong answer.
+- **Why so slow.** `hash` deals groups in proportion to compute, so a lone group always went to the largest site. Here that had the worst links:
+  145 s to gather the pieces, and 86 s for the copy. The first reading, that the links alone took the time, was wrong: they were the wrong links.
+- **Options.** Relays would make `hash` another rule, and it is there to be compared with. But one group has no proportion to keep, so it now goes where
+  `single` would put it (`dfca528`). The job takes 150 s, not 258. A stage of several groups is dealt as before, so as a yardstick `hash` has become no weaker.
+
+Nothing proves that every job which a seed can draw fits in four minutes: a `Single` stage between two sites has no better place. `-first 2090000 -seeds 4000` passed at `2b7306e`.
+
 ## Mistakes of its own
 
 - Twice, two jobs' files had equal values but other tosses, got one hash, and raised a false alarm. A file's hash now covers all that it holds.

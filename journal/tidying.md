@@ -90,3 +90,20 @@ The planner's packages already followed a query's way, so the work was mostly a 
 
 **Left as it was.** An exact quantile other than the median still needs one reducer's memory for all of a key's values. Computing it from counts
 needs DuckDB's own interpolation: the obvious formulas gave its very bits in 89% of 9,000 groups of integers, and in 99.9% of decimals.
+
+## The simulator, `place` and the lab
+
+`sim` had two jobs in one `world`. A prediction of terabytes carried a storm that never blew, an audit of toy rows that it did not have, and jobs with empty toy plans.
+
+- **The world knows nothing of rows or storms** (`f724974`). It has two seams, in `seams.go`: a *kernel* says what tasks cost and write, and a *witness* is told what passes.
+  A *trial* is both, and since only tests hold trials, it lives in their files. What ships is 2,600 lines, of 3,700. Rules 5 and 6 need no rows, so predictions are still held to them.
+  Two packages were the other way, but faults and audits reach into every node and disk, and nearly all would have been exported.
+  The whole trace of 400 seeds, of all four kinds, hashed alike before and after.
+- **Two bugs of the predictor** (`43b13a4`), found by reading it beside the lab: a link's change with `for` never ended, and a link that began at `mbps: 0` carried everything at once.
+  The reference runs have neither.
+- **`place` keeps each kind's ways by reducer** too (`4e06197`), where its innermost loop had gone through them all. 640 answers hashed alike. Its opening now tells the steps of
+  the priced rule, and a way that is worth trying is a *prospect*, since a *lead* is something else.
+- **Its tests solve each problem once** (`99921ae`). A flapping link that moves no group poses the same two problems in turn, and each was solved anew; every answer is still checked.
+  Under the race detector, side by side with the old on two cores each, they take 77 s, not 198, and 118 s of CPU, not 249.
+
+The lab and `gauge` needed little: the lab's faults and its meter have their own files, and a slowed node no longer forgets all errors but its last.
