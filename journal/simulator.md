@@ -77,6 +77,8 @@ Seed 1002092839, one of 187,500, gave the right answer 7 s after the limit. Its 
 - **Options.** Relays would make `hash` another rule, and it is there to be compared with. But one group has no proportion to keep, so it now goes where
   `single` would put it (`dfca528`). The job takes 150 s, not 258. A stage of several groups is dealt as before, so as a yardstick `hash` has become no weaker.
 
+Replay it at `dfca528` and its parent: later changes to the deciders have shifted the draws, and the seed now has other jobs. `TestHashKeepsALoneGroupOffSlowLinks` keeps the case.
+
 Nothing proves that every job which a seed can draw fits in four minutes: a `Single` stage between two sites has no better place. `-first 2090000 -seeds 4000` passed at `2b7306e`.
 
 ## Mistakes of its own
