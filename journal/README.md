@@ -54,3 +54,4 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, lost input, a dead voter and a late drop
 - [An early start and a short tail](early-start.md): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle
 - [Tidying](tidying.md): what was redesigned on reading it all again, and the bugs that reading found
+- [Workloads that braid was not tuned on](strangers.md): few slots set the time, and a chain of stages ran last; rank by the stages under way, and glimpse hot keys early
