@@ -1,57 +1,81 @@
 # Journal
 
-Each decision, with the problem, the options and their numbers, and the wrong guesses.
+Each decision, with the problem, the options and their numbers, and the wrong guesses. To read only four: [placement](placement.md) is braid's own idea,
+[pacing](pacing.md) keeps its links full, [keys left at home](keys-at-home.md) is a good idea that lost, and [checking a copy](checking-a-copy.md) is a wrong answer.
+
+## Placing the work
 
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
-- [Orders and reports](orders-and-reports.md): drivers and leads compare pictures, so a loss needs no recovery path
-- [Sampling](sample-after-map.md): sample all map output, with one lot for each key
-- [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
-- [Carrying parcels](carrying.md): one ordered stream of small batches over many connections, in place of a request for each file
-- [What a job costs the ledger](ledger-writes.md): read locally and swap, so submit and publish are one round each; lists live in the ledger; compress connections, not records
-- [Voters with old disks](old-disks.md): a count that rises while a voter runs, remembered by the others, tells an old disk before etcd starts
-- [Keeping outputs](keeping.md): holders push repairs and a manifest only grows; timers only propose, and a ledger write decides
+- [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
 - [Shared uplinks](shared-uplinks.md): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
 - [Flapping](flapping.md): a link's history, not a switching cost, tells a flap from a fall
 - [Drift](drift.md): work leaves a fallen link in 2 to 4 s; what is lost is the idle start, multiplied; what real link speeds found
-- [Reading after a drop](reading-after-a-drop.md): wait for the ledger, and only then read without it, by id and with a warning
-- [The client](client.md): pings find a stalled node, every call is repeated, and those that destroy are aimed at what they meant
-- [Loading](loading.md): a file is known by its path and its bytes; tiny files cost a guess each, so they go in parallel lots
-- [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
-- [Site leads](site-leads.md): heartbeats to a sticky lead, chosen inside the site; one question at a time, or overload feeds itself
+- [Sampling](sample-after-map.md): sample all map output, with one lot for each key
+- [An early start and a short tail](early-start.md): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle
+
+## The links
+
+- [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
+- [Carrying parcels](carrying.md): one ordered stream of small batches over many connections, in place of a request for each file
 - [Paths](paths.md): leads watch the links and every node breaks its own stuck connections; TCP's timers killed slow readers
-- [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair
-- [Pieces as lanes](lanes.md): braid's own codec in place of Parquet, which keeps every type and is 3 to 70% smaller
-- [Packed parts](packed-parts.md): the second copy is coded against the receiver's piece, and rebuilt to the same hash
-- [The kernel's CPU and memory](kernel-cpu.md): one locked DuckDB a child, Parquet v2 splits, half a slot for DuckDB
-- [Confining programs](confinement.md): namespaces that braid sets up itself, and input from a file
-- [The baseline](baseline.md): the first whole version, and its figures
-- [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
-- [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
-- [Work that jobs share](shared-work.md): a map of splits that a filter passes whole is the same for every such filter; whole stages seldom repeat
-- [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
-- [Behind firewalls, under systemd](behind-firewalls.md): a second set-up with all the upkeep; the doctor now finds a node that should be private
-- [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
-- [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug
-- [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
-- [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
-- [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
-- [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
-- [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
+
+## Fewer bytes
+
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
 - [What each saving costs](cost-of-savings.md): bytes against CPU time, and the link rate at which they break even; bars and late columns now go by the rate
 - [Savings at 60 TB](savings-at-size.md): a copy too large for a task is read by ranges; and the planner had counted one split's keys for a whole site's
 - [Keys left at home](keys-at-home.md): 31% fewer bytes and 15 s slower, since the largest site must send its rows once either way; removed
 - [A small table, once](small-tables.md): a finished job's copies stay on a shelf, and senders ask by hash
-- [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor
-- [Scale](scale.md): the lead plans only what changed; the first, much reduced, simulations of the two large runs
-- [The predictor](predictor.md): a real run's profile, enlarged; how well it predicts; the 5 TB exchange whole, and the reference night at a twentieth
-- [Against Spark](spark.md): one command plays the benchmark on Spark; braid is 9 to 14 times faster, but only 1.2 to 3.6 on a starved machine
-- [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
-- [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
-- [Checking a copy](checking-a-copy.md): the one wrong answer, and why verifying after the read was not enough
-- [Changed fault tests](changed-tests.md): reviewed by someone who changed none; three were weaker and are strict again, and one limit is still fitted
-- [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, lost input, a dead voter and a late drop
-- [An early start and a short tail](early-start.md): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle
-- [Tidying](tidying.md): what was redesigned on reading it all again, and the bugs that reading found
+- [Pieces as lanes](lanes.md): braid's own codec in place of Parquet, which keeps every type and is 3 to 70% smaller
+- [Packed parts](packed-parts.md): the second copy is coded against the receiver's piece, and rebuilt to the same hash
+
+## The night, and its size
+
+- [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
+- [Work that jobs share](shared-work.md): a map of splits that a filter passes whole is the same for every such filter; whole stages seldom repeat
 - [Workloads that braid was not tuned on](strangers.md): few slots set the time, and a chain of stages ran last; rank by the stages under way, and glimpse hot keys early
+- [The kernel's CPU and memory](kernel-cpu.md): one locked DuckDB a child, Parquet v2 splits, half a slot for DuckDB
+- [Scale](scale.md): the lead plans only what changed; the first, much reduced, simulations of the two large runs
+- [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
+- [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
+- [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
+
+## Keeping the promises
+
+- [Orders and reports](orders-and-reports.md): drivers and leads compare pictures, so a loss needs no recovery path
+- [Site leads](site-leads.md): heartbeats to a sticky lead, chosen inside the site; one question at a time, or overload feeds itself
+- [What a job costs the ledger](ledger-writes.md): read locally and swap, so submit and publish are one round each; lists live in the ledger; compress connections, not records
+- [Voters with old disks](old-disks.md): a count that rises while a voter runs, remembered by the others, tells an old disk before etcd starts
+- [Keeping outputs](keeping.md): holders push repairs and a manifest only grows; timers only propose, and a ledger write decides
+- [Checking a copy](checking-a-copy.md): a wrong answer under faults, and why verifying after the read was not enough
+- [Reading after a drop](reading-after-a-drop.md): wait for the ledger, and only then read without it, by id and with a warning
+
+## Users and operators
+
+- [The client](client.md): pings find a stalled node, every call is repeated, and those that destroy are aimed at what they meant
+- [Loading](loading.md): a file is known by its path and its bytes; tiny files cost a guess each, so they go in parallel lots
+- [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
+- [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
+- [Confining programs](confinement.md): namespaces that braid sets up itself, and input from a file
+- [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair
+- [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
+- [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor
+
+## Checking
+
+- [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
+- [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug
+- [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, lost input, a dead voter and a late drop
+- [Changed fault tests](changed-tests.md): reviewed by someone who changed none; those that were weaker are strict again, and one limit is still fitted
+- [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
+- [Behind firewalls, under systemd](behind-firewalls.md): a second set-up with all the upkeep; the doctor now finds a node that should be private
+- [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
+- [Tidying](tidying.md): what was redesigned on reading it all again, and the bugs that reading found
+
+## Measuring
+
+- [The baseline](baseline.md): the first whole version, and its figures
+- [The lab's network](lab-network.md): shape at a router for each site, and delay in a process that outranks the nodes
+- [Against Spark](spark.md): one command plays the benchmark on Spark; braid is 9 to 14 times faster, but only 1.2 to 3.6 on a starved machine
+- [The predictor](predictor.md): a real run's profile, enlarged; how well it predicts; the 5 TB exchange whole, and the reference night at a twentieth
