@@ -65,7 +65,6 @@ func (r *race) shares() map[piece.Owner]float64 {
 
 func (r *race) expect(t *testing.T, want map[piece.Owner]float64) {
 	t.Helper()
-	r.shares() // the probes
 	got := r.shares()
 	for job := range r.took {
 		if math.Abs(got[job]-want[job]) > 0.04 {
@@ -81,6 +80,7 @@ func TestTheLargestJobHasItsShareOfAnySite(t *testing.T) {
 		r.enter("medium", piece.Rank{Work: 25, Seq: 2}, lead.Tick)
 		r.enter("large", piece.Rank{Work: 28, Seq: 3}, time.Second)
 		r.enter("largest", piece.Rank{Work: 31, Seq: 4}, time.Second)
+		r.shares() // the probes
 		r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "largest": 2.0 / 3})
 	}
 }
@@ -90,6 +90,7 @@ func TestAJobWithStagesToComeGoesBeforeOneALittleLarger(t *testing.T) {
 	r.enter("small", piece.Rank{Work: 22, Seq: 1}, lead.Tick)
 	r.enter("largest", piece.Rank{Work: 29, Seq: 2}, time.Second)
 	r.enter("chain", piece.Rank{Work: 26, Later: 2, Seq: 3}, time.Second)
+	r.shares() // the probes
 	r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "chain": 2.0 / 3})
 }
 
