@@ -37,9 +37,18 @@ brought it to 0.19 of its 0.25 there, where no key recurs: it may sometimes with
 
 **Left open.** A drain that is undone still excuses that site's refused loads for the rest of the run, as it did before.
 
-## Changes that await a review
+## A fourth review, of the changes since `0b97537`, by someone who made none of them
 
-| Change | Why |
+| Change | Verdict |
 |---|---|
-| `TestASlightlyLongerRouteDoesNotStarveALink` asks for 80%, on all its old routes and more, for twice as long (`3c21f99`). The model now asks the pacer when a ping is due | Its limit had been lowered from 55% to 45% to make it pass. [The pacer is mended](pacing.md) |
-| `TestANodeThatCannotReachItsLeadDoesNotRivalIt` also heals the cut, and the site must settle (`dc701c9`) | [It did not](site-leads.md) |
+| `TestASlightlyLongerRouteDoesNotStarveALink` (`3c21f99`), whose limit had once been lowered from 55% to 45% to make it pass | **Stricter.** It asks for 80%, on all its old routes and more, for twice as long. The model asks [the pacer](pacing.md) when a ping is due, as a link does. Without the pause it fails |
+| `TestANodeThatCannotReachItsLeadDoesNotRivalIt` (`dc701c9`) | **Stricter.** It also heals the cut, and the site must settle. Without [the fix](site-leads.md) it fails |
+| Seed 1002092839 (`dfca528`) | The system changed, and not the test. The seed fails on `0b97537`, and passes with the same limit |
+| The moves in `sim` (`f724974`, `acfe15b`) | As strict. No limit or check changed, and 50 seeds of all four kinds tell the same stories, byte for byte, before and after |
+| Some of `sim`'s samples have a hot key (`58ad84d`) | As strict. Those seeds tell other stories, but the 1,875 still reach every mark about as often, and one more is required |
+| `place` solves each problem of a flapping link once (`99921ae`) | As strict. An answer is kept under the whole problem, and seeds and limits are the same |
+| The transcripts' harnesses in `job` and `lead` | Stricter. They print more, and no old transcript was rewritten |
+| `check/` (`b419e79`) | Stricter. The old clients keep their draws and limits. The excuses for reads without the ledger reach only the new "fetch", never a "get" |
+| The tests of a lead's turns skip their first minute, for the probes (`58ad84d`) | **Weaker** than need be: the tests of priority and of crowded disks skipped it too, and pass without. Now only the two that probes disturb do |
+
+Also tried: with every batch taken for late at once, the tests in `wan_test.go` pass under `-race`; and 3,750 new seeds of the simulator (`-first 7000000 -seeds 2000`) pass.
