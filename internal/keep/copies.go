@@ -27,18 +27,21 @@ const (
 func (k *Keeper) outputs(ctx context.Context, visit func(ledger.Job, piece.Manifest) error) error {
 	l := k.Ledger.Local()
 	jobs, err := l.Jobs(ctx)
+	records := len(jobs)
 	for _, j := range jobs {
 		if j.Life(j.Attempt) != ledger.Kept || !slices.Contains(j.Output.Sites, k.site) {
 			continue
 		}
 		m, failure := l.Manifest(ctx, j)
 		if failure == nil {
+			records += len(m.Parts)
 			failure = visit(j, m)
 		}
 		if err == nil && !errors.Is(failure, ledger.ErrNotFound) { // which means dropped meanwhile
 			err = failure
 		}
 	}
+	k.records.Store(int64(records))
 	return err
 }
 

@@ -29,6 +29,8 @@ const (
 
 	roundEvery = 3 * time.Second
 	askTimeout = 5 * time.Second
+	// restEach is at least ten times what a round spends on one job or part.
+	restEach = 200 * time.Microsecond
 )
 
 // Config is what a node lends to its keeper.
@@ -46,6 +48,8 @@ type Keeper struct {
 	Config
 	site piece.Site
 	term atomic.Pointer[term]
+	// records counts the jobs and parts that the last round went through.
+	records atomic.Int64
 }
 
 // A term is one unbroken spell as the lead.
@@ -131,7 +135,8 @@ func (k *Keeper) Run(ctx context.Context) {
 	duties.Wait()
 }
 
-// repeat rests in proportion to the work, so that a long history slows the rounds and not the lead.
+// repeat rests in proportion to the history, so that a long one slows the rounds and not the lead.
+// It does not go by a round's time: faults make that long, just when the next is urgent.
 func (k *Keeper) repeat(ctx context.Context, name string, duty func(context.Context, Policy) error) {
 	for rest := roundEvery; ; {
 		select {
@@ -140,13 +145,12 @@ func (k *Keeper) repeat(ctx context.Context, name string, duty func(context.Cont
 		case <-time.After(rest):
 		}
 		policy, err := ReadPolicy(ctx, k.Ledger.Local())
-		began := time.Now()
 		if err == nil {
 			err = duty(ctx, policy)
 		}
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("keep: "+name, "err", err)
 		}
-		rest = min(roundEvery+10*time.Since(began), 10*roundEvery)
+		rest = min(roundEvery+time.Duration(k.records.Load())*restEach, 10*roundEvery)
 	}
 }
