@@ -101,6 +101,32 @@ func TestASiteHandsOverItsRowsAndOutputs(t *testing.T) {
 	c.Check(c.Submit("a", rollup))
 }
 
+func TestASiteIsNotRemovedOnTheWordOfAManifest(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(4, 1))
+	c.MayCrash = true
+	c.Load("a", "t", rows)
+	job := c.Submit("a", rollup)
+	c.Check(job)
+	holderBut := func(but ...string) string {
+		output, err := c.At("a").Output(c.Context(), job.Id)
+		c.Must(err)
+		return slices.DeleteFunc(output.Parts[0].Sites, func(site string) bool { return slices.Contains(but, site) })[0]
+	}
+	leaving := holderBut("a")
+	c.Do("a", "drain", leaving)
+
+	// The manifest now names two sites that stay, but one of them has nothing to show.
+	back := c.Fault("kill: " + holderBut("a", leaving))
+	if err := c.At("a").Remove(c.Context(), leaving, false); err == nil || !strings.Contains(err.Error(), "outputs still to be copied: 1") {
+		t.Fatalf("removing %s: got %v", leaving, err)
+	}
+	back()
+	c.Do("a", "drain", leaving)
+	c.Do("a", "remove", leaving)
+	c.Check(job)
+}
+
 func TestASiteThatIsLostForGoodCanBeGivenUp(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))

@@ -3,7 +3,9 @@ package membership
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+	"sync"
 
 	"braid/internal/lead"
 	"braid/internal/ledger"
@@ -13,6 +15,9 @@ import (
 	"braid/internal/pki"
 	"braid/internal/site"
 )
+
+// locateAtOnce keeps a question to a third of a megabyte.
+const locateAtOnce = 10_000
 
 // notes gathers sentences for an operator.
 type notes []string
@@ -102,7 +107,8 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 	if err != nil {
 		return nil, err
 	}
-	var running, short int
+	var running, unread int
+	var outputs [][]piece.Part // each with only its parts at the site
 	for _, j := range jobs {
 		if !j.State.Ended() {
 			pinned, err := d.Ledger.Pinned(ctx, j.Pin...)
@@ -110,26 +116,57 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 				running++
 			}
 		} else if j.Life(j.Attempt) == ledger.Kept && slices.Contains(j.Output.Sites, at) {
-			if manifest, err := d.Ledger.Manifest(ctx, j); err != nil || d.dependsOn(manifest, at) {
-				short++
+			manifest, err := d.Ledger.Manifest(ctx, j)
+			if err != nil {
+				unread++
 			}
+			outputs = append(outputs, slices.DeleteFunc(manifest.Parts, func(p piece.Part) bool { return !slices.Contains(p.Sites, at) }))
 		}
 	}
+	short := unread + d.shortWithout(ctx, at, outputs)
 	found.addIf(running > 0, "jobs that may still use it: %d", running)
 	found.addIf(short > 0, "outputs still to be copied: %d", short)
 	return found, nil
 }
 
-// dependsOn reports whether any part at the site lacks its copies at sites that stay.
-func (d *Desk) dependsOn(manifest piece.Manifest, at piece.Site) bool {
-	serving := func(sites []piece.Site) (n int) {
-		for _, s := range sites {
-			if d.Mesh.SiteStanding(s) == mesh.Serving {
-				n++
+// shortWithout counts the outputs that would lack a copy if a site left now. A manifest
+// goes on naming a site that has lost its copy, so each that stays is asked what it has.
+func (d *Desk) shortWithout(ctx context.Context, leaving piece.Site, outputs [][]piece.Part) (short int) {
+	staying := d.otherSites(leaving)
+	copies := d.countCopies(ctx, staying, slices.Concat(outputs...))
+	for _, parts := range outputs {
+		if slices.ContainsFunc(parts, func(p piece.Part) bool { return copies[p.Hash] < min(2, len(staying)) }) {
+			short++
+		}
+	}
+	return short
+}
+
+// countCopies says how many of the sites are named for each part, and have it on a live node.
+func (d *Desk) countCopies(ctx context.Context, sites []piece.Site, parts []piece.Part) map[piece.Hash]int {
+	ctx, cancel := context.WithTimeout(ctx, askLimit)
+	defer cancel()
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	copies := map[piece.Hash]int{}
+	for _, at := range sites {
+		named := map[piece.Hash]bool{}
+		for _, part := range parts {
+			if slices.Contains(part.Sites, at) {
+				named[part.Hash] = true
 			}
 		}
-		return n
+		for some := range slices.Chunk(slices.Collect(maps.Keys(named)), locateAtOnce) {
+			asking.Go(func() {
+				holders, _ := site.Locate(ctx, d.Mesh, at, some) // a silent site counts for nothing
+				mu.Lock()
+				defer mu.Unlock()
+				for i, nodes := range holders[:min(len(holders), len(some))] {
+					copies[some[i]] += min(1, len(nodes))
+				}
+			})
+		}
 	}
-	need := min(2, serving(d.Mesh.Sites()))
-	return slices.ContainsFunc(manifest.Parts, func(p piece.Part) bool { return slices.Contains(p.Sites, at) && serving(p.Sites) < need })
+	asking.Wait()
+	return copies
 }
