@@ -19,6 +19,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"braid/internal/auth"
@@ -56,6 +57,7 @@ type Desk struct {
 	Config
 	authority *pki.Authority // nil unless this node is a signer
 	strangers *rate.Limiter
+	writes    *semaphore.Weighted // turns to begin or commit a load's move
 	signers   ledger.Shelf[pki.Warrant]
 	joined    ledger.Shelf[joined]
 	decrees   ledger.Shelf[decree]
@@ -69,6 +71,7 @@ func Open(config Config) (*Desk, error) {
 	}
 	d := &Desk{
 		Config: config, authority: authority, strangers: rate.NewLimiter(joinsPerSecond, joinsPerSecond),
+		writes:  semaphore.NewWeighted(writesAtOnce),
 		signers: ledger.NewShelf[pki.Warrant](config.Ledger.Local(), "signer"),
 		joined:  ledger.NewShelf[joined](config.Ledger, "joined"),
 		decrees: ledger.NewShelf[decree](config.Ledger, "decree"),

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"braid/internal/deal"
 	"braid/internal/keep"
@@ -27,9 +28,13 @@ const (
 	// inheritLimit allows for copying and reading a large load inside the heir's site.
 	inheritLimit = time.Hour
 	handOverGap  = 2 * time.Second
-	// Enough to fill a long link, and to overlap one load's repair with the next one's transfer.
-	loadsAtOnce, splitsAtOnce = 4, 16
-	bequestTries              = 10
+	// Four large loads fill a long link. Small ones mostly wait, for the seconds that
+	// the heir takes to copy anything, so up to 64 of them wait together.
+	splitsUnderWay, lightestLoad, heaviestLoad = 256, 4, 64
+	splitsAtOnce                               = 16 // of one load
+	// writesAtOnce is few because the writes to one table make each other start again.
+	writesAtOnce = 4
+	bequestTries = 10
 )
 
 // handOver moves this site's input to its heir, whenever it is draining and has one.
@@ -52,15 +57,31 @@ func (d *Desk) moveTables(ctx context.Context, here piece.Site) error {
 	}
 	tables, err := d.Ledger.Tables(ctx)
 	var moving errgroup.Group
-	moving.SetLimit(loadsAtOnce)
+	room := semaphore.NewWeighted(splitsUnderWay)
 	for _, table := range tables {
 		for _, load := range table.Loads {
-			if load.Site == here && load.Attached == 0 && d.Mesh.SiteStanding(here) == mesh.Draining {
-				moving.Go(func() error { return d.move(ctx, table.Name, load, drained.Heir) })
+			if load.Site != here || load.Attached != 0 || d.Mesh.SiteStanding(here) != mesh.Draining {
+				continue
 			}
+			if err := room.Acquire(ctx, weight(load)); err != nil {
+				return errors.Join(err, moving.Wait())
+			}
+			moving.Go(func() error {
+				defer room.Release(weight(load))
+				return d.move(ctx, table.Name, load, drained.Heir)
+			})
 		}
 	}
 	return errors.Join(err, moving.Wait())
+}
+
+// weight is how much of splitsUnderWay a load takes while it moves.
+func weight(load ledger.Load) int64 {
+	splits := 0
+	for _, partition := range load.Partitions {
+		splits += partition.Splits
+	}
+	return int64(min(max(splits, lightestLoad), heaviestLoad))
 }
 
 // move makes a load's copies at the heir first, and changes the ledger last. If
@@ -74,7 +95,11 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	if err != nil {
 		return err
 	}
+	if err := d.writes.Acquire(ctx, 1); err != nil {
+		return err
+	}
 	owner, err := d.Ledger.BeginEmpty(ctx, table, heirsLead)
+	d.writes.Release(1)
 	if err != nil {
 		return err
 	}
@@ -140,40 +165,46 @@ func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := d.awaitCopies(ctx, b.To, splits); err != nil {
-		return nil, err
+	for sleep(ctx, handOverGap/4) {
+		if moved, err := d.commitIfCopied(ctx, from, b.To, splits); moved || err != nil {
+			return &struct{}{}, err
+		}
 	}
-	return &struct{}{}, d.Ledger.CommitMove(ctx, from, b.To)
+	return nil, ctx.Err()
 }
 
-// awaitCopies returns once this site's lead has spread the splits, and enough nodes have
-// vouched for each. The lead's list alone would not do: it has copies that are spoilt,
+// commitIfCopied commits a move if this site's lead has spread the splits, and enough nodes
+// vouch for each. The lead's list alone would not do: it has copies that are spoilt,
 // and copies of other owners', which may go at any time.
-func (d *Desk) awaitCopies(ctx context.Context, owner piece.Owner, splits []piece.Split) error {
-	for sleep(ctx, handOverGap/4) {
-		byNode, need, err := d.spread(ctx, owner, splits)
+func (d *Desk) commitIfCopied(ctx context.Context, from ledger.Load, to piece.Owner, splits []piece.Split) (moved bool, err error) {
+	byNode, need, err := d.spread(ctx, to, splits)
+	if byNode == nil {
+		return false, err
+	}
+	// The wait for a turn comes first, so that the nodes' word is fresh at the write.
+	if err := d.writes.Acquire(ctx, 1); err != nil {
+		return false, err
+	}
+	defer d.writes.Release(1)
+	copies := map[piece.Hash]int{}
+	for node, holds := range byNode {
+		sound, err := store.Vouch(ctx, d.Mesh, node, holds)
 		if err != nil {
-			return err
+			return false, err
 		}
-		copies := map[piece.Hash]int{}
-		for node, holds := range byNode {
-			sound, err := store.Vouch(ctx, d.Mesh, node, holds)
-			if err != nil {
-				return err
-			}
-			for _, h := range sound {
-				copies[h.Hash]++
-			}
-		}
-		if !slices.ContainsFunc(splits, func(s piece.Split) bool { return copies[s.Hash] < need }) {
-			return nil
+		for _, h := range sound {
+			copies[h.Hash]++
 		}
 	}
-	return ctx.Err()
+	if slices.ContainsFunc(splits, func(s piece.Split) bool { return copies[s.Hash] < need }) {
+		return false, nil
+	}
+	err = d.Ledger.CommitMove(ctx, from, to)
+	return err == nil, err
 }
 
 // spread says how many copies a split needs, and which staying nodes should have
-// which. It lists none while the lead itself knows of too few.
+// which. The map is nil while the lead itself knows of too few.
 func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Split) (byNode map[piece.Node][]store.Hold, need int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()

@@ -196,3 +196,33 @@ func TestRowsMoveOnlyWhenTheHeirKeepsEveryCopyForThem(t *testing.T) {
 		t.Errorf("two loads of one split should be on two nodes each, and the copies are %v", kept)
 	}
 }
+
+// The heir takes seconds to copy each load, and here it cannot. A site with a load for every hour must not wait for each in turn.
+func TestSmallLoadsLeaveWithoutWaitingForEachOther(t *testing.T) {
+	t.Parallel()
+	const loads = 12
+	c := labtest.Start(t, labtest.Sites(3, 2))
+	for i := range loads {
+		c.Load("c", "t", fmt.Sprintf("%s WHERE range %% %d = %d", rows, loads, i))
+	}
+	drain := func() string {
+		obstacles, err := c.At("a").Drain(c.Context(), "c", "b")
+		c.Must(err)
+		return fmt.Sprint(obstacles)
+	}
+	back := c.Fault("kill: b/1")
+	drain()
+	labtest.Eventually(t, func() error {
+		if arrived := len(copies(c, "b", "load-", "")); arrived < loads {
+			return fmt.Errorf("%d of %d loads have reached the heir", arrived, loads)
+		}
+		return nil
+	})
+	if obstacles := drain(); !strings.Contains(obstacles, "still to be moved") {
+		t.Fatalf("the rows moved to a single node; the obstacles are %s", obstacles)
+	}
+	back()
+	c.Do("a", "drain", "c", "--to", "b")
+	c.Fault("kill: c")
+	c.Check(c.Submit("a", rollup))
+}
