@@ -207,3 +207,19 @@ a "fetch": it is compared with DuckDB, but never counts as proof that an output 
 
 In both long cuts the dropped output was served by its id after 50.1 to 50.2 s, with the warning. The read by name waited until the cut ended, and was then
 refused. That took 76 and 80 s under `--patience 60s`, so patience is not a limit on the whole call.
+
+### Seed 4111: a drain that used up the patience
+
+On 05a4e86 the check said that two jobs had not ended. They had not stuck: both finished about 9 s after they were submitted, though the heir's
+lead was wiped under them. But the last 90 s of patience are shared with the change of members in hand, and `drain oslo --to bern` had taken 94 s.
+So the clients gave up at their first wait of 6 s. The first suspects, that day's changes to `wan`, `mesh` and `lead`, had no part in it that the logs show.
+
+The fault was old, and seed 3139 may have been the same. Oslo had taken 28 loads, most of about 30 kB, and moved four at a time. Each kept its place until the heir had
+copied it, and a lead lets 5 s pass before it copies anything. The check strikes the heir whenever more input arrives, so every wave also drew a blow: nine in all.
+A site with a load for every hour of a year would have needed over three hours, with its link idle.
+
+Loads now take room by their splits: four large ones move at once as before, or 64 small ones. Only four write to the ledger at once, as writes to one table undo
+each other's work, and the heir reads its copies back inside that turn, so the reading is as fresh as it was. Without faults, 32 small loads
+drained in 49 s before and 13 s after (one run each). `TestSmallLoadsLeaveWithoutWaitingForEachOther` holds the heir up, and wants twelve loads to arrive; before, four did.
+Having the lead copy a moved load at once was not built: it saves 5 s for each 64 loads, and needs a new question to the lead. The simulator has no drains of input.
+The seed passed its one replay, which says nothing of the fix: the rounds ended before the operator came to retire the site.
