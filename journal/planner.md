@@ -107,3 +107,26 @@ Names and order were the weak places, and the generator varies neither.
 
 **Left.** Where DuckDB disagrees with itself, braid may too: `text > ANY (SELECT an ENUM)`, and a join on UNIONs whose member is NULL.
 A column that reads the clock and has no alias is misnamed under UNPIVOT.
+
+
+## Queries written as analysts would
+
+Next came 390 queries from the other side: sessions, funnels, cohorts, ASOF prices, JSON, lists and statistics, over five tables with 16 types, NULLs,
+a hot key, empty sites and an empty table. Each ran at two pretended sizes. **None gave a wrong row.** Three differences were not braid's: the tests' own Parquet
+source turns 36 hours into a day and 12; DuckDB has no fixed answer for a correlated `LIMIT 1` over a sorted WITH entry; and a subquery's order does not hold through a join.
+
+But common shapes sent whole tables to one reducer. These are now split, and kept in `testdata/cases.sql`:
+
+| Shape | Why it was not | Now |
+|---|---|---|
+| `doc->'a'->>'b'`, so most paths into JSON | DuckDB parses it as `doc->('a'->>'b')` and mends that only for the operator; braid wrote a call | `->>` stays an operator |
+| `sum(x) / (SELECT sum(x) ...)` under GROUP BY ALL | Any subquery might have been a key | An item with an aggregate is none |
+| `FROM t, unnest(l) x` | Only `x(item)` was followed | Both are |
+| A calendar from `(SELECT min(day) ...)` | A table function read a table | It is an `unnest` above scalar subqueries |
+| LATERAL for the latest rows, for aggregates, or to name expressions | Not followed | It is untied as a scalar subquery is (`bind/lateral.go`) |
+| `max(COLUMNS(...))` | Not followed | Written out for each column (`bind/columns.go`) |
+
+**A wrong guess.** I took COLUMNS to repeat its item wherever it stands. In a FILTER it is one AND of all the columns, so there, and in an ORDER BY, it is left to DuckDB.
+
+**Left.** `bitstring_agg` without bounds fails, as DuckDB takes them from statistics that exchanged rows lack. `rowid`, SUMMARIZE, `FROM histogram(...)` and a PIVOT without IN
+are refused. Still at one reducer: PIVOT, `json_each` or a subquery over `unnest` under an aggregate, and a few buckets or days LEFT JOINed to a large table by a range alone.

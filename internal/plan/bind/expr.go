@@ -121,6 +121,8 @@ func (k *block) column(path []string) *rel.Expr {
 			found = rel.Keep(found, func(f field) bool { return !rel.IsPlain(f.column.Type) }) // the others have no fields
 			if qualified := lookup(scope.fields, path[0], path[1]); len(qualified) > 0 {
 				found, rest = qualified, path[2:]
+			} else if listers[syntax.Fold(path[1])] && len(lookup(found, path[0], path[0])) > 0 { // in FROM unnest(l) t, both t and t.unnest are the item
+				giveUp("an unclear name, %s", path[0])
 			}
 		}
 		isTable := slices.ContainsFunc(scope.fields, func(f field) bool { return syntax.Fold(f.table) == syntax.Fold(path[0]) })
@@ -184,7 +186,8 @@ func member(e *rel.Expr, path []string) *rel.Expr {
 	return e
 }
 
-var infixes = syntax.Set("+ - * / // % || ~~ !~~ ~~* !~~* & | << >> ** ^")
+// infixes stay operators. DuckDB parses j->'a'->>'b' as j->('a'->>'b'), and mends that only for an operator.
+var infixes = syntax.Set("+ - * / // % || ~~ !~~ ~~* !~~* & | << >> ** ^ ->>")
 
 func (k *block) function(n syntax.Node) *rel.Expr {
 	name := syntax.Fold(n.Text("function_name"))

@@ -19,12 +19,17 @@ func (b *binder) from(ref syntax.Node, ctes *cte) relation {
 	alias, names := ref.Text("alias"), ref.Texts("column_name_alias")
 	switch ref.Text("type") {
 	case "EMPTY":
-		return relation{node: &rel.Node{Op: rel.Inline, Size: rel.Exactly(1)}}
+		return relation{node: oneRow()}
 	case "BASE_TABLE":
 		return b.named(ref, ctes).renamed(cmp.Or(alias, ref.Text("table_name")), names)
 	case "SUBQUERY":
 		return b.query(ref.Child("subquery").Child("node"), ctes).renamed(alias, names)
 	case "TABLE_FUNCTION", "EXPRESSION_LIST":
+		if isCalendar(ref.Child("function")) {
+			if k := (&block{binder: b, ctes: ctes, node: oneRow()}); k.unnest(ref, rel.Inner) {
+				return relation{k.node, k.fields}
+			}
+		}
 		return b.inline(ref).renamed(cmp.Or(alias, ref.Child("function").Text("function_name")), nil)
 	case "JOIN":
 		if alias == "" {
@@ -32,6 +37,14 @@ func (b *binder) from(ref syntax.Node, ctes *cte) relation {
 		}
 	}
 	panic(unfollowed("a " + strings.ToLower(ref.Text("type")) + " of this form"))
+}
+
+func oneRow() *rel.Node { return &rel.Node{Op: rel.Inline, Size: rel.Exactly(1)} }
+
+// isCalendar reports whether a call is like generate_series((SELECT min(day) FROM t), ..., INTERVAL 1 DAY).
+// A series without a step may be too long for one list.
+func isCalendar(call syntax.Node) bool {
+	return len(call.List("arguments")) == 3 && call.Any(func(n syntax.Node) bool { return n.Text("type") == "BASE_TABLE" })
 }
 
 // named reads a table or a WITH entry.
@@ -81,10 +94,18 @@ func (b *binder) join(ref syntax.Node, ctes *cte) relation {
 		giveUp("a %s join", strings.ToLower(how))
 	}
 	left := b.from(ref.Child("left"), ctes)
-	if r, ok := b.unnest(ref, left, ctes); ok {
-		return r
+	lateral := &block{binder: b, ctes: ctes, node: left.node, fields: left.fields}
+	if isUnconditional(ref) && lateral.unnest(ref.Child("right"), kind) {
+		return relation{lateral.node, lateral.fields}
 	}
-	right := b.from(ref.Child("right"), ctes)
+	right, err := attempt(func() relation { return b.from(ref.Child("right"), ctes) })
+	if err != nil {
+		if !isUnconditional(ref) || ref.Child("right").Text("type") != "SUBQUERY" {
+			panic(err)
+		}
+		lateral.joinLateral(ref.Child("right"), kind)
+		return relation{lateral.node, lateral.fields}
+	}
 	on := &block{binder: b, ctes: ctes, fields: slices.Concat(left.fields, right.fields)}
 	conds, merged := using(ref, left, right)
 	if condition := ref.Child("condition"); condition != nil {
@@ -152,34 +173,6 @@ func (k *block) mergeUsing(pair [2]field, how string) {
 	l, r := slices.Index(k.fields, pair[0]), slices.Index(k.fields, pair[1])
 	k.fields[l].hidden, k.fields[r].hidden = true, true
 	k.fields = slices.Insert(k.fields, l, merged)
-}
-
-// unnest binds "FROM t, unnest(t.list) u(item)" and its like, which need no join.
-func (b *binder) unnest(ref syntax.Node, left relation, ctes *cte) (relation, bool) {
-	right, how := ref.Child("right"), ref.Text("join_type")
-	call, names := right.Child("function"), right.Texts("column_name_alias")
-	function, numbered := syntax.Fold(call.Text("function_name")), right.Text("with_ordinality") == "WITH_ORDINALITY"
-	isSeries := (function == "range" || function == "generate_series") && call.Any(func(n syntax.Node) bool { return n.Text("class") == "COLUMN_REF" })
-	always := ref.Text("ref_type") == "CROSS" || ref.Text("ref_type") == "REGULAR" && ref.Child("condition").Child("literal").Text("text") == "true"
-	if !always || how != "INNER" && (how != "LEFT" || numbered) || len(names) == 0 || len(names) > 2 || len(names) == 2 != numbered ||
-		!isSeries && (function != "unnest" || len(call.List("arguments")) != 1) || right["sample"] != nil {
-		return relation{}, false
-	}
-	k := &block{binder: b, ctes: ctes, node: left.node, fields: left.fields}
-	list := k.expr(call)
-	if !isSeries {
-		list = list.Args[0]
-	}
-	if how == "LEFT" {
-		list = rel.SQL("CASE WHEN len(?) > 0 THEN (?)[:] ELSE [NULL] END", list, list) // the slice makes an array a list
-	}
-	r := relation{fields: slices.Clone(left.fields)}
-	items := []*rel.Expr{rel.Call("unnest", list), rel.Call("unnest", rel.SQL("generate_series(1, len(?))", list))}
-	for i, c := range k.compute(items[:len(names)]...) {
-		r.fields = append(r.fields, field{table: right.Text("alias"), name: names[i], column: c})
-	}
-	r.node = k.node
-	return r, true
 }
 
 // lookup finds the fields that a name may mean. The table may be empty.

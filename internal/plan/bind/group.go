@@ -44,6 +44,7 @@ func (k *block) groupByAll() {
 		switch {
 		case !it.expr.IsConstant() && it.expr.Within(k.node.Out):
 			k.groups = append(k.groups, it.expr)
+		case slices.ContainsFunc(k.aggregates, func(a *rel.Aggregate) bool { return slices.Contains(rel.Uses(it.expr), a.Out) }):
 		case k.waits(it.expr):
 			giveUp("GROUP BY ALL with a subquery")
 		}

@@ -3,6 +3,7 @@ package bind
 import (
 	"cmp"
 	"slices"
+	"strconv"
 
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -49,7 +50,9 @@ func (b *binder) newBlock(n syntax.Node, ctes *cte, outer *block) *block {
 	from := b.from(n.Child("from_table"), k.ctes)
 	k.node, k.fields = from.node, from.fields
 	for _, entry := range n.Children("select_list") {
-		k.selectItem(entry)
+		for _, n := range k.expandColumns(entry) {
+			k.selectItem(n)
+		}
 	}
 	k.where(n.Child("where_clause"))
 	return k
@@ -219,7 +222,7 @@ func (k *block) output(m modifiers) relation {
 	}
 	switch {
 	case len(on) > 0:
-		k.keepFirst(on, m.order)
+		k.keepFirst(1, on, m.order)
 	case m.distinct:
 		if len(rel.Without(terms, columns)) > 0 {
 			giveUp("DISTINCT with an ORDER BY on other columns")
@@ -239,8 +242,8 @@ func (k *block) output(m modifiers) relation {
 	return r
 }
 
-// keepFirst binds DISTINCT ON. Without an order of its own it follows that of the rows.
-func (k *block) keepFirst(on []*rel.Column, order []rel.Order) {
+// keepFirst keeps so many rows for each value of some columns. Without an order of its own it follows that of the rows.
+func (k *block) keepFirst(rows int64, on []*rel.Column, order []rel.Order) {
 	if order == nil {
 		order = k.node.RowOrder()
 	}
@@ -248,5 +251,6 @@ func (k *block) keepFirst(on []*rel.Column, order []rel.Order) {
 	must(k.Type(place))
 	ranked := newWindow(k.node, rel.Merge(on), place)
 	ranked.OwnOrder = true
-	k.node = rel.NewFilter(ranked, rel.Infix("=", rel.Ref(place), rel.Constant("1", "1")))
+	most := strconv.FormatInt(rows, 10)
+	k.node = rel.NewFilter(ranked, rel.Infix("<=", rel.Ref(place), rel.Constant(most, most)))
 }

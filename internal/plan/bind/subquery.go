@@ -198,19 +198,28 @@ func (k *block) scalar(n syntax.Node) *rel.Expr {
 	if len(sub.aggregates) == 0 {
 		value = sub.onlyRow(value, m)
 	}
-	s = sub.groupByCorrelation(k)
-	k.joinInner(rel.Left, s, nil)
-	value = value.Replace(func(e *rel.Expr) *rel.Expr {
-		// An outer row without partners has no group, and counts nothing.
-		if slices.ContainsFunc(sub.aggregates, func(a *rel.Aggregate) bool { return a.Out == e.Column && rel.Counters[a.Function] }) {
-			return rel.Cast(rel.Call("coalesce", e, rel.Constant("0", "0")), e.Column.Type)
-		}
-		return nil
-	})
-	if value.IsConstant() {
+	if value = k.joinAggregates(sub, value)[0]; value.IsConstant() {
 		giveUp("a correlated subquery of a constant")
 	}
 	return value
+}
+
+// joinAggregates aggregates a correlated block once for all of k's rows, and
+// makes values of its aggregates readable from those rows.
+func (k *block) joinAggregates(sub *block, values ...*rel.Expr) []*rel.Expr {
+	keys, conds := sub.untie(k)
+	sub.groups = rel.Refs(keys)
+	sub.group(nil)
+	k.joinInner(rel.Left, inner{node: sub.node, conds: conds}, nil)
+	return rel.Each(values, func(value *rel.Expr) *rel.Expr {
+		return value.Replace(func(e *rel.Expr) *rel.Expr {
+			// An outer row without partners has no group, and counts nothing.
+			if slices.ContainsFunc(sub.aggregates, func(a *rel.Aggregate) bool { return a.Out == e.Column && rel.Counters[a.Function] }) {
+				return rel.Cast(rel.Call("coalesce", e, rel.Constant("0", "0")), e.Column.Type)
+			}
+			return nil
+		})
+	})
 }
 
 // onlyRow picks the value of a correlated block's one row with aggregates.
@@ -227,17 +236,16 @@ func (k *block) onlyRow(value *rel.Expr, m modifiers) *rel.Expr {
 	return rel.SQL("CASE WHEN ? > 1 THEN ? ELSE ? END", k.register(&rel.Aggregate{Function: "count_star"}), tooMany, k.register(first))
 }
 
-// groupByCorrelation aggregates a correlated block once for all outer rows.
-func (k *block) groupByCorrelation(outer *block) (s inner) {
-	var ties []*rel.Expr
-	s.conds, ties = rel.Part(rel.Each(k.correlated, k.resolve), within(outer.node.Out))
+// untie gives a correlated block keys, such that an outer row sees all the rows of one
+// key or none, and the conditions by which it finds that key.
+func (k *block) untie(outer *block) (keys []*rel.Column, conds []*rel.Expr) {
+	own, ties := rel.Part(rel.Each(k.correlated, k.resolve), within(outer.node.Out))
 	keys, conds, ok := k.equalities(ties, outer.node.Out)
 	if !ok {
 		keys, conds = k.joinValues(ties, outer)
 	}
-	k.node, k.groups = rel.Extend(k.node, keys...), rel.Refs(keys)
-	k.group(nil)
-	return inner{node: k.node, conds: append(s.conds, conds...)}
+	k.node = rel.Extend(k.node, keys...)
+	return keys, append(own, conds...)
 }
 
 // reread gives some columns of the block's rows a second time.

@@ -74,7 +74,7 @@ SELECT s.upper(), s[2:], s LIKE 'a%', s SIMILAR TO 'a.', trim(s, 'a'), position(
   if(b, 1, 2), CASE k WHEN 1 THEN 'x' END, try_cast(s AS INT), try(s::INT), extract(year FROM d), d + INTERVAL 1 MONTH, b IS TRUE,
   [k]::BIGINT[1], {x: k}::STRUCT(x VARCHAR), MAP {'a': k}, to_json({a: k})->'a', ~k, k ** 2, d::TIMESTAMPTZ, s::BLOB FROM t1 WHERE s <> 'é';
 SELECT t1 FROM t1;
-SELECT min(COLUMNS('^[kj]$')) FROM t1 WHERE b; -- whole
+SELECT min(COLUMNS('^[kj]$')) FROM t1 WHERE b;
 SELECT count(*) FROM t1 GROUP BY s COLLATE nocase; -- whole
 WITH c AS (SELECT s COLLATE nocase AS s FROM t1) SELECT count(DISTINCT s) FROM c; -- whole
 SELECT count(*) FROM (SELECT DISTINCT s::VARCHAR COLLATE nocase FROM t1); -- whole
@@ -130,8 +130,8 @@ SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.k::UUID::VARCHAR = b.s WHERE a.k IS N
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON md5(a.s)::UUID = md5(b.s);
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON a.d::TIMESTAMP_MS = b.d::TIMESTAMP; -- whole
 SELECT a.id, b.id FROM t1 a JOIN t2 b ON [a.k] = [b.j]; -- whole
-SELECT id, best FROM t1, LATERAL (SELECT max(m) AS best FROM t2 WHERE t2.k = t1.k); -- whole
-SELECT t1.id, top.id FROM t1 CROSS JOIN LATERAL (SELECT id FROM t2 WHERE t2.k = t1.k ORDER BY id DESC LIMIT 2) top; -- whole
+SELECT id, best FROM t1, LATERAL (SELECT max(m) AS best FROM t2 WHERE t2.k = t1.k);
+SELECT t1.id, top.id FROM t1 CROSS JOIN LATERAL (SELECT id FROM t2 WHERE t2.k = t1.k ORDER BY id DESC LIMIT 2) top;
 SELECT id, twice FROM t1, LATERAL (SELECT k * 2 AS twice);
 SELECT id, x FROM t1 LEFT JOIN unnest([k, j]) u(x) ON true;
 SELECT id, x, n FROM t1, unnest([k, j]) WITH ORDINALITY u(x, n);
@@ -155,8 +155,8 @@ SELECT approx_quantile(id, 0.5) IS NOT NULL, len(approx_top_k(j, 2)) FROM t1; --
 SELECT string_agg(DISTINCT s, ',' ORDER BY s), list(DISTINCT j ORDER BY j) FROM t1; -- whole
 SELECT arg_max(id, id, 3), min(id, 2), max_by(s, (d, id)), fsum(f), favg(m) FROM t1; -- whole
 SELECT j, k, median(m), count(DISTINCT s) FROM t1 GROUP BY CUBE (j, k); -- whole
-SELECT count(*), count(COLUMNS(*)) FROM t1; -- whole
-SELECT j, max(COLUMNS(['k', 'm'])) FROM t1 GROUP BY ALL; -- whole
+SELECT count(*), count(COLUMNS(*)) FROM t1;
+SELECT j, max(COLUMNS(['k', 'm'])) FROM t1 GROUP BY ALL;
 SELECT * LIKE '%d' FROM t1;
 SELECT * RENAME (k AS key) FROM t1;
 SELECT count(DISTINCT t1) FROM t1; -- whole
@@ -252,3 +252,19 @@ SELECT count(*) FROM (SELECT DISTINCT * EXCLUDE ("max(id)") FROM (SELECT j % 2, 
 SELECT * REPLACE (0 AS k) FROM (SELECT id, k FROM t1) a JOIN (SELECT id, k FROM t2) b ON a.id = b.id; -- whole
 UNPIVOT (SELECT (SELECT max(id) FROM t2), max(id) + (SELECT count(*) FROM t2) FROM t1) ON COLUMNS(*); -- whole
 SELECT * REPLACE ((SELECT max(id) FROM t2) AS k), COLUMNS('^[kj]$') + (SELECT min(id) FROM t2) FROM t1; -- whole
+-- Paths into JSON, totals under GROUP BY ALL, calendars, LATERAL and COLUMNS.
+SELECT doc->'a'->>0, doc->'b'->>'c', count(*) FROM (SELECT json_object('a', [k], 'b', {c: s}) AS doc FROM t1) GROUP BY ALL;
+SELECT j, sum(m) / (SELECT sum(m) FROM t1) FROM t1 GROUP BY ALL;
+SELECT x, range, count(*) FROM t1, unnest([k, j]) x, range(j) GROUP BY ALL;
+SELECT x.unnest FROM t1, unnest([to_json({a: k})]) x;
+SELECT day, count(id) FROM generate_series((SELECT min(d) FROM t2) - 2, (SELECT max(d) FROM t2), INTERVAL 1 DAY) g(day) LEFT JOIN t1 ON d = day GROUP BY day;
+SELECT big, x, sum(twice) FROM t1, LATERAL (SELECT m * 2 AS twice, twice > 1 AS big), LATERAL (SELECT unnest([k, j]) AS x) GROUP BY ALL;
+SELECT x, count(*) FROM t1 LEFT JOIN LATERAL (SELECT unnest(range(j)) AS x) ON true GROUP BY x; -- whole
+SELECT t1.id, l.* FROM t1 LEFT JOIN LATERAL (SELECT id, 1 AS one FROM t2 WHERE t2.k = t1.k AND t2.d < t1.d AND t1.b ORDER BY d DESC, 1 LIMIT 2) l ON true;
+SELECT t1.id, l.* FROM t1 LEFT JOIN LATERAL (SELECT id, coalesce(j, 0) AS j0 FROM t2 WHERE t2.k = t1.k AND t2.id > t1.id) l ON true;
+SELECT id, l.* FROM t1, LATERAL (SELECT count(*) + t1.j, median(m), 5 FROM t2 WHERE t2.k = t1.k + 1) l(n, middle, five);
+SELECT to_json(x) FROM (SELECT b, sum(COLUMNS('^[kj]$')) AS "sum_\0", max(COLUMNS(['S', 'm'])), count(COLUMNS(* EXCLUDE (ID))) FROM t1 GROUP BY ALL) x;
+SELECT count(COLUMNS(*)) FROM t1 FULL JOIN t2 USING (id);
+SELECT to_json(x) FROM (SELECT count(*) FILTER (COLUMNS('^[kj]$') IS NULL) AS n FROM t1) x; -- whole
+SELECT id, -COLUMNS('^m') FROM t1 ORDER BY m, id; -- ordered
+SELECT list(x) FROM (SELECT first(id ORDER BY COLUMNS('^(j|id)$')) AS x FROM t1); -- whole
