@@ -160,12 +160,18 @@ func (k *block) spelling(path []string) string {
 func (k *block) havingColumn(f field) *rel.Expr {
 	column, alias := rel.Ref(f.column), k.alias(f.name)
 	switch {
-	case alias == nil, slices.ContainsFunc(k.groups, column.Equal):
+	case alias == nil, slices.ContainsFunc(k.groups, column.Equal) && !k.hasTwoNames(f.column):
 		return column
 	case slices.Contains(rel.Uses(k.groups...), f.column):
 		giveUp("an unclear name in HAVING, %s", f.name)
 	}
 	return alias
+}
+
+// hasTwoNames reports whether a column is two to DuckDB, which may group by only one of them.
+func (k *block) hasTwoNames(c *rel.Column) bool {
+	same := rel.Keep(k.fields, func(f field) bool { return f.column == c && !f.hidden })
+	return len(same) > 1
 }
 
 func (k *block) alias(name string) *rel.Expr {

@@ -188,6 +188,10 @@ func (k *block) groupingSets(sets [][]int) {
 	if len(sets) > 1 && slices.ContainsFunc(k.groups, func(e *rel.Expr) bool { return e.IsConstant() || k.waits(e) }) {
 		giveUp("a constant or a subquery in grouping sets")
 	}
+	computed := rel.Keep(k.groups, func(e *rel.Expr) bool { return e.Column == nil })
+	if slices.ContainsFunc(rel.Among(n.Keys, rel.Uses(computed...)), k.hasTwoNames) {
+		giveUp("a column under two names in grouping sets")
+	}
 	for _, places := range sets {
 		set := rel.Among(n.Keys, rel.Each(places, func(place int) *rel.Column { return k.keys[place] }))
 		if slices.ContainsFunc(n.Sets, func(other []*rel.Column) bool { return slices.Equal(other, set) }) {

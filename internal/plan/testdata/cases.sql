@@ -268,3 +268,6 @@ SELECT count(COLUMNS(*)) FROM t1 FULL JOIN t2 USING (id);
 SELECT to_json(x) FROM (SELECT count(*) FILTER (COLUMNS('^[kj]$') IS NULL) AS n FROM t1) x; -- whole
 SELECT id, -COLUMNS('^m') FROM t1 ORDER BY m, id; -- ordered
 SELECT list(x) FROM (SELECT first(id ORDER BY COLUMNS('^(j|id)$')) AS x FROM t1); -- whole
+-- One column under two names, of which only one is grouped by.
+SELECT j, -sum(k) AS k FROM (SELECT *, k AS key FROM t1) GROUP BY j, key HAVING k > 3; -- whole
+SELECT j + 1, count(*) FROM (SELECT j, j AS same FROM t1) GROUP BY ROLLUP (j, same + 1); -- whole
