@@ -111,11 +111,12 @@ A column that reads the clock and has no alias is misnamed under UNPIVOT.
 
 ## Queries written as analysts would
 
-Next came 450 queries from the other side: sessions, funnels, cohorts, ASOF prices, JSON, lists and statistics, over five tables with 16 types, NULLs,
+Next came 480 queries from the other side: sessions, funnels, cohorts, ASOF prices, JSON, lists and statistics, over five tables with 16 types, NULLs,
 a hot key, empty sites and an empty table. Each ran at two pretended sizes. The first 280, which were plain analysts' SQL, gave no wrong row; the rest were aimed at the changes below.
 
-**One wrong answer,** older than those changes. `SELECT *, k AS key` gives braid one column with two names, and DuckDB two columns. So with `GROUP BY key`, `HAVING k > 3` read the column
-where DuckDB reads the alias `sum(k) AS k`; and under `ROLLUP (j, same + 1)`, `j + 1` was taken for the key. Both are now left to DuckDB.
+**Three wrong answers,** all rare and older than those changes. `SELECT *, k AS key` gives braid one column with two names, and DuckDB two columns. So with `GROUP BY key`, `HAVING k > 3` read the column
+where DuckDB reads the alias `sum(k) AS k`; and under `ROLLUP (j, same + 1)`, `j + 1` was taken for the key. So was `month(day)`, with `d AS day`,
+for a key `month(d)`. All are now left to DuckDB.
 
 Three differences were not braid's: the tests' own Parquet
 source turns 36 hours into a day and 12; DuckDB has no fixed answer for a correlated `LIMIT 1` over a sorted WITH entry; and a subquery's order does not hold through a join.

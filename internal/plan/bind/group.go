@@ -189,7 +189,7 @@ func (k *block) groupingSets(sets [][]int) {
 		giveUp("a constant or a subquery in grouping sets")
 	}
 	computed := rel.Keep(k.groups, func(e *rel.Expr) bool { return e.Column == nil })
-	if slices.ContainsFunc(rel.Among(n.Keys, rel.Uses(computed...)), k.hasTwoNames) {
+	if slices.ContainsFunc(rel.Uses(computed...), k.hasTwoNames) {
 		giveUp("a column under two names in grouping sets")
 	}
 	for _, places := range sets {

@@ -147,6 +147,9 @@ func (k *block) resolve(e *rel.Expr) *rel.Expr {
 		for i, key := range k.keys {
 			// A constant stands for a key only where it was named as one.
 			if group := k.groups[i]; part == group || part.Equal(group) && !part.IsConstant() {
+				if part != group && len(k.tree.List("group_sets")) > 1 && k.readsAlias(part) {
+					giveUp("an alias that spells out a key of grouping sets") // DuckDB does not take it for the key
+				}
 				return rel.Ref(key)
 			}
 		}
@@ -155,6 +158,11 @@ func (k *block) resolve(e *rel.Expr) *rel.Expr {
 		}
 		return nil
 	})
+}
+
+// readsAlias reports whether an operand within e was written as an item's alias.
+func (k *block) readsAlias(e *rel.Expr) bool {
+	return e.Any(func(part *rel.Expr) bool { return part != e && slices.Contains(k.itemExprs(), part) })
 }
 
 // postpone gives a stand-in for an expression that can be bound only when its

@@ -271,3 +271,4 @@ SELECT list(x) FROM (SELECT first(id ORDER BY COLUMNS('^(j|id)$')) AS x FROM t1)
 -- One column under two names, of which only one is grouped by.
 SELECT j, -sum(k) AS k FROM (SELECT *, k AS key FROM t1) GROUP BY j, key HAVING k > 3; -- whole
 SELECT j + 1, count(*) FROM (SELECT j, j AS same FROM t1) GROUP BY ROLLUP (j, same + 1); -- whole
+SELECT d AS day, month(day), count(*) FROM t1 GROUP BY GROUPING SETS ((d), (month(d))); -- whole
