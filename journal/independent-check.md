@@ -223,3 +223,25 @@ each other's work, and the heir reads its copies back inside that turn, so the r
 drained in 49 s before and 13 s after (one run each). `TestSmallLoadsLeaveWithoutWaitingForEachOther` holds the heir up, and wants twelve loads to arrive; before, four did.
 Having the lead copy a moved load at once was not built: it saves 5 s for each 64 loads, and needs a new question to the lead. The simulator has no drains of input.
 The seed passed its one replay, which says nothing of the fix: the rounds ended before the operator came to retire the site.
+
+### Seed 4102: an output lost with a retired site
+
+Thirty runs on 05a4e86, seeds 4100 to 4129, landed 1,376 faults and compared 5,773 outputs. Seed 4111 was one of two failures. In the other, **a part of a finished output
+was lost.** It lay at bern and oslo, and oslo was draining:
+
+| At | |
+|---|---|
+| 145 s | The part is copied to lima, and the manifest names all three sites |
+| 147 s | The one node of lima that has it yet is rewound. The manifest goes on naming lima, as it only grows |
+| 171 to 185 s | Each of bern's three disks is destroyed in turn, faster than they are refilled. Oslo's copies are sound, so the check allows it |
+| 191 s | `braid remove oslo` counts two sites that stay, by the manifest, and accepts |
+
+Two faults met, both old.
+
+- **Removal took the manifest's word.** We had mended the same mistake for input, after seed 2106, and not looked at the outputs beside it. Now every site that
+  stays is asked which parts its live nodes hold, and a silent one counts for nothing (`2377067`). Reading each part back, as an heir does, was not chosen: a drain asks every
+  few seconds, and outputs are terabytes. So a copy that has rotted unseen still counts, but it takes two such sites to lose a part.
+- **Nobody repaired lima's copy for a minute.** A keeper rested ten times as long as its last round had taken, to spare the lead a long history. But a round
+  is slow mostly when it waits on a fault, so the logs show rounds 22 to 35 s apart just when they were needed. The rest now goes by the number of jobs and parts (`161d16b`).
+
+`TestASiteIsNotRemovedOnTheWordOfAManifest` fails without the first fix. The second has no test of its own, since it changes only a time.

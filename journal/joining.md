@@ -16,7 +16,7 @@ of reach, and a restarted node would accept anyone until it had caught up. So th
 gossip spreads it and keeps it on each disk. A removal beats every other decree, so no order is needed, and a name is never reused.
 
 **What draining does.** It adds no mover of its own. A draining node's copies stop counting, and the usual repair makes more;
-the same goes for a site's outputs and the ledger's seats. `braid remove` only checks that they have finished.
+the same goes for a site's outputs and the ledger's seats. `braid remove` only checks that they have finished, by asking [who holds the copies now](independent-check.md#seed-4102-an-output-lost-with-a-retired-site).
 
 Input was the exception, since it never leaves its site. My first version refused to remove a site with rows. But a partition
 can only be dropped at all sites at once, so that left no way out without losing data. Now the operator may name an heir. Each
