@@ -95,7 +95,7 @@ func FuzzConfig(f *testing.F) {
 
 func TestRootLeavesNoFilesInAnotherUsersFolders(t *testing.T) {
 	dir := t.TempDir()
-	if err := os.Chown(dir, 65534, 65534); err != nil {
+	if os.Geteuid() != 0 || os.Chown(dir, 65534, 65534) != nil {
 		t.Skip("only root could do the harm")
 	}
 	c := Config{Peer: Peer{Name: "a/0", Address: "10.0.0.1:7400"}, Identity: dir, Data: dir}
