@@ -245,3 +245,24 @@ Two faults met, both old.
   is slow mostly when it waits on a fault, so the logs show rounds 22 to 35 s apart just when they were needed. The rest now goes by the number of jobs and parts (`161d16b`).
 
 `TestASiteIsNotRemovedOnTheWordOfAManifest` fails without the first fix. The second has no test of its own, since it changes only a time.
+
+### After the last fix
+
+The check was run unchanged on `7ac5cb8`, the last change to the product, at a load average of 200 to 550.
+
+| Seeds | | Faults | Outputs compared | Runs that failed |
+|---|---|---|---|---|
+| 5000 to 5047 | | 2,199 | 6,858 | none |
+| 5100 to 5105 | `--long-cut` | 284 | 1,068 | none |
+
+The first row alone has 1,262 jobs with a relay, 449 joins of several stages, 569 programs, 350 jobs on attached files, and 1,243 across a change of members. In it 43 sites
+and 67 nodes were retired. Seed 4102's loss came once in about 250 runs, so these say little about that fix; its own test does. Before them, twelve runs on `2377067`
+(seeds 4200 to 4211) passed, and twelve more were stopped halfway to make room.
+
+| Sweep | Result |
+|---|---|
+| `internal/sim`, `-run Chaos -first 3000000 -seeds 100000`, in four parts, at `05a4e86`. No package that it imports changed later | All passed |
+| `internal/plan`, `-run Random`, worlds 100000 to 100400 but for 100091, at `7ac5cb8`: 20,000 queries | All equal DuckDB |
+
+In world 100091 plain DuckDB, the test's oracle, took 79 GB for one query, before braid had seen it. The oracle has no limit of its own. That quarter of the sweep was
+stopped and run again without that world.

@@ -3,7 +3,7 @@
 Every figure here is **simulated** unless it says real.
 
 **In short.** It predicted 40 of 43 real runs within 20%, and is more often too hopeful than not. The 5 TB exchange plays whole, in 0.51 to 0.81
-of its ideal. The reference night takes 2.1 to 2.6 hours, but **with a twentieth of its data**: no run at full size was finished.
+of its ideal. The reference night takes 1.7 hours at full size, **for one seed only**; with a twentieth of the data, three seeds take 2.1 to 2.6.
 
 ## Problem
 
@@ -105,8 +105,11 @@ The last job is submitted after 1.7 hours. Seed 2 took 398 s with the deciders o
 
     bench/reference.py night DIR --seed 2 && GOGC=300 GOMEMLIMIT=34GiB braid lab predict DIR --step 1s
 
-Its first 50 minutes, with 107 submissions and 6.1 TB on the links, took half an hour and had no failure. A first try (`4665904`) was stopped after 46 minutes of
-the night, to make room. In that, while three large jobs mapped and cut at once, some small jobs waited over a minute.
+Seed 2 (`8241ddb`) ended after **6,176 s, or 1.7 hours,** as soon as its last job was in, with all 200 finished and 6.4 TB on the links. That took 48 minutes. The median job
+waited 68 s. For half an hour jobs piled up, to 47 at once, and then cleared; I did not look into why.
+
+**Seeds 1 and 3 were given up** (`2377067`). After 18 minutes both had reached the limit of 34 GiB and neither had played ten minutes of the night, on a
+crowded machine. Whether their early jobs need more memory, or the later deciders do, is not known.
 
 ## Bottlenecks
 

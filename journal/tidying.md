@@ -107,3 +107,9 @@ needs DuckDB's own interpolation: the obvious formulas gave its very bits in 89%
   Under the race detector, side by side with the old on two cores each, they take 77 s, not 198, and 118 s of CPU, not 249.
 
 The lab and `gauge` needed little: the lab's faults and its meter have their own files, and a slowed node no longer forgets all errors but its last.
+
+## From nothing
+
+In fresh clones of `fa15506` with empty caches, `make demo` took 65 s for a user who is not root and 111 s for root, with the build. `make test` passed for root. For the other
+user one test failed: it took being allowed to give a folder to `nobody` as proof of being root, and the user was `nobody`. The whole suite also passed on two cores, in 53 minutes,
+before this tidying. For that the Makefile had to count the cores that it may use, and not those that the machine has.
