@@ -96,7 +96,7 @@ func (a *attempt) configure(tables []ledger.Table, recall bool) (*job.Config, er
 	c := &job.Config{
 		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall, Lot: rand.Uint64(),
 		Holders: map[string][]piece.Site{}, Versions: map[string]int64{},
-		Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq},
+		Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User},
 	}
 	if !j.Deadline.IsZero() {
 		c.Rank.Deadline, c.Deadline = j.Deadline.Unix(), max(1, j.Deadline.Sub(a.term.began))

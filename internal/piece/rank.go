@@ -11,6 +11,9 @@ type Rank struct {
 	// Later counts the stages that wait for those under way. It is not compared,
 	// but leads begin sooner on a large job that has some.
 	Later int `cbor:",omitempty"`
+	// User submitted the job. It is not compared either: users of one priority
+	// get equal shares of a queue, and Compare orders the jobs within a share.
+	User string `cbor:",omitempty"`
 }
 
 // Compare is negative if r goes before s.
