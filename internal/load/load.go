@@ -25,6 +25,7 @@ import (
 	"braid/client"
 	"braid/internal/kernel"
 	"braid/internal/piece"
+	"braid/internal/textfile"
 )
 
 const (
@@ -41,6 +42,8 @@ type Spec struct {
 	Paths []string
 	// Types overrides the types that would be inferred, by column.
 	Types map[string]string
+	// Text says how CSV and JSON lines files are written.
+	Text textfile.Options
 	// Progress, if set, is called as the load goes on, never twice at once.
 	Progress func(Progress)
 }
