@@ -142,6 +142,11 @@ func (d *Driver) Reported(from piece.Site, r order.Report) {
 	if r.Failure != "" {
 		d.out.Fail = r.Failure
 	}
+	if r.Usage != nil {
+		d.sites[s].usage = *r.Usage
+	} else if r.Fresh {
+		d.sites[s].usage = order.Usage{}
+	}
 	if r.Recalled != nil && d.recall != nil {
 		d.recall.hear(from, r.Recalled)
 	}

@@ -16,6 +16,7 @@ type site struct {
 	told   int
 	orders order.Orders // not yet sent
 	rank   piece.Rank   // as last sent
+	usage  order.Usage  // of its disks by this attempt, as last reported
 }
 
 // orderChanged tells sites of any change to their steps for a stage's groups.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/order"
 	"braid/internal/piece"
 	"braid/internal/place"
 )
@@ -22,6 +23,8 @@ type Status struct {
 	Left   time.Duration
 	Pace   string `cbor:",omitempty"`
 	Stages []StageStatus
+	// Usage is the disk space that the job takes at each of Sites. A story that an older braid kept has none.
+	Usage []order.Usage `cbor:",omitempty"`
 }
 
 // Check says why a reader could not follow a status that came over a link or from the ledger.
@@ -126,7 +129,7 @@ func (d *Driver) Status(withGroups bool) Status {
 	outlook := d.Outlook()
 	status := Status{Driver: d.Self, Waiting: d.Waiting(), Left: outlook.Left, Pace: outlook.Pace}
 	for _, s := range d.sites {
-		status.Sites = append(status.Sites, s.name)
+		status.Sites, status.Usage = append(status.Sites, s.name), append(status.Usage, s.usage)
 	}
 	for _, st := range d.stages {
 		status.Stages = append(status.Stages, d.stageStatus(st, withGroups))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"braid/internal/order"
 	"braid/internal/piece"
 )
 
@@ -13,6 +14,7 @@ import (
 type catalog struct {
 	files  map[piece.Hash]*file
 	owners map[piece.Owner]map[piece.Hash]int // how many nodes hold each file
+	usage  map[piece.Owner]order.Usage        // the bytes of those copies
 	labels map[piece.Owner]*labels
 	era    int // changes whenever a synced copy goes
 }
@@ -40,7 +42,23 @@ type labels struct {
 }
 
 func newCatalog() catalog {
-	return catalog{files: map[piece.Hash]*file{}, owners: map[piece.Owner]map[piece.Hash]int{}, labels: map[piece.Owner]*labels{}, era: 1}
+	return catalog{
+		files: map[piece.Hash]*file{}, owners: map[piece.Owner]map[piece.Hash]int{},
+		usage: map[piece.Owner]order.Usage{}, labels: map[piece.Owner]*labels{}, era: 1,
+	}
+}
+
+// count adds one copy of a file to its owner's usage, or takes it away if size is negative.
+func (c *catalog) count(owner piece.Owner, size int64, durable bool) {
+	u := c.usage[owner]
+	if durable {
+		u.Synced += size
+	} else {
+		u.Scratch += size
+	}
+	if c.usage[owner] = u; u == (order.Usage{}) {
+		delete(c.usage, owner)
+	}
 }
 
 func (l *Lead) gain(n *node, h Hold) {
@@ -57,6 +75,7 @@ func (l *Lead) gain(n *node, h Hold) {
 		l.catalog.owners[h.Owner] = map[piece.Hash]int{}
 	}
 	l.catalog.owners[h.Owner][key.hash]++
+	l.catalog.count(h.Owner, f.size, h.Durable)
 	l.changed(key, h.Durable)
 }
 
@@ -71,6 +90,7 @@ func (l *Lead) drop(n *node, key holdKey) {
 	if durable {
 		l.catalog.era++
 	}
+	l.catalog.count(key.owner, -f.size, durable)
 	if f.holders = slices.Delete(f.holders, at, at+1); len(f.holders) == 0 {
 		delete(l.catalog.files, key.hash)
 	}

@@ -19,6 +19,8 @@ type attempt struct {
 	observed []order.Observation
 	confirm  *confirmation
 	report   order.Report // not yet sent
+	// usageTold is what the driver last heard of catalog.usage.
+	usageTold order.Usage
 
 	agenda
 
@@ -109,7 +111,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 
 // restart begins a new conversation with a driver.
 func (a *attempt) restart(from piece.Site, o order.Orders) {
-	a.driver, a.epoch, a.confirm = from, o.Epoch, nil
+	a.driver, a.epoch, a.confirm, a.usageTold = from, o.Epoch, nil, order.Usage{}
 	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
 	if o.Recall {
 		a.report.Recalled = a.memo()

@@ -30,11 +30,21 @@ func (l *Lead) report(a *attempt) {
 			l.reportHoldings(a, st)
 		}
 	}
+	a.reportUsage(l.catalog.usage[a.owner])
 	r := a.report
 	if !r.Empty() {
 		r.Attempt, r.Epoch = a.owner, a.epoch
 		l.out.Reports = append(l.out.Reports, Report{a.driver, r})
 		a.report = order.Report{}
+	}
+}
+
+// reportUsage adds the attempt's disk usage to a report that is going anyway. It is
+// worth a message of its own only when it has changed by an eighth and by a megabyte.
+func (a *attempt) reportUsage(now order.Usage) {
+	change := max(now.Total()-a.usageTold.Total(), a.usageTold.Total()-now.Total())
+	if now != a.usageTold && (!a.report.Empty() || change > max(a.usageTold.Total()/8, 1<<20)) {
+		a.report.Usage, a.usageTold = &now, now
 	}
 }
 

@@ -1,7 +1,9 @@
 package lead
 
 import (
+	"reflect"
 	"testing"
+	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -24,4 +26,31 @@ func TestAPartHeldOnlyAsScratchIsSyncedAgain(t *testing.T) {
 	if task := directives[0].Start[0]; task.Op != Copy || !task.Durable || task.Inputs[0].File != part.File {
 		t.Errorf("want a synced copy of the part, got %+v", task)
 	}
+}
+
+func TestADriverHearsWhatItsFilesTake(t *testing.T) {
+	l := New(Config{Site: "a", Copies: func(piece.Owner) int { return 1 }})
+	expect := func(when string, want *order.Usage) {
+		t.Helper()
+		var got *order.Usage
+		for _, r := range l.Decide(l.now + time.Minute).Reports {
+			got = r.Usage
+		}
+		if !reflect.DeepEqual(got, want) {
+			t.Errorf("%s the lead reported %+v, want %+v", when, got, want)
+		}
+	}
+	file := func(n byte, size int64) Hold {
+		return Hold{Owner: "job", File: piece.File{Hash: piece.Hash{n}, Size: size}}
+	}
+	l.Ordered("a", order.Orders{Attempt: "job", Fresh: true})
+	l.Heard("a/0", News{Slots: 1, Gained: []Hold{file(1, 5e6), file(2, 3e6)}})
+	l.Heard("a/1", News{Slots: 1, Gained: []Hold{file(1, 5e6), {Owner: "another", File: file(2, 3e6).File}}})
+	expect("with a file on two nodes", &order.Usage{Scratch: 13e6})
+	l.Heard("a/0", News{Gained: []Hold{file(3, 10), {Owner: "job", File: file(2, 3e6).File, Durable: true}}})
+	expect("after a small change", nil)
+	l.Left("a/1")
+	expect("after a node has left", &order.Usage{Scratch: 5e6 + 10, Synced: 3e6})
+	l.Ordered("b", order.Orders{Attempt: "job", Epoch: 1, Fresh: true})
+	expect("to a new driver", &order.Usage{Scratch: 5e6 + 10, Synced: 3e6})
 }

@@ -21,11 +21,26 @@ type Report struct {
 	// Failure is an error that no rerun can mend, such as a bad row.
 	Failure   string     `cbor:",omitempty"`
 	Confirmed *Confirmed `cbor:",omitempty"`
+	// Usage is set when it has changed. A fresh report without it means none.
+	Usage *Usage `cbor:",omitempty"`
 }
+
+// Usage is the disk space that one owner's files take at one site, in bytes. Every
+// node's copy counts. What a running task has written so far does not.
+type Usage struct {
+	_ struct{} `cbor:",toarray"`
+	// Scratch is the unsynced files: mapped rows, pieces, and the parts of earlier stages.
+	Scratch int64
+	// Synced is, for a job, the parts of its output.
+	Synced int64
+}
+
+// Total is scratch and synced files together.
+func (u Usage) Total() int64 { return u.Scratch + u.Synced }
 
 // Empty reports whether the report is not worth sending. Efforts wait for other news.
 func (r Report) Empty() bool {
-	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && len(r.Progress)+len(r.Holdings) == 0
+	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && r.Usage == nil && len(r.Progress)+len(r.Holdings) == 0
 }
 
 // Progress is how far the map of the site's share has come.
