@@ -154,7 +154,9 @@ func using(ref syntax.Node, left, right relation) (conds []*rel.Expr, merged [][
 			op = ">="
 		}
 		conds = append(conds, rel.Infix(op, rel.Ref(l[0].column), rel.Ref(r[0].column)))
-		merged = append(merged, [2]field{l[0], r[0]})
+		if pair := [2]field{l[0], r[0]}; !slices.Contains(merged, pair) { // USING may name a column twice
+			merged = append(merged, pair)
+		}
 	}
 	return conds, merged
 }

@@ -272,3 +272,9 @@ SELECT list(x) FROM (SELECT first(id ORDER BY COLUMNS('^(j|id)$')) AS x FROM t1)
 SELECT j, -sum(k) AS k FROM (SELECT *, k AS key FROM t1) GROUP BY j, key HAVING k > 3; -- whole
 SELECT j + 1, count(*) FROM (SELECT j, j AS same FROM t1) GROUP BY ROLLUP (j, same + 1); -- whole
 SELECT d AS day, month(day), count(*) FROM t1 GROUP BY GROUPING SETS ((d), (month(d))); -- whole
+SELECT count(*) FROM t1 x JOIN t1 y USING (k, k);
+SELECT * FROM t1 FULL JOIN t2 USING (k, j, K);
+SELECT * FROM t1 RIGHT JOIN t2 USING (id, id) LEFT JOIN t3 USING (id, id);
+SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (j, j, id);
+SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (id, j, id);
+SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (j, id, id);
