@@ -113,7 +113,7 @@ func (c *Cluster) prepare() (err error) {
 		n := &Node{Name: member.Node, Addr: member.Addr, cluster: c, slots: member.Slots, Data: c.prepared.Data(member.Node)}
 		c.nodes = append(c.nodes, n)
 		errs = append(errs, os.MkdirAll(filepath.Dir(n.Log()), 0o755), os.MkdirAll(n.Data, 0o700))
-		if c.MemoryDisks {
+		if n.diskBytes() > 0 {
 			errs = append(errs, n.mountDisk())
 		}
 	}

@@ -149,12 +149,25 @@ func flipByte(path string) error {
 	return err
 }
 
+// diskBytes is the size of the node's own file system, or 0 if it has none.
+func (n *Node) diskBytes() int64 {
+	for _, site := range n.cluster.Sites {
+		if site.Name == n.Name.Site() && site.DiskMB > 0 {
+			return site.DiskMB << 20
+		}
+	}
+	if n.cluster.MemoryDisks {
+		return memoryDiskBytes
+	}
+	return 0
+}
+
 // mountDisk puts the node's folder, with what it holds, on a file system of its own.
 func (n *Node) mountDisk() error {
 	if err := copyTree(n.Data, n.snapshot(), true); err != nil {
 		return err
 	}
-	if err := n.sizeDisk(memoryDiskBytes, 0); err != nil {
+	if err := n.sizeDisk(n.diskBytes(), 0); err != nil {
 		return err
 	}
 	return errors.Join(copyTree(n.snapshot(), n.Data, false), os.RemoveAll(n.snapshot()))
@@ -166,7 +179,7 @@ func (n *Node) sizeDisk(bytes int64, flags uintptr) error {
 
 // Fill shrinks the node's disk to what it holds now, until Unfill.
 func (n *Node) Fill() error {
-	if !n.cluster.MemoryDisks {
+	if n.diskBytes() == 0 {
 		return errors.New("only a cluster with MemoryDisks can fill a disk")
 	}
 	var disk syscall.Statfs_t
@@ -184,4 +197,4 @@ func (n *Node) Fill() error {
 }
 
 // Unfill gives the disk its room back.
-func (n *Node) Unfill() error { return n.sizeDisk(memoryDiskBytes, syscall.MS_REMOUNT) }
+func (n *Node) Unfill() error { return n.sizeDisk(n.diskBytes(), syscall.MS_REMOUNT) }

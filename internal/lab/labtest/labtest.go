@@ -47,6 +47,17 @@ func Sites(count, nodesEach int) []scenario.Site {
 	return sites
 }
 
+// SmallDisks gives each node of the sites a disk of so many megabytes. It skips the test without root.
+func SmallDisks(t testing.TB, sites []scenario.Site, megabytes int64) []scenario.Site {
+	if os.Geteuid() != 0 {
+		t.Skip("giving a node a disk of its own takes root")
+	}
+	for i := range sites {
+		sites[i].DiskMB = megabytes
+	}
+	return sites
+}
+
 // A Cluster lasts until its test ends.
 type Cluster struct {
 	*cluster.Cluster

@@ -38,6 +38,8 @@ type Site struct {
 	Cores int `yaml:"cores,omitempty"`
 	// MemoryMB is each node's memory for tasks. The default is a share of the machine's.
 	MemoryMB int64 `yaml:"memory_mb,omitempty"`
+	// DiskMB puts each node's data on a disk of that size, in memory. It takes root.
+	DiskMB int64 `yaml:"disk_mb,omitempty"`
 	// UplinkMbps is what all the site's links share, each way; zero means no limit.
 	UplinkMbps float64 `yaml:"uplink_mbps,omitempty"`
 }
