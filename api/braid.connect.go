@@ -144,7 +144,7 @@ type BraidClient interface {
 	RenewLoad(context.Context, *Load) (*Done, error)
 	// AbortLoad gives up a load that was not committed, and frees its splits.
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
-	// Keep gives the policy in force, after changing the times that are set.
+	// Keep gives the policy in force, after changing the times and limits that are set.
 	Keep(context.Context, *Policy) (*Policy, error)
 	// Backup sends a copy of the ledger.
 	Backup(context.Context, *BackupRequest) (*connect.ServerStreamForClient[Chunk], error)
@@ -705,7 +705,7 @@ type BraidHandler interface {
 	RenewLoad(context.Context, *Load) (*Done, error)
 	// AbortLoad gives up a load that was not committed, and frees its splits.
 	AbortLoad(context.Context, *AbortLoadRequest) (*Done, error)
-	// Keep gives the policy in force, after changing the times that are set.
+	// Keep gives the policy in force, after changing the times and limits that are set.
 	Keep(context.Context, *Policy) (*Policy, error)
 	// Backup sends a copy of the ledger.
 	Backup(context.Context, *BackupRequest, *connect.ServerStream[Chunk]) error

@@ -315,7 +315,9 @@ type SubmitRequest struct {
 	// The job waits for those jobs, and fails if one of them does.
 	Inputs map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In place of SQL.
-	Program       *Program `protobuf:"bytes,8,opt,name=program,proto3" json:"program,omitempty"`
+	Program *Program `protobuf:"bytes,8,opt,name=program,proto3" json:"program,omitempty"`
+	// None may be above the policy's.
+	Limits        *Limits `protobuf:"bytes,12,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -406,6 +408,87 @@ func (x *SubmitRequest) GetProgram() *Program {
 	return nil
 }
 
+func (x *SubmitRequest) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+// Limits end a job that uses too much. Where neither the job nor the policy sets
+// one, a default applies that follows the cluster's disks.
+type Limits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bytes of a job's intermediate files at any one site.
+	Scratch *int64 `protobuf:"varint,1,opt,name=scratch,proto3,oneof" json:"scratch,omitempty"`
+	// The bytes that any one task writes to its node's disk.
+	Spill *int64 `protobuf:"varint,2,opt,name=spill,proto3,oneof" json:"spill,omitempty"`
+	// The bytes of one copy of its output.
+	Output *int64 `protobuf:"varint,3,opt,name=output,proto3,oneof" json:"output,omitempty"`
+	// For how long its tasks run. Waiting for a site, a seal, slots, disk or links does not count.
+	Time          *durationpb.Duration `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limits) Reset() {
+	*x = Limits{}
+	mi := &file_braid_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limits) ProtoMessage() {}
+
+func (x *Limits) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limits.ProtoReflect.Descriptor instead.
+func (*Limits) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Limits) GetScratch() int64 {
+	if x != nil && x.Scratch != nil {
+		return *x.Scratch
+	}
+	return 0
+}
+
+func (x *Limits) GetSpill() int64 {
+	if x != nil && x.Spill != nil {
+		return *x.Spill
+	}
+	return 0
+}
+
+func (x *Limits) GetOutput() int64 {
+	if x != nil && x.Output != nil {
+		return *x.Output
+	}
+	return 0
+}
+
+func (x *Limits) GetTime() *durationpb.Duration {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 // A Program is shell commands in the manner of Hadoop Streaming. They read and
 // write lines, with the key before the first tab. The output has the columns key
 // and value.
@@ -426,7 +509,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_braid_proto_msgTypes[3]
+	mi := &file_braid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +521,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[3]
+	mi := &file_braid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +534,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{3}
+	return file_braid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Program) GetTable() string {
@@ -506,7 +589,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +601,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +614,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{4}
+	return file_braid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobRequest) GetJob() string {
@@ -552,7 +635,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +647,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +660,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{5}
+	return file_braid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobsRequest) GetLimit() int32 {
@@ -605,7 +688,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -617,7 +700,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -630,7 +713,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{6}
+	return file_braid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WatchRequest) GetJob() string {
@@ -659,7 +742,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +754,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +767,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{7}
+	return file_braid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeRequest) GetJob() string {
@@ -712,7 +795,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -724,7 +807,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -737,7 +820,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{8}
+	return file_braid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Change) GetJob() *Job {
@@ -771,7 +854,7 @@ type JobStatus struct {
 
 func (x *JobStatus) Reset() {
 	*x = JobStatus{}
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +866,7 @@ func (x *JobStatus) String() string {
 func (*JobStatus) ProtoMessage() {}
 
 func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +879,7 @@ func (x *JobStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
 func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{9}
+	return file_braid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JobStatus) GetJob() *Job {
@@ -858,7 +941,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +953,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +966,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{10}
+	return file_braid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageStatus) GetId() string {
@@ -953,7 +1036,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1048,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1061,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{11}
+	return file_braid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Market) GetBids() []*Bid {
@@ -1017,7 +1100,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1112,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1125,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{12}
+	return file_braid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Bid) GetKind() int32 {
@@ -1082,7 +1165,7 @@ type Seats struct {
 
 func (x *Seats) Reset() {
 	*x = Seats{}
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1177,7 @@ func (x *Seats) String() string {
 func (*Seats) ProtoMessage() {}
 
 func (x *Seats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1190,7 @@ func (x *Seats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seats.ProtoReflect.Descriptor instead.
 func (*Seats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{13}
+	return file_braid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Seats) GetBySite() []int32 {
@@ -1127,7 +1210,7 @@ type Prices struct {
 
 func (x *Prices) Reset() {
 	*x = Prices{}
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1222,7 @@ func (x *Prices) String() string {
 func (*Prices) ProtoMessage() {}
 
 func (x *Prices) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1235,7 @@ func (x *Prices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prices.ProtoReflect.Descriptor instead.
 func (*Prices) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{14}
+	return file_braid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Prices) GetByReceiver() []float64 {
@@ -1177,7 +1260,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1272,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1285,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{15}
+	return file_braid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SiteProgress) GetSite() string {
@@ -1267,7 +1350,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1362,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1375,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{16}
+	return file_braid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Group) GetFromKey() []byte {
@@ -1370,7 +1453,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1382,7 +1465,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1395,7 +1478,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{17}
+	return file_braid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Move) GetAfter() *durationpb.Duration {
@@ -1439,7 +1522,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1534,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1547,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{18}
+	return file_braid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExplainRequest) GetSubject() isExplainRequest_Subject {
@@ -1525,7 +1608,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1620,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1633,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{19}
+	return file_braid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Explanation) GetStages() []*Stage {
@@ -1606,7 +1689,7 @@ type ExpectedTraffic struct {
 
 func (x *ExpectedTraffic) Reset() {
 	*x = ExpectedTraffic{}
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1701,7 @@ func (x *ExpectedTraffic) String() string {
 func (*ExpectedTraffic) ProtoMessage() {}
 
 func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1714,7 @@ func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedTraffic.ProtoReflect.Descriptor instead.
 func (*ExpectedTraffic) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{20}
+	return file_braid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExpectedTraffic) GetFrom() string {
@@ -1671,7 +1754,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1766,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1779,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{21}
+	return file_braid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Stage) GetId() string {
@@ -1757,7 +1840,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +1852,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +1865,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{22}
+	return file_braid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Side) GetInput() isSide_Input {
@@ -1858,7 +1941,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +1953,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +1966,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{23}
+	return file_braid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Column) GetName() string {
@@ -1913,7 +1996,7 @@ type OutputRequest struct {
 
 func (x *OutputRequest) Reset() {
 	*x = OutputRequest{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +2008,7 @@ func (x *OutputRequest) String() string {
 func (*OutputRequest) ProtoMessage() {}
 
 func (x *OutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2021,7 @@ func (x *OutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRequest.ProtoReflect.Descriptor instead.
 func (*OutputRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *OutputRequest) GetJob() string {
@@ -1969,7 +2052,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1981,7 +2064,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1994,7 +2077,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Output) GetJob() *Job {
@@ -2036,7 +2119,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2048,7 +2131,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2061,7 +2144,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *File) GetHash() []byte {
@@ -2089,7 +2172,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2184,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2197,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Part) GetFile() *File {
@@ -2150,7 +2233,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2245,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2258,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -2208,7 +2291,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2303,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,7 +2316,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2251,7 +2334,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2346,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2359,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 type TablesResponse struct {
@@ -2288,7 +2371,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2383,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2396,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -2338,7 +2421,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2433,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2446,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Table) GetName() string {
@@ -2423,7 +2506,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2518,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2448,7 +2531,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TableSite) GetSite() string {
@@ -2509,7 +2592,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2521,7 +2604,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2534,7 +2617,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AttachRequest) GetTable() string {
@@ -2587,7 +2670,7 @@ type AttachResponse struct {
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2682,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2695,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AttachResponse) GetTicket() int64 {
@@ -2662,7 +2745,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2674,7 +2757,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2687,7 +2770,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *DetachRequest) GetTable() string {
@@ -2723,7 +2806,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2735,7 +2818,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2748,7 +2831,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -2785,7 +2868,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2797,7 +2880,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2810,7 +2893,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -2852,7 +2935,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2864,7 +2947,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2877,7 +2960,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -2947,7 +3030,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3042,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3055,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Source) GetId() []byte {
@@ -3001,7 +3084,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3096,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3109,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -3066,7 +3149,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3078,7 +3161,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3091,7 +3174,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -3133,7 +3216,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3145,7 +3228,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3158,7 +3241,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Load) GetId() string {
@@ -3196,7 +3279,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3208,7 +3291,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3221,7 +3304,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -3262,7 +3345,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3357,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3370,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -3310,7 +3393,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3322,7 +3405,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3335,7 +3418,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -3375,7 +3458,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3470,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3483,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -3422,7 +3505,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3517,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3530,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Split) GetFile() *File {
@@ -3494,7 +3577,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3506,7 +3589,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3519,7 +3602,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -3584,7 +3667,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3596,7 +3679,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3609,7 +3692,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *User) GetName() string {
@@ -3641,7 +3724,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3736,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3749,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 type UsersResponse struct {
@@ -3678,7 +3761,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3690,7 +3773,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3703,7 +3786,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -3724,7 +3807,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +3819,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +3832,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -3775,7 +3858,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3787,7 +3870,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3800,7 +3883,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -3826,7 +3909,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3921,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3934,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Node) GetName() string {
@@ -3904,7 +3987,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +3999,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4012,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 type NodesResponse struct {
@@ -3943,7 +4026,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4038,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4051,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -3993,7 +4076,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4088,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4101,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 type DoctorResponse struct {
@@ -4031,7 +4114,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4043,7 +4126,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4056,7 +4139,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -4081,7 +4164,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4093,7 +4176,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4106,7 +4189,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Finding) GetCheck() string {
@@ -4148,7 +4231,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4243,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4256,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -4202,7 +4285,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4214,7 +4297,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4227,7 +4310,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Invitation) GetToken() string {
@@ -4265,7 +4348,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4277,7 +4360,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4290,7 +4373,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -4324,7 +4407,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4419,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4432,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -4371,7 +4454,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4383,7 +4466,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4396,7 +4479,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -4413,7 +4496,7 @@ func (x *RemoveRequest) GetForce() bool {
 	return false
 }
 
-// How long things are kept.
+// How long things are kept, and how much a job may use.
 type Policy struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An output with a name, and one without, from its job's end.
@@ -4426,14 +4509,16 @@ type Policy struct {
 	// How long a site may be out of reach before its copies are made again.
 	DarkSite *durationpb.Duration `protobuf:"bytes,5,opt,name=dark_site,json=darkSite,proto3" json:"dark_site,omitempty"`
 	// How long a load stays open without RenewLoad.
-	IdleLoad      *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_load,json=idleLoad,proto3" json:"idle_load,omitempty"`
+	IdleLoad *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_load,json=idleLoad,proto3" json:"idle_load,omitempty"`
+	// For every job. In a change, a limit of zero goes back to its default.
+	Limits        *Limits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4530,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4543,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -4503,6 +4588,13 @@ func (x *Policy) GetIdleLoad() *durationpb.Duration {
 	return nil
 }
 
+func (x *Policy) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
 type BackupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4511,7 +4603,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4523,7 +4615,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4536,7 +4628,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -4565,7 +4657,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04rows\x18\x0f \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x1d\n" +
 	"\n" +
-	"is_program\x18\x11 \x01(\bR\tisProgram\"\xea\x02\n" +
+	"is_program\x18\x11 \x01(\bR\tisProgram\"\x94\x03\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -4575,10 +4667,20 @@ const file_braid_proto_rawDesc = "" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\tR\tplacement\x12;\n" +
 	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x12+\n" +
-	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x1a9\n" +
+	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x12(\n" +
+	"\x06limits\x18\f \x01(\v2\x10.braid.v1.LimitsR\x06limits\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +
+	"\x06Limits\x12\x1d\n" +
+	"\ascratch\x18\x01 \x01(\x03H\x00R\ascratch\x88\x01\x01\x12\x19\n" +
+	"\x05spill\x18\x02 \x01(\x03H\x01R\x05spill\x88\x01\x01\x12\x1b\n" +
+	"\x06output\x18\x03 \x01(\x03H\x02R\x06output\x88\x01\x01\x12-\n" +
+	"\x04time\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\x04timeB\n" +
+	"\n" +
+	"\b_scratchB\b\n" +
+	"\x06_spillB\t\n" +
+	"\a_output\"\x92\x02\n" +
 	"\aProgram\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x16\n" +
 	"\x06mapper\x18\x02 \x01(\tR\x06mapper\x12\x1a\n" +
@@ -4859,14 +4961,15 @@ const file_braid_proto_rawDesc = "" +
 	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xce\x02\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xf8\x02\n" +
 	"\x06Policy\x123\n" +
 	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
 	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
 	"\breplaced\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\breplaced\x123\n" +
 	"\ahistory\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\ahistory\x126\n" +
 	"\tdark_site\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdarkSite\x126\n" +
-	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\"\x0f\n" +
+	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\x12(\n" +
+	"\x06limits\x18\a \x01(\v2\x10.braid.v1.LimitsR\x06limits\"\x0f\n" +
 	"\rBackupRequest*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
@@ -4924,212 +5027,216 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 71)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
 	(*Job)(nil),                   // 2: braid.v1.Job
 	(*SubmitRequest)(nil),         // 3: braid.v1.SubmitRequest
-	(*Program)(nil),               // 4: braid.v1.Program
-	(*JobRequest)(nil),            // 5: braid.v1.JobRequest
-	(*JobsRequest)(nil),           // 6: braid.v1.JobsRequest
-	(*WatchRequest)(nil),          // 7: braid.v1.WatchRequest
-	(*ChangeRequest)(nil),         // 8: braid.v1.ChangeRequest
-	(*Change)(nil),                // 9: braid.v1.Change
-	(*JobStatus)(nil),             // 10: braid.v1.JobStatus
-	(*StageStatus)(nil),           // 11: braid.v1.StageStatus
-	(*Market)(nil),                // 12: braid.v1.Market
-	(*Bid)(nil),                   // 13: braid.v1.Bid
-	(*Seats)(nil),                 // 14: braid.v1.Seats
-	(*Prices)(nil),                // 15: braid.v1.Prices
-	(*SiteProgress)(nil),          // 16: braid.v1.SiteProgress
-	(*Group)(nil),                 // 17: braid.v1.Group
-	(*Move)(nil),                  // 18: braid.v1.Move
-	(*ExplainRequest)(nil),        // 19: braid.v1.ExplainRequest
-	(*Explanation)(nil),           // 20: braid.v1.Explanation
-	(*ExpectedTraffic)(nil),       // 21: braid.v1.ExpectedTraffic
-	(*Stage)(nil),                 // 22: braid.v1.Stage
-	(*Side)(nil),                  // 23: braid.v1.Side
-	(*Column)(nil),                // 24: braid.v1.Column
-	(*OutputRequest)(nil),         // 25: braid.v1.OutputRequest
-	(*Output)(nil),                // 26: braid.v1.Output
-	(*File)(nil),                  // 27: braid.v1.File
-	(*Part)(nil),                  // 28: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 29: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 30: braid.v1.Chunk
-	(*TablesRequest)(nil),         // 31: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 32: braid.v1.TablesResponse
-	(*Table)(nil),                 // 33: braid.v1.Table
-	(*TableSite)(nil),             // 34: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 35: braid.v1.AttachRequest
-	(*AttachResponse)(nil),        // 36: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 37: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 38: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 39: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 40: braid.v1.DropRequest
-	(*Source)(nil),                // 41: braid.v1.Source
-	(*BeginLoadRequest)(nil),      // 42: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 43: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 44: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 45: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 46: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 47: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 48: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 49: braid.v1.Split
-	(*ColumnStats)(nil),           // 50: braid.v1.ColumnStats
-	(*User)(nil),                  // 51: braid.v1.User
-	(*UsersRequest)(nil),          // 52: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 53: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 54: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 55: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 56: braid.v1.Node
-	(*NodesRequest)(nil),          // 57: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 58: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 59: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 60: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 61: braid.v1.Finding
-	(*InviteRequest)(nil),         // 62: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 63: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 64: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 65: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 66: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 67: braid.v1.Policy
-	(*BackupRequest)(nil),         // 68: braid.v1.BackupRequest
-	nil,                           // 69: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 70: braid.v1.Program.FilesEntry
-	nil,                           // 71: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 72: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 73: google.protobuf.Duration
+	(*Limits)(nil),                // 4: braid.v1.Limits
+	(*Program)(nil),               // 5: braid.v1.Program
+	(*JobRequest)(nil),            // 6: braid.v1.JobRequest
+	(*JobsRequest)(nil),           // 7: braid.v1.JobsRequest
+	(*WatchRequest)(nil),          // 8: braid.v1.WatchRequest
+	(*ChangeRequest)(nil),         // 9: braid.v1.ChangeRequest
+	(*Change)(nil),                // 10: braid.v1.Change
+	(*JobStatus)(nil),             // 11: braid.v1.JobStatus
+	(*StageStatus)(nil),           // 12: braid.v1.StageStatus
+	(*Market)(nil),                // 13: braid.v1.Market
+	(*Bid)(nil),                   // 14: braid.v1.Bid
+	(*Seats)(nil),                 // 15: braid.v1.Seats
+	(*Prices)(nil),                // 16: braid.v1.Prices
+	(*SiteProgress)(nil),          // 17: braid.v1.SiteProgress
+	(*Group)(nil),                 // 18: braid.v1.Group
+	(*Move)(nil),                  // 19: braid.v1.Move
+	(*ExplainRequest)(nil),        // 20: braid.v1.ExplainRequest
+	(*Explanation)(nil),           // 21: braid.v1.Explanation
+	(*ExpectedTraffic)(nil),       // 22: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                 // 23: braid.v1.Stage
+	(*Side)(nil),                  // 24: braid.v1.Side
+	(*Column)(nil),                // 25: braid.v1.Column
+	(*OutputRequest)(nil),         // 26: braid.v1.OutputRequest
+	(*Output)(nil),                // 27: braid.v1.Output
+	(*File)(nil),                  // 28: braid.v1.File
+	(*Part)(nil),                  // 29: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 30: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 31: braid.v1.Chunk
+	(*TablesRequest)(nil),         // 32: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 33: braid.v1.TablesResponse
+	(*Table)(nil),                 // 34: braid.v1.Table
+	(*TableSite)(nil),             // 35: braid.v1.TableSite
+	(*AttachRequest)(nil),         // 36: braid.v1.AttachRequest
+	(*AttachResponse)(nil),        // 37: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 38: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 39: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 40: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 41: braid.v1.DropRequest
+	(*Source)(nil),                // 42: braid.v1.Source
+	(*BeginLoadRequest)(nil),      // 43: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 44: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 45: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 46: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 47: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 48: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 49: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 50: braid.v1.Split
+	(*ColumnStats)(nil),           // 51: braid.v1.ColumnStats
+	(*User)(nil),                  // 52: braid.v1.User
+	(*UsersRequest)(nil),          // 53: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 54: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 55: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 56: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 57: braid.v1.Node
+	(*NodesRequest)(nil),          // 58: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 59: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 60: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 61: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 62: braid.v1.Finding
+	(*InviteRequest)(nil),         // 63: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 64: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 65: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 66: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 67: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 68: braid.v1.Policy
+	(*BackupRequest)(nil),         // 69: braid.v1.BackupRequest
+	nil,                           // 70: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 71: braid.v1.Program.FilesEntry
+	nil,                           // 72: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 73: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 74: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	72, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	72, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	72, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	73, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	69, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
-	4,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	70, // 7: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	73, // 8: braid.v1.Program.patience:type_name -> google.protobuf.Duration
-	2,  // 9: braid.v1.Change.job:type_name -> braid.v1.Job
-	2,  // 10: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	73, // 11: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	11, // 12: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	73, // 13: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
-	16, // 14: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	17, // 15: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	12, // 16: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	13, // 17: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	14, // 18: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	15, // 19: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	18, // 20: braid.v1.Group.moves:type_name -> braid.v1.Move
-	73, // 21: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	22, // 22: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	24, // 23: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	10, // 24: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	21, // 25: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	73, // 26: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	23, // 27: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,  // 28: braid.v1.Output.job:type_name -> braid.v1.Job
-	24, // 29: braid.v1.Output.columns:type_name -> braid.v1.Column
-	28, // 30: braid.v1.Output.parts:type_name -> braid.v1.Part
-	27, // 31: braid.v1.Part.file:type_name -> braid.v1.File
-	33, // 32: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	24, // 33: braid.v1.Table.columns:type_name -> braid.v1.Column
-	34, // 34: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	71, // 35: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	41, // 36: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	44, // 37: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	41, // 38: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	24, // 39: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	44, // 40: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	27, // 41: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	44, // 42: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	41, // 43: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	24, // 44: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	49, // 45: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	44, // 46: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	27, // 47: braid.v1.Split.file:type_name -> braid.v1.File
-	50, // 48: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	51, // 49: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	51, // 50: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	56, // 51: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	61, // 52: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	73, // 53: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	72, // 54: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	73, // 55: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	73, // 56: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	73, // 57: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	73, // 58: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	73, // 59: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	73, // 60: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	3,  // 61: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	6,  // 62: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	5,  // 63: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	5,  // 64: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	7,  // 65: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	19, // 66: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	8,  // 67: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	8,  // 68: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	25, // 69: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	29, // 70: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	31, // 71: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	38, // 72: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	39, // 73: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	40, // 74: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	35, // 75: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	37, // 76: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	42, // 77: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	45, // 78: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	47, // 79: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	44, // 80: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	48, // 81: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	67, // 82: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	68, // 83: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	52, // 84: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	54, // 85: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	55, // 86: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	57, // 87: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	59, // 88: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	62, // 89: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	64, // 90: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	66, // 91: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 92: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 93: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 94: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	10, // 95: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	10, // 96: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	20, // 97: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	9,  // 98: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	9,  // 99: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	26, // 100: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	30, // 101: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	32, // 102: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 103: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 104: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 105: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	36, // 106: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,  // 107: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	43, // 108: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	46, // 109: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 110: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 111: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,  // 112: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	67, // 113: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	30, // 114: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	53, // 115: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 116: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 117: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	58, // 118: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	60, // 119: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	63, // 120: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	65, // 121: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 122: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	92, // [92:123] is the sub-list for method output_type
-	61, // [61:92] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	73, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	73, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	73, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	74, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	70, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	5,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
+	4,  // 7: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
+	74, // 8: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	71, // 9: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	74, // 10: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	2,  // 11: braid.v1.Change.job:type_name -> braid.v1.Job
+	2,  // 12: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	74, // 13: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	12, // 14: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	74, // 15: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	17, // 16: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	18, // 17: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	13, // 18: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	14, // 19: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	15, // 20: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	16, // 21: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	19, // 22: braid.v1.Group.moves:type_name -> braid.v1.Move
+	74, // 23: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	23, // 24: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	25, // 25: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	11, // 26: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	22, // 27: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	74, // 28: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	24, // 29: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,  // 30: braid.v1.Output.job:type_name -> braid.v1.Job
+	25, // 31: braid.v1.Output.columns:type_name -> braid.v1.Column
+	29, // 32: braid.v1.Output.parts:type_name -> braid.v1.Part
+	28, // 33: braid.v1.Part.file:type_name -> braid.v1.File
+	34, // 34: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	25, // 35: braid.v1.Table.columns:type_name -> braid.v1.Column
+	35, // 36: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	72, // 37: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	42, // 38: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	45, // 39: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	42, // 40: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	25, // 41: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	45, // 42: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	28, // 43: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	45, // 44: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	42, // 45: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	25, // 46: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	50, // 47: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	45, // 48: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	28, // 49: braid.v1.Split.file:type_name -> braid.v1.File
+	51, // 50: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	52, // 51: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	52, // 52: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	57, // 53: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	62, // 54: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	74, // 55: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	73, // 56: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	74, // 57: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	74, // 58: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	74, // 59: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	74, // 60: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	74, // 61: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	74, // 62: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	4,  // 63: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	3,  // 64: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	7,  // 65: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	6,  // 66: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	6,  // 67: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	8,  // 68: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	20, // 69: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	9,  // 70: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	9,  // 71: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	26, // 72: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	30, // 73: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	32, // 74: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	39, // 75: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	40, // 76: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	41, // 77: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	36, // 78: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	38, // 79: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	43, // 80: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	46, // 81: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	48, // 82: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	45, // 83: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	49, // 84: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	68, // 85: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	69, // 86: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	53, // 87: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	55, // 88: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	56, // 89: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	58, // 90: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	60, // 91: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	63, // 92: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	65, // 93: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	67, // 94: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,  // 95: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,  // 96: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,  // 97: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	11, // 98: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	11, // 99: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	21, // 100: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	10, // 101: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	10, // 102: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	27, // 103: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	31, // 104: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	33, // 105: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,  // 106: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,  // 107: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,  // 108: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	37, // 109: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,  // 110: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	44, // 111: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	47, // 112: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,  // 113: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,  // 114: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,  // 115: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	68, // 116: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	31, // 117: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	54, // 118: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,  // 119: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,  // 120: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	59, // 121: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	61, // 122: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	64, // 123: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	66, // 124: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,  // 125: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	95, // [95:126] is the sub-list for method output_type
+	64, // [64:95] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -5137,15 +5244,16 @@ func file_braid_proto_init() {
 	if File_braid_proto != nil {
 		return
 	}
-	file_braid_proto_msgTypes[18].OneofWrappers = []any{
+	file_braid_proto_msgTypes[3].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[19].OneofWrappers = []any{
 		(*ExplainRequest_Job)(nil),
 		(*ExplainRequest_Sql)(nil),
 	}
-	file_braid_proto_msgTypes[22].OneofWrappers = []any{
+	file_braid_proto_msgTypes[23].OneofWrappers = []any{
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[39].OneofWrappers = []any{
+	file_braid_proto_msgTypes[40].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -5155,7 +5263,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   71,
+			NumMessages:   72,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

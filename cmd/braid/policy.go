@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/piece"
 )
 
 // policyTimes names the fields of a policy.
@@ -26,17 +27,28 @@ var policyTimes = []struct {
 func policyVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "policy",
-		Short: "Show or change how long things are kept",
-		Long: `Show how long the cluster keeps things or, as an administrator, change it. A
-change applies to what is there already. Tables never expire.`,
-		Example: "  braid policy\n  braid policy --outputs 168h --history 2160h",
+		Short: "Show or change how long things are kept, and how much a job may use",
+		Long: `Show how long the cluster keeps things and how much a job may use or, as an
+administrator, change that. A change applies to what is there already, and to
+jobs that are running. Tables never expire.
+
+A job may ask for lower limits than those that are set here, but not for higher
+ones. The value "default" takes a limit out of the policy again.`,
+		Example: "  braid policy\n  braid policy --outputs 168h --history 2160h\n  braid policy --max-time 2h --max-output default",
 		Args:    cobra.NoArgs,
 	}
 	for _, t := range policyTimes {
 		cmd.Flags().Duration(t.flag, 0, "how long to keep "+t.meaning)
 	}
+	var limits piece.Limits
+	addLimitFlags(cmd.Flags(), &limits)
 	return withSession(cmd, func(ctx context.Context, s *session, _ []string) error {
-		change := new(api.Policy)
+		change := &api.Policy{Limits: new(api.Limits)}
+		for _, r := range piece.Resources {
+			if cmd.Flags().Changed(r.Flag()) {
+				change.Limits.Set(r, limits[r])
+			}
+		}
 		for _, t := range policyTimes {
 			if d, _ := cmd.Flags().GetDuration(t.flag); d > 0 {
 				*t.field(change) = durationpb.New(d)
@@ -48,11 +60,11 @@ change applies to what is there already. Tables never expire.`,
 		if err != nil {
 			return err
 		}
-		return list(s, []*api.Policy{policy}, []string{"SETTING", "TIME", "KEEPS"}, func(p *api.Policy) (rows [][]string) {
+		return list(s, []*api.Policy{policy}, []string{"SETTING", "VALUE", "APPLIES TO"}, func(p *api.Policy) (rows [][]string) {
 			for _, t := range policyTimes {
 				rows = append(rows, []string{t.flag, fmt.Sprint((*t.field(p)).AsDuration()), t.meaning})
 			}
-			return rows
+			return append(rows, limitRows(p.Limits)...)
 		})
 	})
 }

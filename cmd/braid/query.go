@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/piece"
 	"braid/internal/sqltext"
 )
 
@@ -24,6 +25,7 @@ type jobFlags struct {
 	priority                   int32
 	deadline                   time.Duration
 	retry                      bool
+	limits                     piece.Limits
 	params
 }
 
@@ -34,6 +36,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for missing input then")
 	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
 	flags.StringVar(&f.requestID, "request-id", "", "a submission that repeats this id gives the first one's job")
+	addLimitFlags(flags, &f.limits)
 	f.params.addFlag(cmd)
 	return f
 }
@@ -41,6 +44,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 // request is the job for a query, whose name is used unless a flag gave one.
 func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
 	req := &api.SubmitRequest{Sql: sql, Name: cmp.Or(f.name, name), RequestId: f.requestID, Priority: f.priority, Placement: f.placement}
+	req.Limits = api.LimitsOf(f.limits)
 	if f.deadline != 0 {
 		req.Deadline = durationpb.New(f.deadline)
 	}
@@ -48,7 +52,7 @@ func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
 }
 
 // setting is a line such as "-- priority: 10" in a job's SQL.
-var setting = regexp.MustCompile(`(?m)^--\s*(priority|deadline):\s*(\S+)\s*$`)
+var setting = regexp.MustCompile(`(?m)^--\s*(priority|deadline|max-(?:scratch|spill|output|time)):\s*(\S+)\s*$`)
 
 // read makes the job for an argument. Its own settings come before the flags.
 func (f *jobFlags) read(arg string) (*api.SubmitRequest, error) {
@@ -59,10 +63,16 @@ func (f *jobFlags) read(arg string) (*api.SubmitRequest, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.withSettings(sql, name)
+}
+
+// withSettings is request for SQL that may have lines of settings.
+func (f *jobFlags) withSettings(sql, name string) (*api.SubmitRequest, error) {
 	own := *f
-	settings := pflag.NewFlagSet(arg, pflag.ContinueOnError)
+	settings := pflag.NewFlagSet(name, pflag.ContinueOnError)
 	settings.Int32Var(&own.priority, "priority", f.priority, "")
 	settings.DurationVar(&own.deadline, "deadline", f.deadline, "")
+	addLimitFlags(settings, &own.limits)
 	for _, line := range setting.FindAllStringSubmatch(sql, -1) {
 		if settings.Set(line[1], line[2]) != nil {
 			return nil, usageError("%q is not a %s; write it as in `braid submit --help`", line[2], line[1])

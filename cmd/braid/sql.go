@@ -74,8 +74,12 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
+	req, err := q.withSettings(sql, "")
+	if err != nil {
+		return err
+	}
 	show, clear := liveProgress()
-	job, err := q.Run(ctx, q.request(sql, ""), show)
+	job, err := q.Run(ctx, req, show)
 	if clear(); err == nil {
 		err = outcome(job)
 	}

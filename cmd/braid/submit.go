@@ -22,7 +22,12 @@ for that job, and fails if that one does. A table of the same name comes first.
 
 Given a folder, it submits every .sql file in it and waits for them all. The exit
 code is 0 if all finished, else that of the first that did not. A file may have
-its own "-- priority: 10" and "-- deadline: 2h" lines.
+its own "-- priority: 10", "-- deadline: 2h" and "-- max-time: 30m" lines, and
+likewise for the other limits.
+
+A job that goes over one of its --max limits fails, and says which. Without the
+flag, the limit is the one that ` + "`braid policy`" + ` shows. A flag may raise a default,
+but not a limit that an administrator has set.
 
 With --mapper and --reducer the job is a program over a table, as in Hadoop
 Streaming. An operator must have allowed programs. See docs/programs.md.`

@@ -82,7 +82,7 @@ func (a *attempt) prepare(recall bool) {
 	query := Query(a.record.Spec, tables)
 	query.Program, query.Forgo = program, config.Forgo
 	first, ok := a.planned(query)
-	if !ok {
+	if !ok || !a.term.policy.await(a.ctx) {
 		return
 	}
 	a.term.with(func() {
@@ -127,6 +127,7 @@ func Query(spec ledger.Spec, tables []ledger.Table) plan.Query {
 func (a *attempt) decide() {
 	t := a.term
 	a.stirred = false
+	a.driver.Allowance = piece.Allowance{Own: a.record.Limits, Policy: *t.policy.limits.Load()}
 	decisions := a.driver.Decide(t.now())
 	for _, o := range decisions.Orders {
 		t.lines[o.To].stream.Send(o.Orders)

@@ -43,11 +43,12 @@ type Office struct {
 // A term is one unbroken spell of driving.
 type term struct {
 	*Office
-	ctx   context.Context
-	self  piece.Site
-	began time.Time
-	kick  chan struct{}
-	work  sync.WaitGroup
+	ctx    context.Context
+	self   piece.Site
+	began  time.Time
+	kick   chan struct{}
+	work   sync.WaitGroup
+	policy *policy
 
 	mu      sync.Mutex
 	atlas   *job.Atlas
@@ -77,6 +78,7 @@ func (o *Office) Run(ctx context.Context) {
 	defer o.term.CompareAndSwap(t, nil)
 	defer t.work.Wait()
 	t.work.Go(func() { o.Ledger.Follow(ctx, t.recorded) })
+	t.policy = followPolicy(ctx, o.Ledger, &t.work)
 	ticker := time.NewTicker(job.Tick)
 	defer ticker.Stop()
 	for {

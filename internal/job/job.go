@@ -13,6 +13,7 @@
 //	review.go   take back those that a link or a site would make late
 //	spread.go   send each group's part to the sites that need it
 //	orders.go   tell each site what has changed for it
+//	limits.go   fail the job if its output is over its limit
 //	publish.go  ask for the manifest to be written, once two sites confirm every part
 //
 // It is pure: no clock, socket or goroutine, and the same calls give the same
@@ -48,6 +49,8 @@ type Config struct {
 	Rank     piece.Rank
 	// Deadline, if it is not 0, is when waiting becomes failing.
 	Deadline time.Duration
+	// Allowance may be changed at any time, and applies from the next decision.
+	Allowance piece.Allowance
 	Options
 }
 
@@ -83,6 +86,7 @@ type Driver struct {
 	replan   bool // the plan has not seen all that is observed
 	planning bool // a new one has been asked for
 	recall   *recall
+	meter    meter
 
 	owed       matrix // committed bytes that have yet to cross each link
 	committed  int64  // groups so far
@@ -104,6 +108,7 @@ func New(c Config, now time.Duration) *Driver {
 		d.sites = append(d.sites, &site{name: name})
 	}
 	d.owed = newMatrix(len(d.sites))
+	d.meter.stalls = make([]order.Stall, len(d.sites))
 	if c.Recall {
 		d.recall = &recall{answered: map[piece.Site]bool{}}
 	}
@@ -147,6 +152,7 @@ func (d *Driver) Reported(from piece.Site, r order.Report) {
 	} else if r.Fresh {
 		d.sites[s].usage = order.Usage{}
 	}
+	d.meter.hear(s, r)
 	if r.Recalled != nil && d.recall != nil {
 		d.recall.hear(from, r.Recalled)
 	}

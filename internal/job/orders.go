@@ -3,6 +3,7 @@ package job
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -13,10 +14,12 @@ type site struct {
 	name piece.Site
 	live bool
 	// told is the connection on which the site has all orders so far, or 0.
-	told   int
-	orders order.Orders // not yet sent
-	rank   piece.Rank   // as last sent
-	usage  order.Usage  // of its disks by this attempt, as last reported
+	told      int
+	orders    order.Orders    // not yet sent
+	rank      piece.Rank      // as last sent
+	allowance piece.Allowance // likewise
+	ran       time.Duration   // likewise
+	usage     order.Usage     // of its disks by this attempt, as last reported
 }
 
 // orderChanged tells sites of any change to their steps for a stage's groups.
@@ -107,10 +110,12 @@ func (d *Driver) send() {
 			continue
 		case connection != s.told:
 			o, s.told = d.allOrders(i), connection
-		case o.Empty() && s.rank == d.rank:
+		case o.Empty() && s.rank == d.rank && s.allowance == d.Allowance && s.ran == d.meter.shared:
 			continue
 		}
 		o.Attempt, o.Epoch, o.Rank, s.rank = d.Attempt, d.Epoch, d.rank, d.rank
+		s.allowance, s.ran = d.Allowance, d.meter.shared
+		o.Allowance, o.Ran = s.allowance, s.ran
 		d.out.Orders = append(d.out.Orders, Orders{s.name, o})
 	}
 }

@@ -17,6 +17,8 @@ type Outlook struct {
 	Left time.Duration
 	// Pace is one sentence on the slowest thing that is going on.
 	Pace string
+	// Stalled says that the job holds slots without progress. Pace then says where.
+	Stalled bool
 	// Done is the finished share of the plan, from 0 to 1.
 	Done float64
 	// Unsent is the bytes that are planned for each link, by sender and receiver.
@@ -57,6 +59,9 @@ func (d *Driver) Outlook() Outlook {
 		o.Pace = link
 	default:
 		o.Pace = reducers
+	}
+	if stall := d.meter.stalled(d.sites); stall != "" {
+		o.Stalled, o.Pace, o.Left = true, stall, 0 // no pace so far says how long that will take
 	}
 	return o
 }

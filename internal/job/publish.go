@@ -35,6 +35,10 @@ func (d *Driver) publish() {
 	if p.manifest != nil || d.now < p.notBefore || st.layout == nil || st.done < len(st.groups) {
 		return
 	}
+	if why := outputFailure(st, d.Allowance, d.Atlas.defaultOutput()); why != "" {
+		d.out.Fail = why
+		return
+	}
 	p.round++
 	p.manifest = &piece.Manifest{Columns: st.spec.Columns, Shares: len(st.layout.Runs)}
 	p.asked = map[int]*order.Confirm{}

@@ -20,9 +20,12 @@ const (
 	absentFor = 5 * time.Minute
 )
 
-// giveUp fails a job that waits for something that will not come, or not in time.
-// A job that is merely late goes on: a late answer is better than none.
+// giveUp fails a job that waits for something that will not come, or not in time, or
+// whose output is too large. A job that is merely late goes on: a late answer is better than none.
 func (d *Driver) giveUp() {
+	if d.publishing.manifest == nil {
+		d.out.Fail = cmp.Or(d.out.Fail, outputFailure(d.output(), d.Allowance, d.Atlas.defaultOutput()))
+	}
 	why, hopeless := d.holdUp(d.output())
 	switch {
 	case why == "" || d.out.Fail != "" || d.publishing.manifest != nil:

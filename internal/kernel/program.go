@@ -54,7 +54,7 @@ func (s *scope) through(t *Task, st step) (*scope, error) {
 	} else {
 		box := confine.Box{
 			Command: st.command, Files: t.Stage.Program.Files, Hidden: s.engine.hidden, Memory: s.engine.memory / 2,
-			Patience: cmp.Or(t.Stage.Program.Patience, defaultPatience), Output: outputFloor + outputFactor*size,
+			Patience: cmp.Or(t.Stage.Program.Patience, defaultPatience), Output: max(outputFloor+outputFactor*size, t.ProgramOutput),
 		}
 		err = box.Run(input, read)
 	}

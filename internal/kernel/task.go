@@ -44,6 +44,10 @@ type Task struct {
 	Wholes map[piece.ID][]string
 	// Dir is an empty folder for the outputs and for spilling.
 	Dir string
+	// Guard, if it is set, bounds what the task writes. It stays in this process.
+	Guard Guard
+	// ProgramOutput raises the bytes that a program's command may write, if it is more than the usual bound.
+	ProgramOutput int64
 
 	// Side, Share and Batch tell Map which rows it has. Its SQL may call
 	// braid_share() and braid_batch(), to tag a key with where its rows lie.
@@ -82,7 +86,11 @@ func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
 	if task.Stage != nil && task.Stage.Program != nil && !p.config.Programs {
 		return Result{}, errorf(Query, "this node runs no programs; an operator can allow them in each node's configuration")
 	}
-	rep, err := p.ask(ctx, request{Task: &task, Hidden: p.config.Hidden}, nil)
+	var rep *reply
+	err := p.with(ctx, p.slots, func(c *child) (err error) {
+		rep, err = c.guarded(ctx, request{Task: &task, Hidden: p.config.Hidden})
+		return err
+	})
 	if err != nil {
 		return Result{}, err
 	}

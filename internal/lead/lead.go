@@ -7,6 +7,7 @@
 //
 //	plan.go      list afresh the work that each job wants: the steps for groups
 //	             under way (steps.go), then combines, cuts (bands.go) and maps (share.go)
+//	limits.go    count each job's running time, and fail one that is over a limit
 //	report.go    tell each driver what has changed
 //	turns.go     say in what order jobs are offered the free slots
 //	dispatch.go  give each piece of work to a node, and race the stragglers
@@ -100,6 +101,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	elapsed := now - l.now
 	l.now = now
 	l.chooseCarriers()
+	l.enforceLimits(elapsed)
 	slices.SortStableFunc(l.attempts, func(a, b *attempt) int { return a.rank.Compare(b.rank) })
 	for _, a := range l.attempts {
 		if (a.dirty || now >= a.wake) && now >= a.standsUntil {
@@ -130,5 +132,6 @@ func (l *Lead) Bulletin() order.Bulletin {
 	}
 	b.Queue = (b.Queue / time.Duration(max(b.Slots, 1))).Truncate(time.Second)
 	b.Full = b.Slots == 0 && len(l.nodes) > 0
+	b.DiskSize, b.Nodes = l.diskSize(), max(len(l.roster), len(l.nodes))
 	return b
 }

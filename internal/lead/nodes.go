@@ -17,12 +17,13 @@ type node struct {
 	name      piece.Node
 	directive Directive // not yet sent
 
-	slots   int
-	busy    int    // tasks that take a slot
-	long    int    // those of them whose job is not small
-	aside   bool   // it runs one more beside them
-	copying int    // repairs
-	lastRun uint64 // the latest to take a slot
+	diskSize int64 // in bytes
+	slots    int
+	busy     int    // tasks that take a slot
+	long     int    // those of them whose job is not small
+	aside    bool   // it runs one more beside them
+	copying  int    // repairs
+	lastRun  uint64 // the latest to take a slot
 
 	holds        map[holdKey]bool
 	labelled     map[piece.Owner]bool // whose labels it remembers
@@ -41,6 +42,7 @@ func (l *Lead) Members(roster, gateways []piece.Node, sites []piece.Site) {
 func (l *Lead) Heard(name piece.Node, news News) {
 	if news.Slots > 0 {
 		l.join(name, news.Slots)
+		l.node(name).diskSize = news.DiskSize
 	}
 	n := l.node(name)
 	if n == nil {

@@ -23,6 +23,7 @@ type attempt struct {
 	usageTold order.Usage
 
 	agenda
+	meter meter
 
 	wantedAt time.Duration // when it last had anything to do here
 	heldBack bool          // from mapping, for want of disk
@@ -82,6 +83,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 		return
 	}
 	a.rank, a.dirty = o.Rank, true
+	a.meter.ordered(o)
 	if o.Fresh || len(o.Feeds)+len(o.Layouts) > 0 {
 		a.standsUntil = 0
 	}

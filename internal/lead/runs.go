@@ -25,6 +25,8 @@ type run struct {
 	op        Op
 	node      *node
 	started   time.Duration
+	title     string // of its stage, if it computes
+	bytes     int64  // of its input, if it computes
 	cancelled bool
 	aside     bool
 	long      bool     // it takes a slot for a job that is not small
@@ -49,7 +51,7 @@ type tries struct {
 func (l *Lead) task(a *attempt, w work) Task {
 	task := Task{Op: w.key.op, Owner: a.owner, Inputs: l.catalog.inputs(w.inputs), Rank: a.rank}
 	if task.Op.Computes() {
-		task.Stage = w.stage.feed.Stage
+		task.Stage, task.Allowance = w.stage.feed.Stage, a.meter.allowance
 	}
 	w.fill(&task)
 	return task
@@ -95,6 +97,7 @@ func (l *Lead) judge(w work, r *run, o Outcome) {
 	case r.op == Send:
 		t.notBefore = l.now + resendAfter
 	default:
+		r.attempt.meter.fruitless = 0
 		w.stage.took[r.op].add(l.now - r.started)
 		if r.op == Reduce {
 			r.attempt.noteEffort(w, l.now-r.started)
@@ -132,6 +135,9 @@ func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) 
 	task.ID = l.lastRun
 	r := &run{id: task.ID, op: task.Op, node: n, started: l.now, aside: task.Aside, attempt: a, ended: ended}
 	l.runs[r.id] = r
+	if task.Op.Computes() {
+		r.title, r.bytes = task.Stage.Title, task.Bytes()
+	}
 	if r.aside {
 		n.aside = true
 	} else if task.Op.Computes() {

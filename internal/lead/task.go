@@ -84,6 +84,9 @@ type Task struct {
 	// Durable says that outputs, or the file sent, must be synced.
 	Durable bool `cbor:",omitempty"`
 
+	// Allowance has the job's limit on what one task may write.
+	Allowance piece.Allowance `cbor:",omitzero"`
+
 	// InPlace are a Map's splits that no node holds. The node fetches them from where they lie.
 	InPlace []piece.Split `cbor:",omitempty"`
 
@@ -151,6 +154,7 @@ type Outcome struct {
 // everything that the node holds.
 type News struct {
 	Slots    int                       `cbor:",omitempty"`
+	DiskSize int64                     `cbor:",omitempty"` // in bytes; only in the first
 	Full     bool                      `cbor:",omitempty"` // its disk is, just now
 	Recipes  []piece.ID                `cbor:",omitempty"` // that it can Reuse; only in the first
 	Crowded  bool                      `cbor:",omitempty"` // its scratch files are more than the space that is left

@@ -48,6 +48,8 @@ type Spec struct {
 	Inputs map[string]JobID `cbor:"30,keyasint,omitempty"`
 	// Program, if set, runs over the one table that the SQL names.
 	Program Blob `cbor:"31,keyasint,omitzero"`
+	// Limits are those that the job set for itself.
+	Limits piece.Limits `cbor:"45,keyasint,omitzero"`
 }
 
 // A Pin fixes one table's input.

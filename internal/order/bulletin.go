@@ -15,6 +15,9 @@ type Bulletin struct {
 	Links map[piece.Site]Link // outgoing
 	// Full says that no node has room for another file.
 	Full bool `cbor:",omitempty"`
+	// DiskSize is that of the disks of all its Nodes together, in bytes.
+	DiskSize int64 `cbor:",omitempty"`
+	Nodes    int   `cbor:",omitempty"`
 	// Loads is the traffic that the jobs driven from there still plan.
 	Loads []Load `cbor:",omitempty"`
 }
@@ -23,7 +26,7 @@ type Bulletin struct {
 func (b Bulletin) Differs(was Bulletin) bool {
 	const share = 0.06 // of a link's rate
 	sameLinks := maps.EqualFunc(b.Links, was.Links, func(now, was Link) bool { return !now.Differs(was, share) })
-	return !sameLinks || b.Slots != was.Slots || b.Queue != was.Queue || b.Full != was.Full
+	return !sameLinks || b.Slots != was.Slots || b.Queue != was.Queue || b.Full != was.Full || b.DiskSize != was.DiskSize
 }
 
 // A Link is as its carrier has measured it.

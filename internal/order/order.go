@@ -11,6 +11,7 @@ package order
 
 import (
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -20,6 +21,9 @@ type Orders struct {
 	Attempt piece.Owner
 	Epoch   int64 // of the driver; a lead ignores older ones
 	Rank    piece.Rank
+	// Allowance and Ran, the job's running time so far, come with all orders, as Rank does.
+	Allowance piece.Allowance `cbor:",omitzero"`
+	Ran       time.Duration   `cbor:",omitempty"`
 	// Fresh says that these orders replace all earlier ones, and asks for a
 	// fresh report.
 	Fresh bool `cbor:",omitempty"`

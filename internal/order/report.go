@@ -23,6 +23,22 @@ type Report struct {
 	Confirmed *Confirmed `cbor:",omitempty"`
 	// Usage is set when it has changed. A fresh report without it means none.
 	Usage *Usage `cbor:",omitempty"`
+	// Ran is the job's running time, whenever that is RanStep more than the driver has.
+	Ran time.Duration `cbor:",omitempty"`
+	// Stall is set when one begins, goes on or ends. A fresh report without it means none.
+	Stall *Stall `cbor:",omitempty"`
+}
+
+// RanStep is how far a job's running time moves before it is passed on. So a short job
+// sends nothing for it, and a takeover forgets no more than a step or two.
+const RanStep = 5 * time.Second
+
+// A Stall is a job's holding slots at a site while none of its tasks there ends.
+type Stall struct {
+	_     struct{} `cbor:",toarray"`
+	Slots int      // 0 once it is over
+	For   time.Duration
+	Task  string // describes the oldest
 }
 
 // Usage is the disk space that one owner's files take at one site, in bytes. Every
@@ -40,7 +56,7 @@ func (u Usage) Total() int64 { return u.Scratch + u.Synced }
 
 // Empty reports whether the report is not worth sending. Efforts wait for other news.
 func (r Report) Empty() bool {
-	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && r.Usage == nil && len(r.Progress)+len(r.Holdings) == 0
+	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && r.Usage == nil && r.Ran == 0 && r.Stall == nil && len(r.Progress)+len(r.Holdings) == 0
 }
 
 // Progress is how far the map of the site's share has come.

@@ -16,6 +16,7 @@ import (
 	"braid/internal/piece"
 
 	"braid/internal/job"
+	"braid/internal/keep"
 	"braid/internal/ledger"
 	"braid/internal/plan/syntax"
 )
@@ -46,6 +47,9 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 }
 
 func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
+	if err := s.checkLimits(ctx, spec.Limits); err != nil {
+		return j, err
+	}
 	query, err := s.prepare(ctx, spec)
 	if err != nil {
 		return j, err
@@ -72,11 +76,32 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	return j, cmp.Or(err, naming.Wait())
 }
 
+// checkLimits refuses limits above the policy's, which would otherwise apply in their
+// place without a word. Only a job that sets some pays for the round trip.
+func (s *Service) checkLimits(ctx context.Context, own piece.Limits) error {
+	if own == (piece.Limits{}) {
+		return nil
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	policy, err := keep.ReadLimits(ctx, s.Ledger)
+	if err != nil {
+		return err
+	}
+	if err := (piece.Allowance{Own: own, Policy: policy}).Check(); err != nil {
+		return invalid("%v", err)
+	}
+	return nil
+}
+
 func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
 		Priority: int(req.Priority), Placement: req.Placement, Now: time.Now().UTC(), Inputs: map[string]ledger.JobID{}}
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())
+	}
+	for r, amount := range req.Limits.Amounts() {
+		spec.Limits[r] = amount
 	}
 	for name, id := range req.Inputs {
 		spec.Inputs[syntax.Fold(name)] = ledger.JobID(id)

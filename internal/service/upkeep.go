@@ -12,7 +12,7 @@ import (
 	"braid/internal/keep"
 )
 
-// Keep gives the policy in force, after changing the times that are set.
+// Keep gives the policy in force, after changing the times and limits that are set.
 func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
@@ -28,8 +28,22 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 			return nil, err
 		}
 	}
+	if change := req.Limits.Amounts(); len(change) > 0 {
+		err := auth.From(ctx).Need(auth.Administer)
+		if err == nil {
+			err = keep.ChangeLimits(ctx, s.Ledger, change)
+		}
+		if auth.Audit(ctx, "change the limits on jobs", err, "to", change); err != nil {
+			return nil, err
+		}
+	}
+	limits, err := keep.ReadLimits(ctx, s.Ledger)
+	if err != nil {
+		return nil, err
+	}
 	p, err := keep.ReadPolicy(ctx, s.Ledger)
 	return &api.Policy{
+		Limits:  api.LimitsOf(limits),
 		Outputs: durationpb.New(p.Outputs), Unnamed: durationpb.New(p.Unnamed), Replaced: durationpb.New(p.Replaced),
 		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), IdleLoad: durationpb.New(p.IdleLoad),
 	}, err

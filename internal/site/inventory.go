@@ -107,6 +107,12 @@ func (v *inventory) noteRoom(free int64) {
 	v.news.Full, v.news.Crowded = free <= 0, v.scratch > free
 }
 
+func (v *inventory) scratchBytes() int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.scratch
+}
+
 func (v *inventory) unlabel(owner piece.Owner) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

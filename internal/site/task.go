@@ -67,7 +67,7 @@ func faultOf(err error) lead.Fault {
 	switch class := kernel.ClassOf(err); {
 	case errors.Is(err, errThere):
 		return lead.Lost
-	case class == kernel.Query, errors.Is(err, errUnlike), errors.Is(err, origin.ErrChanged):
+	case class == kernel.Query, errors.As(err, new(overLimit)), errors.Is(err, errUnlike), errors.Is(err, origin.ErrChanged):
 		return lead.Refused
 	case class == kernel.Disk, errors.Is(err, store.ErrFull):
 		return lead.Full
@@ -143,6 +143,9 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner)
 	} else if err != nil {
 		return err
 	}
+	task.Guard = func(written int64) (int64, error) { return w.spill.judge(&t, written) }
+	task.ProgramOutput = t.Allowance.Limit(piece.Spill)
+	defer w.spill.forget(&t)
 	pool := w.pool
 	if t.Aside {
 		pool = pool.Aside()

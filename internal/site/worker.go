@@ -39,12 +39,14 @@ type Worker struct {
 	slots     int
 	inventory *inventory
 	cache     cache
+	spill     *spillGuard
 	borrowed  atomic.Uint64 // tasks so far
 }
 
 // NewWorker makes a worker, which takes in parcels from other sites at once.
 func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, places *origin.Places, slots int) *Worker {
 	w := &Worker{mesh: m, store: s, pool: pool, places: places, slots: slots, inventory: newInventory(), cache: cache{limit: slots * generationBytes}}
+	w.spill = &spillGuard{node: m.Self(), slots: slots, written: map[*lead.Task]int64{}, space: func() (int64, int64) { return s.Free(), w.inventory.scratchBytes() }}
 	now, _ := s.Watch(w.inventory.holdChanged)
 	for _, h := range now {
 		w.inventory.holdChanged(h, true)
@@ -83,7 +85,7 @@ type shift struct {
 func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.Directive]) {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &shift{Worker: w, links: links{carrier: w.carrier}}
-	w.inventory.startOver(lead.News{Slots: w.slots, Recipes: w.cache.recipes()})
+	w.inventory.startOver(lead.News{Slots: w.slots, DiskSize: w.store.Size(), Recipes: w.cache.recipes()})
 	s.tasks.Go(func() { s.tell(ctx, stream) })
 	for {
 		directive, err := stream.Recv()

@@ -190,6 +190,15 @@ func freeBytes(dir string) int64 {
 	return max(0, int64(disk.Bavail)*block-min(reserveBytes, int64(disk.Blocks)*block/20))
 }
 
+// Size is the bytes of the whole disk that the store is on, or 0 if the system does not say.
+func (s *Store) Size() int64 {
+	var disk syscall.Statfs_t
+	if syscall.Statfs(s.dir, &disk) != nil {
+		return 0
+	}
+	return int64(disk.Blocks) * int64(disk.Bsize)
+}
+
 // classify marks the system's ways of saying that the disk is full.
 func classify(err error) error {
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {

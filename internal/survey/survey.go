@@ -119,6 +119,8 @@ type Job struct {
 	Late float64 `json:"late"`
 	// Held says that it cannot go on until what the Note names is back.
 	Held bool `json:"held"`
+	// Stalled says that it holds slots without progress.
+	Stalled bool `json:"stalled"`
 	// Note is one sentence on what it waits for, or on why it failed.
 	Note string `json:"note"`
 }
@@ -219,6 +221,7 @@ func (p *Picture) addJobs(past history, reports []report) {
 				b.Note = cmp.Or(b.Note, "it waits for its driver: "+string(r.Driver)+" has yet to take it up, or has just ended it")
 			}
 			j.Done, j.Held, j.Note, j.Late = float64(b.Percent)/100, b.Held, b.Note, r.Late(p.Now, b.Left).Seconds()
+			j.Stalled = b.Stalled
 			if b.Left > 0 && !b.Held {
 				j.Expected = p.Now.Add(b.Left)
 			}

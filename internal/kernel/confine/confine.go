@@ -93,7 +93,7 @@ func (w *watch) count(p []byte) {
 	flooded := w.written > w.Output
 	w.mu.Unlock()
 	if flooded {
-		w.condemn(&Failure{Reason: fmt.Sprintf("wrote more than %d MiB, which is out of all proportion to its input", w.Output>>20)})
+		w.condemn(&Failure{Reason: fmt.Sprintf("wrote more than %d MiB to its standard output and error, which is out of all proportion to its input (a higher --max-spill allows more)", w.Output>>20)})
 	}
 }
 
@@ -112,7 +112,7 @@ func (w *watch) progress() int64 {
 }
 
 // patrol counts ticks and not time, so that a paused node blames no command.
-func (w *watch) patrol(memory func() int64, done <-chan struct{}) {
+func (w *watch) patrol(memory func() int64, checkFolder func(), done <-chan struct{}) {
 	const tick = 50 * time.Millisecond
 	ticks := time.NewTicker(tick)
 	defer ticks.Stop()
@@ -126,10 +126,11 @@ func (w *watch) patrol(memory func() int64, done <-chan struct{}) {
 			last, idle = now, 0
 		}
 		if idle > w.Patience {
-			w.condemn(&Failure{Reason: fmt.Sprintf("neither read nor wrote for %v", w.Patience)})
+			w.condemn(&Failure{Reason: fmt.Sprintf("neither read nor wrote for %v (a higher --hang-after allows longer)", w.Patience)})
 		}
 		if memory() > w.Memory {
 			w.condemn(&Failure{Reason: fmt.Sprintf("took more than %d MiB of memory", w.Memory>>20)})
 		}
+		checkFolder()
 	}
 }

@@ -74,6 +74,7 @@ func TestBadCommandIsStoppedWithItsReason(t *testing.T) {
 		"not found":                        {Command: "./missing"},
 		"neither read nor wrote for 200ms": {Command: "sleep 1000 & exec >&- 2>&-; sleep 1000", Patience: 200 * time.Millisecond},
 		"wrote more than 1 MiB":            {Command: "yes"},
+		"filled its folder":                {Command: "while :; do cat /dev/zero >> log; done 2> /dev/null"},
 		"out of all proportion":            {Command: "yes >&2"},
 		"took more than 64 MiB":            {Command: "for i in 1 2 3 4; do (head -c 30000000 /dev/zero; sleep 1000) | tail -c 30000000 & done; wait"},
 	} {

@@ -75,7 +75,10 @@ func (w *watch) start(control *os.File, asNobody bool) (cmd *exec.Cmd, stdout, s
 func (w *watch) follow(cmd *exec.Cmd, stdout, stderr io.Reader, read func(io.Reader) error) error {
 	done, kept := make(chan struct{}), make(chan struct{})
 	defer close(done)
-	go w.patrol(func() int64 { return memoryUnder(cmd.Process.Pid) }, done)
+	// This outlasts the command. It is nil if the command has ended already, and so has written little.
+	folder, _ := os.Open(fmt.Sprintf("/proc/%d/root%s", cmd.Process.Pid, workDir))
+	defer folder.Close()
+	go w.patrol(func() int64 { return memoryUnder(cmd.Process.Pid) }, func() { w.checkFolder(folder) }, done)
 	go func() {
 		defer close(kept)
 		_, _ = io.Copy(writerFunc(w.keep), stderr)
@@ -85,6 +88,7 @@ func (w *watch) follow(cmd *exec.Cmd, stdout, stderr io.Reader, read func(io.Rea
 	}
 	<-kept
 	err := cmd.Wait()
+	w.checkFolder(folder)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		err = &Failure{Reason: "ended with " + exit.String()}
 	}
@@ -94,6 +98,21 @@ func (w *watch) follow(cmd *exec.Cmd, stdout, stderr io.Reader, read func(io.Rea
 		return w.verdict
 	}
 	return err
+}
+
+// checkFolder condemns a command whose files have taken all their room. Left to
+// itself, it might go on failing to write for ever, or end well with rows missing.
+func (w *watch) checkFolder(folder *os.File) {
+	conn, err := folder.SyscallConn()
+	if err != nil {
+		return
+	}
+	_ = conn.Control(func(fd uintptr) { // fails once the run is over
+		var disk unix.Statfs_t
+		if unix.Fstatfs(int(fd), &disk) == nil && (disk.Bavail == 0 || disk.Ffree == 0) {
+			w.condemn(&Failure{Reason: fmt.Sprintf("filled its folder, which holds %d MiB in up to %d files (that is half of a slot's memory, which an operator can raise)", w.Memory>>20, disk.Files)})
+		}
+	})
 }
 
 // memoryUnder sums the memory of a process and its descendants, but for mapped files.

@@ -1,0 +1,78 @@
+package job
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// This file is the driver's part in a job's limits. It enforces the one on output,
+// since only it sees all parts. Leads enforce those on scratch and running time,
+// and nodes that on spill; the driver passes the limits and the running time
+// between them (see lead/limits.go).
+
+// A meter is what sites have reported of a job's use of their slots.
+type meter struct {
+	ran    time.Duration // the highest running time
+	shared time.Duration // the one that sites are told, which moves in steps
+	stalls []order.Stall // by site
+}
+
+func (m *meter) hear(site int, r order.Report) {
+	if m.ran = max(m.ran, r.Ran); m.ran >= m.shared+order.RanStep {
+		m.shared = m.ran
+	}
+	if r.Stall != nil {
+		m.stalls[site] = *r.Stall
+	} else if r.Fresh {
+		m.stalls[site] = order.Stall{}
+	}
+}
+
+// stalled is one sentence on the live site where the job has held slots for
+// longest without progress, or empty if there is none.
+func (m *meter) stalled(sites []*site) (sentence string) {
+	var longest time.Duration
+	for i, stall := range m.stalls {
+		if sites[i].live && stall.Slots > 0 && stall.For > longest {
+			longest = stall.For
+			sentence = fmt.Sprintf("it holds %d of the slots at %s without progress: no task of it has ended there for %v, and the oldest is %s",
+				stall.Slots, sites[i].name, stall.For.Round(time.Second), stall.Task)
+		}
+	}
+	return sentence
+}
+
+// outputFailure says why the job must fail, if the parts that it has made so far
+// are more than it may publish.
+func outputFailure(output *stage, allowance piece.Allowance, byDefault int64) (why string) {
+	var bytes, parts int64
+	for _, g := range output.groups {
+		if g.part != nil {
+			bytes, parts = bytes+g.part.File.Size, parts+1
+		}
+	}
+	limit := cmp.Or(allowance.Limit(piece.Output), byDefault)
+	if limit == 0 || bytes <= limit {
+		return ""
+	}
+	usage := fmt.Sprintf("%d of the %d parts of %q come to %s", parts, len(output.groups), output.spec.Title, piece.Output.Format(bytes))
+	return allowance.Exceeded(piece.Output, limit, usage, "whose copies would take half of the cluster's disks")
+}
+
+// defaultOutput is the size of an output whose copies, on two nodes at each of two
+// sites, would take half of all disks. It is 0, for no limit, until every site has said what it has.
+func (a *Atlas) defaultOutput() (bytes int64) {
+	// Below this, it is the disks that are at fault and not the job, which waits for them.
+	const least = 64 << 20
+	for _, s := range a.sites {
+		if s.DiskSize == 0 {
+			return 0
+		}
+		bytes += s.DiskSize / int64(min(2, max(s.Nodes, 1)))
+	}
+	return max(least, bytes/int64(min(2, max(len(a.sites), 1)))/2)
+}

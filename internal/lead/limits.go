@@ -1,0 +1,145 @@
+package lead
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// This file counts each job's running time, fails a job that goes over its limit
+// on time or on scratch, and notices one that holds slots without progress.
+//
+// Running time passes only while a job's tasks run. A job that has a tenth of the
+// slots that it could use is waiting for the rest, so its time passes at a tenth
+// of the clock's speed. The count is thus about what the job would have taken on
+// an idle cluster with endless links, and other jobs cannot use it up.
+//
+// Every lead advances its own count, and tells the driver now and then. The
+// driver tells all sites the highest that it has heard, and they take that if it
+// is above their own, as with a Lamport clock. So work that sites do at once
+// counts once, and work that they do in turn adds up. No count ever passes the
+// time that has really gone by. And since every site has a copy, a new driver or
+// a new lead loses at most the last few seconds.
+
+const (
+	// defaultTime is the whole of the longest night that braid is built for, so no
+	// job of such a night can reach it.
+	defaultTime = 6 * time.Hour
+	// longestStep bounds the time that counts between two decisions. A longer gap means
+	// that the lead itself was paused, and does not know what ran meanwhile.
+	longestStep = 2 * time.Second
+	// A job has stalled at a site when its tasks have run for stallAfter, and for as
+	// long again as their input takes at stallRate, and none has ended. That rate, in
+	// bytes a second, is far below that of any ordinary task, so a hot key is no stall.
+	stallAfter, stallRate = 15 * time.Second, 2 << 20
+)
+
+// A meter is one attempt's use of the site's slots.
+type meter struct {
+	allowance piece.Allowance
+	ran       time.Duration // the job's running time
+	ranTold   time.Duration // the most that the driver is known to have
+	// fruitless is for how long its tasks have held slots here since one last succeeded.
+	fruitless time.Duration
+	stallTold order.Stall
+	failed    bool // the present driver has been told of a limit
+
+	// These are of the present decision.
+	running int
+	oldest  *run
+	largest int64 // input of a running task, in bytes
+}
+
+// ordered takes the limits and the running time that come with all orders.
+func (m *meter) ordered(o order.Orders) {
+	if o.Fresh {
+		m.ranTold, m.stallTold, m.failed = 0, order.Stall{}, false
+	}
+	m.allowance, m.ran, m.ranTold = o.Allowance, max(m.ran, o.Ran), max(m.ranTold, o.Ran)
+}
+
+// enforceLimits charges each attempt for the time since the last decision, and
+// adds to its report what its driver should know.
+func (l *Lead) enforceLimits(elapsed time.Duration) {
+	for _, a := range l.attempts {
+		a.meter.running, a.meter.oldest, a.meter.largest = 0, nil, 0
+	}
+	for _, r := range l.runs {
+		if r.attempt != nil && r.op.Computes() && !r.cancelled {
+			r.attempt.meter.count(r)
+		}
+	}
+	slots := l.slots()
+	for _, a := range l.attempts {
+		a.meter.advance(min(elapsed, longestStep), min(len(a.wanted)-len(a.sends), slots))
+		if a.meter.tell(&a.report, l.Site, l.catalog.usage[a.owner].Scratch) {
+			a.dirty = true
+		}
+	}
+}
+
+func (m *meter) count(r *run) {
+	m.running, m.largest = m.running+1, max(m.largest, r.bytes)
+	if m.oldest == nil || r.id < m.oldest.id {
+		m.oldest = r
+	}
+}
+
+// advance takes how many slots the job could have used.
+func (m *meter) advance(elapsed time.Duration, usable int) {
+	if m.running > 0 {
+		m.ran += elapsed * time.Duration(m.running) / time.Duration(max(usable, m.running))
+		m.fruitless += elapsed
+	}
+}
+
+// tell adds to the report whatever is worth a message, and reports whether anything was.
+func (m *meter) tell(r *order.Report, site piece.Site, scratch int64) (news bool) {
+	if m.ran >= m.ranTold+order.RanStep {
+		r.Ran, m.ranTold, news = m.ran, m.ran, true
+	}
+	if now := m.stall(); (now.Slots == 0) != (m.stallTold.Slots == 0) || now.For >= m.stallTold.For+order.RanStep {
+		r.Stall, m.stallTold, news = &now, now, true
+	}
+	if why := m.exceeded(site, scratch); why != "" && !m.failed {
+		r.Failure, m.failed, news = cmp.Or(r.Failure, why), true, true
+	}
+	return news
+}
+
+func (m *meter) stall() order.Stall {
+	if m.running == 0 || m.fruitless < stallAfter+time.Duration(m.largest/stallRate)*time.Second {
+		return order.Stall{}
+	}
+	return order.Stall{Slots: m.running, For: m.fruitless, Task: m.oldest.describe()}
+}
+
+// exceeded says which limit the job has gone over, if any. Time is judged only
+// where a task runs, so a job whose work is done is never failed on its way out.
+// Scratch has no default here: a job may take as much as fits.
+func (m *meter) exceeded(site piece.Site, scratch int64) (why string) {
+	if limit := cmp.Or(m.allowance.Limit(piece.Time), int64(defaultTime)); m.running > 0 && int64(m.ran) > limit {
+		usage := fmt.Sprintf("it has run for %s, not counting waits, and %s had not ended", piece.Time.Format(int64(m.ran)), m.oldest.describe())
+		return m.allowance.Exceeded(piece.Time, limit, usage, "a whole night")
+	}
+	if limit := m.allowance.Limit(piece.Scratch); limit > 0 && scratch > limit {
+		usage := fmt.Sprintf("its intermediate files take %s at site %s", piece.Scratch.Format(scratch), site)
+		return m.allowance.Exceeded(piece.Scratch, limit, usage, "")
+	}
+	return ""
+}
+
+// describe names a computing task for people.
+func (r *run) describe() string { return fmt.Sprintf("a %v of %q on %s", r.op, r.title, r.node.name) }
+
+// diskSize estimates the size of all the site's disks, taking absent nodes to be like the
+// others, so that the figure holds while nodes come and go. It is 0 if no node is here.
+func (l *Lead) diskSize() (bytes int64) {
+	for _, n := range l.nodes {
+		bytes += n.diskSize
+	}
+	return bytes / int64(max(len(l.nodes), 1)) * int64(max(len(l.roster), len(l.nodes)))
+}
