@@ -1989,7 +1989,10 @@ type OutputRequest struct {
 	Job string `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Take the word of the nearest voter, which needs no majority. The output is
 	// whole and right, but it may have been dropped, or replaced under its name.
-	Unconfirmed   bool `protobuf:"varint,2,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Unconfirmed bool `protobuf:"varint,2,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// A name means its newest job, and is refused unless that has finished. With
+	// this it means the newest that has finished, which may be last night's.
+	LastFinished  bool `protobuf:"varint,3,opt,name=last_finished,json=lastFinished,proto3" json:"last_finished,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2034,6 +2037,13 @@ func (x *OutputRequest) GetJob() string {
 func (x *OutputRequest) GetUnconfirmed() bool {
 	if x != nil {
 		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *OutputRequest) GetLastFinished() bool {
+	if x != nil {
+		return x.LastFinished
 	}
 	return false
 }
@@ -4794,10 +4804,11 @@ const file_braid_proto_rawDesc = "" +
 	"\x05input\"0\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04type\x18\x02 \x01(\tR\x04type\"C\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\"h\n" +
 	"\rOutputRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12 \n" +
-	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\"\x9d\x01\n" +
+	"\vunconfirmed\x18\x02 \x01(\bR\vunconfirmed\x12#\n" +
+	"\rlast_finished\x18\x03 \x01(\bR\flastFinished\"\x9d\x01\n" +
 	"\x06Output\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +

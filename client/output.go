@@ -25,10 +25,10 @@ const (
 	confirmLimit = 50 * time.Second
 )
 
-// Output describes a finished job's output. A name means the output that was
-// last published under it, even while a newer job of that name runs.
+// Output describes a finished job's output. A name means its newest job, and is
+// refused unless that has finished.
 //
-// If the ledger stays silent, an id gets its UnconfirmedOutput, since an id never
+// If the ledger stays silent, an id gets its output unconfirmed, since an id never
 // has another. A name goes on waiting: it might give last night's.
 func (c *Client) Output(ctx context.Context, job string) (*api.Output, error) {
 	began := time.Now()
@@ -43,10 +43,10 @@ func (c *Client) Output(ctx context.Context, job string) (*api.Output, error) {
 	}, &api.OutputRequest{Job: job})
 }
 
-// UnconfirmedOutput is Output for when most of the ledger is out of reach. What
-// it describes is whole and right, but may have been dropped or replaced since.
-func (c *Client) UnconfirmedOutput(ctx context.Context, job string) (*api.Output, error) {
-	return ask(ctx, c, api.BraidClient.GetOutput, &api.OutputRequest{Job: job, Unconfirmed: true})
+// FindOutput is Output with the request's options: for when most of the ledger is
+// out of reach, or for an older output of a name.
+func (c *Client) FindOutput(ctx context.Context, req *api.OutputRequest) (*api.Output, error) {
+	return ask(ctx, c, api.BraidClient.GetOutput, req)
 }
 
 // Get is Output and then Save.

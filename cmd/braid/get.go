@@ -28,8 +28,10 @@ func getVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "get JOB [FOLDER | FILE | s3://BUCKET/KEY | -]",
 		Short: "Fetch a finished job's output",
-		Long: `Fetch a finished job's output. JOB is an id, or a name, which means the output
-of the last job to be submitted under it, of those that have finished.
+		Long: `Fetch a finished job's output. JOB is an id, or a name, which means the newest
+job of that name. If that job has failed, was cancelled or has not ended, this
+says so and exits with 3. --last-finished, or the older job's id, then fetches
+the older output.
 
 A folder gets Parquet files whose name order is their row order; the default is
 a new folder named JOB. A path that ends in .parquet, .csv or .jsonl gets one
@@ -51,7 +53,9 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	flag := cmd.Flags().String("format", "", "write one file of parquet, csv or jsonl, whatever its name")
-	unconfirmed := cmd.Flags().Bool("unconfirmed", false, "do without the ledger's majority")
+	var req api.OutputRequest
+	cmd.Flags().BoolVar(&req.Unconfirmed, "unconfirmed", false, "do without the ledger's majority")
+	cmd.Flags().BoolVar(&req.LastFinished, "last-finished", false, "take a name's last output, even if a newer job of that name has not finished")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		to := args[len(args)-1]
 		suffix := strings.ToLower(strings.TrimPrefix(filepath.Ext(to), "."))
@@ -69,7 +73,8 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 		if to == "-" && s.json {
 			format = cmp.Or(format, kernel.JSONLines)
 		}
-		out, err := s.findOutput(ctx, args[0], *unconfirmed)
+		req.Job = args[0]
+		out, err := s.findOutput(ctx, &req)
 		if err != nil {
 			return err
 		}
@@ -80,11 +85,11 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 	})
 }
 
-func (s *session) findOutput(ctx context.Context, job string, unconfirmed bool) (*api.Output, error) {
-	if unconfirmed {
-		return s.UnconfirmedOutput(ctx, job)
+func (s *session) findOutput(ctx context.Context, req *api.OutputRequest) (*api.Output, error) {
+	if req.Unconfirmed || req.LastFinished {
+		return s.FindOutput(ctx, req)
 	}
-	out, err := s.Output(ctx, job)
+	out, err := s.Output(ctx, req.Job)
 	if client.IsUnavailable(err) {
 		err = fmt.Errorf("%w; `braid get --unconfirmed` does without the ledger's majority", err)
 	} else if out.GetUnconfirmed() {

@@ -18,7 +18,7 @@ An older job that finishes later does not take the name back.
 A scheduler that may run this command twice should pass --request-id.
 
 A query may read another job's output as a table, by that job's name. It waits
-for that job, and fails if that one does. A table of the same name comes first.
+for that job, and fails if that one does. A job cannot have a table's name.
 
 Given a folder, it submits every .sql file in it and waits for them all. The exit
 code is 0 if all finished, else that of the first that did not. A file may have

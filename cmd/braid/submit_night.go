@@ -103,13 +103,6 @@ func (n *night) link(ctx context.Context) error {
 	for _, e := range n.entries {
 		byName[syntax.Fold(e.req.Name)] = e
 	}
-	tables, err := n.Tables(ctx)
-	if err != nil {
-		return err
-	}
-	for _, table := range tables {
-		delete(byName, syntax.Fold(table.Name))
-	}
 	pool := kernel.NewPool(kernel.Config{})
 	defer pool.Close()
 	for _, e := range n.entries {

@@ -129,3 +129,11 @@ func superseded(jobs []ledger.Job, names map[string]ledger.JobID) (ids []ledger.
 	}
 	return ids
 }
+
+// outdates reports whether a job is newer than the output that has its name. Its
+// record must then stay, or that output would pass for the name's newest.
+func outdates(j ledger.Job, oldestFirst []ledger.Job, names map[string]ledger.JobID) bool {
+	holder, named := names[j.Name]
+	i := slices.IndexFunc(oldestFirst, func(other ledger.Job) bool { return named && other.ID == holder })
+	return i >= 0 && oldestFirst[i].Seq < j.Seq
+}

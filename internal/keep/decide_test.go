@@ -69,3 +69,15 @@ func TestExpiry(t *testing.T) {
 		t.Errorf("superseded: %s", got)
 	}
 }
+
+func TestAFailedJobOutdatesTheOutputBeforeIt(t *testing.T) {
+	job := func(id ledger.JobID, name string, seq int64) ledger.Job {
+		return ledger.Job{ID: id, Seq: seq, Spec: ledger.Spec{Name: name}}
+	}
+	jobs := []ledger.Job{job("before", "rollup", 1), job("kept", "rollup", 2), job("after", "rollup", 3), job("other", "fraud", 4)}
+	for _, j := range jobs {
+		if got := outdates(j, jobs, map[string]ledger.JobID{"rollup": "kept"}); got != (j.ID == "after") {
+			t.Errorf("job %s: got %v", j.ID, got)
+		}
+	}
+}

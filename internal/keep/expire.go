@@ -78,7 +78,7 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 				}
 				return err
 			})
-		} else if policy.forgets(j, now) {
+		} else if policy.forgets(j, now) && !outdates(j, jobs, names) {
 			writing.Go(func() error { return t.Ledger.Forget(ctx, j.Attempt) })
 		}
 	}

@@ -56,6 +56,9 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Report, error) 
 		return nil, fmt.Errorf("keep the disks of time 0: %w", err)
 	}
 	n := &night{Scenario: s, Options: o, cluster: c, report: report}
+	if n.data, err = s.Data(); err != nil {
+		return nil, err
+	}
 	if err := n.play(ctx); err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,6 +24,7 @@ import (
 type night struct {
 	*scenario.Scenario
 	Options
+	data    []scenario.Folder
 	cluster *cluster.Cluster
 	report  *Report
 	user    *cluster.User
@@ -118,6 +120,9 @@ func (f *follower) follow(ctx context.Context) JobReport {
 // submit reports whether there is a job now.
 func (f *follower) submit(ctx context.Context) bool {
 	request := &api.SubmitRequest{RequestId: rand.Text(), Name: f.Name, Sql: f.SQL, Priority: int32(f.Priority), Placement: f.Placement}
+	if slices.ContainsFunc(f.data, func(folder scenario.Folder) bool { return strings.EqualFold(folder.Table, f.Name) }) {
+		request.Name = "" // a scenario's job may have a table's name, and the lab knows jobs by their ids
+	}
 	if f.Deadline > 0 {
 		request.Deadline = durationpb.New(f.Deadline)
 	}

@@ -93,6 +93,16 @@ func (l *Ledger) Table(ctx context.Context, name string) (Table, error) {
 	})
 }
 
+// HasTable reports whether a table exists or is being loaded for the first time.
+// Unlike Table, it takes the nearest voter's "no" if the handle is local.
+func (l *Ledger) HasTable(ctx context.Context, name string) (bool, error) {
+	return view(ctx, l, func(t *txn) (bool, error) {
+		h, err := t.history(tableID(name))
+		table := h.latest()
+		return table.exists() || len(table.Loading) > 0, err
+	})
+}
+
 func (t *txn) histories() ([]history, error) {
 	heads, err := listOf[head](t, tablePrefix)
 	if err != nil {

@@ -27,7 +27,9 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 }
 
 func (s *Service) dropOutput(ctx context.Context, ref string) error {
-	find := func(ctx context.Context, name string) (ledger.Job, error) { return s.findOutput(ctx, s.Ledger, name) }
+	find := func(ctx context.Context, name string) (ledger.Job, error) {
+		return findOutput(ctx, s.Ledger, name, false)
+	}
 	if isJobID(ref) {
 		find = s.findNear // the write checks the rest
 	}

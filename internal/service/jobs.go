@@ -78,6 +78,9 @@ func (s *Service) Cancel(ctx context.Context, req *api.ChangeRequest) (*api.Chan
 // Retry begins a new attempt, driven from this site.
 func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Change, error) {
 	return s.change(ctx, "retry", req, func(ctx context.Context, j ledger.Job) (ledger.Job, error) {
+		if err := s.checkJobName(ctx, j.Name); err != nil {
+			return j, err
+		}
 		return s.Ledger.Retry(ctx, j.Attempt, s.driverSite())
 	})
 }

@@ -31,7 +31,7 @@ const (
 // BeginLoad opens a load of those input files that this site does not have.
 func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
 	sources, err := parseAll(req.Sources, parseSource)
-	if err := cmp.Or(s.checkSite(req.Site), s.checkServing(), checkName("table", req.Table), err); err != nil {
+	if err := cmp.Or(s.checkSite(req.Site), s.checkServing(), s.checkTableName(ctx, req.Table), err); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(len(sources))*patiencePerEntry)

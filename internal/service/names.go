@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"unicode/utf8"
 
 	"braid/internal/auth"
 	"braid/internal/ledger"
+	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 )
 
@@ -21,6 +23,66 @@ func checkName(what, name string) error {
 		return invalid("%q cannot name a %s: use up to 128 letters, digits and _ . = + @ -", name, what)
 	}
 	return nil
+}
+
+// Tables and jobs share one set of names, since a query reads either by its name.
+// Whichever comes second is refused. The two checks are not one write, so both
+// may pass if they race; refuseAmbiguous then refuses the queries.
+
+// checkTableName refuses a new table whose name is that of a job which has an
+// output or may yet have one.
+func (s *Service) checkTableName(ctx context.Context, name string) error {
+	if err := checkName("table", name); err != nil {
+		return err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if exists, err := s.Ledger.Local().HasTable(ctx, name); exists || err != nil {
+		return err
+	}
+	jobs, err := s.Ledger.Jobs(ctx)
+	for _, j := range slices.Backward(jobs) {
+		if syntax.Fold(j.Name) == syntax.Fold(name) && j.Life(j.Attempt) != ledger.Dead {
+			remedy := "cancel"
+			if j.State == ledger.Finished {
+				remedy = "drop"
+			}
+			return invalid("a table named %s would hide the output of job %s (%s) from queries; choose another name, or first run `braid %s %[2]s`", name, j.ID, j.Name, remedy)
+		}
+	}
+	return err
+}
+
+// checkJobName refuses a job whose output a table would hide. Only a refusal
+// costs a round trip to the ledger's leader.
+func (s *Service) checkJobName(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	for _, from := range []*ledger.Ledger{s.Ledger.Local(), s.Ledger} {
+		if exists, err := from.HasTable(ctx, name); !exists || err != nil {
+			return err
+		}
+	}
+	return &plan.Refusal{Reason: fmt.Sprintf("table %s would hide the output of a job of that name from queries; submit the job under another name", name)}
+}
+
+// refuseAmbiguous refuses a query that reads a table whose name an output has too.
+func refuseAmbiguous(ctx context.Context, from *ledger.Ledger, tables []string) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	outputs, err := from.Names(ctx)
+	for name, id := range outputs {
+		if slices.Contains(tables, syntax.Fold(name)) {
+			return &plan.Refusal{Reason: fmt.Sprintf("%s is both a table and the output of job %s; remove one, with `braid drop %[2]s` or `braid drop --table %[1]s`", name, id)}
+		}
+	}
+	return err
 }
 
 // claimName keeps a user from replacing another's output. A name is its

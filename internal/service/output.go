@@ -16,6 +16,7 @@ import (
 	"braid/internal/crash"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/plan/syntax"
 	"braid/internal/store"
 )
 
@@ -33,7 +34,7 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 	if req.Unconfirmed {
 		from = from.Local()
 	}
-	j, err := s.findOutput(ctx, from, req.Job)
+	j, err := findOutput(ctx, from, req.Job, req.LastFinished)
 	if err != nil {
 		return nil, err
 	}
@@ -41,21 +42,57 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 	return &api.Output{Job: jobOf(j), Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf), Unconfirmed: req.Unconfirmed}, err
 }
 
-// findOutput reads a finished job by its id, or the one whose output has a name.
-func (s *Service) findOutput(ctx context.Context, from *ledger.Ledger, ref string) (j ledger.Job, err error) {
+// findOutput reads a finished job by its id or its name. A name means its newest
+// job, so that last night's rows are never taken for tonight's, unless the caller
+// asks for the last that finished.
+func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinished bool) (ledger.Job, error) {
 	if isJobID(ref) {
-		j, err = from.JobToRead(ctx, ledger.JobID(ref))
-	} else if j, err = from.Output(ctx, ref); errors.Is(err, ledger.ErrNotFound) {
-		j, err = s.find(ctx, ref) // to say why it has none
+		j, err := from.JobToRead(ctx, ledger.JobID(ref))
+		if err == nil && j.State != ledger.Finished {
+			err = noOutput("%s", whyUnfinished(j))
+		}
+		return j, err
 	}
-	switch {
-	case err != nil:
-	case !j.State.Ended():
-		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("job %s is still %s; see `braid wait %[1]s`", j.ID, j.State))
-	case j.State != ledger.Finished:
-		err = connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("job %s has no output, since it is %s; see `braid status %[1]s`", j.ID, j.State))
+	if lastFinished {
+		if j, err := from.Output(ctx, ref); !errors.Is(err, ledger.ErrNotFound) {
+			return j, err
+		}
 	}
-	return j, err
+	jobs, err := from.Jobs(ctx)
+	if err != nil {
+		return ledger.Job{}, err
+	}
+	// SQL ignores case, so a job of the name in any case is a newer run of it.
+	jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return j.Name == "" || syntax.Fold(j.Name) != syntax.Fold(ref) })
+	if len(jobs) == 0 {
+		return ledger.Job{}, fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
+	}
+	newest := jobs[len(jobs)-1]
+	why := whyUnfinished(newest)
+	if newest.State == ledger.Finished {
+		if newest.Name == ref {
+			return newest, nil
+		}
+		why = fmt.Sprintf("job %s spells it %s", newest.ID, newest.Name)
+	}
+	for _, older := range slices.Backward(jobs) {
+		if older.Name == ref && older.Life(older.Attempt) == ledger.Kept {
+			return newest, noOutput("the name %s means its newest job, and %s\nan older output, of %s, is still kept: give its id, %s, or pass --last-finished to `braid get`",
+				ref, why, older.Ended.Format(time.DateTime+" MST"), older.ID)
+		}
+	}
+	return newest, noOutput("%s", why)
+}
+
+func whyUnfinished(j ledger.Job) string {
+	if !j.State.Ended() {
+		return fmt.Sprintf("job %s is still %s; see `braid wait %[1]s`", j.ID, j.State)
+	}
+	return fmt.Sprintf("job %s has no output, since it is %s; see `braid status %[1]s`", j.ID, j.State)
+}
+
+func noOutput(format string, args ...any) error {
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf(format, args...))
 }
 
 type chunker struct {

@@ -72,6 +72,10 @@ func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepare
 		}
 		query.tables = append(query.tables, table)
 	}
+	loaded := slices.DeleteFunc(slices.Clone(query.names), func(name string) bool { return query.inputs[name] != "" })
+	if err := refuseAmbiguous(ctx, p.from, loaded); err != nil {
+		return query, err
+	}
 	if slices.ContainsFunc(query.tables, func(t ledger.Table) bool { return len(t.Columns) == 0 }) {
 		return query, nil
 	}

@@ -50,6 +50,9 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	if err := s.checkLimits(ctx, spec.Limits); err != nil {
 		return j, err
 	}
+	if err := s.checkJobName(ctx, spec.Name); err != nil {
+		return j, err
+	}
 	query, err := s.prepare(ctx, spec)
 	if err != nil {
 		return j, err

@@ -59,7 +59,7 @@ func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.
 	defer func() {
 		auth.Audit(ctx, "declare a table", err, "table", req.Table, "sites", req.Sites, "seal_by", req.SealBy)
 	}()
-	if err := checkName("table", req.Table); err != nil {
+	if err := s.checkTableName(ctx, req.Table); err != nil {
 		return nil, err
 	}
 	d, known := ledger.Declaration{SealBy: req.SealBy}, s.Mesh.Sites()
