@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"strings"
 	"time"
+
+	"braid/internal/kernel/proctree"
 )
 
 // A child is the parent's end of one child process.
@@ -76,6 +78,7 @@ func (c *child) start(memory int64) error {
 	c.cmd.Env = append(c.cmd.Env, allocators...)
 	c.cmd.ExtraFiles = []*os.File{theirRequests, theirReplies}
 	c.cmd.Stderr = &c.stderr
+	c.cmd.SysProcAttr = proctree.ContinueIfOrphaned()
 	return c.cmd.Start()
 }
 

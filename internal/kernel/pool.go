@@ -65,6 +65,7 @@ type Pool struct {
 	close    context.CancelFunc
 	children sync.WaitGroup
 	aside    *Pool
+	tenants  tenants
 
 	mu   sync.Mutex
 	idle []*child // the most recently used last

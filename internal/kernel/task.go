@@ -83,11 +83,16 @@ type Output struct {
 
 // Run waits for a slot and does the task. Cancelling kills its child.
 func (p *Pool) Run(ctx context.Context, task Task) (Result, error) {
+	return p.RunWith(ctx, task, NewSwitch())
+}
+
+// RunWith is Run for a task that the switch may pause. It may then end with ErrEvicted.
+func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error) {
 	if task.Stage != nil && task.Stage.Program != nil && !p.config.Programs {
 		return Result{}, errorf(Query, "this node runs no programs; an operator can allow them in each node's configuration")
 	}
 	var rep *reply
-	err := p.with(ctx, p.slots, func(c *child) (err error) {
+	err := p.withSlot(ctx, s, func(ctx context.Context, c *child) (err error) {
 		rep, err = c.guarded(ctx, request{Task: &task, Hidden: p.config.Hidden})
 		return err
 	})

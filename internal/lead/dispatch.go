@@ -14,8 +14,8 @@ const (
 	littleInput = 1 << 20
 )
 
-// dispatch starts every send, fills free slots by turns, races stragglers on the
-// slots that are left, and lets small jobs run beside them.
+// dispatch starts every send, fills free slots by turns, races stragglers on the slots that
+// are left, takes back slots that are owed to others, and lets small jobs run beside them.
 func (l *Lead) dispatch(elapsed time.Duration) {
 	var free []*node
 	slots := 0
@@ -25,63 +25,97 @@ func (l *Lead) dispatch(elapsed time.Duration) {
 			free = append(free, n)
 		}
 	}
-	l.forLinks.accrue(slots, elapsed)
-	l.forOldest.accrue(slots, elapsed)
+	l.shares.advance(l.attempts, slots, elapsed)
+	l.tidyPreemption()
 	for _, a := range l.attempts {
 		l.startSends(a)
 	}
 	l.holdBack()
 	if len(free) > 0 {
-		l.fill(free)
+		free = l.fill(free)
 	}
+	l.preempt(free)
 	l.overtake()
 }
 
-func (l *Lead) isFree(n *node) bool { return n.busy < n.slots && !l.spared(n) }
+func (l *Lead) isFree(n *node) bool { return n.idle() > 0 && !l.spared(n) }
 
-func (l *Lead) fill(free []*node) {
-	for _, t := range l.turns() {
-		if t.stepsOnly {
-			free = l.offer(t, free, l.stepNode)
-			continue
+// A chooser picks one of the free nodes for some work, or none.
+type chooser func(work, []*node) *node
+
+// fill hands out the free slots one by one, and returns the nodes that are still free.
+func (l *Lead) fill(free []*node) []*node {
+	give := func(t *turn, choose chooser) bool {
+		var chosen *node
+		started := l.offer(t, func(w work) *node {
+			chosen = choose(w, free)
+			return chosen
+		})
+		if started && !l.isFree(chosen) {
+			free = slices.DeleteFunc(free, func(n *node) bool { return n == chosen })
 		}
-		free = l.offer(t, free, l.localNode)
-		free = l.offer(t, free, l.anyNode)
+		return started
+	}
+	// A job resumes what it has begun before it begins more, and moves a paused task only if it has nothing else to do.
+	forAll := []chooser{l.ownNode, l.localNode, l.anyNode, l.otherNode}
+	forSteps := []chooser{l.ownNode, l.stepNode}
+	for t := range l.turns() {
+		passes := forAll
+		if t.stepsOnly {
+			passes = forSteps
+		}
+		onlyForPaused := t.pass == 0 || t.pass == len(forAll)-1
+		if onlyForPaused && t.paused == 0 || !give(t, passes[t.pass]) {
+			t.endPass(len(passes))
+		}
+		if len(free) == 0 {
+			return nil
+		}
 	}
 	for _, a := range l.attempts {
-		free = l.offer(turn{attempt: a}, free, l.rival)
+		for t := (&turn{attempt: a}); len(free) > 0 && give(t, l.rival); {
+		}
 	}
+	return free
 }
 
-// offer starts each of the attempt's tasks for which choose finds a node, and
-// returns the nodes that are still free.
-func (l *Lead) offer(to turn, free []*node, choose func(work, []*node) *node) []*node {
+// offer goes on through the attempt's work until choose finds a node with a free slot for
+// some of it, and runs that there. It reports whether it did.
+func (l *Lead) offer(to *turn, choose func(work) *node) bool {
 	a := to.attempt
-	for _, w := range a.wanted {
-		if len(free) == 0 || to.quota.spent() {
-			break
-		}
-		if !w.key.op.Computes() || a.heldBack && w.key.op == Map {
+	for to.next < len(a.wanted) && !to.quota.spent() {
+		w := a.wanted[to.next]
+		to.next++
+		t, paused := w.tries, w.tries.pausedRun()
+		if !w.key.op.Computes() || paused == nil && a.heldBack && w.key.op == Map {
 			continue
 		}
-		t := w.tries
 		if !t.offered {
 			t.offered, t.since = true, l.now
 		}
 		if l.now < t.notBefore || !to.stepsOnly && l.reuse(a, w) {
 			continue
 		}
-		if n := choose(w, free); n != nil {
-			if r := l.startWork(a, w, n, l.task(a, w)); to.quota != nil {
-				r.quota = to.quota
-				r.quota.running++
-			}
-			if n.busy >= n.slots {
-				free = slices.DeleteFunc(free, func(m *node) bool { return m == n })
-			}
+		n := choose(w)
+		if n == nil {
+			continue
 		}
+		r := paused
+		if paused != nil && paused.node == n {
+			l.resume(paused)
+		} else {
+			if paused != nil {
+				l.abandon(paused)
+				t.moved = true
+			}
+			r = l.startWork(a, w, n, l.task(a, w))
+		}
+		if r.quota = to.quota; r.quota != nil {
+			r.quota.running++
+		}
+		return true
 	}
-	return free
+	return false
 }
 
 // localNode picks a free node that holds the task's largest input. Eager work takes any other.
@@ -105,11 +139,15 @@ func (l *Lead) anyNode(w work, free []*node) *node {
 	if w.readsBatches() && l.now-t.since < patience && w.bytes() > littleInput {
 		return nil
 	}
-	// A task that failed on a node goes back there only if no other comes free.
-	if l.now-t.notBefore > time.Second {
-		return l.idlest(free, nil)
+	return l.idlest(free, t.shunned(l.now))
+}
+
+// shunned is the node that the work last failed on. It goes back there only if no other comes free for a second.
+func (t *tries) shunned(now time.Duration) *node {
+	if now-t.notBefore > time.Second {
+		return nil
 	}
-	return l.idlest(free, t.failedOn)
+	return t.failedOn
 }
 
 // stepNode picks a node only for probes, and for the tasks of groups that are under way.
@@ -130,7 +168,7 @@ func (l *Lead) idlest(nodes []*node, but *node) (best *node) {
 		if n == but || !l.isFree(n) {
 			continue
 		}
-		if best == nil || cmp.Or(cmp.Compare(n.busy-n.slots, best.busy-best.slots), cmp.Compare(n.lastRun, best.lastRun)) < 0 {
+		if best == nil || cmp.Or(cmp.Compare(best.idle(), n.idle()), cmp.Compare(n.lastRun, best.lastRun)) < 0 {
 			best = n
 		}
 	}

@@ -9,8 +9,9 @@
 //	             under way (steps.go), then combines, cuts (bands.go) and maps (share.go)
 //	limits.go    count each job's running time, and fail one that is over a limit
 //	report.go    tell each driver what has changed
-//	turns.go     say in what order jobs are offered the free slots
+//	turns.go     say in what order jobs are offered the free slots, by their shares (shares.go)
 //	dispatch.go  give each piece of work to a node, and race the stragglers
+//	preempt.go   pause the tasks whose slots are owed to other jobs
 //	repair.go    copy the synced files that are on too few nodes
 //	links.go     have a node carry each outgoing link, and keep it measured
 //
@@ -74,25 +75,22 @@ type Lead struct {
 	shelf   shelf
 	hints   hints
 
-	attempts  []*attempt // by rank, as of the last decision
-	byOwner   map[piece.Owner]*attempt
-	runs      map[uint64]*run
-	lastRun   uint64
-	forLinks  quota
-	forOldest quota
+	attempts []*attempt // by rank, as of the last decision
+	byOwner  map[piece.Owner]*attempt
+	runs     map[uint64]*run
+	lastRun  uint64
+	shares   shares
 }
 
 // New returns a lead that knows of no node and no job.
 func New(c Config) *Lead {
 	return &Lead{
-		Config:    c,
-		forLinks:  quota{share: linksShare},
-		forOldest: quota{share: oldestShare},
-		byOwner:   map[piece.Owner]*attempt{},
-		catalog:   newCatalog(),
-		runs:      map[uint64]*run{},
-		repairs:   repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
-		links:     links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
+		Config:  c,
+		byOwner: map[piece.Owner]*attempt{},
+		catalog: newCatalog(),
+		runs:    map[uint64]*run{},
+		repairs: repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
+		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
 	}
 }
 

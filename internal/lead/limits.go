@@ -68,7 +68,7 @@ func (l *Lead) enforceLimits(elapsed time.Duration) {
 		a.meter.running, a.meter.oldest, a.meter.largest = 0, nil, 0
 	}
 	for _, r := range l.runs {
-		if r.attempt != nil && r.op.Computes() && !r.cancelled {
+		if r.attempt != nil && r.op.Computes() && !r.cancelled && !r.paused && !r.isCatchingUp(l.now) {
 			r.attempt.meter.count(r)
 		}
 	}

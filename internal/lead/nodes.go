@@ -19,9 +19,9 @@ type node struct {
 
 	diskSize int64 // in bytes
 	slots    int
-	busy     int    // tasks that take a slot
+	slotted  []*run // the tasks that hold one
 	long     int    // those of them whose job is not small
-	aside    bool   // it runs one more beside them
+	aside    *run   // one more, beside the slots
 	copying  int    // repairs
 	lastRun  uint64 // the latest to take a slot
 
@@ -31,6 +31,8 @@ type node struct {
 	crowdedUntil time.Duration
 	draining     bool
 }
+
+func (n *node) idle() int { return n.slots - len(n.slotted) }
 
 // Members gives every node that the site has had, those of them that other
 // sites can reach, and the names of all sites.
@@ -159,7 +161,7 @@ type NodeView struct {
 func (l *Lead) Nodes() []NodeView {
 	views := make([]NodeView, len(l.nodes))
 	for i, n := range l.nodes {
-		views[i] = NodeView{n.name, n.slots, n.busy, l.isFull(n), n.draining, l.stranded(n)}
+		views[i] = NodeView{n.name, n.slots, len(n.slotted), l.isFull(n), n.draining, l.stranded(n)}
 	}
 	return views
 }

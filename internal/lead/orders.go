@@ -23,6 +23,7 @@ type attempt struct {
 	usageTold order.Usage
 
 	agenda
+	tenancy
 	meter meter
 
 	wantedAt time.Duration // when it last had anything to do here

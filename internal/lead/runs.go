@@ -24,13 +24,16 @@ type run struct {
 	id        uint64
 	op        Op
 	node      *node
-	started   time.Duration
 	title     string // of its stage, if it computes
 	bytes     int64  // of its input, if it computes
 	cancelled bool
+	paused    bool
+	since     time.Duration // it was started, or last paused or resumed
+	ranBefore time.Duration // that moment
 	aside     bool
 	long      bool     // it takes a slot for a job that is not small
 	attempt   *attempt // nil for a repair
+	tries     *tries   // of its work, if it has any
 	quota     *quota   // that it counts against, if any
 	ended     func(*run, Outcome)
 }
@@ -43,9 +46,12 @@ type tries struct {
 	notBefore time.Duration
 	started   int
 	crashes   int
-	failedOn  *node     // last
-	runs      []*run    // under way
-	recipe    *piece.ID // of a map, once it has been worked out
+	evictions int           // of runs that had had a whole time slice
+	lost      time.Duration // the furthest that a run had got when it was ended for another job
+	moved     bool          // a paused run was given up for another node
+	failedOn  *node         // last
+	runs      []*run        // under way
+	recipe    *piece.ID     // of a map, once it has been worked out
 }
 
 func (l *Lead) task(a *attempt, w work) Task {
@@ -77,7 +83,10 @@ func (l *Lead) startWork(a *attempt, w work, n *node, task Task) *run {
 		}
 		t.notBefore = max(t.notBefore, a.standsUntil) // the next plan says whether it is still wanted
 	})
-	t.runs = append(t.runs, r)
+	r.tries, t.runs = t, append(t.runs, r)
+	if task.Op.Computes() {
+		a.longestTask = max(a.longestTask, w.least())
+	}
 	return r
 }
 
@@ -92,15 +101,20 @@ func (l *Lead) judge(w work, r *run, o Outcome) {
 			t.notBefore = l.now
 		}
 		return
+	case o.Fault == Evicted:
+		if t.notBefore, t.lost = l.now, max(t.lost, r.ran(l.now)); r.ran(l.now) >= t.slice() {
+			t.evictions++
+		}
 	case o.Fault != None:
 		w.failed(r, o)
 	case r.op == Send:
 		t.notBefore = l.now + resendAfter
 	default:
-		r.attempt.meter.fruitless = 0
-		w.stage.took[r.op].add(l.now - r.started)
+		a, took := r.attempt, r.ran(l.now)
+		a.meter.fruitless, a.longestTask = 0, max(a.longestTask, took)
+		w.stage.took[r.op].add(took)
 		if r.op == Reduce {
-			r.attempt.noteEffort(w, l.now-r.started)
+			a.noteEffort(w, took)
 		}
 	}
 	if r.op == Map && (o.Fault == None || o.Fault == Lost) {
@@ -133,21 +147,50 @@ func (w work) failed(r *run, o Outcome) {
 func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) *run {
 	l.lastRun++
 	task.ID = l.lastRun
-	r := &run{id: task.ID, op: task.Op, node: n, started: l.now, aside: task.Aside, attempt: a, ended: ended}
+	r := &run{id: task.ID, op: task.Op, node: n, since: l.now, aside: task.Aside, attempt: a, ended: ended}
 	l.runs[r.id] = r
 	if task.Op.Computes() {
 		r.title, r.bytes = task.Stage.Title, task.Bytes()
 	}
 	if r.aside {
-		n.aside = true
-	} else if task.Op.Computes() {
-		n.busy, n.lastRun = n.busy+1, r.id
-		if r.long = !a.isSmall(); r.long {
-			n.long++
-		}
+		n.aside = r
+	} else if r.takesSlot() {
+		n.lastRun = r.id
+		r.occupy()
 	}
 	n.directive.Start = append(n.directive.Start, task)
 	return r
+}
+
+func (r *run) takesSlot() bool { return r.op.Computes() && !r.aside }
+
+func (r *run) occupy() {
+	n, a := r.node, r.attempt
+	if n.idle() <= 0 {
+		panic(fmt.Sprintf("task %d is given a slot of %s, whose %d are all taken", r.id, n.name, n.slots))
+	}
+	n.slotted, a.slotted = append(n.slotted, r), append(a.slotted, r)
+	a.held, a.pool.held = a.held+1, a.pool.held+1
+	if r.long = !a.isSmall(); r.long {
+		n.long++
+	}
+}
+
+func (r *run) vacate() {
+	n, a, is := r.node, r.attempt, func(s *run) bool { return s == r }
+	n.slotted, a.slotted = slices.DeleteFunc(n.slotted, is), slices.DeleteFunc(a.slotted, is)
+	a.held, a.pool.held = a.held-1, a.pool.held-1
+	if r.long {
+		n.long--
+	}
+	r.leaveQuota()
+}
+
+func (r *run) leaveQuota() {
+	if r.quota != nil {
+		r.quota.ended++
+		r.quota = nil
+	}
 }
 
 // cancel asks a node to stop a task. Its slot is free once the node says so.
@@ -160,16 +203,13 @@ func (l *Lead) cancel(r *run) {
 
 func (l *Lead) finish(r *run, o Outcome) {
 	delete(l.runs, r.id)
-	if r.aside {
-		r.node.aside = false
-	} else if r.op.Computes() {
-		r.node.busy--
-	}
-	if r.long {
-		r.node.long--
-	}
-	if r.quota != nil {
-		r.quota.ended++
+	switch {
+	case r.aside:
+		r.node.aside = nil
+	case r.paused:
+		r.attempt.paused--
+	case r.takesSlot():
+		r.vacate()
 	}
 	if o.Fault == Full {
 		l.spare(r.node)

@@ -17,14 +17,14 @@ const (
 // rival picks a node to race a task that has taken far longer than its fellows.
 func (l *Lead) rival(w work, free []*node) *node {
 	runs := w.tries.runs
-	if len(runs) == 0 || len(runs) >= mostRuns {
+	if len(runs) == 0 || len(runs) >= mostRuns || runs[0].paused {
 		return nil
 	}
 	last, usual := runs[len(runs)-1], w.stage.took[w.key.op].usual()
 	if last.op == Reuse {
 		usual = 0
 	}
-	if l.now-last.started < time.Duration(len(runs))*(grace+3*max(usual, w.least())) {
+	if last.ran(l.now) < time.Duration(len(runs))*(grace+3*max(usual, w.least())) {
 		return nil
 	}
 	others := slices.DeleteFunc(slices.Clone(free), func(n *node) bool {

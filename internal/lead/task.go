@@ -139,6 +139,7 @@ const (
 	Full          // the node's disk is full: try elsewhere
 	Crashed       // the kernel died or ran out of memory: try a few times
 	Refused       // the query is at fault: fail the job
+	Evicted       // it was paused, and the node needed its memory: run it again, and blame nobody
 )
 
 // An Outcome ends a task.
@@ -182,6 +183,10 @@ type Directive struct {
 	Start   []Task     `cbor:",omitempty"`
 	Cancel  []uint64   `cbor:",omitempty"`
 	Release []Release  `cbor:",omitempty"`
+	// Pause takes these tasks' slots away, and Resume gives them back. A node pauses
+	// before it resumes or starts anything, since those may be given the same slots.
+	Pause  []uint64 `cbor:",omitempty"`
+	Resume []uint64 `cbor:",omitempty"`
 	// Discard lists scratch files that their owners have no more use for.
 	Discard []Hold `cbor:",omitempty"`
 	// Carry gives the node links, each with what its last carrier had learned.
@@ -193,5 +198,5 @@ type Directive struct {
 }
 
 func (d Directive) empty() bool {
-	return len(d.Start)+len(d.Cancel)+len(d.Release)+len(d.Discard)+len(d.Carry) == 0 && d.Probe <= 0
+	return len(d.Start)+len(d.Cancel)+len(d.Pause)+len(d.Resume)+len(d.Release)+len(d.Discard)+len(d.Carry) == 0 && d.Probe <= 0
 }

@@ -22,6 +22,10 @@ import (
 // new answers.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
+		if strings.HasPrefix(path, "testdata/slots/") {
+			datadriven.RunTest(t, path, new(contest).tell)
+			return
+		}
 		s := newScene()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var words []string

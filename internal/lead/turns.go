@@ -2,20 +2,20 @@ package lead
 
 import (
 	"cmp"
-	"math"
+	"iter"
 	"slices"
-	"time"
 )
 
-// This file says who is offered free slots, in what order. Rank alone would map
-// the largest job last, and leave the links idle until then and the processors
-// idle after; and it could starve a job. So two quotas go before it.
+// This file says who is offered slots, in what order. It follows shares.go, and then rank.
+// But that alone would map the largest job last, and leave the links idle until then and the
+// processors idle after; and it could starve a job. So two quotas go before it.
 
 const (
-	// linksShare is for large jobs, to keep the links full.
+	// linksShare of a user's slots is for large jobs, to keep the links full.
 	linksShare = 2.0 / 3
-	// oldestShare is for the oldest job, whatever its rank.
-	oldestShare = 1.0 / 16
+	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled
+	// jobs take turns with it, since one that never ends would be the oldest for ever.
+	starvingShare = 1.0 / 16
 )
 
 // isSmall reports whether the job, with under 16 MiB, is over in a moment.
@@ -31,63 +31,111 @@ func (a *attempt) isLarge() bool { return a.rank.Work >= 27 }
 // end, its stages would run one after another with nothing else to fill the gaps.
 func (a *attempt) length() int { return a.rank.Work + 2*a.rank.Later }
 
-// A quota is a share of the site's slots. It counts time, not tasks: a large
-// job's tasks are far longer than a small one's, and a small site has no whole
-// slot to give.
-type quota struct {
-	share   float64
-	slots   float64 // that share of the present ones
-	running int
-	ended   int     // since the last decision, but still counted as running
-	credit  float64 // slot-seconds
-}
-
-func (q *quota) accrue(slots int, elapsed time.Duration) {
-	const most = 0.5 // what goes unused is not saved up
-	q.slots = q.share * float64(slots)
-	q.credit = min(most, q.credit+(q.slots-float64(q.running))*elapsed.Seconds())
-	q.running, q.ended = q.running-q.ended, 0
-}
-
-// spent reports whether it may start no more tasks for now. No quota is no limit.
-func (q *quota) spent() bool {
-	return q != nil && (q.credit <= 0 || float64(q.running) >= math.Ceil(q.slots))
-}
-
-// A turn is one attempt's chance at the free slots.
+// A turn is one attempt's chance at the slots. It lasts until its user sets done.
 type turn struct {
 	*attempt
 	quota     *quota
 	stepsOnly bool
+
+	pass, next int // how far it has got: through the ways to choose a node, and through the wanted work
+	done       bool
 }
 
-func (l *Lead) turns() (turns []turn) {
-	waiting := slices.DeleteFunc(slices.Clone(l.attempts), func(a *attempt) bool { return len(a.wanted) == len(a.sends) })
-	if len(waiting) > 1 {
-		oldest := slices.MinFunc(waiting, func(a, b *attempt) int { return cmp.Compare(a.rank.Seq, b.rank.Seq) })
-		turns = append(turns, turn{attempt: oldest, quota: &l.forOldest})
+// endPass goes back to the first of the job's work, unless that was the last of so many passes.
+func (t *turn) endPass(passes int) {
+	t.pass, t.next = t.pass+1, 0
+	t.done = t.pass == passes
+}
+
+// turns yields the turn that is next in line, again and again until all are done. The
+// caller must start one task for it or set done, since who is next depends on who holds what.
+func (l *Lead) turns() iter.Seq[*turn] {
+	return func(yield func(*turn) bool) {
+		lines := []line{{turns: l.starvingTurns()}}
+		for pools := l.shares.pools; serve(lines, yield) && len(pools) > 0; {
+			lines = lines[:0]
+			for priority := pools[0].priority; len(pools) > 0 && pools[0].priority == priority; pools = pools[1:] {
+				lines = append(lines, line{&pools[0].usage, pools[0].turns()})
+			}
+		}
 	}
+}
+
+// A line is one user's turns that are not done yet.
+type line struct {
+	user  *usage
+	turns []turn
+}
+
+// serve goes through the lines, always with the user who holds the fewest slots. It
+// reports whether the caller wants more.
+func serve(lines []line, yield func(*turn) bool) bool {
+	for {
+		var first *line
+		for i := range lines {
+			if at := &lines[i]; len(at.turns) > 0 && (first == nil || at.user.compare(*first.user) < 0) {
+				first = at
+			}
+		}
+		if first == nil {
+			return true
+		}
+		if !yield(&first.turns[0]) {
+			return false
+		}
+		if first.turns[0].done {
+			first.turns = first.turns[1:]
+		}
+	}
+}
+
+func (l *Lead) starvingTurns() (turns []turn) {
+	waiting := waitingAmong(l.attempts)
+	if len(waiting) < 2 {
+		return nil
+	}
+	slices.SortStableFunc(waiting, func(a, b *attempt) int { return cmp.Compare(a.rank.Seq, b.rank.Seq) })
+	oldest := slices.IndexFunc(waiting, func(a *attempt) bool { return !a.isStalled() })
+	for i, a := range waiting {
+		if i == oldest || a.isStalled() {
+			turns = append(turns, turn{attempt: a, quota: &l.shares.forStarving})
+		}
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return a.compare(b.usage) })
+	return turns
+}
+
+func waitingAmong(jobs []*attempt) []*attempt {
+	return slices.DeleteFunc(slices.Clone(jobs), func(a *attempt) bool { return !a.wantsSlots() })
+}
+
+func (p *pool) turns() (turns []turn) {
+	waiting := waitingAmong(p.jobs)
+	slices.SortStableFunc(waiting, compareUrgency)
 	for len(waiting) > 0 {
 		n := 1
-		for n < len(waiting) && waiting[n].rank.Priority == waiting[0].rank.Priority && waiting[n].rank.Deadline == waiting[0].rank.Deadline {
+		for n < len(waiting) && compareUrgency(waiting[n], waiting[0]) == 0 {
 			n++
 		}
-		turns, waiting = append(turns, l.turnsAmong(waiting[:n])...), waiting[n:]
+		turns, waiting = append(turns, p.turnsAmong(waiting[:n])...), waiting[n:]
 	}
 	return turns
 }
 
-// turnsAmong orders jobs of one priority and deadline. The links' quota goes to
-// probes and the groups that are under way, and then to the longest job. Every lead sees
-// the same ranks, so all work on the same one.
-func (l *Lead) turnsAmong(peers []*attempt) (turns []turn) {
-	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return !a.wantsLinks() })
+// turnsAmong orders jobs that are equally urgent. The links' quota goes to probes and the
+// groups that are under way, and then to the longest job. Every lead sees the same ranks,
+// so all work on the same one.
+func (p *pool) turnsAmong(peers []*attempt) (turns []turn) {
+	if peers[0].isStalled() {
+		slices.SortStableFunc(peers, func(a, b *attempt) int { return a.compare(b.usage) })
+	}
+	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return !a.wantsLinks() || a.isStalled() })
 	for _, a := range large {
-		turns = append(turns, turn{a, &l.forLinks, true})
+		turns = append(turns, turn{attempt: a, quota: &p.forLinks, stepsOnly: true})
 	}
 	slices.SortStableFunc(large, func(a, b *attempt) int { return b.length() - a.length() })
 	for _, a := range large {
-		turns = append(turns, turn{attempt: a, quota: &l.forLinks})
+		turns = append(turns, turn{attempt: a, quota: &p.forLinks})
 	}
 	for _, a := range peers {
 		turns = append(turns, turn{attempt: a})

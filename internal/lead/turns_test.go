@@ -1,6 +1,7 @@
 package lead_test
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"testing"
@@ -11,54 +12,131 @@ import (
 	"braid/internal/piece"
 )
 
-// A race is jobs with no end of maps, on one node.
+// A race is jobs with no end of maps. It plays the nodes, whose tasks take a set time.
 type race struct {
 	*lead.Lead
 	now     time.Duration
 	took    map[piece.Owner]time.Duration
-	ends    map[time.Duration][]lead.Outcome
+	tasks   []*racing
 	crowded bool
 	aside   []lead.Task
+
+	evicting bool // nodes have no memory for paused tasks
+	used     map[piece.Owner]time.Duration
+	finished map[piece.Owner]int
+	events   []string
 }
 
-func newRace(slots int) *race {
+// racing is a task under way.
+type racing struct {
+	started
+	left   time.Duration
+	paused bool
+	fault  lead.Fault // that it is about to end with
+}
+
+func newRace(slots ...int) *race {
 	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }}), took: map[piece.Owner]time.Duration{}}
-	r.ends = map[time.Duration][]lead.Outcome{}
-	r.Heard("a/0", lead.News{Slots: slots, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
+	for i, slots := range slots {
+		r.Heard(piece.Node(fmt.Sprint("a/", i)), lead.News{Slots: slots, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
+	}
 	return r
 }
 
 func (r *race) enter(job piece.Owner, rank piece.Rank, eachTask time.Duration) {
-	many := make([]piece.Split, 200)
-	for i := range many {
-		many[i] = splits[0]
-	}
-	r.took[job] = eachTask
-	r.Ordered("b", order.Orders{Attempt: job, Fresh: true, Rank: rank, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
-	r.Resolved(lead.Resolve{Attempt: job, Feed: feed}, [][]piece.Split{many}, nil)
+	r.enterWith(job, rank, eachTask, 200)
 }
 
-// shares runs for a minute, and gives each job's share of the slots' time. No
-// task leaves a file, so each is wanted again.
-func (r *race) shares() map[piece.Owner]float64 {
-	shares, all := map[piece.Owner]float64{}, 0.0
-	for end := r.now + time.Minute; r.now < end; r.now += lead.Tick {
-		r.Heard("a/0", lead.News{Outcomes: r.ends[r.now], Crowded: r.crowded})
-		for _, d := range r.Decide(r.now).Directives {
-			for _, task := range d.Start {
-				took := r.took[task.Owner]
-				r.ends[r.now+took] = append(r.ends[r.now+took], lead.Outcome{Task: task.ID})
-				if task.Aside {
-					r.aside = append(r.aside, task)
-					continue
-				}
-				shares[task.Owner] += took.Seconds()
-				all += took.Seconds()
+func (r *race) enterWith(job piece.Owner, rank piece.Rank, eachTask time.Duration, maps int) {
+	r.took[job] = eachTask
+	r.Ordered("b", order.Orders{Attempt: job, Fresh: true, Rank: rank, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
+	r.Resolved(lead.Resolve{Attempt: job, Feed: feed}, [][]piece.Split{slices.Repeat(splits[:1], maps)}, nil)
+}
+
+// run plays so much time. No task leaves a file, so each is wanted again.
+func (r *race) run(d time.Duration) {
+	r.used, r.finished, r.events = map[piece.Owner]time.Duration{}, map[piece.Owner]int{}, nil
+	for end := r.now + d; r.now < end; r.now += lead.Tick {
+		r.Heard("a/0", lead.News{Crowded: r.crowded})
+		r.tasks = slices.DeleteFunc(r.tasks, r.ends)
+		decisions := r.Decide(r.now)
+		for _, d := range decisions.Directives {
+			r.obey(d)
+		}
+		for _, report := range decisions.Reports {
+			if report.Failure != "" {
+				r.events = append(r.events, fmt.Sprintf("%s fails: %s", report.Attempt, report.Failure))
+			}
+		}
+		for _, task := range r.tasks {
+			if !task.paused {
+				task.left -= lead.Tick
+			}
+			if !task.paused && !task.Aside {
+				r.used[task.Owner] += lead.Tick
 			}
 		}
 	}
-	for job := range shares {
-		shares[job] /= all
+}
+
+func (r *race) ends(task *racing) bool {
+	if task.left > 0 && task.fault == lead.None {
+		return false
+	}
+	if task.fault == lead.None {
+		r.finished[task.Owner]++
+		r.note(task, "finishes")
+	}
+	r.Heard(task.node, lead.News{Outcomes: []lead.Outcome{{Task: task.ID, Fault: task.fault}}})
+	return true
+}
+
+func (r *race) obey(d lead.Directive) {
+	for _, task := range r.tasks {
+		if slices.Contains(d.Pause, task.ID) {
+			task.paused = true
+			r.note(task, "pauses")
+		}
+	}
+	for _, task := range r.tasks {
+		if slices.Contains(d.Resume, task.ID) {
+			task.paused = false
+			r.note(task, "resumes")
+		}
+		if slices.Contains(d.Cancel, task.ID) {
+			task.fault = lead.Lost
+			r.note(task, "ends")
+		} else if task.paused && r.evicting && task.fault == lead.None {
+			task.fault = lead.Evicted
+			r.note(task, "evicts")
+		}
+	}
+	for _, task := range d.Start {
+		r.tasks = append(r.tasks, &racing{started: started{task, d.Node}, left: r.took[task.Owner]})
+		if task.Aside {
+			r.aside = append(r.aside, task)
+		}
+		r.note(r.tasks[len(r.tasks)-1], "starts")
+	}
+}
+
+func (r *race) note(task *racing, verb string) {
+	event := fmt.Sprintf("%5.2fs %s %s %s's task %d", r.now.Seconds(), task.node, verb, task.Owner, task.ID)
+	if task.Aside {
+		event += ", beside the slots"
+	}
+	r.events = append(r.events, event)
+}
+
+// shares runs for a minute, and gives each job's share of the slots' time.
+func (r *race) shares() map[piece.Owner]float64 {
+	r.run(time.Minute)
+	shares, all := map[piece.Owner]float64{}, time.Duration(0)
+	for _, used := range r.used {
+		all += used
+	}
+	for job, used := range r.used {
+		shares[job] = used.Seconds() / all.Seconds()
 	}
 	return shares
 }
@@ -136,9 +214,9 @@ func TestASmallJobDoesNotWaitForALongTask(t *testing.T) {
 	r.Decide(r.now)
 	r.enter("medium", piece.Rank{Work: 26, Seq: 2}, lead.Tick)
 	r.enter("small", piece.Rank{Work: 22, Seq: 3}, time.Second)
-	r.shares()
-	if len(r.aside) != 60 || slices.ContainsFunc(r.aside, func(task lead.Task) bool { return task.Owner != "small" }) {
-		t.Errorf("%d tasks ran beside the slot, want 60 of the small job's, one at a time", len(r.aside))
+	r.run(9 * time.Second) // after which the large job would count as stalled, and lose its slot
+	if len(r.aside) != 9 || slices.ContainsFunc(r.aside, func(task lead.Task) bool { return task.Owner != "small" }) {
+		t.Errorf("%d tasks ran beside the slot, want 9 of the small job's, one at a time", len(r.aside))
 	}
 }
 

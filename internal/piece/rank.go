@@ -20,8 +20,13 @@ type Rank struct {
 func (r Rank) Compare(s Rank) int {
 	return cmp.Or(
 		cmp.Compare(s.Priority, r.Priority),
-		cmp.Compare(uint64(r.Deadline-1), uint64(s.Deadline-1)), // none wraps round to last
+		r.CompareDeadlines(s),
 		cmp.Compare(r.Work, s.Work),
 		cmp.Compare(r.Seq, s.Seq),
 	)
+}
+
+// CompareDeadlines is negative if r is due before s.
+func (r Rank) CompareDeadlines(s Rank) int {
+	return cmp.Compare(uint64(r.Deadline-1), uint64(s.Deadline-1)) // none wraps round to last
 }

@@ -215,6 +215,16 @@ func (s *shift) obey(d lead.Directive) {
 		s.carries[to] = true
 		s.site.links[s.byName[to].number].remeasure()
 	}
+	for _, id := range d.Pause {
+		if r := s.runs[id]; r != nil {
+			r.suspend()
+		}
+	}
+	for _, id := range d.Resume {
+		if r := s.runs[id]; r != nil {
+			r.resume()
+		}
+	}
 	for _, task := range d.Start {
 		s.begin(task)
 	}

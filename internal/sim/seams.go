@@ -33,6 +33,8 @@ type witness interface {
 	lag() time.Duration
 	// crashes says whether the kernel dies on the next task.
 	crashes() bool
+	// evicts says whether a node has no memory to keep the task that it has just paused.
+	evicts() bool
 
 	ordered(a *attempt, o job.Orders)
 	reported(a *attempt, from piece.Site, r *order.Report)
@@ -52,6 +54,7 @@ type nobody struct{}
 func (nobody) overhear(any)                                 {}
 func (nobody) lag() time.Duration                           { return 0 }
 func (nobody) crashes() bool                                { return false }
+func (nobody) evicts() bool                                 { return false }
 func (nobody) ordered(*attempt, job.Orders)                 {}
 func (nobody) reported(*attempt, piece.Site, *order.Report) {}
 func (nobody) began(*run)                                   {}

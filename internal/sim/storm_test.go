@@ -74,6 +74,9 @@ func (s *storm) crashes() bool {
 	return true
 }
 
+// evicts goes on after the storm, since nodes are no larger when the faults have healed.
+func (w *trial) evicts() bool { return w.evictions > 0 && w.chance(w.evictions) }
+
 func (s *storm) moment(n *node, name string) {
 	if !s.raging() || !slices.Contains(s.aims, name) {
 		return

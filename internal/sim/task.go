@@ -17,6 +17,12 @@ type run struct {
 	lead.Task
 	over    bool
 	fetched map[piece.Hash]bool // inputs that the node has for this task alone
+
+	// next is what it does when due comes. While it is suspended, due is the time left until then.
+	next      func()
+	due       time.Duration
+	suspended bool
+	timer     int // the only one that still counts
 }
 
 func (s *shift) begin(task lead.Task) {
@@ -41,16 +47,50 @@ func (r *run) then(d time.Duration, do func()) {
 	if r.slow > 0 {
 		d = 40*d + time.Second
 	}
+	r.next = do
+	r.wakeAfter(d)
+}
+
+func (r *run) wakeAfter(d time.Duration) {
+	r.timer++
+	timer := r.timer
+	r.due = r.now + d
 	r.process.after(d, func() {
-		if !r.over {
-			do()
+		if !r.over && r.timer == timer {
+			r.next()
 		}
 	})
 }
 
+// suspend is the lead's pause of one task, which keeps its work unless the node is short of memory.
+func (r *run) suspend() {
+	if r.suspended {
+		return
+	}
+	r.say("%s pauses task %d", r.name, r.ID)
+	r.reach("a task was paused")
+	r.suspended, r.due, r.timer = true, max(0, r.due-r.now), r.timer+1
+	if r.witness.evicts() {
+		r.process.after(100*time.Millisecond, func() {
+			if r.suspended {
+				r.finish(lead.Evicted)
+			}
+		})
+	}
+}
+
+func (r *run) resume() {
+	if r.suspended {
+		r.say("%s resumes task %d", r.name, r.ID)
+		r.reach("a task was resumed")
+		r.suspended = false
+		r.wakeAfter(r.due)
+	}
+}
+
 // cancel may come too late, as it does when a task is already storing its files.
 func (r *run) cancel() {
-	if r.Op == lead.Send || r.chance(80) {
+	if r.Op == lead.Send || r.suspended || r.due-r.now > time.Minute || r.chance(80) {
 		r.finish(lead.Lost)
 	}
 }
@@ -73,7 +113,7 @@ func (r *run) finish(fault lead.Fault) {
 		r.tell()
 	}
 	if r.trace != nil {
-		r.say("%s ends task %d: %s", r.name, r.ID, [...]string{"done", "lost", "full", "crashed", "refused"}[fault])
+		r.say("%s ends task %d: %s", r.name, r.ID, [...]string{"done", "lost", "full", "crashed", "refused", "evicted"}[fault])
 	}
 }
 

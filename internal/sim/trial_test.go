@@ -44,6 +44,8 @@ type trial struct {
 	programs map[*query]*program
 	files    map[piece.Hash]*content
 	hasty    bool
+	// evictions is the percentage of paused tasks that their nodes have no memory to keep.
+	evictions int
 	// tamper may change what the deciders say, as a bug would.
 	tamper func(decision any)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"braid/internal/kernel"
 	"braid/internal/lead"
 	"braid/internal/piece"
 )
@@ -31,6 +32,7 @@ func (e overLimit) Error() string { return e.reason }
 // Several tasks could still fill the disk together, each within its limit, as
 // those of an exploding join do. So when they have written more than is left, the
 // large ones give way to the largest, which then either ends or meets its limit.
+// A paused task does neither, so it is never the largest, and is evicted instead.
 type spillGuard struct {
 	node  piece.Node
 	slots int
@@ -38,21 +40,25 @@ type spillGuard struct {
 	space func() (free, scratch int64)
 
 	mu      sync.Mutex
-	written map[*lead.Task]int64 // by running task
+	written map[*lead.Task]int64 // by task under way
+	paused  map[*lead.Task]bool
 }
 
 // judge takes what a task has written so far. It says why the task must stop, or
 // else how many more bytes it can write before it should be judged again.
-func (g *spillGuard) judge(t *lead.Task, written int64) (headroom int64, err error) {
+func (g *spillGuard) judge(t *lead.Task, written int64, paused bool) (headroom int64, err error) {
 	free, scratch := g.space()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.written[t] = written
+	g.written[t], g.paused[t] = written, paused
 	var together, largest int64
-	for _, bytes := range g.written {
-		together, largest = together+bytes, max(largest, bytes)
+	for task, bytes := range g.written {
+		if together += bytes; !g.paused[task] {
+			largest = max(largest, bytes)
+		}
 	}
 	room := free + scratch + together
+	inTheWay := together > free && written > room/int64(4*g.slots)
 	limit := cmp.Or(t.Allowance.Limit(piece.Spill), max(leastSpill, room/2))
 	// Whatever was asked for, a task that needs more than this would only find the disk full, on every node and for ever.
 	most := max(leastSpill, room/10*9)
@@ -65,7 +71,9 @@ func (g *spillGuard) judge(t *lead.Task, written int64) (headroom int64, err err
 	case written > most:
 		return 0, overLimit{fmt.Sprintf("it needs more spill than a disk holds: %s, and that node has room for %s. No --%s can help; if the job is right, give the nodes larger disks",
 			usage(), piece.Spill.Format(room), piece.Spill.Flag())}
-	case together > free && written < largest && written > room/int64(4*g.slots):
+	case inTheWay && paused:
+		return 0, kernel.ErrEvicted
+	case inTheWay && written < largest:
 		return 0, errGaveWay
 	}
 	return min(limit-written, most-written, free/int64(2*g.slots)), nil
@@ -76,4 +84,5 @@ func (g *spillGuard) forget(t *lead.Task) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.written, t)
+	delete(g.paused, t)
 }

@@ -16,7 +16,7 @@ type disk struct {
 }
 
 func newDisk(room int64) *disk {
-	d := &disk{spillGuard: spillGuard{node: "a/0", slots: 4, written: map[*lead.Task]int64{}}, room: room}
+	d := &disk{spillGuard: spillGuard{node: "a/0", slots: 4, written: map[*lead.Task]int64{}, paused: map[*lead.Task]bool{}}, room: room}
 	d.space = func() (free, scratch int64) {
 		free = d.room - d.scratch
 		for _, bytes := range d.written {
@@ -29,7 +29,7 @@ func newDisk(room int64) *disk {
 
 func (d *disk) write(t *lead.Task, bytes int64) error {
 	d.written[t] = bytes
-	_, err := d.judge(t, bytes)
+	_, err := d.judge(t, bytes, d.paused[t])
 	return err
 }
 
@@ -70,5 +70,16 @@ func TestTasksThatWouldFillTheDiskTogetherGiveWayToTheLargest(t *testing.T) {
 	}
 	if err := d.write(second, 3e8); !errors.Is(err, errGaveWay) || faultOf(err) != lead.Lost {
 		t.Errorf("the second got %v, and should be tried again later", err)
+	}
+}
+
+func TestNoTaskGivesWayToAPausedOne(t *testing.T) {
+	d, hog, urgent := newDisk(1e9), reduceWith(0), reduceWith(0)
+	d.paused[hog] = true
+	if err := errors.Join(d.write(hog, 4e8), d.write(urgent, 3e8)); err != nil {
+		t.Fatal(err)
+	}
+	if err := d.write(hog, 4e8); faultOf(err) != lead.Evicted {
+		t.Errorf("the paused task got %v", err)
 	}
 }

@@ -27,7 +27,7 @@ var kernelOps = map[lead.Op]kernel.Op{
 	lead.Pack: kernel.Pack, lead.Unpack: kernel.Unpack,
 }
 
-func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
+func (w *Worker) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead.Outcome {
 	began := time.Now()
 	borrower := piece.Owner(fmt.Sprint(borrowers, w.borrowed.Add(1)))
 	defer w.giveBack(borrower)
@@ -43,14 +43,16 @@ func (w *Worker) run(ctx context.Context, t lead.Task) lead.Outcome {
 	case lead.Reuse:
 		err = w.reuse(t)
 	default:
-		err = w.compute(ctx, t, borrower)
+		err = w.compute(ctx, t, borrower, pause)
 	}
 	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
 	if err == nil {
 		return lead.Outcome{Task: t.ID, Remembered: t.Recipe != nil && w.cache.has(*t.Recipe)}
 	}
 	// A link that is down says so once, and not for each try of each of its parcels.
-	if ctx.Err() == nil && !errors.Is(err, wan.ErrDown) && !errors.Is(err, errForgotten) {
+	if errors.Is(err, kernel.ErrEvicted) {
+		slog.Info("ended a paused task to free its memory or disk; it will run again", "op", t.Op.String(), "owner", t.Owner)
+	} else if ctx.Err() == nil && !errors.Is(err, wan.ErrDown) && !errors.Is(err, errForgotten) {
 		slog.Warn("task failed", "op", t.Op.String(), "owner", t.Owner, "err", err)
 	}
 	return lead.Outcome{Task: t.ID, Fault: faultOf(err), Error: err.Error()}
@@ -67,6 +69,8 @@ func faultOf(err error) lead.Fault {
 	switch class := kernel.ClassOf(err); {
 	case errors.Is(err, errThere):
 		return lead.Lost
+	case errors.Is(err, kernel.ErrEvicted):
+		return lead.Evicted
 	case class == kernel.Query, errors.As(err, new(overLimit)), errors.Is(err, errUnlike), errors.Is(err, origin.ErrChanged):
 		return lead.Refused
 	case class == kernel.Disk, errors.Is(err, store.ErrFull):
@@ -117,7 +121,7 @@ func paths(loans []store.Loan) (paths []string) {
 	return paths
 }
 
-func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner) (err error) {
+func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner, pause *kernel.Switch) (err error) {
 	task := kernel.Task{
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
 		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Keyed: t.Keyed, Publish: t.Durable,
@@ -143,14 +147,14 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner)
 	} else if err != nil {
 		return err
 	}
-	task.Guard = func(written int64) (int64, error) { return w.spill.judge(&t, written) }
+	task.Guard = func(written int64) (int64, error) { return w.spill.judge(&t, written, pause.Paused()) }
 	task.ProgramOutput = t.Allowance.Limit(piece.Spill)
 	defer w.spill.forget(&t)
 	pool := w.pool
 	if t.Aside {
 		pool = pool.Aside()
 	}
-	result, err := pool.Run(ctx, task)
+	result, err := pool.RunWith(ctx, task, pause)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

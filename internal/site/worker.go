@@ -5,8 +5,8 @@
 // that leads also runs the decider, under an Office, which takes drivers' orders
 // and deletes files whose owners the ledger has called dead.
 //
-// Nothing here is a decision. When a stream breaks, its tasks stop, and the next
-// stream begins with everything that the node holds.
+// Nothing here is a decision. When a stream breaks, its tasks end, paused or not, and
+// the next stream begins with everything that the node holds.
 package site
 
 import (
@@ -46,7 +46,7 @@ type Worker struct {
 // NewWorker makes a worker, which takes in parcels from other sites at once.
 func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, places *origin.Places, slots int) *Worker {
 	w := &Worker{mesh: m, store: s, pool: pool, places: places, slots: slots, inventory: newInventory(), cache: cache{limit: slots * generationBytes}}
-	w.spill = &spillGuard{node: m.Self(), slots: slots, written: map[*lead.Task]int64{}, space: func() (int64, int64) { return s.Free(), w.inventory.scratchBytes() }}
+	w.spill = &spillGuard{node: m.Self(), slots: slots, written: map[*lead.Task]int64{}, paused: map[*lead.Task]bool{}, space: func() (int64, int64) { return s.Free(), w.inventory.scratchBytes() }}
 	now, _ := s.Watch(w.inventory.holdChanged)
 	for _, h := range now {
 		w.inventory.holdChanged(h, true)
@@ -78,8 +78,23 @@ func (w *Worker) Run(ctx context.Context) {
 type shift struct {
 	*Worker
 	tasks   sync.WaitGroup
-	cancels sync.Map // by task
+	handles sync.Map // by task
 	links   links
+}
+
+// A handle controls a task that is under way.
+type handle struct {
+	cancel context.CancelFunc
+	pause  *kernel.Switch
+}
+
+// control acts on those of the tasks that have not ended.
+func (s *shift) control(tasks []uint64, act func(handle)) {
+	for _, id := range tasks {
+		if h, ok := s.handles.Load(id); ok {
+			act(h.(handle))
+		}
+	}
 }
 
 func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.Directive]) {
@@ -129,20 +144,22 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 
 func (s *shift) obey(ctx context.Context, d lead.Directive) {
 	s.links.obey(d)
+	s.control(d.Pause, func(h handle) { h.pause.Set(true) })
+	s.control(d.Resume, func(h handle) { h.pause.Set(false) })
 	for _, task := range d.Start {
 		ctx, cancel := context.WithCancel(ctx)
-		s.cancels.Store(task.ID, cancel)
+		h := handle{cancel, kernel.NewSwitch()}
+		s.handles.Store(task.ID, h)
 		s.tasks.Go(func() {
 			defer cancel()
-			outcome := s.run(ctx, task)
-			s.cancels.Delete(task.ID)
+			outcome := s.run(ctx, task, h.pause)
+			s.handles.Delete(task.ID)
 			s.inventory.noteOutcome(outcome)
 		})
 	}
-	for _, id := range d.Cancel {
-		if cancel, ok := s.cancels.Load(id); ok {
-			cancel.(context.CancelFunc)()
-		}
+	s.control(d.Cancel, func(h handle) { h.cancel() })
+	if len(d.Pause)+len(d.Resume) > 0 {
+		slog.Debug("slots change hands", "paused", d.Pause, "resumed", d.Resume)
 	}
 	for _, r := range d.Release {
 		s.tasks.Go(func() { s.release(r) })

@@ -1,19 +1,18 @@
 package confine
 
 import (
-	"bytes"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"runtime"
-	"strings"
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"braid/internal/kernel/proctree"
 )
 
 const (
@@ -78,7 +77,7 @@ func (w *watch) follow(cmd *exec.Cmd, stdout, stderr io.Reader, read func(io.Rea
 	// This outlasts the command. It is nil if the command has ended already, and so has written little.
 	folder, _ := os.Open(fmt.Sprintf("/proc/%d/root%s", cmd.Process.Pid, workDir))
 	defer folder.Close()
-	go w.patrol(func() int64 { return memoryUnder(cmd.Process.Pid) }, func() { w.checkFolder(folder) }, done)
+	go w.patrol(func() int64 { return proctree.Memory(cmd.Process.Pid) }, func() { w.checkFolder(folder) }, done)
 	go func() {
 		defer close(kept)
 		_, _ = io.Copy(writerFunc(w.keep), stderr)
@@ -113,28 +112,4 @@ func (w *watch) checkFolder(folder *os.File) {
 			w.condemn(&Failure{Reason: fmt.Sprintf("filled its folder, which holds %d MiB in up to %d files (that is half of a slot's memory, which an operator can raise)", w.Memory>>20, disk.Files)})
 		}
 	})
-}
-
-// memoryUnder sums the memory of a process and its descendants, but for mapped files.
-func memoryUnder(pid int) (sum int64) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	for line := range strings.Lines(string(status)) {
-		var name string
-		var kib int64
-		if _, err := fmt.Sscan(line, &name, &kib); err == nil && (name == "RssAnon:" || name == "RssShmem:") {
-			sum += kib << 10
-		}
-	}
-	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
-	for _, list := range lists {
-		text, _ := os.ReadFile(list)
-		for children := bytes.NewReader(text); ; {
-			var child int
-			if _, err := fmt.Fscan(children, &child); err != nil {
-				break
-			}
-			sum += memoryUnder(child)
-		}
-	}
-	return sum
 }

@@ -1,0 +1,161 @@
+package kernel
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"braid/internal/kernel/confine"
+	"braid/internal/kernel/proctree"
+	"braid/internal/piece"
+)
+
+// states has a letter for a process and for each of its descendants: T if it is stopped.
+func states(pid int) (letters string) {
+	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if _, rest, alive := strings.Cut(string(stat), ") "); alive && rest[0] != 'Z' {
+		letters = rest[:1]
+	}
+	for _, child := range proctree.Children(pid) {
+		letters += states(child)
+	}
+	return letters
+}
+
+// A pausable is a map under way.
+type pausable struct {
+	*Switch
+	pid    int
+	cancel context.CancelFunc
+	ended  chan error
+}
+
+// startPausable returns once the map is in a child, which must be the pool's only one with a task.
+func (r *rig) startPausable(stage *piece.Stage) *pausable {
+	ctx, cancel := context.WithCancel(r.Context())
+	p := &pausable{Switch: NewSwitch(), cancel: cancel, ended: make(chan error, 1)}
+	task := Task{Op: Map, Stage: stage, Inputs: []string{r.split("SELECT 1 AS x")}, Dir: r.folder()}
+	go func() {
+		_, err := r.pool.RunWith(ctx, task, p.Switch)
+		p.ended <- err
+	}()
+	eventually(r, "the task runs", func() bool { return len(matches(r.pool.config.Dir+"/*/jail/*")) > 0 })
+	r.pool.tenants.mu.Lock()
+	defer r.pool.tenants.mu.Unlock()
+	for t := range r.pool.tenants.all {
+		p.pid = t.cmd.Process.Pid
+	}
+	return p
+}
+
+func (r *rig) withMapper(command string, patience time.Duration) *piece.Stage {
+	stage := r.literal("SELECT 'k' AS key, 'v' AS value")
+	stage.Sides[0].Map, stage.Program = "SELECT 'line'", &piece.Program{Mapper: "true"}
+	if _, err := r.try(Task{Op: Map, Stage: stage}); err != nil && strings.Contains(err.Error(), confine.ErrUnavailable.Error()) {
+		r.Skip(err)
+	}
+	stage.Program = &piece.Program{Mapper: command, Patience: patience}
+	return stage
+}
+
+func TestAPausedTaskLendsItsSlot(t *testing.T) {
+	r := newRig(t, Config{})
+	hog := r.startPausable(r.withMap(endless))
+	for range 2 {
+		hog.Set(true)
+		r.through(r.literal("SELECT 1"), false)
+		eventually(t, "it is stopped", func() bool { return states(hog.pid) == "T" })
+		hog.Set(false)
+		eventually(t, "it goes on", func() bool { return states(hog.pid) != "T" })
+		equal(t, len(r.pool.slots), 1)
+	}
+	hog.Set(true)
+	eventually(t, "it is stopped", func() bool { return states(hog.pid) == "T" })
+	hog.cancel()
+	equal(t, <-hog.ended, context.Canceled)
+	equal(t, []any{states(hog.pid), len(r.pool.slots)}, []any{"", 0})
+}
+
+func TestAPauseStopsAllOfACommandAndIsNotItsSilence(t *testing.T) {
+	const patience = 2 * time.Second
+	r := newRig(t, Config{Programs: true})
+	// The command's last process has a session of its own, and lasts until the test ends it.
+	mapper := r.startPausable(r.withMapper("setsid -w sleep 3600 || cat", patience))
+	last := mapper.pid
+	eventually(t, "the command sleeps", func() bool {
+		for last = mapper.pid; len(proctree.Children(last)) > 0; {
+			last = proctree.Children(last)[0]
+		}
+		line, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", last))
+		return strings.HasPrefix(string(line), "sleep")
+	})
+	mapper.Set(true)
+	allStopped := func() bool { return strings.Trim(states(mapper.pid), "T") == "" }
+	eventually(t, "all its processes are stopped", allStopped)
+	check(t, syscall.Kill(last, syscall.SIGCONT))
+	eventually(t, "one that was continued is stopped again", allStopped)
+	time.Sleep(patience + patience/4)
+	check(t, syscall.Kill(last, syscall.SIGKILL))
+	mapper.Set(false)
+	check(t, <-mapper.ended)
+}
+
+func TestAPausedTaskIsEndedOnlyWhenItsMemoryIsNeeded(t *testing.T) {
+	// Each command keeps 90 MB in a process and 90 MB in a file, so one fits and two do not.
+	const holding = "head -c 90000000 /dev/zero > /tmp/kept; (head -c 90000000 /dev/zero; sleep 3600) | tail -c 90000000"
+	r := newRig(t, Config{Programs: true, Memory: 340 << 20})
+	stage := r.withMapper(holding, 0)
+	first := r.startPausable(stage)
+	eventually(t, "the first has its memory", func() bool { return proctree.Memory(first.pid) > 90e6 })
+	first.Set(true)
+	r.through(r.literal("SELECT 1"), false)
+	equal(t, len(first.ended), 0)
+
+	ctx, cancel := context.WithCancel(t.Context())
+	second, task := make(chan error), Task{Op: Map, Stage: stage, Dir: r.folder()}
+	go func() {
+		_, err := r.pool.Run(ctx, task)
+		second <- err
+	}()
+	eventually(t, "the first is ended", func() bool { return len(first.ended) > 0 })
+	if err := <-first.ended; !errors.Is(err, ErrEvicted) {
+		t.Errorf("the paused task ended with %v", err)
+	}
+	cancel()
+	equal(t, <-second, context.Canceled)
+}
+
+func TestAPausedChildDiesWithItsParent(t *testing.T) {
+	const role = "BRAID_TEST_PAUSING_PARENT_DIR"
+	if dir := os.Getenv(role); dir != "" {
+		t.Setenv("TMPDIR", dir) // since this process will not get to tidy up
+		r := newRig(t, Config{})
+		hog := r.startPausable(r.withMap(endless))
+		hog.Set(true)
+		eventually(t, "it is stopped", func() bool { return states(hog.pid) == "T" })
+		fmt.Println(hog.pid)
+		_, err := io.ReadAll(os.Stdin)
+		t.Fatal(err)
+	}
+	parent := exec.CommandContext(t.Context(), os.Args[0], "-test.run", "^"+t.Name()+"$")
+	parent.Env = append(os.Environ(), role+"="+t.TempDir())
+	_, err := parent.StdinPipe()
+	check(t, err)
+	stdout, err := parent.StdoutPipe()
+	check(t, err)
+	check(t, parent.Start())
+	var pid int
+	_, err = fmt.Fscan(bufio.NewReader(stdout), &pid)
+	check(t, err)
+	check(t, parent.Process.Kill())
+	_ = parent.Wait()
+	eventually(t, "the child exits", func() bool { return states(pid) == "" })
+}

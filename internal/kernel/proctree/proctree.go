@@ -1,0 +1,64 @@
+// Package proctree stops, continues and weighs a process together with its descendants.
+//
+// A process group would not do, since a user's command has a session of its own and may
+// make more. So it follows /proc, and where there is none it sees only the process itself.
+package proctree
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+)
+
+// Stop stops the tree. It may miss a process that is being born, so call it again now and then.
+//
+// Parents are stopped first. A stopped parent cannot reap its children, so their ids cannot
+// pass to strangers between being listed and being signalled.
+func Stop(pid int) {
+	if syscall.Kill(pid, syscall.SIGSTOP) != nil {
+		return
+	}
+	for _, child := range Children(pid) {
+		Stop(child)
+	}
+}
+
+// Continue undoes Stop. Parents go last, for the same reason that they were first.
+func Continue(pid int) {
+	for _, child := range Children(pid) {
+		Continue(child)
+	}
+	_ = syscall.Kill(pid, syscall.SIGCONT) // it fails only for a process that has ended
+}
+
+// Memory sums the tree's resident memory in bytes, but for mapped files.
+func Memory(pid int) (sum int64) {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	for line := range strings.Lines(string(status)) {
+		if strings.HasPrefix(line, "RssAnon:") || strings.HasPrefix(line, "RssShmem:") {
+			kib, _ := strconv.ParseInt(strings.Fields(line)[1], 10, 64)
+			sum += kib << 10
+		}
+	}
+	for _, child := range Children(pid) {
+		sum += Memory(child)
+	}
+	return sum
+}
+
+// Children lists the processes that any thread of a process has started.
+func Children(pid int) (pids []int) {
+	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
+	for _, list := range lists {
+		text, _ := os.ReadFile(list)
+		for word := range strings.FieldsSeq(string(text)) {
+			if child, err := strconv.Atoi(word); err == nil {
+				pids = append(pids, child)
+			}
+		}
+	}
+	return pids
+}
