@@ -146,6 +146,9 @@ func (s *server) greet(conn net.Conn) (*pgproto3.Backend, error) {
 			if !secure {
 				return nil, fatal(wire, invalidPassword, errors.New("braid needs TLS; connect as `braid env` shows"))
 			}
+			if err := checkStartup(m.Parameters); err != nil {
+				return nil, fatal(wire, unsupported, err)
+			}
 			return wire, nil
 		}
 		if err != nil {

@@ -41,16 +41,11 @@ func listed(tag string, columns []piece.Column, rows ...[]string) *result {
 	}}
 }
 
-// settings are what clients are told of the server. They cannot be changed.
-var settings = map[string]string{
-	"server_version": "15.0", "server_encoding": "UTF8", "client_encoding": "UTF8", "DateStyle": "ISO, MDY",
-	"IntervalStyle": "postgres", "TimeZone": "UTC", "standard_conforming_strings": "on", "integer_datetimes": "on",
-}
-
 var (
 	beginning  = regexp.MustCompile(`(?i)^(BEGIN|START TRANSACTION)\b`)
 	ending     = regexp.MustCompile(`(?i)^(COMMIT|END|ROLLBACK|ABORT)( WORK| TRANSACTION)?$`)
-	harmless   = regexp.MustCompile(`(?i)^(SAVEPOINT|RELEASE|ROLLBACK TO|SET (application_name|extra_float_digits|client_min_messages))\b`)
+	harmless   = regexp.MustCompile(`(?i)^(SAVEPOINT|RELEASE|ROLLBACK TO)\b`)
+	setting    = regexp.MustCompile(`(?i)^SET (?:SESSION |LOCAL )?(TIME ZONE|[\w.]+)(?: ?= ?| TO | )(.+)$`)
 	forgetting = regexp.MustCompile(`(?i)^DEALLOCATE "?(\w+)"?$`)
 )
 
@@ -65,6 +60,11 @@ func (s *session) query(ctx context.Context, sql string) (*result, error) {
 		clear(s.statements)
 	case forgetting.MatchString(line):
 		delete(s.statements, forgetting.FindStringSubmatch(line)[1])
+	case setting.MatchString(line):
+		set := setting.FindStringSubmatch(line)
+		if err := checkSetting(set[1], strings.Trim(set[2], `'"`)); err != nil {
+			return nil, err
+		}
 	case line == "", harmless.MatchString(line):
 	default:
 		if r, err := s.aboutCatalog(ctx, line); r != nil || err != nil {

@@ -22,6 +22,7 @@ import (
 const (
 	invalidPassword = "28P01"
 	forbidden       = "42501"
+	unsupported     = "0A000"
 	badQuery        = "42000"
 	failedJob       = "22000"
 	cancelled       = "57014"
