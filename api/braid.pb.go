@@ -629,8 +629,10 @@ type JobsRequest struct {
 	// Zero lists every job.
 	Limit          int32 `protobuf:"varint,1,opt,name=limit,proto3" json:"limit,omitempty"`
 	UnfinishedOnly bool  `protobuf:"varint,2,opt,name=unfinished_only,json=unfinishedOnly,proto3" json:"unfinished_only,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// List only the caller's own jobs.
+	OwnOnly       bool `protobuf:"varint,3,opt,name=own_only,json=ownOnly,proto3" json:"own_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsRequest) Reset() {
@@ -673,6 +675,13 @@ func (x *JobsRequest) GetLimit() int32 {
 func (x *JobsRequest) GetUnfinishedOnly() bool {
 	if x != nil {
 		return x.UnfinishedOnly
+	}
+	return false
+}
+
+func (x *JobsRequest) GetOwnOnly() bool {
+	if x != nil {
+		return x.OwnOnly
 	}
 	return false
 }
@@ -4521,7 +4530,9 @@ type Policy struct {
 	// How long a load stays open without RenewLoad.
 	IdleLoad *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_load,json=idleLoad,proto3" json:"idle_load,omitempty"`
 	// For every job. In a change, a limit of zero goes back to its default.
-	Limits        *Limits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *Limits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
+	// The size of the ledger, in bytes, above which it takes no new job or load.
+	LedgerQuota   int64 `protobuf:"varint,8,opt,name=ledger_quota,json=ledgerQuota,proto3" json:"ledger_quota,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4603,6 +4614,13 @@ func (x *Policy) GetLimits() *Limits {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Policy) GetLedgerQuota() int64 {
+	if x != nil {
+		return x.LedgerQuota
+	}
+	return 0
 }
 
 type BackupRequest struct {
@@ -4704,10 +4722,11 @@ const file_braid_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x1e\n" +
 	"\n" +
 	"JobRequest\x12\x10\n" +
-	"\x03job\x18\x01 \x01(\tR\x03job\"L\n" +
+	"\x03job\x18\x01 \x01(\tR\x03job\"g\n" +
 	"\vJobsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12'\n" +
-	"\x0funfinished_only\x18\x02 \x01(\bR\x0eunfinishedOnly\"<\n" +
+	"\x0funfinished_only\x18\x02 \x01(\bR\x0eunfinishedOnly\x12\x19\n" +
+	"\bown_only\x18\x03 \x01(\bR\aownOnly\"<\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x1a\n" +
 	"\bprogress\x18\x02 \x01(\bR\bprogress\";\n" +
@@ -4972,7 +4991,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xf8\x02\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x9b\x03\n" +
 	"\x06Policy\x123\n" +
 	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
 	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
@@ -4980,7 +4999,8 @@ const file_braid_proto_rawDesc = "" +
 	"\ahistory\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\ahistory\x126\n" +
 	"\tdark_site\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdarkSite\x126\n" +
 	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\x12(\n" +
-	"\x06limits\x18\a \x01(\v2\x10.braid.v1.LimitsR\x06limits\"\x0f\n" +
+	"\x06limits\x18\a \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12!\n" +
+	"\fledger_quota\x18\b \x01(\x03R\vledgerQuota\"\x0f\n" +
 	"\rBackupRequest*a\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +

@@ -44,6 +44,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Only {{ $value }} of the ledger's voters serve"
+      - alert: BraidLedgerNearlyFull
+        expr: max(braid_ledger_used_bytes / braid_ledger_quota_bytes) > 0.75
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The ledger holds {{ $value | humanizePercentage }} of its quota, above which it takes no new job or load"
       - alert: BraidDiskLow
         expr: min by (site) (braid_site_disk_free_ratio) < 0.1
         for: 10m

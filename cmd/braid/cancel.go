@@ -4,27 +4,110 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"braid/api"
 )
 
+// cancelsAtOnce ends 2,000 jobs in about half a minute, at two round trips of 250 ms each.
+const cancelsAtOnce = 32
+
 func cancelVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "cancel JOB",
-		Short: "Stop a job; none of its output is ever seen",
+		Use:   "cancel [JOB | FOLDER]",
+		Short: "Stop a job, or all of a user's or a folder's; none of their output is ever seen",
 		Long: `Stop a job; none of its output is ever seen. Finished is final: cancelling a
-finished job changes nothing, says so, and exits with 3.`,
-		Args: cobra.ExactArgs(1),
+finished job changes nothing, says so, and exits with 3.
+
+With a folder of .sql files, it stops every waiting or running job that has the
+name of one of them. With --all it stops all of yours, and with --user all of that
+user's, which needs an administrator. Either flag narrows a folder to that user.
+Jobs that have ended stay as they are, and jobs submitted later are not stopped.`,
+		Example: "  braid cancel rollup\n  braid cancel /etc/night\n  braid cancel --all\n  braid cancel --user ivan",
+		Args:    cobra.MaximumNArgs(1),
 	}
-	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		change, err := s.Cancel(ctx, args[0])
+	req := &api.JobsRequest{UnfinishedOnly: true}
+	cmd.Flags().BoolVar(&req.OwnOnly, "all", false, "stop all of your own jobs")
+	user := cmd.Flags().String("user", "", "stop all of this user's jobs")
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) (err error) {
+		byUser := req.OwnOnly || *user != ""
+		var names []string
+		if len(args) == 1 {
+			if names, err = jobNamesIn(args[0]); err != nil {
+				return err
+			}
+		}
+		switch {
+		case req.OwnOnly && *user != "":
+			return usageError("give --all for your own jobs or --user for another's, not both")
+		case len(args) == 0 && !byUser:
+			return usageError("name a job or a folder of jobs, or give --all or --user")
+		case len(args) == 1 && names == nil && byUser:
+			return usageError("%s is not a folder of .sql files, and one job needs neither --all nor --user", args[0])
+		case len(args) == 1 && names == nil:
+			change, err := s.Cancel(ctx, args[0])
+			if err != nil {
+				return err
+			}
+			return s.sayChange(change)
+		}
+		jobs, err := s.Jobs(ctx, req)
 		if err != nil {
 			return err
 		}
-		return s.sayChange(change)
+		return s.cancelEach(ctx, slices.DeleteFunc(jobs, func(job *api.Job) bool {
+			return *user != "" && job.User != *user || names != nil && !slices.Contains(names, job.Name)
+		}))
 	})
+}
+
+// jobNamesIn lists the names that `braid submit` gives to a folder's jobs. It gives none
+// for what could be a job's name, as `braid get rollup` leaves a folder named rollup.
+func jobNamesIn(path string) (names []string, err error) {
+	files, err := os.ReadDir(path)
+	for _, file := range files {
+		if isJobFile(file.Name()) {
+			names = append(names, strings.TrimSuffix(file.Name(), ".sql"))
+		}
+	}
+	switch {
+	case names != nil || !strings.ContainsRune(path, filepath.Separator):
+		return names, nil
+	case err != nil:
+		return nil, usageError("read the folder of jobs: %v", err)
+	}
+	return nil, usageError("there are no .sql files in %s", path)
+}
+
+// cancelEach goes on after a refusal, so that it stops all that the user may stop. The
+// newest go first, as a job that reads a cancelled one's output would otherwise fail.
+func (s *session) cancelEach(ctx context.Context, jobs []*api.Job) error {
+	if len(jobs) == 0 {
+		fmt.Fprintln(os.Stderr, "no such job is waiting or running")
+	}
+	var calls errgroup.Group
+	var printing sync.Mutex
+	calls.SetLimit(cancelsAtOnce)
+	for _, job := range slices.Backward(jobs) {
+		calls.Go(func() error {
+			change, err := s.Cancel(ctx, job.Id)
+			printing.Lock()
+			defer printing.Unlock()
+			if err != nil {
+				fmt.Fprintf(os.Stderr, "%s: %s\n", label(job), message(err))
+				return exitError{exitCode(err), errors.New("the jobs named above may still be running")}
+			}
+			return s.say(change, "%s", headline(&api.JobStatus{Job: change.Job}))
+		})
+	}
+	return calls.Wait()
 }
 
 // sayChange reports a cancel or a retry, which a finished job refuses.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
+	"braid/internal/node"
 	"braid/internal/piece"
 )
 
@@ -40,10 +42,15 @@ ones. The value "default" takes a limit out of the policy again.`,
 	for _, t := range policyTimes {
 		cmd.Flags().Duration(t.flag, 0, "how long to keep "+t.meaning)
 	}
+	var ledgerQuota node.Bytes
+	cmd.Flags().Var(&ledgerQuota, "ledger-quota", "the size of the ledger above which it takes no new job or load")
 	var limits piece.Limits
 	addLimitFlags(cmd.Flags(), &limits)
 	return withSession(cmd, func(ctx context.Context, s *session, _ []string) error {
-		change := &api.Policy{Limits: new(api.Limits)}
+		change := &api.Policy{Limits: new(api.Limits), LedgerQuota: int64(ledgerQuota)}
+		if cmd.Flags().Changed("ledger-quota") && ledgerQuota == 0 {
+			return usageError("--ledger-quota must be more than 0")
+		}
 		for _, r := range piece.Resources {
 			if cmd.Flags().Changed(r.Flag()) {
 				change.Limits.Set(r, limits[r])
@@ -64,6 +71,7 @@ ones. The value "default" takes a limit out of the policy again.`,
 			for _, t := range policyTimes {
 				rows = append(rows, []string{t.flag, fmt.Sprint((*t.field(p)).AsDuration()), t.meaning})
 			}
+			rows = append(rows, []string{"ledger-quota", humanize.IBytes(uint64(p.LedgerQuota)), "the ledger, which above this takes no new job or load"})
 			return append(rows, limitRows(p.Limits)...)
 		})
 	})

@@ -69,6 +69,10 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 	return nil
 }
 
+func isJobFile(name string) bool {
+	return filepath.Ext(name) == ".sql" && !strings.HasPrefix(name, ".")
+}
+
 func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 	if flags.name != "" {
 		return nil, usageError("--name cannot be used with a folder, whose jobs take their files' names")
@@ -78,7 +82,7 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 		return nil, err
 	}
 	for _, file := range files {
-		if filepath.Ext(file.Name()) != ".sql" || strings.HasPrefix(file.Name(), ".") {
+		if !isJobFile(file.Name()) {
 			continue
 		}
 		req, err := flags.read(filepath.Join(dir, file.Name()))

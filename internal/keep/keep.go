@@ -2,7 +2,7 @@
 //
 // Each site's lead runs a Keeper. It brings outputs back to two sites, gives up
 // loads whose loader has gone, and applies the cluster's Policy to outputs and
-// to the history of jobs.
+// to the history of jobs. It also keeps the ledger within its quota.
 //
 // A Keeper deletes no file. It only writes to the ledger that an owner is dead,
 // and package site does the rest. It remembers nothing that matters, and two at
@@ -55,10 +55,11 @@ type Keeper struct {
 // A term is one unbroken spell as the lead.
 type term struct {
 	*Keeper
-	missing  spells[piece.Hash]
-	silent   spells[piece.Site]
-	replaced spells[ledger.JobID]
-	tidied   time.Time
+	missing   spells[piece.Hash]
+	silent    spells[piece.Site]
+	replaced  spells[ledger.JobID]
+	tidied    time.Time
+	toCompact checkpoint
 
 	mu    sync.Mutex
 	lacks []piece.Hash
@@ -129,6 +130,7 @@ func (k *Keeper) Run(ctx context.Context) {
 	var duties sync.WaitGroup
 	for name, duty := range map[string]func(context.Context, Policy) error{
 		"check this site's parts": t.audit, "copy parts": t.mend, "give up idle loads": t.abandon, "expire": t.expire,
+		"free space in the ledger": t.reclaim,
 	} {
 		duties.Go(func() { k.repeat(ctx, name, duty) })
 	}

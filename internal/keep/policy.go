@@ -22,6 +22,8 @@ type Policy struct {
 	DarkSite time.Duration
 	// IdleLoad is how long a load stays open without word from its loader.
 	IdleLoad time.Duration
+	// LedgerQuota is the size of the ledger, in bytes, above which it takes no new work.
+	LedgerQuota int64
 }
 
 const day = 24 * time.Hour
@@ -31,6 +33,7 @@ const day = 24 * time.Hour
 var defaults = Policy{
 	Outputs: 30 * day, Unnamed: day, Replaced: time.Minute, History: 30 * day,
 	DarkSite: 90 * time.Second, IdleLoad: time.Minute,
+	LedgerQuota: defaultLedgerQuota,
 }
 
 const policyKey = "cluster"
@@ -40,6 +43,7 @@ func (p Policy) over(q Policy) Policy {
 	return Policy{
 		cmp.Or(p.Outputs, q.Outputs), cmp.Or(p.Unnamed, q.Unnamed), cmp.Or(p.Replaced, q.Replaced),
 		cmp.Or(p.History, q.History), cmp.Or(p.DarkSite, q.DarkSite), cmp.Or(p.IdleLoad, q.IdleLoad),
+		cmp.Or(p.LedgerQuota, q.LedgerQuota),
 	}
 }
 
@@ -56,6 +60,9 @@ func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
 	p := change.over(defaults)
 	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite) < time.Second || p.IdleLoad < 2*api.RenewEvery {
 		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, 2*api.RenewEvery)
+	}
+	if p.LedgerQuota < leastLedgerQuota {
+		return fmt.Errorf("%w: the ledger's quota must be at least 1MiB; write it like 8GiB", ledger.ErrInvalid)
 	}
 	return policies(l).Update(ctx, policyKey, func(old *Policy) (*Policy, error) {
 		return new(change.over(*cmp.Or(old, &Policy{}))), nil

@@ -112,7 +112,7 @@ func (t *txn) delete(key string, opts ...clientv3.OpOption) {
 func (t *txn) commit() (*clientv3.TxnResponse, error) {
 	resp, err := t.client.Txn(t.ctx).If(t.guards...).Then(t.writes...).Commit()
 	switch {
-	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps), errors.Is(err, rpctypes.ErrNoSpace):
+	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
 		return nil, fmt.Errorf("write to the ledger: %w", err)
 	case err != nil:
 		return nil, unanswered{err}

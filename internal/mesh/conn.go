@@ -142,7 +142,9 @@ func (m *Mesh) greet(ctx context.Context, s *socket, over net.Conn, node piece.N
 	if err := secure.HandshakeContext(ctx); err != nil {
 		return nil, err
 	}
-	switch secure.ConnectionState().NegotiatedProtocol {
+	protocol := secure.ConnectionState().NegotiatedProtocol
+	m.mismatches.note(node, protocol)
+	switch protocol {
 	case thisVersion + service:
 		return &conn{Conn: secure, socket: s, peer: node}, nil
 	case noService:

@@ -94,6 +94,7 @@ func (m *Mesh) admit(s *socket) {
 		return
 	}
 	c := &conn{Conn: secure, socket: s, peer: pki.NodeOf(state.PeerCertificates[0])}
+	m.mismatches.note(c.peer, state.NegotiatedProtocol)
 	if state.NegotiatedProtocol == noVersion {
 		m.noteRefusal(c.peer, ErrVersion)
 	}

@@ -79,6 +79,7 @@ type Mesh struct {
 	following                atomic.Pointer[Stream[news, news]] // the last stream to a lead
 	asker                    asker
 	complaints               rate.Sometimes
+	mismatches               mismatches
 
 	mu       sync.Mutex
 	services map[string]*listener

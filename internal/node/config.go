@@ -69,7 +69,7 @@ type Bytes int64
 func (b *Bytes) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
 	if err != nil || size > 1<<62 {
-		return fmt.Errorf("memory: %q is not a size: write it like 8GiB", text)
+		return fmt.Errorf("%q is not a size: write it like 8GiB", text)
 	}
 	*b = Bytes(size)
 	return nil

@@ -61,7 +61,7 @@ var stocks = []stock{
 	asks(`^select current_schema\(\)$`, `SELECT 'public' AS current_schema`),
 	asks(`^show standard_conforming_strings$`, `SELECT 'on' AS standard_conforming_strings`),
 	asks(`^show transaction isolation level$`, `SELECT 'read committed' AS transaction_isolation`),
-	asks(`^SELECT typname AS name, oid, typarray AS array_oid,.* FROM pg_type t WHERE t\.oid = to_regtype\( ?'hstore' ?\) ORDER BY t\.oid$`, noRows),
+	asks(`^SELECT typname AS name, oid, typarray AS array_oid,.* FROM pg_type t WHERE t\.oid = to_regtype\(\('hstore'\)\) ORDER BY t\.oid$`, noRows),
 }
 
 var informationSchema = regexp.MustCompile(`(?i)\binformation_schema\.(tables|columns)\b`)

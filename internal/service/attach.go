@@ -31,6 +31,11 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 			return nil, invalid("column %q: %q is not a type", column, spelled)
 		}
 	}
+	if req.Ticket == 0 { // with a ticket, it asks how one that was accepted is going
+		if err := s.checkLedgerQuota(ctx); err != nil {
+			return nil, err
+		}
+	}
 	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types}
 	answer, err := attach.Ask(ctx, s.Mesh, s.site, attach.Question{Table: req.Table, New: wanted, Ticket: req.Ticket})
 	if err != nil || answer.Ticket != 0 {

@@ -8,6 +8,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/internal/auth"
+	"braid/internal/keep"
 	"braid/internal/ledger"
 	"braid/internal/plan"
 )
@@ -49,6 +50,8 @@ func coded(err error) error {
 		code = connect.CodeNotFound
 	case errors.Is(err, ledger.ErrFinished), errors.Is(err, ledger.ErrFenced), errors.Is(err, ledger.ErrForged):
 		code = connect.CodeFailedPrecondition
+	case errors.Is(err, keep.ErrLedgerFull):
+		code = connect.CodeResourceExhausted
 	case errors.Is(err, ledger.ErrChanged):
 		code = connect.CodeAborted
 	case errors.Is(err, auth.ErrForbidden):

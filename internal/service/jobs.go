@@ -57,6 +57,9 @@ func (s *Service) Jobs(ctx context.Context, req *api.JobsRequest, stream *connec
 	if req.UnfinishedOnly {
 		jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return j.State.Ended() })
 	}
+	if req.OwnOnly {
+		jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return j.User != auth.From(ctx).Name })
+	}
 	if req.Limit > 0 {
 		jobs = jobs[max(0, len(jobs)-int(req.Limit)):]
 	}

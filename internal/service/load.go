@@ -34,6 +34,9 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	if err := cmp.Or(s.checkSite(req.Site), s.checkServing(), s.checkTableName(ctx, req.Table), err); err != nil {
 		return nil, err
 	}
+	if err := s.checkLedgerQuota(ctx); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
 	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), sources)

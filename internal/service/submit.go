@@ -12,11 +12,11 @@ import (
 	"braid/api"
 	"braid/internal/auth"
 	"braid/internal/crash"
+	"braid/internal/keep"
 	"braid/internal/mesh"
 	"braid/internal/piece"
 
 	"braid/internal/job"
-	"braid/internal/keep"
 	"braid/internal/ledger"
 	"braid/internal/plan/syntax"
 )
@@ -35,8 +35,8 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		return nil, err
 	}
 	j, err := s.submit(ctx, spec, program)
-	if isRefusal(err) || errors.Is(err, auth.ErrForbidden) {
-		// This may be a repeat of one that was accepted before its table was dropped.
+	if isRefusal(err) || errors.Is(err, auth.ErrForbidden) || errors.Is(err, keep.ErrLedgerFull) {
+		// This may be a repeat of one that was accepted before its table was dropped, or the ledger filled.
 		ctx, cancel := patiently(ctx)
 		defer cancel()
 		if first, lookup := s.Ledger.Job(ctx, ledger.IDOf(spec.User, spec.RequestID)); !errors.Is(lookup, ledger.ErrNotFound) {
@@ -47,6 +47,9 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 }
 
 func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
+	if err := s.checkLedgerQuota(ctx); err != nil {
+		return j, err
+	}
 	if err := s.checkLimits(ctx, spec.Limits); err != nil {
 		return j, err
 	}

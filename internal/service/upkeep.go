@@ -19,6 +19,7 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 	if change := (keep.Policy{
 		Outputs: req.Outputs.AsDuration(), Unnamed: req.Unnamed.AsDuration(), Replaced: req.Replaced.AsDuration(),
 		History: req.History.AsDuration(), DarkSite: req.DarkSite.AsDuration(), IdleLoad: req.IdleLoad.AsDuration(),
+		LedgerQuota: req.LedgerQuota,
 	}); change != (keep.Policy{}) {
 		err := auth.From(ctx).Need(auth.Administer)
 		if err == nil {
@@ -46,7 +47,15 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 		Limits:  api.LimitsOf(limits),
 		Outputs: durationpb.New(p.Outputs), Unnamed: durationpb.New(p.Unnamed), Replaced: durationpb.New(p.Replaced),
 		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), IdleLoad: durationpb.New(p.IdleLoad),
+		LedgerQuota: p.LedgerQuota,
 	}, err
+}
+
+// checkLedgerQuota comes before the first write of any new work.
+func (s *Service) checkLedgerQuota(ctx context.Context) error {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return keep.CheckLedgerQuota(ctx, s.Ledger)
 }
 
 // Backup sends a copy of the ledger.

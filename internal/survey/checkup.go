@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -36,6 +37,8 @@ type Vitals struct {
 	Free, Size int64 // of its disk
 	Expires    time.Time
 	Links      map[piece.Site]wan.LinkStats
+	// Mismatched are the nodes that it has lately found to speak another wire version.
+	Mismatched []piece.Node
 
 	// ahead is how far its clock is at least from the asker's.
 	ahead time.Duration
@@ -43,7 +46,7 @@ type Vitals struct {
 
 // Vitals asks nobody.
 func (s *Surveyor) Vitals() Vitals {
-	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links()}
+	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links(), Mismatched: s.Mesh.Mismatched()}
 	var disk unix.Statfs_t
 	if unix.Statfs(s.Data, &disk) == nil {
 		v.Free, v.Size = int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)
@@ -74,6 +77,8 @@ type Checkup struct {
 	Failure string
 	// Silent nodes are connected to their lead, but did not answer it.
 	Silent []piece.Node
+	// Mismatched are the nodes, of any site, that its own have found to speak another wire version.
+	Mismatched []piece.Node
 	// Walls lists, for each of its gateways, those of other sites that it cannot connect to.
 	Walls map[piece.Node][]piece.Node
 	// Ahead is how far the lead's clock is from the asker's, and Clocks lists the
@@ -97,7 +102,7 @@ type Checkup struct {
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, maxAge time.Duration) Checkup {
 	m := s.checkups.of(name)
-	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls) > 0 {
+	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Mismatched) > 0 {
 		maxAge = min(maxAge, seatsFor) // such things pass, and should not be shown for long after
 	}
 	c, _ := m.get(ctx, maxAge, func(ctx context.Context, last Checkup) (Checkup, error) {
@@ -168,6 +173,7 @@ func (c *Checkup) add(node piece.Node, v Vitals) {
 		c.Silent = append(c.Silent, node)
 		return
 	}
+	c.Mismatched = union(c.Mismatched, v.Mismatched)
 	if v.ahead.Abs() > clockLimit {
 		c.Clocks[node] = v.ahead
 	}
@@ -178,6 +184,10 @@ func (c *Checkup) add(node piece.Node, v Vitals) {
 	if c.Expiring == "" || v.Expires.Before(c.Expires) {
 		c.Expiring, c.Expires = node, v.Expires
 	}
+}
+
+func union(a, b []piece.Node) []piece.Node {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 // countLost goes by the ledger, since a lead knows only of files that some node has.

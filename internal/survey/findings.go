@@ -10,6 +10,7 @@ import (
 
 	"github.com/dustin/go-humanize/english"
 
+	"braid/internal/keep"
 	"braid/internal/piece"
 )
 
@@ -43,7 +44,7 @@ func (p Picture) Findings() (all []Finding) {
 		name string
 		run  func(tell) (fine string)
 	}{
-		{"reach", p.checkReach}, {"quorum", p.checkQuorum}, {"copies", p.checkCopies}, {"disks", p.checkDisks},
+		{"reach", p.checkReach}, {"quorum", p.checkQuorum}, {"ledger", p.checkLedger}, {"copies", p.checkCopies}, {"disks", p.checkDisks},
 		{"clocks", p.checkClocks}, {"certificates", p.checkCertificates}, {"jobs", p.checkJobs},
 	} {
 		before := len(all)
@@ -63,12 +64,20 @@ func (p Picture) lit() []Site {
 
 func (p Picture) checkReach(tell tell) string {
 	dark, up := p.dark(), 0
+	if len(p.Mismatched) > 0 {
+		tell(Failure, "install the same release of braid on every node, and restart those that differ; `braid --version` shows a machine's",
+			"version mismatch: %s another release of braid than %s, and cannot work with it: %s", some(len(p.Mismatched), "node runs", "nodes run"), p.Node, few(p.Mismatched))
+	}
 	for _, name := range dark {
+		if slices.ContainsFunc(p.Mismatched, func(n piece.Node) bool { return n.Site() == name }) {
+			continue // it answers, and checking its network would be of no use
+		}
 		tell(Failure, "check its nodes and its network; jobs that need its rows wait for it, and nothing else there could be checked", "site %s is dark: its lead does not answer %s", name, p.Node)
 	}
 	for _, s := range p.lit() {
 		up += s.Up
-		if down := slices.Concat(s.Absent, s.Checkup.Silent); len(down) > 0 {
+		down := slices.DeleteFunc(slices.Concat(s.Absent, s.Checkup.Silent), func(n piece.Node) bool { return slices.Contains(p.Mismatched, n) })
+		if len(down) > 0 {
 			tell(Warning, "start braid there, and read its log; for a machine that is gone for good, `braid remove --force NODE`", "%s down at %s: %s", some(len(down), "node is", "nodes are"), s.Name, few(down))
 		}
 		if s.Checkup.Failure != "" {
@@ -96,7 +105,7 @@ func (p Picture) mostWalled() (node piece.Node, others []piece.Node) {
 	for _, s := range p.lit() {
 		for from, walled := range s.Checkup.Walls {
 			for _, to := range walled {
-				if !slices.Contains(p.dark(), to.Site()) {
+				if !slices.Contains(p.dark(), to.Site()) && !slices.Contains(p.Mismatched, to) {
 					apart[from], apart[to] = append(apart[from], to), append(apart[to], from)
 				}
 			}
@@ -141,6 +150,18 @@ func (p Picture) checkQuorum(tell tell) string {
 		tell(Failure, "read this node's log, and try another node", "%s cannot read the ledger: %s", p.Node, p.Unread)
 	}
 	return fmt.Sprintf("%d of %d voters of the ledger serve, and it can lose %d", serving, voters, spare)
+}
+
+func (p Picture) checkLedger(tell tell) string {
+	switch {
+	case p.Ledger.Quota == 0:
+		return "the ledger's size is not known, as no member answered" // the check of the quorum says why
+	case p.Ledger.Full():
+		tell(Failure, keep.LedgerRemedy, "the ledger is full, and takes no new job or load: it holds %v", p.Ledger)
+	case p.Ledger.NearlyFull():
+		tell(Warning, keep.LedgerRemedy, "the ledger is nearly full: it holds %v, above which it takes no new job or load", p.Ledger)
+	}
+	return fmt.Sprint("the ledger holds ", p.Ledger)
 }
 
 func (p Picture) checkCopies(tell tell) string {

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"braid/internal/driver"
+	"braid/internal/keep"
 	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
@@ -52,6 +53,7 @@ type Surveyor struct {
 	history  memo[history]
 	seats    memo[[]voter.Standing]
 	thin     memo[int]
+	usage    memo[keep.LedgerUsage]
 	reports  memos[piece.Site, report]
 	checkups memos[piece.Site, Checkup]
 	runs     memos[runKey, Run]
@@ -77,6 +79,10 @@ type Picture struct {
 	// Jobs are those that are open or ended in the last day, the oldest first.
 	Jobs  []Job  `json:"jobs"`
 	Seats []Seat `json:"seats"`
+	// Mismatched nodes speak another wire version than this one.
+	Mismatched []piece.Node `json:"mismatched"`
+	// Ledger is zero if no member has answered.
+	Ledger keep.LedgerUsage `json:"ledger"`
 	// Unread says why the list of jobs may be out of date.
 	Unread string `json:"unread"`
 	// Thin counts the parts of outputs that dark sites leave with one live site or none.
@@ -161,6 +167,11 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 		})
 	}
 	asking.Go(func() { p.Seats = s.listSeats(ctx, oldest.seats) })
+	asking.Go(func() {
+		p.Ledger, _ = s.usage.get(ctx, oldest.seats, func(ctx context.Context, _ keep.LedgerUsage) (keep.LedgerUsage, error) {
+			return keep.ReadLedgerUsage(ctx, s.Ledger) // Unread tells of a failure
+		})
+	})
 	past, err := s.history.get(ctx, oldest.live, s.readHistory)
 	if asking.Wait(); err != nil {
 		p.Unread = err.Error()
@@ -168,7 +179,10 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 	if dark := p.dark(); len(dark) > 0 {
 		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ int) (int, error) { return s.countThin(ctx, past, dark) })
 	}
-	p.Now = time.Now()
+	p.Now, p.Mismatched = time.Now(), s.Mesh.Mismatched()
+	for _, site := range p.Sites {
+		p.Mismatched = union(p.Mismatched, site.Checkup.Mismatched)
+	}
 	p.addLinks(reports)
 	p.addJobs(past, reports)
 	return p

@@ -45,9 +45,14 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"reach warning: b/1 is a gateway, but there is no connection between it and a/0, c/0": func(p *Picture, b *Site) {
 			b.Checkup.Walls, p.Sites[0].Checkup.Walls = map[piece.Node][]piece.Node{"b/1": {"c/0"}}, map[piece.Node][]piece.Node{"a/0": {"b/1"}}
 		},
+		"reach failure: version mismatch: 2 nodes run another release of braid than a/0, and cannot work with it: b/0, c/1": func(p *Picture, b *Site) {
+			b.Dark, p.Sites[2].Absent, p.Mismatched = true, []piece.Node{"c/1"}, []piece.Node{"b/0", "c/1"}
+		},
 		"quorum warning: the ledger can lose 0":     func(p *Picture, _ *Site) { p.Seats[1].Serving = false },
 		"quorum failure: the ledger has no quorum":  func(p *Picture, _ *Site) { p.Seats[1].Serving, p.Seats[2].Votes = false, false },
 		"quorum failure: a/0 cannot read":           func(p *Picture, _ *Site) { p.Unread = "timeout" },
+		"ledger warning: the ledger is nearly full": func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
+		"ledger failure: the ledger is full":        func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
 		"copies warning: 2 parts of outputs are":    func(p *Picture, _ *Site) { p.Thin = 2 },
 		"copies warning: too few nodes have 3":      func(_ *Picture, b *Site) { b.Short = 3 },
 		"copies warning: b lacks 1 part":            func(_ *Picture, b *Site) { b.Checkup.Lacks = 1 },

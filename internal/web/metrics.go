@@ -63,6 +63,11 @@ func clusterMetrics(source Source) http.HandlerFunc {
 		voters, serving := p.Quorum()
 		s.add("ledger_voters", "Members of the ledger that have a vote.", float64(voters))
 		s.add("ledger_voters_serving", "Voters that serve.", float64(serving))
+		if p.Ledger.Quota > 0 {
+			s.add("ledger_used_bytes", "The size of the ledger's records.", float64(p.Ledger.InUse))
+			s.add("ledger_file_bytes", "The size of the nearest member's database, with its free pages.", float64(p.Ledger.File))
+			s.add("ledger_quota_bytes", "The size of the records above which the ledger takes no new job or load.", float64(p.Ledger.Quota))
+		}
 		s.add("thin_parts", "Parts of outputs that dark sites leave at fewer than two live sites.", float64(p.Thin))
 		for _, site := range p.Sites {
 			s.addSite(site)

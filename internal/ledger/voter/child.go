@@ -87,6 +87,7 @@ func runChild(text string) error {
 	close(control.started)
 	failed := make(chan error, 2)
 	go func() { failed <- keepScrubbing(etcd.Server) }()
+	go keepMaintaining(etcd.Server)
 	go func() { failed <- serveClients(etcd.Server) }()
 	select {
 	case err = <-failed:
@@ -136,7 +137,7 @@ func (o childOrders) config() *embed.Config {
 	cfg.StrictReconfigCheck = false
 	cfg.MaxLearners = 2 * piece.MaxShares
 	cfg.MaxRequestBytes, cfg.MaxTxnOps = maxRequest, 1<<16
-	cfg.QuotaBackendBytes = 8 << 30
+	cfg.QuotaBackendBytes = -1 // none; package keep has the quota, and says why
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
 	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 2000, 2000
 	cfg.WarningApplyDuration = time.Minute
@@ -153,7 +154,7 @@ func serveClients(s *etcdserver.EtcdServer) error {
 		return err
 	}
 	server := grpc.NewServer(grpc.MaxRecvMsgSize(2*maxRequest), grpc.UnaryInterceptor(endWithLeader(s)))
-	pb.RegisterKVServer(server, v3rpc.NewQuotaKVServer(s))
+	pb.RegisterKVServer(server, v3rpc.NewKVServer(s))
 	pb.RegisterWatchServer(server, v3rpc.NewWatchServer(s))
 	pb.RegisterMaintenanceServer(server, v3rpc.NewMaintenanceServer(s, nil))
 	return server.Serve(listener)

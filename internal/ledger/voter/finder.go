@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
@@ -191,7 +192,7 @@ func (v *Voter) informants() []piece.Node {
 }
 
 func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
-	return clientv3.New(clientv3.Config{
+	client, err := clientv3.New(clientv3.Config{
 		Endpoints:          []string{"ledger:0"},
 		Logger:             zap.NewNop(),
 		MaxCallSendMsgSize: 2 * maxRequest,
@@ -205,6 +206,11 @@ func (f *finder) newClient(node piece.Node) (*clientv3.Client, error) {
 			}),
 		},
 	})
+	if err == nil {
+		// Etcd's own would dial afresh for each question about the member's size.
+		client.Maintenance = clientv3.NewMaintenanceFromMaintenanceClient(pb.NewMaintenanceClient(client.ActiveConnection()), client)
+	}
+	return client, err
 }
 
 // connect changes member. Closing the old client ends its calls and watches,

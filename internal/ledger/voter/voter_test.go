@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"braid/internal/ledger"
 	"braid/internal/piece"
 )
@@ -192,6 +194,21 @@ func TestABackupOutlivesTheQuorum(t *testing.T) {
 	if _, err := c.shelf("c/0").Get(c.ctx, "forgotten"); !errors.Is(err, ledger.ErrNotFound) {
 		t.Fatalf("the voter of the old ledger still has its records: %v", err)
 	}
+}
+
+// A release that left the quota to etcd may have made the backup while it was full.
+func TestTheAlarmOfAFullDatabaseIsCleared(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, "a/0")
+	client, err := c.voters["a/0"].current(c.ctx)
+	c.check(err)
+	defer client.Close()
+	raise := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, MemberID: 7, Alarm: pb.AlarmType_NOSPACE}
+	raised, err := pb.NewMaintenanceClient(client.ActiveConnection()).Alarm(c.ctx, raise)
+	if c.check(err); len(raised.Alarms) != 1 {
+		t.Fatalf("the alarms are %v", raised.Alarms)
+	}
+	c.write("a/0", "after the alarm")
 }
 
 // awaitDatabase waits until what the node has written is in its database, and not
