@@ -30,7 +30,7 @@ var layers = [][]string{
 	{"mesh", "client"},
 	{"order", "gauge", "place", "sample"},
 	{"pki", "api"},
-	{"piece", "crash", "sqltext", "textfile"},
+	{"piece", "fair", "crash", "sqltext", "textfile"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/fair"
 	"braid/internal/lead"
 	"braid/internal/order"
 	"braid/internal/piece"
 )
 
 // A link carries one parcel at a time, at its whole rate or its share of an uplink.
-// A better rank overtakes in mid-transfer, and a transfer that is offered again resumes.
+// A better rank, or a user whose turn it is, overtakes in mid-transfer, and a transfer that is offered again resumes.
 type link struct {
 	*world
 	from, to *site
@@ -22,6 +23,7 @@ type link struct {
 	queue   []*run
 	sent    map[piece.Hash]float64 // of unfinished parcels
 	serving *run
+	users   fair.Meter
 	since   time.Duration
 	pace    float64 // from then on
 	turn    int     // cancels the timers of earlier turns
@@ -130,6 +132,7 @@ func (l *link) book() {
 		bytes := (l.now - l.since).Seconds() * l.pace
 		l.sent[r.Product.File.Hash] += bytes
 		l.carried += bytes
+		l.users.Charge(r.Rank.User, int64(bytes))
 		l.busy += l.now - l.since
 	}
 	l.since = l.now
@@ -146,7 +149,7 @@ func (l *link) serve() {
 	})
 	l.serving = nil
 	for _, r := range l.queue {
-		if best := l.serving; r.inTouch() && (best == nil || cmp.Or(r.Rank.Compare(best.Rank), cmp.Compare(r.Seq, best.Seq)) < 0) {
+		if best := l.serving; r.inTouch() && (best == nil || l.compare(r, best) < 0) {
 			l.serving = r
 		}
 	}
@@ -156,6 +159,12 @@ func (l *link) serve() {
 	if l.reshare(l); l.serving != nil && !l.watched {
 		l.watch()
 	}
+}
+
+// compare is negative if a's parcel goes before b's.
+func (l *link) compare(a, b *run) int {
+	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(l.users.Position(a.Rank.User), l.users.Position(b.Rank.User)),
+		a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq))
 }
 
 // setPace times the rest of the parcel that is being sent.

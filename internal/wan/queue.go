@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sort"
 	"sync/atomic"
 	"time"
 
+	"braid/internal/fair"
 	"braid/internal/piece"
 	"braid/internal/store"
 )
@@ -54,7 +56,7 @@ func newTransfer(p Parcel, file io.ReaderAt) *transfer {
 
 // A queue decides what a link sends next. It has no clock and no socket.
 type queue struct {
-	ready     []*transfer // with something to send, best first
+	ready     []*transfer // with something to send, by priority, then user, then best first
 	all       map[uint64]*transfer
 	questions []*transfer // go before any bytes, so their answers are back in time
 	withdrawn []uint64
@@ -62,6 +64,7 @@ type queue struct {
 	lastID    uint64
 	turn      int
 	unsent    int64
+	users     fair.Meter
 }
 
 func newQueue() *queue {
@@ -92,7 +95,8 @@ func (q *queue) rerank(owner piece.Owner, work int) {
 }
 
 func compareTransfers(a, b *transfer) int {
-	return cmp.Or(a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
+	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(a.Rank.User, b.Rank.User),
+		a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
 }
 
 func (q *queue) begin(t *transfer) {
@@ -198,6 +202,7 @@ func (q *queue) next(now stamp, weight int) *batch {
 	return b
 }
 
+// choose picks the best parcel of the user whose turn it is, among those of the highest priority.
 func (q *queue) choose(now stamp) *transfer {
 	if q.turn%fairTurn == 0 {
 		oldest := slices.MinFunc(q.ready, func(a, b *transfer) int { return cmp.Compare(a.id, b.id) })
@@ -205,7 +210,16 @@ func (q *queue) choose(now stamp) *transfer {
 			return oldest
 		}
 	}
-	return q.ready[0]
+	best := q.ready[0]
+	for rest := q.ready; len(rest) > 0 && rest[0].Rank.Priority == best.Rank.Priority; {
+		first := rest[0].Rank
+		if q.users.Position(first.User) < q.users.Position(best.Rank.User) {
+			best = rest[0]
+		}
+		// This is done for every batch, and a user may have thousands of parcels.
+		rest = rest[sort.Search(len(rest), func(i int) bool { return rest[i].Rank.User != first.User || rest[i].Rank.Priority != first.Priority }):]
+	}
+	return best
 }
 
 // load adds the transfer's next bytes to the batch.
@@ -229,6 +243,7 @@ func (q *queue) load(b *batch, t *transfer, room int) {
 		return
 	}
 	b.Records = append(b.Records, r)
+	q.users.Charge(t.Rank.User, int64(r.weight()))
 	t.phase = sending
 	t.sent.Add(int64(r.Size))
 	if q.seek(t, t.offset+int64(r.Size)); t.offset == t.Size {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"net"
 	"slices"
 	"testing"
@@ -42,6 +43,44 @@ func TestAJobsParcelsKeepTheirOrderAsItsRankRises(t *testing.T) {
 	if got := q.next(0, 1000); string(got.bytes) != "abc" {
 		t.Errorf("the batch holds %q", got.bytes)
 	}
+}
+
+func TestUsersOfOnePriorityShareALinkEqually(t *testing.T) {
+	q, sent := newQueue(), map[string][]*transfer{}
+	add := func(rank piece.Rank, parcels, size int) {
+		for range parcels {
+			owner := fmt.Sprint("job", q.lastID)
+			file := piece.File{Hash: sha256.Sum256([]byte(owner)), Size: int64(size)}
+			parcel := newTransfer(Parcel{Hold: store.Hold{Owner: piece.Owner(owner), File: file}, Rank: rank}, bytes.NewReader(make([]byte, size)))
+			q.add(0, parcel)
+			sent[rank.User] = append(sent[rank.User], parcel)
+		}
+	}
+	expect := func(want map[string]int64) {
+		t.Helper()
+		for range 30 {
+			q.next(0, 100_000)
+		}
+		for user, parcels := range sent {
+			var got int64
+			for _, parcel := range parcels {
+				got += parcel.sent.Swap(0)
+			}
+			if got < want[user]*9/10 || got > want[user]*11/10 {
+				t.Errorf("%s sent %d bytes, want about %d", user, got, want[user])
+			}
+		}
+	}
+	add(piece.Rank{User: "ann", Deadline: 1, Work: 20}, 2000, 10_000)
+	add(piece.Rank{User: "abe", Priority: -1}, 1, 10e6)
+	expect(map[string]int64{"ann": 3e6})
+	// Neither a worse rank nor having come late makes any difference.
+	add(piece.Rank{User: "bob", Work: 30}, 1, 10e6)
+	expect(map[string]int64{"ann": 1.5e6, "bob": 1.5e6})
+	add(piece.Rank{User: "cat", Priority: 1}, 1, 10e6)
+	expect(map[string]int64{"cat": 3e6})
+	add(piece.Rank{User: "dan", Priority: 1}, 1, 10e6)
+	expect(map[string]int64{"cat": 1.5e6, "dan": 1.5e6})
 }
 
 func TestALowRankIsSlowedButNotStarved(t *testing.T) {

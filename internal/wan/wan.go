@@ -39,8 +39,9 @@ var (
 type Parcel struct {
 	store.Hold
 	To piece.Site
-	// A link sends its parcels in the order of Rank, then Seq. An owner's latest
-	// Rank.Work holds for all its parcels.
+	// A link sends the highest priority first, and shares itself equally between the users
+	// who have parcels of that priority. A user's go in the order of Rank, then Seq. An
+	// owner's latest Rank.Work holds for all its parcels.
 	Rank piece.Rank
 	Seq  int64
 	// Label is passed to the receiver as it is.
