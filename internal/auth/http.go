@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"connectrpc.com/connect"
+
+	"braid/internal/fair"
 )
 
 type (
@@ -15,8 +17,10 @@ type (
 	tokenKey struct{}
 )
 
-// With marks a context as a user's.
-func With(ctx context.Context, u User) context.Context { return context.WithValue(ctx, userKey{}, u) }
+// With marks a context as a user's, for the queues that users share too.
+func With(ctx context.Context, u User) context.Context {
+	return context.WithValue(fair.For(ctx, u.Name, 0), userKey{}, u)
+}
 
 // From gives the user that With or Require put in a context. Otherwise it gives
 // one with no roles.

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"braid/internal/crash"
+	"braid/internal/fair"
 	"braid/internal/job"
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -58,7 +59,7 @@ type wait struct {
 func (t *term) begin(j ledger.Job, recall bool) *attempt {
 	slog.Debug("job begins", "job", j.ID, "epoch", j.Epoch)
 	a := &attempt{term: t, record: j}
-	a.ctx, a.cancel = context.WithCancel(t.ctx)
+	a.ctx, a.cancel = context.WithCancel(fair.For(t.ctx, j.User, j.Priority))
 	t.running[j.Attempt] = a
 	t.work.Go(func() { a.prepare(recall) })
 	return a

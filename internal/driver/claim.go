@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/fair"
 	"braid/internal/ledger"
 	"braid/internal/piece"
 )
@@ -98,7 +99,7 @@ func (t *term) claim(e *entry) {
 	from := e.record
 	e.claiming, e.claimAgain = true, t.now()+2*time.Second
 	t.work.Go(func() {
-		ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
+		ctx, cancel := context.WithTimeout(fair.For(t.ctx, from.User, from.Priority), 5*time.Second)
 		defer cancel()
 		j, err := t.Ledger.Claim(ctx, from.ID, from.Epoch, t.self)
 		if err != nil {

@@ -24,12 +24,11 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 	if spec.RequestID == "" {
 		return Job{}, fmt.Errorf("%w: a submission needs a request id", ErrInvalid)
 	}
-	select {
-	case l.submits <- struct{}{}:
-		defer func() { <-l.submits }()
-	case <-ctx.Done():
-		return Job{}, fmt.Errorf("%w: %w", ErrUnavailable, ctx.Err())
+	leave, err := l.enterWindow(ctx)
+	if err != nil {
+		return Job{}, err
 	}
+	defer leave()
 	job := NewJob(spec, driver, nonce())
 	if ready && len(spec.Inputs) == 0 {
 		job.State, job.Pin = Running, pinsOf(tables)
@@ -45,6 +44,14 @@ func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, table
 		}
 		job.State, job.Pin = Waiting, nil
 	}
+}
+
+// enterWindow waits for the turn of a write that comes in bursts. See submitWindow.
+func (l *Ledger) enterWindow(ctx context.Context) (leave func(), err error) {
+	if leave, err = l.submits.Acquire(ctx); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
+	}
+	return leave, nil
 }
 
 // create writes a job without reading first, since nearly every job is new.
@@ -114,6 +121,11 @@ func (l *Ledger) changeAttempt(ctx context.Context, attempt piece.Owner, step fu
 // Pin starts a waiting job on the tables as they were read, or gives ErrChanged.
 // Use the pin in the result: an earlier one may have come first.
 func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table) (Job, error) {
+	leave, err := l.enterWindow(ctx)
+	if err != nil {
+		return Job{}, err
+	}
+	defer leave()
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
 		pinned, err := j.WithPin(attempt, epoch, pinsOf(tables))
 		if err != nil || j.State == Running {
@@ -140,6 +152,11 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 
 // Claim takes a job from the driver of the given epoch, or gives ErrFenced.
 func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.Site) (Job, error) {
+	leave, err := l.enterWindow(ctx)
+	if err != nil {
+		return Job{}, err
+	}
+	defer leave()
 	return l.change(ctx, id, func(_ *txn, j Job) (Job, error) { return j.Claim(epoch, driver) })
 }
 

@@ -22,6 +22,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"braid/internal/fair"
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -48,8 +49,8 @@ const (
 	retryPause    = 100 * time.Millisecond
 	urgeEvery     = 2 * time.Second
 	rewatchPause  = 300 * time.Millisecond
-	// So many submissions are under a second of the slowest link. The rest of a
-	// burst waits here, where it delays no publishing write.
+	// So many submissions, pins or claims are under a second of the slowest link. The rest
+	// of a burst waits here, where it delays no publishing write, and no other user.
 	submitWindow = 96
 	cachedBlobs  = 1024
 	cachedTables = 64
@@ -73,7 +74,7 @@ type Ledger struct {
 	sites   func() int
 	local   bool
 	idle    bool // nobody waits for its reads
-	submits chan struct{}
+	submits *fair.Semaphore
 	blobs   *lru.Cache[piece.Hash, []byte]
 	tables  *lru.Cache[string, history]
 	proven  *lru.Cache[pki.Statement, struct{}]
@@ -84,7 +85,7 @@ func New(voters Voters, self *pki.Identity, sites func() int) *Ledger {
 	blobs, _ := lru.New[piece.Hash, []byte](cachedBlobs) // fails only for a size below 1
 	tables, _ := lru.New[string, history](cachedTables)
 	proven, _ := lru.New[pki.Statement, struct{}](cachedProofs)
-	return &Ledger{voters: voters, self: self, sites: sites, submits: make(chan struct{}, submitWindow), blobs: blobs, tables: tables, proven: proven}
+	return &Ledger{voters: voters, self: self, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, tables: tables, proven: proven}
 }
 
 // Local returns a handle whose reads come from the nearest voter alone. They

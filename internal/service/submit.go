@@ -16,6 +16,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/piece"
 
+	"braid/internal/fair"
 	"braid/internal/job"
 	"braid/internal/ledger"
 	"braid/internal/plan/syntax"
@@ -47,6 +48,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 }
 
 func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
+	ctx = fair.For(ctx, spec.User, spec.Priority)
 	if err := s.checkLedgerQuota(ctx); err != nil {
 		return j, err
 	}
