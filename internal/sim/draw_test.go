@@ -129,6 +129,9 @@ func (w *trial) drawJob(name string) {
 		q.rethink = w.rng.IntN(len(q.steps))
 	}
 	spec := ledger.Spec{Name: name, Priority: w.rng.IntN(2), Placement: pick(w.rng, []string{"priced", "priced", "matching", "single", "hash"})}
+	if w.users != nil {
+		spec.User = pick(w.rng, w.users)
+	}
 	if w.chance(15) {
 		spec.Deadline = epoch.Add(w.now + w.between(2*time.Second, 20*time.Second))
 	}

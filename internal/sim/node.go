@@ -161,6 +161,9 @@ func (p *process) serve(t *term) {
 	near.broke = func() {
 		p.shift = nil
 		for _, id := range slices.Sorted(maps.Keys(s.runs)) {
+			if s.runs[id].suspended {
+				p.reach("a node lost its lead with a task paused")
+			}
 			s.runs[id].cancel()
 		}
 	}

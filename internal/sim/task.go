@@ -73,6 +73,7 @@ func (r *run) suspend() {
 	if r.witness.evicts() {
 		r.process.after(100*time.Millisecond, func() {
 			if r.suspended {
+				r.reach("a paused task was evicted")
 				r.finish(lead.Evicted)
 			}
 		})

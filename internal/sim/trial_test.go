@@ -46,6 +46,8 @@ type trial struct {
 	hasty    bool
 	// evictions is the percentage of paused tasks that their nodes have no memory to keep.
 	evictions int
+	// users submit the jobs. Without any, one nameless user does.
+	users []string
 	// tamper may change what the deciders say, as a bug would.
 	tamper func(decision any)
 }
