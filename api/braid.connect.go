@@ -63,6 +63,10 @@ const (
 	BraidSealProcedure = "/braid.v1.Braid/Seal"
 	// BraidDropProcedure is the fully-qualified name of the Braid's Drop RPC.
 	BraidDropProcedure = "/braid.v1.Braid/Drop"
+	// BraidLoadsProcedure is the fully-qualified name of the Braid's Loads RPC.
+	BraidLoadsProcedure = "/braid.v1.Braid/Loads"
+	// BraidRevertProcedure is the fully-qualified name of the Braid's Revert RPC.
+	BraidRevertProcedure = "/braid.v1.Braid/Revert"
 	// BraidAttachProcedure is the fully-qualified name of the Braid's Attach RPC.
 	BraidAttachProcedure = "/braid.v1.Braid/Attach"
 	// BraidDetachProcedure is the fully-qualified name of the Braid's Detach RPC.
@@ -127,14 +131,19 @@ type BraidClient interface {
 	Declare(context.Context, *DeclareRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
 	Seal(context.Context, *SealRequest) (*Done, error)
-	// Drop removes an output, a table or a table's partition.
+	// Drop removes an output, a table, or some of a table's rows or one of its columns.
 	Drop(context.Context, *DropRequest) (*Done, error)
+	// Loads lists a table's loads, and the rows that can be brought back.
+	Loads(context.Context, *LoadsRequest) (*LoadsResponse, error)
+	// Revert undoes a replacement at the caller's site.
+	Revert(context.Context, *RevertRequest) (*RevertResponse, error)
 	// Attach makes the files in a store or folder of the caller's site part of a
 	// table. Repeat it with each answer's ticket, until one has none.
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
-	// BeginLoad opens a load of those input files that the site does not have.
+	// BeginLoad opens a load of those input files that the site does not have, or has
+	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context) (*connect.ClientStreamForClientSimple[PutSplitRequest, PutSplitResponse], error)
@@ -261,6 +270,18 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Drop")),
 			connect.WithClientOptions(opts...),
 		),
+		loads: connect.NewClient[LoadsRequest, LoadsResponse](
+			httpClient,
+			baseURL+BraidLoadsProcedure,
+			connect.WithSchema(braidMethods.ByName("Loads")),
+			connect.WithClientOptions(opts...),
+		),
+		revert: connect.NewClient[RevertRequest, RevertResponse](
+			httpClient,
+			baseURL+BraidRevertProcedure,
+			connect.WithSchema(braidMethods.ByName("Revert")),
+			connect.WithClientOptions(opts...),
+		),
 		attach: connect.NewClient[AttachRequest, AttachResponse](
 			httpClient,
 			baseURL+BraidAttachProcedure,
@@ -382,6 +403,8 @@ type braidClient struct {
 	declare    *connect.Client[DeclareRequest, Done]
 	seal       *connect.Client[SealRequest, Done]
 	drop       *connect.Client[DropRequest, Done]
+	loads      *connect.Client[LoadsRequest, LoadsResponse]
+	revert     *connect.Client[RevertRequest, RevertResponse]
 	attach     *connect.Client[AttachRequest, AttachResponse]
 	detach     *connect.Client[DetachRequest, Done]
 	beginLoad  *connect.Client[BeginLoadRequest, BeginLoadResponse]
@@ -509,6 +532,24 @@ func (c *braidClient) Seal(ctx context.Context, req *SealRequest) (*Done, error)
 // Drop calls braid.v1.Braid.Drop.
 func (c *braidClient) Drop(ctx context.Context, req *DropRequest) (*Done, error) {
 	response, err := c.drop.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Loads calls braid.v1.Braid.Loads.
+func (c *braidClient) Loads(ctx context.Context, req *LoadsRequest) (*LoadsResponse, error) {
+	response, err := c.loads.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Revert calls braid.v1.Braid.Revert.
+func (c *braidClient) Revert(ctx context.Context, req *RevertRequest) (*RevertResponse, error) {
+	response, err := c.revert.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -688,14 +729,19 @@ type BraidHandler interface {
 	Declare(context.Context, *DeclareRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
 	Seal(context.Context, *SealRequest) (*Done, error)
-	// Drop removes an output, a table or a table's partition.
+	// Drop removes an output, a table, or some of a table's rows or one of its columns.
 	Drop(context.Context, *DropRequest) (*Done, error)
+	// Loads lists a table's loads, and the rows that can be brought back.
+	Loads(context.Context, *LoadsRequest) (*LoadsResponse, error)
+	// Revert undoes a replacement at the caller's site.
+	Revert(context.Context, *RevertRequest) (*RevertResponse, error)
 	// Attach makes the files in a store or folder of the caller's site part of a
 	// table. Repeat it with each answer's ticket, until one has none.
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
-	// BeginLoad opens a load of those input files that the site does not have.
+	// BeginLoad opens a load of those input files that the site does not have, or has
+	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error)
@@ -816,6 +862,18 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		BraidDropProcedure,
 		svc.Drop,
 		connect.WithSchema(braidMethods.ByName("Drop")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidLoadsHandler := connect.NewUnaryHandlerSimple(
+		BraidLoadsProcedure,
+		svc.Loads,
+		connect.WithSchema(braidMethods.ByName("Loads")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidRevertHandler := connect.NewUnaryHandlerSimple(
+		BraidRevertProcedure,
+		svc.Revert,
+		connect.WithSchema(braidMethods.ByName("Revert")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidAttachHandler := connect.NewUnaryHandlerSimple(
@@ -950,6 +1008,10 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidSealHandler.ServeHTTP(w, r)
 		case BraidDropProcedure:
 			braidDropHandler.ServeHTTP(w, r)
+		case BraidLoadsProcedure:
+			braidLoadsHandler.ServeHTTP(w, r)
+		case BraidRevertProcedure:
+			braidRevertHandler.ServeHTTP(w, r)
 		case BraidAttachProcedure:
 			braidAttachHandler.ServeHTTP(w, r)
 		case BraidDetachProcedure:
@@ -1047,6 +1109,14 @@ func (UnimplementedBraidHandler) Seal(context.Context, *SealRequest) (*Done, err
 
 func (UnimplementedBraidHandler) Drop(context.Context, *DropRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Drop is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Loads(context.Context, *LoadsRequest) (*LoadsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Loads is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Revert(context.Context, *RevertRequest) (*RevertResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Revert is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Attach(context.Context, *AttachRequest) (*AttachResponse, error) {

@@ -2943,11 +2943,17 @@ type DropRequest struct {
 	//	*DropRequest_Output
 	//	*DropRequest_Table
 	Subject isDropRequest_Subject `protobuf_oneof:"subject"`
-	// With a table: only this partition, at every site.
+	// With a table: only this partition.
 	Partition string `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
 	// With a table: only what this version had, so that a request that is repeated
 	// or arrives late drops nothing newer. Zero is the latest.
-	Version       int64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	Version int64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
+	// With a table: only this site's rows.
+	Site string `protobuf:"bytes,10,opt,name=site,proto3" json:"site,omitempty"`
+	// With a table: only this load's rows.
+	Load string `protobuf:"bytes,11,opt,name=load,proto3" json:"load,omitempty"`
+	// With a table and no partition, site or load: only this column.
+	Column        string `protobuf:"bytes,12,opt,name=column,proto3" json:"column,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3021,6 +3027,27 @@ func (x *DropRequest) GetVersion() int64 {
 	return 0
 }
 
+func (x *DropRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *DropRequest) GetLoad() string {
+	if x != nil {
+		return x.Load
+	}
+	return ""
+}
+
+func (x *DropRequest) GetColumn() string {
+	if x != nil {
+		return x.Column
+	}
+	return ""
+}
+
 type isDropRequest_Subject interface {
 	isDropRequest_Subject()
 }
@@ -3038,18 +3065,390 @@ func (*DropRequest_Output) isDropRequest_Subject() {}
 
 func (*DropRequest_Table) isDropRequest_Subject() {}
 
-// A Source is one input file, named by where it lay and what it held.
+type LoadsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Each of these that is set narrows the list.
+	Site      string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Partition string `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// With a load that replaced rows, the list has those too, and their readers.
+	Load string `protobuf:"bytes,4,opt,name=load,proto3" json:"load,omitempty"`
+	// Only the partitions with a split that no live node holds.
+	Lost          bool `protobuf:"varint,5,opt,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadsRequest) Reset() {
+	*x = LoadsRequest{}
+	mi := &file_braid_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadsRequest) ProtoMessage() {}
+
+func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
+func (*LoadsRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *LoadsRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LoadsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *LoadsRequest) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *LoadsRequest) GetLoad() string {
+	if x != nil {
+		return x.Load
+	}
+	return ""
+}
+
+func (x *LoadsRequest) GetLost() bool {
+	if x != nil {
+		return x.Lost
+	}
+	return false
+}
+
+type LoadsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Loads []*TableLoad `protobuf:"bytes,1,rep,name=loads,proto3" json:"loads,omitempty"`
+	// The finished and running jobs that read the replaced rows, or an output made from them.
+	Readers       []*Job `protobuf:"bytes,2,rep,name=readers,proto3" json:"readers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadsResponse) Reset() {
+	*x = LoadsResponse{}
+	mi := &file_braid_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadsResponse) ProtoMessage() {}
+
+func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
+func (*LoadsResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *LoadsResponse) GetLoads() []*TableLoad {
+	if x != nil {
+		return x.Loads
+	}
+	return nil
+}
+
+func (x *LoadsResponse) GetReaders() []*Job {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+// A TableLoad is some partitions of one load.
+type TableLoad struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Site       string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Began      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=began,proto3" json:"began,omitempty"`
+	Partitions []string               `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Files      int64                  `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
+	Rows       int64                  `protobuf:"varint,6,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes      int64                  `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// The flags with which its files were read.
+	Options  string `protobuf:"bytes,8,opt,name=options,proto3" json:"options,omitempty"`
+	Attached bool   `protobuf:"varint,9,opt,name=attached,proto3" json:"attached,omitempty"`
+	// If set, the rows are not in the table. Reverting that load brings them back.
+	ReplacedBy    string                 `protobuf:"bytes,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	KeptUntil     *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableLoad) Reset() {
+	*x = TableLoad{}
+	mi := &file_braid_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableLoad) ProtoMessage() {}
+
+func (x *TableLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
+func (*TableLoad) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *TableLoad) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *TableLoad) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *TableLoad) GetBegan() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Began
+	}
+	return nil
+}
+
+func (x *TableLoad) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *TableLoad) GetFiles() int64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *TableLoad) GetRows() int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *TableLoad) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *TableLoad) GetOptions() string {
+	if x != nil {
+		return x.Options
+	}
+	return ""
+}
+
+func (x *TableLoad) GetAttached() bool {
+	if x != nil {
+		return x.Attached
+	}
+	return false
+}
+
+func (x *TableLoad) GetReplacedBy() string {
+	if x != nil {
+		return x.ReplacedBy
+	}
+	return ""
+}
+
+func (x *TableLoad) GetKeptUntil() *timestamppb.Timestamp {
+	if x != nil {
+		return x.KeptUntil
+	}
+	return nil
+}
+
+type RevertRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// The site that the caller means. A node at another site refuses.
+	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// The load that replaced the rows.
+	Load          string `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertRequest) Reset() {
+	*x = RevertRequest{}
+	mi := &file_braid_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertRequest) ProtoMessage() {}
+
+func (x *RevertRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
+func (*RevertRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *RevertRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RevertRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *RevertRequest) GetLoad() string {
+	if x != nil {
+		return x.Load
+	}
+	return ""
+}
+
+type RevertResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How many came back.
+	Rows          int64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RevertResponse) Reset() {
+	*x = RevertResponse{}
+	mi := &file_braid_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevertResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevertResponse) ProtoMessage() {}
+
+func (x *RevertResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
+func (*RevertResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *RevertResponse) GetRows() int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+// A Source is one input file.
 type Source struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Partition     string                 `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 12 bytes that name it by where it lay and what it held.
+	Id        []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Partition string `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Without one, a file is recognised only by its id.
+	Fingerprint *Fingerprint `protobuf:"bytes,10,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// For error messages. It is not stored.
+	Path          string `protobuf:"bytes,11,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3061,7 +3460,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3074,7 +3473,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Source) GetId() []byte {
@@ -3091,19 +3490,130 @@ func (x *Source) GetPartition() string {
 	return ""
 }
 
+func (x *Source) GetFingerprint() *Fingerprint {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *Source) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+// A Fingerprint recognises a file that has been moved, recompressed, corrected or extended.
+type Fingerprint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 12 bytes of the SHA-256 of its bytes, after decompression.
+	Content []byte `protobuf:"bytes,1,opt,name=content,proto3" json:"content,omitempty"`
+	// Hashes of its real path, and of its name below its partition's folder.
+	Path uint64 `protobuf:"fixed64,2,opt,name=path,proto3" json:"path,omitempty"`
+	Name uint64 `protobuf:"fixed64,3,opt,name=name,proto3" json:"name,omitempty"`
+	// It has no rows.
+	Empty bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
+	// For text: a hash of its first row, and the 8 lowest hashes of its rows, rising.
+	FirstRow      uint64   `protobuf:"fixed64,5,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	Sample        []uint64 `protobuf:"fixed64,6,rep,packed,name=sample,proto3" json:"sample,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fingerprint) Reset() {
+	*x = Fingerprint{}
+	mi := &file_braid_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fingerprint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fingerprint) ProtoMessage() {}
+
+func (x *Fingerprint) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
+func (*Fingerprint) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *Fingerprint) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *Fingerprint) GetPath() uint64 {
+	if x != nil {
+		return x.Path
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetName() uint64 {
+	if x != nil {
+		return x.Name
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
+func (x *Fingerprint) GetFirstRow() uint64 {
+	if x != nil {
+		return x.FirstRow
+	}
+	return 0
+}
+
+func (x *Fingerprint) GetSample() []uint64 {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
 type BeginLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The site that the caller means. A node at another site refuses.
-	Site          string    `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	Sources       []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	Site    string    `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Sources []*Source `protobuf:"bytes,3,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The flags that decide how the files are read, always spelled the same way.
+	Options string `protobuf:"bytes,10,opt,name=options,proto3" json:"options,omitempty"`
+	// Files that resemble loaded ones hold new rows.
+	Append bool `protobuf:"varint,11,opt,name=append,proto3" json:"append,omitempty"`
+	// Files whose bytes the table has are those very files.
+	SkipLoaded bool `protobuf:"varint,12,opt,name=skip_loaded,json=skipLoaded,proto3" json:"skip_loaded,omitempty"`
+	// The partitions whose rows at this site give way, with those below them.
+	Replace       []string `protobuf:"bytes,13,rep,name=replace,proto3" json:"replace,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3115,7 +3625,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3128,7 +3638,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -3152,6 +3662,34 @@ func (x *BeginLoadRequest) GetSources() []*Source {
 	return nil
 }
 
+func (x *BeginLoadRequest) GetOptions() string {
+	if x != nil {
+		return x.Options
+	}
+	return ""
+}
+
+func (x *BeginLoadRequest) GetAppend() bool {
+	if x != nil {
+		return x.Append
+	}
+	return false
+}
+
+func (x *BeginLoadRequest) GetSkipLoaded() bool {
+	if x != nil {
+		return x.SkipLoaded
+	}
+	return false
+}
+
+func (x *BeginLoadRequest) GetReplace() []string {
+	if x != nil {
+		return x.Replace
+	}
+	return nil
+}
+
 type BeginLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the site has every source already.
@@ -3161,14 +3699,22 @@ type BeginLoadResponse struct {
 	// The table's columns, if it has any yet.
 	Columns []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
 	// How many nodes the site has, to spread the splits over.
-	Nodes         int32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes int32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// The sources are those of lost splits. Once they are committed, offer the later ones.
+	Heals bool      `protobuf:"varint,10,opt,name=heals,proto3" json:"heals,omitempty"`
+	Later []*Source `protobuf:"bytes,11,rep,name=later,proto3" json:"later,omitempty"`
+	// How many of the sources would have been refused without append.
+	Appended int64 `protobuf:"varint,12,opt,name=appended,proto3" json:"appended,omitempty"`
+	// What the load replaces, as of now.
+	ReplacedRows  int64 `protobuf:"varint,13,opt,name=replaced_rows,json=replacedRows,proto3" json:"replaced_rows,omitempty"`
+	ReplacedFiles int64 `protobuf:"varint,14,opt,name=replaced_files,json=replacedFiles,proto3" json:"replaced_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3726,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3739,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -3224,6 +3770,41 @@ func (x *BeginLoadResponse) GetNodes() int32 {
 	return 0
 }
 
+func (x *BeginLoadResponse) GetHeals() bool {
+	if x != nil {
+		return x.Heals
+	}
+	return false
+}
+
+func (x *BeginLoadResponse) GetLater() []*Source {
+	if x != nil {
+		return x.Later
+	}
+	return nil
+}
+
+func (x *BeginLoadResponse) GetAppended() int64 {
+	if x != nil {
+		return x.Appended
+	}
+	return 0
+}
+
+func (x *BeginLoadResponse) GetReplacedRows() int64 {
+	if x != nil {
+		return x.ReplacedRows
+	}
+	return 0
+}
+
+func (x *BeginLoadResponse) GetReplacedFiles() int64 {
+	if x != nil {
+		return x.ReplacedFiles
+	}
+	return 0
+}
+
 type Load struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -3235,7 +3816,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +3828,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +3841,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Load) GetId() string {
@@ -3298,7 +3879,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3310,7 +3891,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3323,7 +3904,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -3364,7 +3945,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3376,7 +3957,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3389,7 +3970,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -3412,7 +3993,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +4005,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +4018,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -3477,7 +4058,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3489,7 +4070,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3502,7 +4083,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -3524,7 +4105,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3536,7 +4117,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3549,7 +4130,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Split) GetFile() *File {
@@ -3596,7 +4177,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +4189,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +4202,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -3686,7 +4267,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3698,7 +4279,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3711,7 +4292,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *User) GetName() string {
@@ -3743,7 +4324,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3755,7 +4336,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3768,7 +4349,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 type UsersResponse struct {
@@ -3780,7 +4361,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3792,7 +4373,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3805,7 +4386,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -3826,7 +4407,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +4419,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +4432,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -3877,7 +4458,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +4470,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +4483,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -3928,7 +4509,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3940,7 +4521,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3953,7 +4534,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Node) GetName() string {
@@ -4006,7 +4587,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4018,7 +4599,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4031,7 +4612,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 type NodesResponse struct {
@@ -4045,7 +4626,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4638,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4651,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -4095,7 +4676,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4107,7 +4688,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4120,7 +4701,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 type DoctorResponse struct {
@@ -4133,7 +4714,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4145,7 +4726,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4158,7 +4739,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -4183,7 +4764,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4195,7 +4776,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4208,7 +4789,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *Finding) GetCheck() string {
@@ -4250,7 +4831,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4262,7 +4843,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4275,7 +4856,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -4304,7 +4885,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4316,7 +4897,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4329,7 +4910,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Invitation) GetToken() string {
@@ -4367,7 +4948,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4379,7 +4960,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4392,7 +4973,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -4426,7 +5007,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4438,7 +5019,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4451,7 +5032,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -4473,7 +5054,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +5066,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +5079,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -4539,7 +5120,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4551,7 +5132,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4564,7 +5145,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -4631,7 +5212,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4643,7 +5224,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4656,7 +5237,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -4892,25 +5473,83 @@ const file_braid_proto_rawDesc = "" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartition\"\x82\x01\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\"\xc2\x01\n" +
 	"\vDropRequest\x12\x18\n" +
 	"\x06output\x18\x01 \x01(\tH\x00R\x06output\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\tH\x00R\x05table\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x03R\aversionB\t\n" +
-	"\asubject\"6\n" +
+	"\aversion\x18\x04 \x01(\x03R\aversion\x12\x12\n" +
+	"\x04site\x18\n" +
+	" \x01(\tR\x04site\x12\x12\n" +
+	"\x04load\x18\v \x01(\tR\x04load\x12\x16\n" +
+	"\x06column\x18\f \x01(\tR\x06columnB\t\n" +
+	"\asubject\"~\n" +
+	"\fLoadsRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\x12\x12\n" +
+	"\x04load\x18\x04 \x01(\tR\x04load\x12\x12\n" +
+	"\x04lost\x18\x05 \x01(\bR\x04lost\"c\n" +
+	"\rLoadsResponse\x12)\n" +
+	"\x05loads\x18\x01 \x03(\v2\x13.braid.v1.TableLoadR\x05loads\x12'\n" +
+	"\areaders\x18\x02 \x03(\v2\r.braid.v1.JobR\areaders\"\xd3\x02\n" +
+	"\tTableLoad\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
+	"\x05began\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x05began\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x04 \x03(\tR\n" +
+	"partitions\x12\x14\n" +
+	"\x05files\x18\x05 \x01(\x03R\x05files\x12\x12\n" +
+	"\x04rows\x18\x06 \x01(\x03R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\a \x01(\x03R\x05bytes\x12\x18\n" +
+	"\aoptions\x18\b \x01(\tR\aoptions\x12\x1a\n" +
+	"\battached\x18\t \x01(\bR\battached\x12\x1f\n" +
+	"\vreplaced_by\x18\n" +
+	" \x01(\tR\n" +
+	"replacedBy\x129\n" +
+	"\n" +
+	"kept_until\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\tkeptUntil\"M\n" +
+	"\rRevertRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
+	"\x04load\x18\x03 \x01(\tR\x04load\"$\n" +
+	"\x0eRevertResponse\x12\x12\n" +
+	"\x04rows\x18\x01 \x01(\x03R\x04rows\"\x83\x01\n" +
 	"\x06Source\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
-	"\tpartition\x18\x02 \x01(\tR\tpartition\"h\n" +
+	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
+	"\vfingerprint\x18\n" +
+	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\x9a\x01\n" +
+	"\vFingerprint\x12\x18\n" +
+	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x14\n" +
+	"\x05empty\x18\x04 \x01(\bR\x05empty\x12\x1b\n" +
+	"\tfirst_row\x18\x05 \x01(\x06R\bfirstRow\x12\x16\n" +
+	"\x06sample\x18\x06 \x03(\x06R\x06sample\"\xd5\x01\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
-	"\asources\x18\x03 \x03(\v2\x10.braid.v1.SourceR\asources\"\xa5\x01\n" +
+	"\asources\x18\x03 \x03(\v2\x10.braid.v1.SourceR\asources\x12\x18\n" +
+	"\aoptions\x18\n" +
+	" \x01(\tR\aoptions\x12\x16\n" +
+	"\x06append\x18\v \x01(\bR\x06append\x12\x1f\n" +
+	"\vskip_loaded\x18\f \x01(\bR\n" +
+	"skipLoaded\x12\x18\n" +
+	"\areplace\x18\r \x03(\tR\areplace\"\xcb\x02\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
 	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x14\n" +
-	"\x05nodes\x18\x04 \x01(\x05R\x05nodes\"@\n" +
+	"\x05nodes\x18\x04 \x01(\x05R\x05nodes\x12\x14\n" +
+	"\x05heals\x18\n" +
+	" \x01(\bR\x05heals\x12&\n" +
+	"\x05later\x18\v \x03(\v2\x10.braid.v1.SourceR\x05later\x12\x1a\n" +
+	"\bappended\x18\f \x01(\x03R\bappended\x12#\n" +
+	"\rreplaced_rows\x18\r \x01(\x03R\freplacedRows\x12%\n" +
+	"\x0ereplaced_files\x18\x0e \x01(\x03R\rreplacedFiles\"@\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
@@ -5009,7 +5648,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xb1\r\n" +
+	"\tCANCELLED\x10\x052\xa8\x0e\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -5024,7 +5663,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x123\n" +
 	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Seal\x12\x15.braid.v1.SealRequest\x1a\x0e.braid.v1.Done\x12-\n" +
-	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x12;\n" +
+	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x128\n" +
+	"\x05Loads\x12\x16.braid.v1.LoadsRequest\x1a\x17.braid.v1.LoadsResponse\x12;\n" +
+	"\x06Revert\x12\x17.braid.v1.RevertRequest\x1a\x18.braid.v1.RevertResponse\x12;\n" +
 	"\x06Attach\x12\x17.braid.v1.AttachRequest\x1a\x18.braid.v1.AttachResponse\x121\n" +
 	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
@@ -5058,7 +5699,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 72)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -5102,172 +5743,188 @@ var file_braid_proto_goTypes = []any{
 	(*DeclareRequest)(nil),        // 39: braid.v1.DeclareRequest
 	(*SealRequest)(nil),           // 40: braid.v1.SealRequest
 	(*DropRequest)(nil),           // 41: braid.v1.DropRequest
-	(*Source)(nil),                // 42: braid.v1.Source
-	(*BeginLoadRequest)(nil),      // 43: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 44: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 45: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 46: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 47: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 48: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 49: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 50: braid.v1.Split
-	(*ColumnStats)(nil),           // 51: braid.v1.ColumnStats
-	(*User)(nil),                  // 52: braid.v1.User
-	(*UsersRequest)(nil),          // 53: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 54: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 55: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 56: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 57: braid.v1.Node
-	(*NodesRequest)(nil),          // 58: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 59: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 60: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 61: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 62: braid.v1.Finding
-	(*InviteRequest)(nil),         // 63: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 64: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 65: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 66: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 67: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 68: braid.v1.Policy
-	(*BackupRequest)(nil),         // 69: braid.v1.BackupRequest
-	nil,                           // 70: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 71: braid.v1.Program.FilesEntry
-	nil,                           // 72: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 73: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 74: google.protobuf.Duration
+	(*LoadsRequest)(nil),          // 42: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 43: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 44: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 45: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 46: braid.v1.RevertResponse
+	(*Source)(nil),                // 47: braid.v1.Source
+	(*Fingerprint)(nil),           // 48: braid.v1.Fingerprint
+	(*BeginLoadRequest)(nil),      // 49: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 50: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 51: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 52: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 53: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 54: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 55: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 56: braid.v1.Split
+	(*ColumnStats)(nil),           // 57: braid.v1.ColumnStats
+	(*User)(nil),                  // 58: braid.v1.User
+	(*UsersRequest)(nil),          // 59: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 60: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 61: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 62: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 63: braid.v1.Node
+	(*NodesRequest)(nil),          // 64: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 65: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 66: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 67: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 68: braid.v1.Finding
+	(*InviteRequest)(nil),         // 69: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 70: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 71: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 72: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 73: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 74: braid.v1.Policy
+	(*BackupRequest)(nil),         // 75: braid.v1.BackupRequest
+	nil,                           // 76: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 77: braid.v1.Program.FilesEntry
+	nil,                           // 78: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 79: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 80: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
-	0,  // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	73, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	73, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	73, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	74, // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	70, // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
-	5,  // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	4,  // 7: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	74, // 8: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	71, // 9: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	74, // 10: braid.v1.Program.patience:type_name -> google.protobuf.Duration
-	2,  // 11: braid.v1.Change.job:type_name -> braid.v1.Job
-	2,  // 12: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	74, // 13: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	12, // 14: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	74, // 15: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
-	17, // 16: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	18, // 17: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	13, // 18: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	14, // 19: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	15, // 20: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	16, // 21: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	19, // 22: braid.v1.Group.moves:type_name -> braid.v1.Move
-	74, // 23: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	23, // 24: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	25, // 25: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	11, // 26: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	22, // 27: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	74, // 28: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	24, // 29: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,  // 30: braid.v1.Output.job:type_name -> braid.v1.Job
-	25, // 31: braid.v1.Output.columns:type_name -> braid.v1.Column
-	29, // 32: braid.v1.Output.parts:type_name -> braid.v1.Part
-	28, // 33: braid.v1.Part.file:type_name -> braid.v1.File
-	34, // 34: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	25, // 35: braid.v1.Table.columns:type_name -> braid.v1.Column
-	35, // 36: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	72, // 37: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	42, // 38: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	45, // 39: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	42, // 40: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	25, // 41: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	45, // 42: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	28, // 43: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	45, // 44: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	42, // 45: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	25, // 46: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	50, // 47: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	45, // 48: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	28, // 49: braid.v1.Split.file:type_name -> braid.v1.File
-	51, // 50: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	52, // 51: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	52, // 52: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	57, // 53: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	62, // 54: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	74, // 55: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	73, // 56: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	74, // 57: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	74, // 58: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	74, // 59: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	74, // 60: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	74, // 61: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	74, // 62: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	4,  // 63: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	3,  // 64: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	7,  // 65: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	6,  // 66: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	6,  // 67: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	8,  // 68: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	20, // 69: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	9,  // 70: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	9,  // 71: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	26, // 72: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	30, // 73: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	32, // 74: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	39, // 75: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	40, // 76: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	41, // 77: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	36, // 78: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	38, // 79: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	43, // 80: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	46, // 81: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	48, // 82: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	45, // 83: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	49, // 84: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	68, // 85: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	69, // 86: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	53, // 87: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	55, // 88: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	56, // 89: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	58, // 90: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	60, // 91: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	63, // 92: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	65, // 93: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	67, // 94: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,  // 95: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,  // 96: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,  // 97: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	11, // 98: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	11, // 99: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	21, // 100: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	10, // 101: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	10, // 102: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	27, // 103: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	31, // 104: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	33, // 105: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,  // 106: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,  // 107: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,  // 108: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	37, // 109: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,  // 110: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	44, // 111: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	47, // 112: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,  // 113: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,  // 114: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,  // 115: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	68, // 116: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	31, // 117: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	54, // 118: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,  // 119: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,  // 120: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	59, // 121: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	61, // 122: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	64, // 123: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	66, // 124: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,  // 125: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	95, // [95:126] is the sub-list for method output_type
-	64, // [64:95] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
+	79,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	79,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	79,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	80,  // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	76,  // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	5,   // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
+	4,   // 7: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
+	80,  // 8: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	77,  // 9: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	80,  // 10: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	2,   // 11: braid.v1.Change.job:type_name -> braid.v1.Job
+	2,   // 12: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	80,  // 13: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	12,  // 14: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	80,  // 15: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	17,  // 16: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	18,  // 17: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	13,  // 18: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	14,  // 19: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	15,  // 20: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	16,  // 21: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	19,  // 22: braid.v1.Group.moves:type_name -> braid.v1.Move
+	80,  // 23: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	23,  // 24: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	25,  // 25: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	11,  // 26: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	22,  // 27: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	80,  // 28: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	24,  // 29: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,   // 30: braid.v1.Output.job:type_name -> braid.v1.Job
+	25,  // 31: braid.v1.Output.columns:type_name -> braid.v1.Column
+	29,  // 32: braid.v1.Output.parts:type_name -> braid.v1.Part
+	28,  // 33: braid.v1.Part.file:type_name -> braid.v1.File
+	34,  // 34: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	25,  // 35: braid.v1.Table.columns:type_name -> braid.v1.Column
+	35,  // 36: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	78,  // 37: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	44,  // 38: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	2,   // 39: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	79,  // 40: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	79,  // 41: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	48,  // 42: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	47,  // 43: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	51,  // 44: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	47,  // 45: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	25,  // 46: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	47,  // 47: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	51,  // 48: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	28,  // 49: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	51,  // 50: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	47,  // 51: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	25,  // 52: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	56,  // 53: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	51,  // 54: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	28,  // 55: braid.v1.Split.file:type_name -> braid.v1.File
+	57,  // 56: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	58,  // 57: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	58,  // 58: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	63,  // 59: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	68,  // 60: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	80,  // 61: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	79,  // 62: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	80,  // 63: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	80,  // 64: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	80,  // 65: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	80,  // 66: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	80,  // 67: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	80,  // 68: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	4,   // 69: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	3,   // 70: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	7,   // 71: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	6,   // 72: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	6,   // 73: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	8,   // 74: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	20,  // 75: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	9,   // 76: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	9,   // 77: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	26,  // 78: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	30,  // 79: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	32,  // 80: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	39,  // 81: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	40,  // 82: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	41,  // 83: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	42,  // 84: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	45,  // 85: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	36,  // 86: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	38,  // 87: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	49,  // 88: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	52,  // 89: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	54,  // 90: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	51,  // 91: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	55,  // 92: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	74,  // 93: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	75,  // 94: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	59,  // 95: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	61,  // 96: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	62,  // 97: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	64,  // 98: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	66,  // 99: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	69,  // 100: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	71,  // 101: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	73,  // 102: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,   // 103: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,   // 104: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,   // 105: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	11,  // 106: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	11,  // 107: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	21,  // 108: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	10,  // 109: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	10,  // 110: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	27,  // 111: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	31,  // 112: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	33,  // 113: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,   // 114: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,   // 115: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,   // 116: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	43,  // 117: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	46,  // 118: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	37,  // 119: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,   // 120: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	50,  // 121: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	53,  // 122: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,   // 123: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,   // 124: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,   // 125: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	74,  // 126: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	31,  // 127: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	60,  // 128: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,   // 129: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,   // 130: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	65,  // 131: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	67,  // 132: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	70,  // 133: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	72,  // 134: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,   // 135: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	103, // [103:136] is the sub-list for method output_type
+	70,  // [70:103] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -5294,7 +5951,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   72,
+			NumMessages:   78,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -126,7 +126,7 @@ def load(args):
     with tempfile.TemporaryDirectory() as work:
         scenario.write_files(Path(work), files[machines.index(args.host)::len(machines)])
         for table in Path(work).glob("data/*/*"):
-            subprocess.run(["braid", "load", table.name, table, "--profile", args.dir / f"cluster/profiles/{site}.yaml"], check=True)
+            subprocess.run(["braid", "load", "--append", table.name, table, "--profile", args.dir / f"cluster/profiles/{site}.yaml"], check=True)
 
 
 def acknowledged():

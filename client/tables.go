@@ -32,7 +32,7 @@ func (c *Client) Seal(ctx context.Context, table, partition string) error {
 	return err
 }
 
-// Drop removes an output, a table or a table's partition. It first finds what the
+// Drop removes an output, a table, or some of a table's rows or a column. It first finds what the
 // request means now, so that a repeat of it removes nothing newer.
 func (c *Client) Drop(ctx context.Context, req *api.DropRequest) error {
 	req = proto.CloneOf(req)
@@ -55,28 +55,32 @@ func (c *Client) Drop(ctx context.Context, req *api.DropRequest) error {
 	return err
 }
 
-// A Load adds splits to a table at the client's site: all of them, at Commit,
-// or none.
-type Load struct {
-	// Sources are the input files that the site does not have yet.
-	Sources []*api.Source
-	// Columns are the table's, if it has any yet.
-	Columns []*api.Column
-	// Nodes counts the site's nodes.
-	Nodes int
-
-	client *Client
-	load   *api.Load
+// Loads lists a table's loads, and the rows that can be brought back.
+func (c *Client) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsResponse, error) {
+	return ask(ctx, c, api.BraidClient.Loads, req)
 }
 
-// BeginLoad opens a load of some input files. It gives nil if the site has
-// loaded them all before.
-func (c *Client) BeginLoad(ctx context.Context, table string, sources []*api.Source) (*Load, error) {
-	res, err := ask(ctx, c, api.BraidClient.BeginLoad, &api.BeginLoadRequest{Table: table, Site: c.site, Sources: sources})
+// Revert undoes a load that replaced rows at the client's site.
+func (c *Client) Revert(ctx context.Context, table, load string) (*api.RevertResponse, error) {
+	return ask(ctx, c, api.BraidClient.Revert, &api.RevertRequest{Table: table, Site: c.site, Load: load})
+}
+
+// A Load adds splits to a table at the client's site: all of them, at Commit,
+// or none. It has what the site said when it began.
+type Load struct {
+	*api.BeginLoadResponse
+	client *Client
+}
+
+// BeginLoad opens a load of some input files, and fills in the request's site. It
+// gives nil if the site has loaded them all before.
+func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Load, error) {
+	req.Site = c.site
+	res, err := ask(ctx, c, api.BraidClient.BeginLoad, req)
 	if err != nil || res.Load == nil {
 		return nil, err
 	}
-	return &Load{Sources: res.Sources, Columns: res.Columns, Nodes: int(res.Nodes), client: c, load: res.Load}, nil
+	return &Load{res, c}, nil
 }
 
 // Put stores the load's index'th split, a Parquet file, on the site's nodes.
@@ -91,7 +95,7 @@ func (l *Load) Put(ctx context.Context, index int, split io.ReadSeeker) (*api.Fi
 		if _, err := split.Seek(0, io.SeekStart); err != nil {
 			return err
 		}
-		return putSplit(ctx, node, &api.PutSplitRequest{Load: l.load, File: file, Index: int32(index)}, split)
+		return putSplit(ctx, node, &api.PutSplitRequest{Load: l.Load, File: file, Index: int32(index)}, split)
 	})
 }
 
@@ -121,13 +125,13 @@ func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitReque
 // with connect.CodeAborted if another load has added one of the sources
 // meanwhile: abort this one, and begin again.
 func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.Split) error {
-	_, err := ask(ctx, l.client, api.BraidClient.CommitLoad, &api.CommitLoadRequest{Load: l.load, Sources: l.Sources, Columns: columns, Splits: splits})
+	_, err := ask(ctx, l.client, api.BraidClient.CommitLoad, &api.CommitLoadRequest{Load: l.Load, Sources: l.Sources, Columns: columns, Splits: splits})
 	return err
 }
 
 // Abort frees the splits of a load that was not committed.
 func (l *Load) Abort(ctx context.Context) error {
-	_, err := ask(ctx, l.client, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: l.load})
+	_, err := ask(ctx, l.client, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: l.Load})
 	return err
 }
 
@@ -139,7 +143,7 @@ func (l *Load) Hold(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(api.RenewEvery):
-			_, _ = ask(ctx, l.client, api.BraidClient.RenewLoad, l.load) // if the load is lost, Commit says so
+			_, _ = ask(ctx, l.client, api.BraidClient.RenewLoad, l.Load) // if the load is lost, Commit says so
 		}
 	}
 }

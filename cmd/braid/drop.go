@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -10,32 +11,60 @@ import (
 
 func dropVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "drop JOB | --table TABLE [--partition PARTITION]",
-		Short: "Remove an output, a table or a table's partition",
-		Long: `Remove an output, given by its name or its job's id; or a table, or one of its
-partitions, at every site. Jobs that have pinned those rows still read them, and
-the disk space is freed when they end.`,
+		Use:   "drop JOB | --table TABLE [--partition PARTITION] [--site SITE] [--load LOAD] [--column COLUMN]",
+		Short: "Remove an output, a table, or a table's partition, load or column",
+		Long: `Remove an output, given by its name or its job's id; or a table, or some of it.
+A partition is dropped at every site, unless --site names one. "braid loads" lists
+a table's loads. Jobs that have pinned the rows still read them, and the disk space
+is freed when they end. A drop cannot be undone.
+
+A partition's seals go with it. So does its site's seal on each partition that a
+dropped load was in; seal those again once they are complete.
+
+A dropped column's values stay on disk until their rows are dropped, but no job can
+read them again, even if a later load brings a column of that name.`,
 		Example: `  braid drop rollup
-  braid drop --table scans --partition day=2027-01-04`,
+  braid drop --table scans --partition day=2027-01-04 --site lagos
+  braid drop --table scans --column note`,
 		Args: cobra.MaximumNArgs(1),
 	}
+	var req api.DropRequest
 	table := cmd.Flags().String("table", "", "the table to drop from")
-	partition := cmd.Flags().String("partition", "", "drop only this partition of the table")
+	narrowing := []struct {
+		flag, usage, words string
+		value              *string
+	}{
+		{"column", "drop only this column of the table", "column %s of ", &req.Column},
+		{"site", "drop only this site's rows", "%s's rows of ", &req.Site},
+		{"partition", "drop only this partition", "%s of ", &req.Partition},
+		{"load", "drop only the rows of this load", "%s of ", &req.Load},
+	}
+	for _, n := range narrowing {
+		cmd.Flags().StringVar(n.value, n.flag, "", n.usage)
+	}
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
-		req, what := &api.DropRequest{Subject: &api.DropRequest_Table{Table: *table}, Partition: *partition}, "table "+*table
-		switch some := cmd.Flags().Changed("partition"); {
-		case len(args) == 1 && *table == "" && !some:
+		what := ""
+		for _, n := range narrowing {
+			if *n.value != "" {
+				what += fmt.Sprintf(n.words, *n.value)
+			} else if cmd.Flags().Changed(n.flag) { // as from a script's unset variable
+				return usageError("--%s is empty; leave it out to drop more", n.flag)
+			}
+		}
+		switch {
+		case len(args) == 1 && *table == "" && what == "":
 			req.Subject, what = &api.DropRequest_Output{Output: args[0]}, "the output of "+args[0]
 		case len(args) == 1 || *table == "":
 			return usageError("name either an output, or a table with --table")
-		case some && *partition == "":
-			return usageError("--partition is empty; leave it out to drop the whole table")
-		case some:
-			what = *partition + " of " + what
+		default:
+			req.Subject, what = &api.DropRequest_Table{Table: *table}, what+"table "+*table
 		}
-		if err := s.Drop(ctx, req); err != nil {
+		if req.Partition != "" && req.Site+req.Load == "" {
+			what += ", at every site"
+		}
+		if err := s.Drop(ctx, &req); err != nil {
 			return err
 		}
-		return s.say(req, "dropped %s", what)
+		return s.say(&req, "dropped %s", what)
 	})
 }

@@ -23,17 +23,30 @@ table, at the profile's site. The rows stay at that site, on three of its nodes.
 Folders named column=value are partitions. CSV files have a header line. Names
 that begin with . or _ are passed over.
 
-A load is all or nothing. A file is known by its full path and its bytes, so
-repeating a load adds only the files that are new or have changed. Load a log
-once it is complete: one that has grown counts as a new file.
+A load is all or nothing, and repeating it adds only the files that are new. A
+file that may be one that the table has (moved, copied, corrected, grown, or read
+with other options) is refused, until --skip-loaded, --append or --replace says
+what it is. Equal files within one load all count.
+
+If the site has lost the splits of an earlier load, loading the same files with
+the same options heals it, from any folder.
+
+--replace swaps this site's rows of the files' partitions, or all its rows of a
+table without partitions, for the files' rows in one step. Give it every file of
+those partitions. "braid revert" brings the old rows back for a day.
 
 The table gains columns that it lacks, and a number's type widens as needed.`,
 		Example: `  braid load scans /var/log/scans/day=2027-01-04
+  braid load scans --replace corrected/day=2027-01-04
   braid load depots depots.csv --type zip=VARCHAR`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	readTypes := typeFlag(cmd)
 	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once")
+	appending := cmd.Flags().Bool("append", false, "files that resemble loaded ones hold new rows: add them")
+	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
+	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
+	cmd.MarkFlagsMutuallyExclusive("replace", "skip-loaded")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, err := readTypes()
 		if err != nil {
@@ -42,7 +55,7 @@ The table gains columns that it lacks, and a number's type widens as needed.`,
 		if i := slices.IndexFunc(args, origin.InStore); i >= 0 {
 			return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", args[0], args[i])
 		}
-		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types}, *workers)
+		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types, Append: *appending, SkipLoaded: *skipping, Replace: *replacing}, *workers)
 	})
 }
 
@@ -72,19 +85,39 @@ func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 	}
 	done, err := load.Files(ctx, s.Client, pool, spec)
 	live.show("")
+	if done.HealedFiles > 0 && !s.json {
+		fmt.Printf("healed %s of %s at %s, from %s; `braid retry` the jobs that failed for want of them\n", count(done.HealedRows, "lost row"), spec.Table, s.Site(), count(done.HealedFiles, "file"))
+	}
 	switch {
 	case err != nil:
 		return err
 	case s.json:
 		return printJSON(done)
-	case done.Files == 0:
+	case done.Files+done.HealedFiles == 0 && spec.SkipLoaded:
+		fmt.Printf("nothing to load: %s has these files already\n", spec.Table)
+	case done.Files+done.HealedFiles == 0:
 		fmt.Printf("nothing to load: %s has these files at %s already\n", spec.Table, s.Site())
-		return nil
+	default:
+		s.tellLoaded(ctx, spec, done)
 	}
-	fmt.Printf("loaded %s from %s into %s at %s (%s, %s)\n", count(done.Rows, "row"), count(done.Files, "file"),
-		spec.Table, s.Site(), count(done.Splits, "split"), size(done.Bytes))
+	return nil
+}
+
+func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Progress) {
+	if done.Files > 0 {
+		fmt.Printf("loaded %s from %s into %s at %s (%s, %s)\n", count(done.Rows, "row"), count(done.Files, "file"),
+			spec.Table, s.Site(), count(done.Splits, "split"), size(done.Bytes))
+	}
 	if done.Skipped > 0 {
 		fmt.Printf("passed over %s loaded before\n", count(done.Skipped, "file"))
 	}
-	return nil
+	if done.Appended > 0 {
+		fmt.Printf("by --append, took as new %s like one loaded before; to undo this load: `braid drop --table %s --load %s`\n", count(done.Appended, "file"), spec.Table, done.Load)
+	}
+	if done.ReplacedFiles+done.ReplacedRows > 0 {
+		fmt.Printf("replaced %s from %s; for a day, `braid revert %s %s` brings them back\n", count(done.ReplacedRows, "row"), count(done.ReplacedFiles, "file"), spec.Table, done.Load)
+		s.tellReaders(ctx, spec.Table, done.Load)
+	} else if spec.Replace && done.Files > 0 {
+		fmt.Printf("replaced nothing: %s had no rows in these partitions\n", s.Site())
+	}
 }

@@ -1,12 +1,16 @@
 package main
 
 import (
+	"bytes"
+	"compress/gzip"
 	"errors"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -37,6 +41,10 @@ func TestScripts(t *testing.T) {
 			},
 			"exits":      exits,
 			"eventually": eventually,
+			"answer":     answer,
+			"capture":    capture,
+			"follow":     follow,
+			"gzip":       compress,
 		},
 	})
 }
@@ -69,4 +77,35 @@ func eventually(ts *testscript.TestScript, _ bool, args []string) {
 		}
 	}
 	ts.Fatalf("the output never matched %s", args[0])
+}
+
+// answer is `answer ROWS SQL`. The rows are written as CSV, with spaces between them and no header.
+func answer(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Check(ts.Exec("braid", "sql", args[1]))
+	if rows := strings.Fields(ts.ReadFile("stdout")); strings.Join(rows[1:], " ") != args[0] {
+		ts.Fatalf("got %q, want %s", rows[1:], args[0])
+	}
+}
+
+// capture is `capture VARIABLE PATTERN`. It keeps the pattern's group, from what the last command printed.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	found := regexp.MustCompile(args[1]).FindStringSubmatch(ts.ReadFile("stdout") + ts.ReadFile("stderr"))
+	if found == nil {
+		ts.Fatalf("nothing matches %s", args[1])
+	}
+	ts.Setenv(args[0], found[1])
+}
+
+// follow is `follow VERB`. It runs, word for word, the braid command of that verb which the last command advised.
+func follow(ts *testscript.TestScript, _ bool, args []string) {
+	capture(ts, false, []string{"ADVICE", "`braid (" + args[0] + " [^`]*)`"})
+	ts.Check(ts.Exec("braid", strings.Fields(ts.Getenv("ADVICE"))...))
+}
+
+// compress is `gzip FILE`. It keeps the file.
+func compress(ts *testscript.TestScript, _ bool, args []string) {
+	var packed bytes.Buffer
+	w := gzip.NewWriter(&packed)
+	_, err := io.WriteString(w, ts.ReadFile(args[0]))
+	ts.Check(errors.Join(err, w.Close(), os.WriteFile(ts.MkAbs(args[0]+".gz"), packed.Bytes(), 0o600)))
 }

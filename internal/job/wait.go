@@ -30,7 +30,7 @@ func (d *Driver) giveUp() {
 	switch {
 	case why == "" || d.out.Fail != "" || d.publishing.manifest != nil:
 	case hopeless:
-		d.out.Fail = why + "; load it again, then retry the job"
+		d.out.Fail = why + "; load its files again at that site, from any folder, then `braid retry` the job (`braid loads TABLE --lost` lists what is lost)"
 	case d.Deadline != 0 && d.now >= max(d.Deadline, d.began+darkAfter): // a new driver has yet to hear of the pieces
 		d.out.Fail = "the deadline passed while " + why
 	}

@@ -86,6 +86,9 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 		return err
 	}
 	t.tidied = now
+	if err := t.Ledger.ReleaseReplaced(ctx, now.Add(-ledger.RevertFor)); err != nil {
+		return err
+	}
 	_, err = t.Ledger.Tidy(ctx)
 	return err
 }

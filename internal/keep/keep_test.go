@@ -82,7 +82,7 @@ func TestLeftoversGoAndWhatIsWantedStays(t *testing.T) {
 	c.Do("a", "policy", "--idle-load", "15s", "--replaced", "1s", "--history", "1s")
 	client := c.At("a")
 	for i, table := range []string{"held", "left"} {
-		load, err := client.BeginLoad(c.Context(), table, []*api.Source{{Id: make([]byte, len(piece.ID{}))}})
+		load, err := client.BeginLoad(c.Context(), &api.BeginLoadRequest{Table: table, Sources: []*api.Source{{Id: make([]byte, len(piece.ID{}))}}})
 		c.Must(err)
 		if i == 0 {
 			holding, release := context.WithCancel(t.Context())

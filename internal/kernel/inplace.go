@@ -64,12 +64,16 @@ func readFixed(paths []string, columns []piece.Column, fixed map[string]string) 
 // scan is a query for the rows of a task's splits and plain files.
 func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 	splits, err := e.admit(t.Inputs)
+	nulls := map[string]string{}
+	for _, column := range t.Hidden {
+		nulls[column] = "NULL"
+	}
 	if len(t.Plain) == 0 || err != nil {
-		return readParquet(splits, columns), err
+		return readFixed(splits, columns, nulls), err
 	}
 	var reads, alike []string
 	if len(splits) > 0 {
-		reads = append(reads, readParquet(splits, columns))
+		reads = append(reads, readFixed(splits, columns, nulls))
 	}
 	for i, file := range t.Plain {
 		if alike = append(alike, file.Path); i+1 < len(t.Plain) && maps.Equal(file.Fixed, t.Plain[i+1].Fixed) {

@@ -40,6 +40,8 @@ type Task struct {
 	Inputs []string
 	// Plain are more inputs, for a Map that scans a table.
 	Plain []Plain
+	// Hidden names, in lower case, the columns that such a Map reads as NULL from its Inputs.
+	Hidden []string
 	// Wholes are the paths of all parts of each stage that the SQL reads whole.
 	Wholes map[piece.ID][]string
 	// Dir is an empty folder for the outputs and for spilling.

@@ -25,7 +25,8 @@ const (
 type batch struct {
 	side   int
 	splits []piece.File
-	groups []int // of the stage before
+	hidden []string // as each of the splits has it
+	groups []int    // of the stage before
 	probe  bool
 	// inPlace are splits that no node holds, and unread is why the last task could not fetch them.
 	inPlace []piece.Split
@@ -94,13 +95,16 @@ func (st *stage) batchSplits(side int, splits []piece.Split) {
 		rows += weight(split)
 	}
 	batchFor := st.batcher(side, rows)
-	for _, split := range splits {
+	for i, split := range splits {
+		if i > 0 && !slices.Equal(split.Hidden, splits[i-1].Hidden) {
+			batchFor = st.batcher(side, rows) // begins a new batch
+		}
 		if split.InPlace() {
 			b := batchFor(weight(split) + inPlaceRows)
 			b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
 		} else {
 			b := batchFor(weight(split))
-			b.splits, st.stored = append(b.splits, split.File), st.stored+split.Size
+			b.splits, b.hidden, st.stored = append(b.splits, split.File), split.Hidden, st.stored+split.Size
 		}
 	}
 }
@@ -262,7 +266,7 @@ func (p planner) planMap(i int) {
 		st.progress.missing = &order.Missing{Table: side.Scan.Table, Unread: b.unread}
 	}
 	p.want(workKey{op: Map, of: st.feed.ID, index: i}, inputs, func(t *Task) {
-		t.InPlace = b.inPlace
+		t.InPlace, t.Hidden = b.inPlace, b.hidden
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
 		t.Outputs = []Label{p.mappedLabel(i)}
 	}).eager = i < st.headBatches()

@@ -89,6 +89,8 @@ type Task struct {
 
 	// InPlace are a Map's splits that no node holds. The node fetches them from where they lie.
 	InPlace []piece.Split `cbor:",omitempty"`
+	// Hidden names the dropped columns that a Map's Inputs still hold.
+	Hidden []string `cbor:",omitempty"`
 
 	// Recipe is the same for Maps that give the same rows, whatever their job.
 	Recipe *piece.ID `cbor:",omitempty"`

@@ -46,17 +46,6 @@ func (h head) without(ended func(Attachment) bool) head {
 	return h
 }
 
-// Sources lists the input files of a load's partitions.
-func (l *Ledger) Sources(ctx context.Context, load Load) (sources []Source, err error) {
-	if err := l.checkLoad(load); err != nil {
-		return nil, err
-	}
-	if err := l.readBlob(ctx, load.ID, load.Sources, &sources); err != nil {
-		return nil, fmt.Errorf("read the sources of %s: %w", load.ID, err)
-	}
-	return slices.DeleteFunc(sources, func(s Source) bool { return !load.has(s.Partition) }), nil
-}
-
 // A Listing is how a location's files differ from what the ledger has of them.
 type Listing struct {
 	// Attachment is as it was read before the files were listed. If Since is 0, it is new.
@@ -150,11 +139,11 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 }
 
 // refuseAttached stops the drop of partitions that the next listing would bring back.
-func (h history) refuseAttached(selector string) error {
+func (h history) refuseAttached(s Selection) error {
 	for _, load := range h.latest().Loads {
-		if load.Attached != 0 && selector != "" && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return selects(selector, p.Name) }) {
+		if load.Attached != 0 && s != (Selection{}) && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return s.selects(load, p) }) {
 			at, _ := attachmentAt(h.Attachments, load.Site)
-			return fmt.Errorf("%w: %s has %s of table %s in %s; remove those files and attach it again first", ErrInvalid, load.Site, selector, h.Name, at.Location)
+			return fmt.Errorf("%w: %s has these rows of table %s in %s; remove those files and attach it again first, or `braid detach %[3]s --site %[2]s`", ErrInvalid, load.Site, h.Name, at.Location)
 		}
 	}
 	return nil

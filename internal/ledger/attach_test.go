@@ -43,7 +43,9 @@ func TestAnAttachmentThatHasEndedTakesNoListing(t *testing.T) {
 	f := setUp(t)
 	for _, end := range []func(ledger.Attachment, int64) error{
 		func(at ledger.Attachment, _ int64) error { return f.Detach(f.ctx, "t", at.Since) },
-		func(_ ledger.Attachment, seen int64) error { return errOf(f.DropAsOf(f.ctx, "t", "", seen)) },
+		func(_ ledger.Attachment, seen int64) error {
+			return errOf(f.DropAsOf(f.ctx, "t", ledger.Selection{}, seen))
+		},
 		func(ledger.Attachment, int64) error { return f.ForgetSite(f.ctx, "a") },
 	} {
 		at := ok(f.list(ledger.Attachment{}, "x"))

@@ -9,13 +9,47 @@ import (
 	"braid/internal/piece"
 )
 
-// DropAsOf removes the partitions that have every column=value of the
-// selector, with their seals, at all sites. An empty selector removes the whole
-// table. Jobs that have pinned the rows keep them until they end.
+// A Selection is some of a table's rows. A field that is empty selects all.
+type Selection struct {
+	// Partition selects those that have every column=value of it.
+	Partition string
+	Site      piece.Site
+	Load      piece.Owner
+}
+
+func (s Selection) selects(load Load, p Partition) bool {
+	return cmp.Or(s.Site, load.Site) == load.Site && cmp.Or(s.Load, load.ID) == load.ID && selects(s.Partition, p.Name)
+}
+
+// Select lists the loads that have selected partitions, with only those.
+func (s Selection) Select(loads []Load) (selected []Load) {
+	for _, load := range loads {
+		if load = load.Only(func(p Partition) bool { return s.selects(load, p) }); len(load.Partitions) > 0 {
+			selected = append(selected, load)
+		}
+	}
+	return selected
+}
+
+func (s Selection) String() (words string) {
+	if s.Partition != "" {
+		words += ", partition " + s.Partition
+	}
+	if s.Site != "" {
+		words += ", site " + string(s.Site)
+	}
+	if s.Load != "" {
+		words += ", " + string(s.Load)
+	}
+	return words
+}
+
+// DropAsOf removes the selected rows, with their seals. An empty selection removes the
+// whole table. Jobs that have pinned the rows keep them until they end.
 //
 // It drops only what the version had, so that a repeat cannot drop what was
 // loaded after the first try. Zero is the latest.
-func (l *Ledger) DropAsOf(ctx context.Context, table, selector string, version int64) (dropped Partition, err error) {
+func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, version int64) (dropped Partition, err error) {
 	var upTo int64
 	err = l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table))
@@ -28,45 +62,48 @@ func (l *Ledger) DropAsOf(ctx context.Context, table, selector string, version i
 		if h.Version < upTo { // this voter is behind, or the caller is wrong
 			return fmt.Errorf("version %d of table %s: %w", upTo, table, ErrNotFound)
 		}
-		if err := h.refuseAttached(selector); err != nil {
+		if err := h.refuseAttached(s); err != nil {
 			return err
 		}
-		now := t.drop(h, selector, upTo)
-		switch {
+		now := t.drop(h, s, upTo)
+		switch _, known := h.load(s.Load); {
 		case len(t.writes) > 0:
 			dropped = now
-		case !t.unsure && upTo == h.Version:
-			return fmt.Errorf("table %s, partition %q: %w", table, selector, ErrNotFound)
+		case !t.unsure && (upTo == h.Version || s.Load != "" && !known):
+			return fmt.Errorf("table %s%v: %w; `braid loads %[1]s` lists what it has", table, s, ErrNotFound)
 		}
 		return nil
 	})
 	return dropped, err
 }
 
-func (t *txn) drop(h history, selector string, upTo int64) Partition {
-	dropped := Partition{Name: selector}
+func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
+	incomplete := map[Seal]bool{}
 	for _, load := range h.loads {
-		load.Partitions = slices.Clone(load.Partitions)
-		touched := false
-		for i, p := range load.Partitions {
-			if load.Since != 0 && cmp.Or(load.Attached, load.Since) <= upTo && p.Until == 0 && selects(selector, p.Name) {
-				load.Partitions[i].Until, touched = h.Version+1, true
-				dropped.Rows, dropped.Bytes, dropped.Splits = dropped.Rows+p.Rows, dropped.Bytes+p.Bytes, dropped.Splits+p.Splits
+		t.rewrite(load, func(p Partition) Partition {
+			// Rows that were healed or moved after that version are still the rows that it had.
+			if load.Since == 0 || max(cmp.Or(load.Attached, load.first()), p.Since) > upTo || !s.selects(load, p) {
+				return p
 			}
-		}
-		if touched {
-			t.put(load.key, load)
-		}
+			if p.Until == 0 {
+				name, _ := h.sealName(p.Name)
+				p.Until, dropped, incomplete[Seal{load.Site, name}] = h.Version+1, dropped.plus(p), true
+			} else if s.Load == "" { // or else a revert would bring back only some of what was replaced
+				p.Replaced = nil
+			}
+			return p
+		})
 	}
 	current := h.Version == upTo
 	for _, seal := range h.seals {
-		if (current || len(t.writes) > 0) && selects(selector, seal.Partition) {
+		named := s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && selects(s.Partition, seal.Partition)
+		if named && (current || len(t.writes) > 0) || s.Load != "" && incomplete[seal] {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}
-	attached := len(h.Attachments)
-	h.head = h.without(func(a Attachment) bool { return selector == "" && a.Since <= upTo })
-	if selector == "" && current && h.latest().exists() {
+	whole, attached := s == Selection{}, len(h.Attachments)
+	h.head = h.without(func(a Attachment) bool { return whole && a.Since <= upTo })
+	if whole && current && h.latest().exists() {
 		h.Declaration = Declaration{}
 		t.advance(h.reshaped(nil))
 	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
@@ -81,13 +118,24 @@ func (t *txn) dropLoad(h history, load Load) {
 }
 
 func (t *txn) dropFrom(h history, load Load, chosen func(Partition) bool) {
-	load.Partitions = slices.Clone(load.Partitions)
-	for i, p := range load.Partitions {
+	t.rewrite(load, func(p Partition) Partition {
 		if p.Until == 0 && chosen(p) {
-			load.Partitions[i].Until = h.Version + 1
+			p.Until = h.Version + 1
 		}
+		return p
+	})
+}
+
+// rewrite passes each of a load's partitions through a change, and writes the load if any differs.
+func (t *txn) rewrite(load Load, change func(Partition) Partition) {
+	changed := make([]Partition, len(load.Partitions))
+	for i, p := range load.Partitions {
+		changed[i] = change(p)
 	}
-	t.put(load.key, load)
+	if !slices.Equal(changed, load.Partitions) {
+		load.Partitions = changed
+		t.put(load.key, load)
+	}
 }
 
 // ForgetSite drops the rows that a site holds of every table, and stops any
@@ -112,8 +160,11 @@ func (t *txn) forgetSite(h history, site piece.Site) {
 		case load.Site != site:
 		case load.Since == 0:
 			t.bury(h, load.ID)
-		case len(load.in(h.Version).Partitions) > 0:
-			t.dropLoad(h, load)
+		default:
+			t.rewrite(load, func(p Partition) Partition {
+				p.Until, p.Replaced = cmp.Or(p.Until, h.Version+1), nil
+				return p
+			})
 		}
 	}
 	if _, attached := attachmentAt(h.Attachments, site); len(t.writes) == 0 && !slices.Contains(h.Sites, site) && !attached {

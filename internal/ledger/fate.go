@@ -94,8 +94,9 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fa
 	return fate, nil
 }
 
-// needed keeps the partitions of a load that are in the table or in an open
-// job's pin. A pin is always of the latest version, so none can come back.
+// needed keeps the partitions of a load that are in the table, in an open job's pin, or
+// marked as replaced. A pin is always of the latest version, and only a partition
+// with that mark can be reverted to, so none of the others can come back.
 func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 	load, found := h.load(id)
 	if !found {
@@ -115,7 +116,10 @@ func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 	if err != nil {
 		return load, Unknown, err
 	}
-	if load = load.in(versions...); len(load.Partitions) == 0 {
+	load = load.Only(func(p Partition) bool {
+		return p.isReplaced() || slices.ContainsFunc(versions, func(v int64) bool { return load.had(p, v) })
+	})
+	if len(load.Partitions) == 0 {
 		return load, Dead, nil
 	}
 	return load, Kept, nil

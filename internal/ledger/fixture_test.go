@@ -160,7 +160,7 @@ func (f fixture) begin(table string, site piece.Site, files ...file) (ledger.Loa
 	for _, file := range files {
 		sources = append(sources, ledger.Source{ID: piece.Name(file.name), Partition: file.partition})
 	}
-	return f.BeginLoad(f.ctx, table, piece.Node(site+"/0"), sources)
+	return f.BeginLoad(f.ctx, table, piece.Node(site+"/0"), ledger.Offer{Sources: sources})
 }
 
 func splitOf(name string) piece.Hash { return hash(piece.Name(name).String()) }

@@ -13,40 +13,83 @@ import (
 	"braid/internal/piece"
 )
 
-// A Source is one input file of a load. A site has each at most once in a table.
-type Source struct {
-	_ struct{} `cbor:",toarray"`
-	// ID is the loader's name for the file, such as a hash of its name and bytes.
-	ID        piece.ID
-	Partition string
-}
-
 // A Loading is a load that has begun. Hold its splits for ID.
 type Loading struct {
 	ID    piece.Owner // empty if there is nothing to load
 	Table string
 	Site  piece.Site
-	// Sources are the files that the site does not have yet. Load exactly these.
+	// Sources are the files to load: exactly these.
 	Sources []Source
 	// Columns are the table's at present; none if it is new.
 	Columns []piece.Column
+	// Heals says that the sources are those of lost splits, and add no row. Later
+	// then has the files to offer again once this load has been committed.
+	Heals bool
+	Later []Source
+	// Appended counts the sources that would have been refused without Intent.Append.
+	Appended int
+	// Replaces sums up the rows that would give way, if the load were committed now.
+	Replaces Partition
+}
+
+// A pending is what BeginLoad decided, and leaves in the load's record for CommitLoad.
+type pending struct {
+	Intent
+	// Checked is the version of the table that the files were compared with.
+	Checked int64
+	Heals   []LoadPartition `cbor:",omitempty"`
 }
 
 // BeginLoad begins a load at the loader's site. End it with CommitLoad or AbandonLoad.
-func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node, sources []Source) (Loading, error) {
-	id := tableID(table)
+// It gives ErrInvalid, with the flag for each meaning, if it cannot tell whether a file is new.
+func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node, offer Offer) (Loading, error) {
+	id, site := tableID(table), loader.Site()
 	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(id) })
 	if err != nil {
 		return Loading{}, err
 	}
 	now := h.latest()
-	begun := Loading{Table: table, Site: loader.Site(), Columns: now.Columns}
-	if begun.Sources, err = l.unloaded(ctx, now, begun.Site, sources); err != nil || len(begun.Sources) == 0 {
+	offer.Sources, offer.table = distinct(offer.Sources), table
+	c, err := l.compareWith(ctx, now.Loads, site, offer)
+	if err != nil {
+		return Loading{}, err
+	}
+	lost, err := c.findLost(ctx)
+	if err != nil {
+		return Loading{}, err
+	}
+	c.matchMoved(lost)
+	begun, heals, err := c.heal(lost, now.Columns)
+	if err == nil && !begun.Heals {
+		begun.Columns = now.Columns
+		begun.Sources, begun.Appended, err = c.fresh()
+	}
+	if begun.Table, begun.Site = table, site; err != nil || len(begun.Sources) == 0 {
 		return begun, err
 	}
 	begun.ID = loadID(id)
-	load := Load{ID: begun.ID, Site: begun.Site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil)}
+	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil)}
+	load.Pending, load.Healed = &pending{c.Intent, h.Version, heals}, begun.Heals
+	if len(c.Replace) > 0 {
+		if err := now.checkReplace(load, c.Replace); err != nil {
+			return Loading{}, err
+		}
+		for _, old := range now.within(site, scopeOf(c.Replace)) {
+			begun.Replaces = begun.Replaces.plus(old.Sum())
+		}
+	}
 	return begun, l.begin(ctx, table, load, history.accepts)
+}
+
+func (l *Ledger) compareWith(ctx context.Context, loads []Load, site piece.Site, offer Offer) (*comparison, error) {
+	loaded, err := l.relatedFiles(ctx, loads, site, offer)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(offer.Replace) > 0:
+		return compareReplacing(offer, site, loaded), nil
+	}
+	return compare(offer, site, loaded), nil
 }
 
 // BeginEmpty opens a load without sources at the loader's site, for which splits
@@ -98,34 +141,9 @@ func (t *txn) refuseGone(load piece.Owner) error {
 	return err
 }
 
-// unloaded returns the sources that the site does not have, each once.
-func (l *Ledger) unloaded(ctx context.Context, table Table, site piece.Site, sources []Source) ([]Source, error) {
-	wanted := Load{Partitions: partitionsOf(sources, nil)}
-	have := map[Source]bool{}
-	for _, load := range table.Loads {
-		if load.Site != site || !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return wanted.has(p.Name) }) {
-			continue
-		}
-		loaded, err := l.Sources(ctx, load)
-		if err != nil {
-			return nil, err
-		}
-		for _, s := range loaded {
-			have[s] = true
-		}
-	}
-	var fresh []Source
-	for _, s := range sources {
-		if !have[s] {
-			fresh, have[s] = append(fresh, s), true
-		}
-	}
-	return fresh, nil
-}
-
 func partitionsOf(sources []Source, splits []piece.Split) (partitions []Partition) {
 	for _, s := range sources {
-		partitions = addPartition(partitions, Partition{Name: s.Partition})
+		partitions = addPartition(partitions, Partition{Name: s.Partition, Files: 1})
 	}
 	for _, s := range splits {
 		partitions = addPartition(partitions, Partition{Name: s.Partition, Rows: s.Rows, Bytes: s.Size, Splits: 1})
@@ -140,33 +158,68 @@ func (h history) load(id piece.Owner) (Load, bool) {
 	return Load{}, false
 }
 
-// accepts checks a load against the table's declaration and seals.
+// accepts checks a load against the table's declaration and seals. One that heals changes no row, and passes.
 func (h history) accepts(load Load) error {
+	p := cmp.Or(load.Pending, new(pending))
+	if len(p.Heals) > 0 {
+		return nil
+	}
 	if len(h.Sites) > 0 && !slices.Contains(h.Sites, load.Site) {
 		return fmt.Errorf("%w: table %s is declared for %v; declare %s too, to load it there", ErrInvalid, h.Name, h.Sites, load.Site)
 	}
-	for _, p := range load.Partitions {
-		switch name, ok := h.sealName(p.Name); {
-		case len(h.SealBy) > 0 && !ok:
+	touched := slices.Clone(load.Partitions)
+	for _, old := range h.latest().within(load.Site, scopeOf(p.Replace)) {
+		touched = append(touched, old.Partitions...)
+	}
+	for i, partition := range touched {
+		switch name, ok := h.sealName(partition.Name); {
+		case len(h.SealBy) > 0 && !ok && i < len(load.Partitions):
 			return fmt.Errorf("%w: table %s is sealed by %v; put its files in folders such as %s=VALUE", ErrInvalid, h.Name, h.SealBy, h.SealBy[0])
-		case slices.Contains(h.seals, Seal{load.Site, name}):
-			return fmt.Errorf("%w: %s has sealed %s of table %s; drop the partition to load it again", ErrInvalid, load.Site, name, h.Name)
+		case !h.sealed(load.Site, partition.Name):
+		case len(p.Replace) == 0:
+			return fmt.Errorf("%w: %s has sealed %s of table %s; to change it, an administrator loads all of its files with --replace", ErrInvalid, load.Site, name, h.Name)
+		case !p.Administrator:
+			return h.needsAdministrator(load.Site, partition.Name)
 		}
 	}
 	return nil
 }
 
-// CommitLoad adds all of a load's splits to its table, in one write. They must be
-// safely stored. Columns are the splits' own, and must Agree with the table's.
-// It gives ErrChanged if another load has added any of the sources meanwhile:
-// abandon this one and begin again.
+func (h history) sealed(site piece.Site, partition string) bool {
+	name, _ := h.sealName(partition)
+	return slices.Contains(h.seals, Seal{site, name})
+}
+
+func (h history) needsAdministrator(site piece.Site, partition string) error {
+	return fmt.Errorf("%w: %s has sealed %s of table %s, and jobs rely on that; ask an administrator to run this command", ErrInvalid, site, partition, h.Name)
+}
+
+// CommitLoad adds all of a load's splits to its table, in one write, and takes out what
+// it replaces or heals. They must be safely stored. Columns are the splits' own, and must
+// Agree with the table's. It gives ErrChanged if another load has meanwhile added one
+// of the sources, or one like it: abandon this one and begin again.
 func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (Load, error) {
-	load, last, err := l.stageLoad(ctx, begun, columns, splits)
+	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(begun.Table)) })
 	if err != nil {
 		return Load{}, err
 	}
+	if open, _ := h.load(begun.ID); open.Pending != nil && len(open.Pending.Heals) > 0 {
+		lost, err := h.lostLoads(begun.Site, open.Pending.Heals)
+		if err == nil {
+			begun.Sources, err = l.healedSources(ctx, lost, begun.Sources)
+		}
+		if err != nil {
+			return Load{}, err
+		}
+	}
+	staged, last, err := l.stageLoad(ctx, begun, columns, splits)
+	if err != nil {
+		return Load{}, err
+	}
+	staged.Marks = marksOf(begun.Sources)
+	var load Load
 	err = l.update(ctx, func(t *txn) (err error) {
-		if load, err = t.commitLoad(begun, load, columns); len(t.writes) > 0 {
+		if load, err = t.commitLoad(begun, staged, columns); len(t.writes) > 0 {
 			t.writes = append(t.writes, last[:]...)
 		}
 		return err
@@ -213,26 +266,49 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	if open.Since != 0 {
 		return open, nil
 	}
+	p := cmp.Or(open.Pending, new(pending))
+	load.Loader, load.Began, load.Options, load.Pending = open.Loader, open.Began, p.Options, p
 	if err := h.accepts(load); err != nil {
 		return load, err
 	}
-	now := h.latest()
-	fresh, err := t.unloaded(t.ctx, now, load.Site, begun.Sources)
-	if errors.Is(err, ErrForged) {
-		return load, err
-	} else if err != nil {
-		return load, unanswered{err}
+	if len(p.Heals) > 0 {
+		load, err = t.swapHealed(h, load, p.Heals)
+	} else if err = t.stillNew(h, begun, p); err == nil && len(p.Replace) > 0 {
+		err = t.swapReplaced(h, load, p.Replace)
 	}
-	if len(fresh) != len(begun.Sources) {
-		return load, fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
-	}
-	if h.head, err = h.agreed(columns); err != nil {
+	if err != nil {
 		return load, err
 	}
-	load.Loader, load.Began, load.Since = open.Loader, open.Began, h.Version+1
+	if h.head, err = h.agreed(without(columns, load.hidden)); err != nil {
+		return load, err
+	}
+	load.Since, load.Pending = h.Version+1, nil
 	load = t.putCommitted(tableID(begun.Table), load) // not by the head's name, which nobody has signed
 	t.advance(h.head)
 	return load, nil
+}
+
+// stillNew compares a load's files with those that the table has gained since it began.
+func (t *txn) stillNew(h history, begun Loading, p *pending) error {
+	var gained []Load
+	for _, load := range h.latest().Loads {
+		if load = load.Only(func(part Partition) bool { return max(load.Since, part.Since) > p.Checked }); len(load.Partitions) > 0 {
+			gained = append(gained, load)
+		}
+	}
+	if len(gained) == 0 {
+		return nil
+	}
+	c, err := t.compareWith(t.ctx, gained, begun.Site, Offer{Sources: begun.Sources, Intent: p.Intent})
+	if errors.Is(err, ErrForged) {
+		return err
+	} else if err != nil {
+		return unanswered{err}
+	}
+	if fresh, _, _ := c.fresh(); len(fresh) != len(begun.Sources) {
+		return fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
+	}
+	return nil
 }
 
 // AbandonLoad makes a load dead for good, so that its splits are deleted. A load

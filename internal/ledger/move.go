@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -50,10 +51,21 @@ func (t *txn) commitMove(from Load, to piece.Owner) error {
 	}
 	old, _ := h.load(from.ID)
 	moved := old.in(h.Version)
-	if !found || len(moved.Partitions) == 0 {
-		return fmt.Errorf("the move of %s is %w: it was given up, or the rows are gone", from.ID, ErrFenced)
+	if !found || len(moved.Partitions) == 0 || slices.ContainsFunc(moved.Partitions, func(p Partition) bool { return !from.has(p.Name) }) {
+		return fmt.Errorf("the move of %s is %w: it was given up, or its partitions have changed", from.ID, ErrFenced)
 	}
-	t.dropLoad(h, old)
+	// Rows that were replaced here cannot come back once those that replaced them may be elsewhere.
+	for _, load := range h.loads {
+		if load.Site == old.Site {
+			t.rewrite(load, func(p Partition) Partition {
+				if p.Replaced = nil; load.ID == old.ID && p.Until == 0 {
+					p.Until = h.Version + 1
+				}
+				return p
+			})
+		}
+	}
+	moved.First = old.first()
 	moved.ID, moved.Site, moved.Since, moved.Splits, moved.Sources = to, open.Site, h.Version+1, from.Splits, from.Sources
 	t.putCommitted(table, moved)
 	t.advance(h.head)

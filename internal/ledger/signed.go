@@ -28,7 +28,7 @@ func (t *txn) putCommitted(table string, load Load) Load {
 
 func (l *Ledger) checkLoad(load Load) error {
 	if !l.signed(load.statement(), load.Site, load.Signature) {
-		return fmt.Errorf("%w: no node of %s signed %s; see docs/security.md, and drop its partitions", ErrForged, load.Site, load.ID)
+		return fmt.Errorf("%w: no node of %s signed %s; see docs/security.md, then `braid drop --table TABLE --load %[3]s`", ErrForged, load.Site, load.ID)
 	}
 	return nil
 }

@@ -12,7 +12,7 @@ func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
 	old := f.load("t", "a", file{"x", "day=1"}, file{"y", "day=2"}, file{"z", "day=2"})
 	before := f.submit("r", "", "t")
 	first, second := ok(f.BeginEmpty(f.ctx, "t", "b/0")), ok(f.BeginEmpty(f.ctx, "t", "b/0"))
-	ok(f.DropAsOf(f.ctx, "t", "day=1", 0))
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
 	f.loseNextAnswer(func() {})
 	f.is(f.at("b").CommitMove(f.ctx, old, first), nil)
 	f.is(f.at("b").CommitMove(f.ctx, old, second), ledger.ErrFenced)

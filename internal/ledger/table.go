@@ -22,6 +22,8 @@ type Table struct {
 	// Loading are the loads that have begun and not ended.
 	Loading []Load
 	Seals   []Seal
+	// Replaced lists the partitions that can be brought back at present, by load. They are in no later version.
+	Replaced []Load
 	// Attachments are the present ones, whatever the version.
 	Attachments []Attachment
 
@@ -60,8 +62,20 @@ type Load struct {
 	// Signature is that of the node that committed it.
 	Signature pki.Signature
 
-	key   string        // where the ledger has it
-	parts []piece.Split // if it stands for a site's share of a job's output
+	// Options spells the flags with which its files were read.
+	Options string `cbor:",omitempty"`
+	// Marks has the lowest few hashes of its files' contents and paths, to find it without reading Sources.
+	Marks []uint32 `cbor:",omitempty"`
+	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
+	First int64 `cbor:",omitempty"`
+	// Healed says that it stands for lost splits, and is no new data.
+	Healed bool `cbor:",omitempty"`
+	// Pending is set until it is committed.
+	Pending *pending `cbor:",omitempty"`
+
+	hidden []string      // the columns, in lower case, that were dropped after its rows came
+	key    string        // where the ledger has it
+	parts  []piece.Split // if it stands for a site's share of a job's output
 }
 
 // A Partition sums up the splits of one partition. A table without partitions
@@ -71,7 +85,34 @@ type Partition struct {
 	Rows, Bytes int64
 	Splits      int
 	Until       int64 // the table's first version without it; 0 unless dropped
+	Files       int   `cbor:",omitempty"`
+	// Replaced is set while rows that were replaced can be brought back.
+	Replaced *Replacement `cbor:",omitempty"`
+	// Since is the version in which they were, by undoing the load that Reverts names.
+	Since   int64       `cbor:",omitempty"`
+	Reverts piece.Owner `cbor:",omitempty"`
 }
+
+func (p Partition) plus(q Partition) Partition {
+	p.Rows, p.Bytes, p.Splits, p.Files = p.Rows+q.Rows, p.Bytes+q.Bytes, p.Splits+q.Splits, p.Files+q.Files
+	return p
+}
+
+// Sum adds up a load's partitions.
+func (l Load) Sum() (sum Partition) {
+	for _, p := range l.Partitions {
+		sum = sum.plus(p)
+	}
+	return sum
+}
+
+// Only is the load with just some of its partitions.
+func (l Load) Only(keep func(Partition) bool) Load {
+	l.Partitions = slices.DeleteFunc(slices.Clone(l.Partitions), func(p Partition) bool { return !keep(p) })
+	return l
+}
+
+func (l Load) first() int64 { return cmp.Or(l.First, l.Since) }
 
 // A Holding sums up what one site has of a table.
 type Holding struct {
@@ -110,9 +151,7 @@ func addPartition(sums []Partition, p Partition) []Partition {
 	if !found {
 		sums = slices.Insert(sums, i, Partition{Name: p.Name})
 	}
-	sums[i].Rows += p.Rows
-	sums[i].Bytes += p.Bytes
-	sums[i].Splits += p.Splits
+	sums[i] = sums[i].plus(p)
 	return sums
 }
 
@@ -190,7 +229,8 @@ type head struct {
 	Version int64
 	Shapes  []shape // the oldest first
 	Declaration
-	Attachments []Attachment `cbor:",omitempty"`
+	Attachments    []Attachment    `cbor:",omitempty"`
+	DroppedColumns []droppedColumn `cbor:",omitempty"`
 }
 
 // A shape is a table's columns from one version on.
@@ -219,20 +259,30 @@ func (h history) at(version int64) Table {
 	for _, load := range h.loads {
 		if load.Since == 0 {
 			t.Loading = append(t.Loading, load)
-		} else if load = load.in(version); len(load.Partitions) > 0 {
-			t.Loads = append(t.Loads, load)
+			continue
+		}
+		if slices.ContainsFunc(load.Partitions, Partition.isReplaced) {
+			t.Replaced = append(t.Replaced, load.Only(Partition.isReplaced))
+		}
+		if load = load.in(version); len(load.Partitions) > 0 {
+			t.Loads = append(t.Loads, h.hideDropped(load, version))
 		}
 	}
 	return t
 }
 
-// in keeps the partitions of a committed load that any of the versions has.
-func (l Load) in(versions ...int64) Load {
-	l.Partitions = slices.DeleteFunc(slices.Clone(l.Partitions), func(p Partition) bool {
-		return !slices.ContainsFunc(versions, func(v int64) bool { return l.Since <= v && (p.Until == 0 || v < p.Until) })
-	})
+func (p Partition) isReplaced() bool { return p.Replaced != nil }
+
+// had reports whether a version of the table has one of a committed load's partitions.
+func (l Load) had(p Partition, version int64) bool {
+	return max(l.Since, p.Since) <= version && (p.Until == 0 || version < p.Until)
+}
+
+// in keeps the partitions of a committed load that a version has.
+func (l Load) in(version int64) Load {
+	l = l.Only(func(p Partition) bool { return l.had(p, version) })
 	for i := range l.Partitions {
-		l.Partitions[i].Until = 0 // a later drop must not change what a pin shows
+		l.Partitions[i].Until, l.Partitions[i].Replaced = 0, nil // a later drop must not change what a pin shows
 	}
 	return l
 }

@@ -167,7 +167,11 @@ func (l *Ledger) Splits(ctx context.Context, load Load) (splits []piece.Split, e
 	if err := l.readBlob(ctx, load.ID, load.Splits, &splits); err != nil {
 		return nil, fmt.Errorf("read the splits of %s: %w", load.ID, err)
 	}
-	return slices.DeleteFunc(splits, func(s piece.Split) bool { return !load.has(s.Partition) }), nil
+	splits = slices.DeleteFunc(splits, func(s piece.Split) bool { return !load.has(s.Partition) })
+	for i, s := range splits {
+		splits[i].Hidden, splits[i].Stats = load.hidden, withoutStats(s.Stats, load.hidden)
+	}
+	return splits, nil
 }
 
 // Declare sets which sites feed a table, and whether its partitions need seals.

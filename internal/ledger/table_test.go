@@ -60,7 +60,7 @@ func TestAPinKeepsItsInputAsItWas(t *testing.T) {
 
 	ok(f.commit(ok(f.begin("t", "b", file{"z", "day=2"})), []piece.Column{{Name: "N", Type: "BIGINT"}}))
 	f.loseNextAnswer(func() { f.load("t", "b", file{"late", "day=1"}) })
-	f.same(ok(f.DropAsOf(f.ctx, "t", "day=1", 0)).Rows, 1)
+	f.same(ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0)).Rows, 1)
 	f.same(f.rows("t"), 3)
 	after := ok(f.Pinned(f.ctx, j.Pin...))[0]
 	f.same([]any{after.Columns, after.Loads}, []any{before.Columns, before.Loads})
@@ -75,10 +75,10 @@ func TestAPinKeepsItsInputAsItWas(t *testing.T) {
 	f.same(keeps(), []bool{false, true})
 	f.same(len(ok(f.begin("t", "a", file{"x", "day=1"}, file{"y", "day=2"})).Sources), 1)
 
-	ok(f.DropAsOf(f.ctx, "t", "", 0))
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
 	f.same(f.life(load.ID), ledger.Dead)
 	f.is(errOf(f.Table(f.ctx, "t")), ledger.ErrNotFound)
-	f.is(errOf(f.DropAsOf(f.ctx, "t", "", 0)), ledger.ErrNotFound)
+	f.is(errOf(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0)), ledger.ErrNotFound)
 }
 
 func TestAStaleReadIsNeverPinned(t *testing.T) {
@@ -112,7 +112,7 @@ func TestSeals(t *testing.T) {
 	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: "day=2"}), nil)
 	f.is(errOf(f.commit(late, numbers)), ledger.ErrInvalid)
 
-	ok(f.DropAsOf(f.ctx, "t", "day=1", 0))
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
 	f.load("t", "a", file{"more", "region=us/day=1"})
 }
 

@@ -46,7 +46,7 @@ func TestTidySparesWhatIsNamedOrPinned(t *testing.T) {
 	f := setUp(t)
 	dropped, kept := f.load("t", "a", file{"x", "day=1"}), f.load("t", "a", file{"y", "day=2"})
 	reader, finished, fenced := f.submit("1", "", "t"), ok(f.publish(f.submit("2", ""))), f.submit("3", "")
-	ok(f.DropAsOf(f.ctx, "t", "day=1", 0))
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
 	named := f.blobs()
 
 	ok(f.Cancel(f.ctx, fenced.Attempt, ""))

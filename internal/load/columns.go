@@ -79,7 +79,8 @@ func (l chooser) agree(ctx context.Context, table, files piece.Column, sources [
 	}
 	for name := range l.Types {
 		if strings.EqualFold(name, table.Name) {
-			return table, misfit("column %q of table %s is %s, which cannot become %s; drop the table to change it", table.Name, l.Table, table.Type, files.Type)
+			return table, misfit("column %q of table %s is %s, which cannot become %s; to change it, empty it with `braid drop --table %[2]s --column %[1]s`, "+
+				"and load every site's files again with --replace; or drop the table", table.Name, l.Table, table.Type, files.Type)
 		}
 	}
 	for _, s := range sources {

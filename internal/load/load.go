@@ -3,7 +3,8 @@
 // It names each file, asks the site which ones are new, converts those to
 // Parquet splits, has the site store them, and commits them in one write. Until
 // that write nothing is visible, and a load that is repeated adds only the files
-// that are new. Rows never leave the site.
+// that are new. Files whose splits the site has lost are loaded first, in a write
+// of their own that changes no row. Rows never leave the site.
 package load
 
 import (
@@ -44,6 +45,11 @@ type Spec struct {
 	Types map[string]string
 	// Text says how CSV and JSON lines files are written.
 	Text textfile.Options
+	// Append says that files which resemble loaded ones hold new rows, and SkipLoaded that
+	// files whose bytes the table has are those very files. Without them, such files are refused.
+	Append, SkipLoaded bool
+	// Replace swaps the site's rows of the partitions that the paths name for the files' rows.
+	Replace bool
 	// Progress, if set, is called as the load goes on, never twice at once.
 	Progress func(Progress)
 }
@@ -53,30 +59,64 @@ type Progress struct {
 	Files   int `json:"files"`   // that are new
 	Skipped int `json:"skipped"` // files that the site had already
 	// InputBytes is the size of the new files, and DoneBytes of those that are stored.
-	InputBytes int64 `json:"input_bytes"`
-	DoneBytes  int64 `json:"-"`
-	Splits     int   `json:"splits"`
-	Rows       int64 `json:"rows"`
-	Bytes      int64 `json:"bytes"` // of the splits
+	InputBytes int64  `json:"input_bytes"`
+	DoneBytes  int64  `json:"-"`
+	Splits     int    `json:"splits"`
+	Rows       int64  `json:"rows"`
+	Bytes      int64  `json:"bytes"`          // of the splits
+	Load       string `json:"load,omitempty"` // the id of the load that added them
+	// Appended counts the new files that resemble loaded ones.
+	Appended int64 `json:"appended,omitempty"`
+	// HealedFiles were read to put HealedRows in place of lost ones. They are not among the new files.
+	HealedFiles int   `json:"healed_files,omitempty"`
+	HealedRows  int64 `json:"healed_rows,omitempty"`
+	// ReplacedFiles and ReplacedRows were in the replaced partitions when the load began.
+	ReplacedFiles int64 `json:"replaced_files,omitempty"`
+	ReplacedRows  int64 `json:"replaced_rows,omitempty"`
 }
 
 // Files loads files at the client's site: all that are new, or none. It converts
-// as many at once as the pool has slots.
+// as many at once as the pool has slots. What it has healed is in the result even with an error.
 func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
 	sources, err := find(spec.Paths)
 	if err != nil {
 		return Progress{}, err
 	}
-	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.name(ctx) }); err != nil {
+	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.identify(ctx, true) }); err != nil {
 		return Progress{}, err
 	}
-	for round := 1; ; round++ {
-		l := &loader{Spec: spec, pool: pool}
-		err := l.run(ctx, c, sources)
-		if !errors.As(err, new(overtaken)) || round == maxRounds {
-			return l.progress, err
+	if err := refuseTwins(sources); err != nil {
+		return Progress{}, err
+	}
+	sofar := Progress{Skipped: len(sources)}
+	for lost := 0; len(sources) > 0; {
+		l := &loader{Spec: spec, pool: pool, progress: sofar}
+		switch err := l.run(ctx, c, sources); {
+		case errors.As(err, new(overtaken)) && lost+1 < maxRounds:
+			lost++
+		case err != nil:
+			return sofar, err
+		case l.open == nil || !l.open.Heals:
+			return l.progress, nil
+		default:
+			sofar = Progress{Skipped: l.progress.Skipped, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
+			sources = pick(sources, l.open.Later)
+			spec.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
 		}
 	}
+	return sofar, nil
+}
+
+// pick finds the sources that the site has named.
+func pick(all []*source, named []*api.Source) (picked []*source) {
+	byID := map[string]*source{}
+	for _, s := range all {
+		byID[string(s.id[:])] = s
+	}
+	for _, wanted := range named {
+		picked = append(picked, byID[string(wanted.Id)])
+	}
+	return picked
 }
 
 // overtaken marks a commit that was refused because another load added the same
@@ -112,24 +152,20 @@ type loader struct {
 }
 
 func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err error) {
-	var offer []*api.Source
-	byID := map[string]*source{}
-	for _, s := range all {
-		offer, byID[string(s.id[:])] = append(offer, &api.Source{Id: s.id[:], Partition: s.partition}), s
-	}
-	l.progress.Skipped = len(all)
-	if l.open, err = c.BeginLoad(ctx, l.Table, offer); err != nil || l.open == nil {
+	if l.open, err = c.BeginLoad(ctx, l.offer(all)); err != nil || l.open == nil {
 		return err
 	}
 	holding, release := context.WithCancel(ctx)
 	defer release()
 	go l.open.Hold(holding)
-	var fresh []*source
-	for _, wanted := range l.open.Sources {
-		s := byID[string(wanted.Id)]
-		fresh, l.progress.InputBytes = append(fresh, s), l.progress.InputBytes+s.info.Size()
-	}
-	l.note(func(p *Progress) { p.Files, p.Skipped = len(fresh), len(all)-len(fresh) })
+	fresh := pick(all, l.open.Sources)
+	l.note(func(p *Progress) {
+		p.Load, p.Files, p.Skipped = l.open.Load.Id, len(fresh), p.Skipped-len(fresh)
+		p.Appended, p.ReplacedFiles, p.ReplacedRows = l.open.Appended, l.open.ReplacedFiles, l.open.ReplacedRows
+		for _, s := range fresh {
+			p.InputBytes += s.info.Size()
+		}
+	})
 	if err = l.add(ctx, fresh); err != nil {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
 		defer cancel()
@@ -143,7 +179,7 @@ func (l *loader) add(ctx context.Context, sources []*source) (err error) {
 	if l.columns, err = Columns(ctx, l.pool, target, forKernel(sources)); err != nil {
 		return err
 	}
-	batches := pack(sources, l.open.Nodes)
+	batches := pack(sources, int(l.open.Nodes))
 	if err := inParallel(ctx, batches, l.store); err != nil {
 		return err
 	}

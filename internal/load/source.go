@@ -1,17 +1,15 @@
 package load
 
 import (
-	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 
+	"braid/api"
 	"braid/internal/kernel"
 	"braid/internal/piece"
 )
@@ -22,7 +20,9 @@ type source struct {
 	real      string // the path without symbolic links
 	partition string // such as "day=2027-01-04/region=eu", or empty
 	info      fs.FileInfo
-	id        piece.ID
+	// The site knows a file by these; see identify.
+	id          piece.ID
+	fingerprint *api.Fingerprint
 }
 
 func isParquet(path string) bool { return strings.EqualFold(filepath.Ext(path), ".parquet") }
@@ -127,23 +127,6 @@ func (f *finder) addFolder(path string, partitions []string) error {
 			}
 		}
 	}
-	return nil
-}
-
-// name gives the source its id. Its bytes alone would not do, since two sensors
-// may log the same lines; nor would its path, which tomorrow's log may reuse.
-func (s *source) name(ctx context.Context) error {
-	file, err := os.Open(s.path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	defer context.AfterFunc(ctx, func() { file.Close() })()
-	sum := sha256.New()
-	if _, err := io.Copy(sum, file); err != nil {
-		return err
-	}
-	s.id = piece.Name([]byte(s.real), sum.Sum(nil))
 	return nil
 }
 

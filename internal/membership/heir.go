@@ -161,6 +161,7 @@ func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 	if here := d.Mesh.Self().Site(); !d.Mesh.Identity().Warranted(isHeir(from.Site, here), drained.Warrant) {
 		return nil, refuse("no administrator has made %s the heir of %s", here, from.Site)
 	}
+	from = from.Only(func(p ledger.Partition) bool { return p.Until == 0 }) // the others were not sent
 	splits, err := d.Ledger.Splits(ctx, from)
 	if err != nil {
 		return nil, err

@@ -176,6 +176,8 @@ func procedures() (doors []door) {
 		"DeclareRequest":    `table:"v" sites:"a" seal_by:"day"`,
 		"SealRequest":       `table:"v" site:"a" partition:"day=1"`,
 		"DropRequest":       `table:"v" partition:"day=1" version:2`,
+		"LoadsRequest":      `table:"t" site:"a" lost:true`,
+		"RevertRequest":     `table:"t" site:"a" load:"load-0-0"`,
 		"AttachRequest":     `table:"w" site:"a" location:"s3://bucket/x" types{key:"k" value:"INT"} ticket:1`,
 		"DetachRequest":     `table:"t" site:"a" version:1`,
 		"BeginLoadRequest":  `table:"t" site:"a" ` + source,

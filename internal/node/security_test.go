@@ -96,7 +96,7 @@ func (s siege) poisonMap() {
 	s.must(err)
 	defer split.Close()
 	liar, _ := s.user("liar", "load")
-	load, err := liar.BeginLoad(s.ctx(), "decoy", []*api.Source{{Id: make([]byte, len(piece.ID{}))}})
+	load, err := liar.BeginLoad(s.ctx(), &api.BeginLoadRequest{Table: "decoy", Sources: []*api.Source{{Id: make([]byte, len(piece.ID{}))}}})
 	s.must(err)
 	file, err := load.Put(s.ctx(), 0, split)
 	s.must(err)
@@ -274,11 +274,11 @@ func (s siege) inject() {
 		s.Check(s.Submit("a", fmt.Sprintf(sql, value, column)))
 	}
 	loader, _ := s.user("loader", "load")
-	_, err := loader.BeginLoad(s.ctx(), "../up", nil)
+	_, err := loader.BeginLoad(s.ctx(), &api.BeginLoadRequest{Table: "../up"})
 	if connect.CodeOf(err) != connect.CodeInvalidArgument {
 		s.Errorf("a path as a table's name: %v", err)
 	}
-	load, err := loader.BeginLoad(s.ctx(), "typed", []*api.Source{{Id: make([]byte, len(piece.ID{}))}})
+	load, err := loader.BeginLoad(s.ctx(), &api.BeginLoadRequest{Table: "typed", Sources: []*api.Source{{Id: make([]byte, len(piece.ID{}))}}})
 	s.must(err)
 	for _, spelled := range []string{
 		"INT)) WHERE false UNION ALL SELECT trim(trim(current_query()", "VARCHAR COLLATE nocase", "INTEGER /* */",

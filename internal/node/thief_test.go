@@ -93,7 +93,7 @@ func (t thief) failsAsForged(table string) {
 func (t thief) writeLoad() {
 	splits, err := t.book.Splits(t.ctx(), t.onlyLoad("t"))
 	t.must(err)
-	begun, err := t.book.BeginLoad(t.ctx(), "planted", "b/0", []ledger.Source{{}})
+	begun, err := t.book.BeginLoad(t.ctx(), "planted", "b/0", ledger.Offer{Sources: []ledger.Source{{}}})
 	t.must(err)
 	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: "BIGINT"}}, splits)
 	t.must(err)
@@ -119,7 +119,7 @@ func (t thief) plantType() {
 	loot, folder := filepath.Join(t.TempDir(), "loot"), filepath.Join(t.shared, "typed")
 	t.must(oracle.Write(folder+"/rows.csv", "SELECT 1 AS k"))
 	sql := fmt.Sprintf("VARCHAR) FROM (SELECT content AS c0 FROM read_text('%s'))) TO '%s'; COPY (FROM (SELECT 'planted' --", t.Nodes("b/0")[0].Config(), loot)
-	begun, err := t.book.BeginLoad(t.ctx(), "typed", "a/1", []ledger.Source{{}})
+	begun, err := t.book.BeginLoad(t.ctx(), "typed", "a/1", ledger.Offer{Sources: []ledger.Source{{}}})
 	t.must(err)
 	_, err = t.book.CommitLoad(t.ctx(), begun, []piece.Column{{Name: "k", Type: sql}}, nil)
 	t.must(err)
@@ -173,7 +173,7 @@ func (t thief) loadAt(site piece.Site, token string) error {
 	own, err := client.New(profile, client.Options{})
 	t.must(err)
 	defer own.Close()
-	_, err = own.BeginLoad(t.ctx(), "t", nil)
+	_, err = own.BeginLoad(t.ctx(), &api.BeginLoadRequest{Table: "t"})
 	return err
 }
 

@@ -9,6 +9,8 @@ type Split struct {
 	Partition string  // such as "day=2027-01-04/region=eu", or empty
 	Stats     []Stats // for the columns that have them
 	Origin    *Origin `cbor:",omitempty"` // if it is from an attached file
+	// Hidden names, in lower case, the columns that were dropped after it was loaded. They read as NULL.
+	Hidden []string `cbor:"-" json:"-"`
 	// Meets has a bit for each of one scan's Terms that all its rows meet. Pruning sets it.
 	Meets uint64 `cbor:"-" json:"-"`
 }

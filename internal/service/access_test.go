@@ -19,12 +19,12 @@ import (
 // The list of procedures comes from the protocol, so a new one cannot be missed.
 func TestEveryProcedureNeedsItsRole(t *testing.T) {
 	c := start(t, "a/0")
-	reading := []string{"Jobs", "GetJob", "Status", "Watch", "Explain", "GetOutput", "ReadPart", "Tables", "Keep", "Nodes", "Doctor"}
+	reading := []string{"Jobs", "GetJob", "Status", "Watch", "Explain", "GetOutput", "ReadPart", "Tables", "Loads", "Keep", "Nodes", "Doctor"}
 	allowed := map[string][]string{"": nil}
 	for role, procedures := range map[string][]string{
 		"read":   reading,
 		"submit": append([]string{"Submit", "Cancel", "Retry", "Drop"}, reading...),
-		"load":   {"BeginLoad", "PutSplit", "CommitLoad", "RenewLoad", "AbortLoad", "Seal", "Attach"},
+		"load":   {"BeginLoad", "PutSplit", "CommitLoad", "RenewLoad", "AbortLoad", "Revert", "Seal", "Attach"},
 	} {
 		allowed[must(c.admin("a").SetUser(c.ctx, &api.User{Name: role, Roles: []string{role}}))] = procedures
 	}

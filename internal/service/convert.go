@@ -104,4 +104,11 @@ func partOf(p piece.Part) *api.Part {
 	return &api.Part{File: &api.File{Hash: p.Hash[:], Size: p.Size}, Rows: p.Rows, Sites: each(p.Sites, text)}
 }
 
-func sourceOf(s ledger.Source) *api.Source { return &api.Source{Id: s.ID[:], Partition: s.Partition} }
+// sourceOf gives a source back as it was offered, less the path that named it.
+func sourceOf(s ledger.Source) *api.Source {
+	source := &api.Source{Id: s.ID[:], Partition: s.Partition}
+	if f := s.Fingerprint; len(f.Paths) > 0 {
+		source.Fingerprint = &api.Fingerprint{Content: f.Content[:], Path: f.Paths[0], Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample}
+	}
+	return source
+}

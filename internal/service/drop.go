@@ -8,9 +8,10 @@ import (
 	"braid/internal/auth"
 	"braid/internal/crash"
 	"braid/internal/ledger"
+	"braid/internal/piece"
 )
 
-// Drop removes an output, a table or a table's partition.
+// Drop removes an output, a table, or some of a table's rows or one of its columns.
 func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, error) {
 	defer crash.Dropped.Reach()
 	ctx, cancel := patiently(ctx)
@@ -19,10 +20,17 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 		return new(api.Done), s.dropOutput(ctx, req.GetOutput())
 	}
 	err := cmp.Or(auth.From(ctx).Need(auth.Administer), checkPartition(req.Partition))
-	if err == nil {
-		_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), req.Partition, req.Version)
+	rows := ledger.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}
+	switch {
+	case err != nil:
+	case req.Column == "":
+		_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), rows, req.Version)
+	case rows != ledger.Selection{}:
+		err = invalid("a column is dropped from the whole table, not from a partition, a site or a load")
+	default:
+		err = s.Ledger.DropColumn(ctx, req.GetTable(), req.Column, req.Version)
 	}
-	auth.Audit(ctx, "drop input", err, "table", req.GetTable(), "partition", req.Partition)
+	auth.Audit(ctx, "drop input", err, "table", req.GetTable(), "partition", req.Partition, "site", req.Site, "load", req.Load, "column", req.Column)
 	return new(api.Done), err
 }
 

@@ -12,6 +12,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/api"
+	"braid/internal/auth"
 	"braid/internal/crash"
 	"braid/internal/keep"
 	"braid/internal/kernel"
@@ -28,26 +29,52 @@ const (
 	locateTries, locateGap = 50, 200 * time.Millisecond
 )
 
-// BeginLoad opens a load of those input files that this site does not have.
+// BeginLoad opens a load of those input files that this site does not have, or has lost.
 func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*api.BeginLoadResponse, error) {
 	sources, err := parseAll(req.Sources, parseSource)
-	if err := cmp.Or(s.checkSite(req.Site), s.checkServing(), s.checkTableName(ctx, req.Table), err); err != nil {
+	intent, badIntent := parseIntent(req)
+	if err := cmp.Or(s.checkSite(req.Site), s.checkTableName(ctx, req.Table), err, badIntent); err != nil {
 		return nil, err
 	}
 	if err := s.checkLedgerQuota(ctx); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(len(sources))*patiencePerEntry)
+	intent.Administrator = auth.From(ctx).May(auth.Administer)
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
-	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), sources)
+	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), ledger.Offer{Sources: sources, Intent: intent, Lost: s.lostHere})
+	if err == nil && !begun.Heals { // a site that is leaving can hand over only rows that it has
+		if err = s.checkServing(); err != nil && begun.ID != "" {
+			_ = s.Ledger.AbandonLoad(ctx, begun.ID) // or else it expires
+		}
+	}
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err
+	}
+	if len(req.Replace) > 0 && !begun.Heals {
+		auth.Audit(ctx, "begin to replace input", nil, "table", req.Table, "load", begun.ID)
 	}
 	crash.LoadBegun.Reach()
 	return &api.BeginLoadResponse{
 		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site},
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
+		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended),
+		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files),
 	}, nil
+}
+
+// maxOptions, in bytes, allows a --type for each of a thousand columns. Every job reads the record that holds it.
+const maxOptions = 64 << 10
+
+func parseIntent(req *api.BeginLoadRequest) (ledger.Intent, error) {
+	intent := ledger.Intent{Options: req.Options, Append: req.Append, SkipLoaded: req.SkipLoaded, Replace: req.Replace}
+	switch {
+	case len(req.Options) > maxOptions:
+		return intent, invalid("a load's options may have at most %d bytes", maxOptions)
+	case len(req.Replace) > 0 && (req.SkipLoaded || len(req.Sources) == 0):
+		return intent, invalid("a replacement needs files, and cannot skip any")
+	}
+	return intent, cmp.Or(each(req.Replace, checkPartition)...)
 }
 
 // findLoad checks that a load was begun at this site, and says whether it is
@@ -151,7 +178,14 @@ func parseSource(s *api.Source) (ledger.Source, error) {
 	if len(s.Id) != len(piece.ID{}) {
 		return ledger.Source{}, invalid("a source's id must have %d bytes", len(piece.ID{}))
 	}
-	return ledger.Source{ID: piece.ID(s.Id), Partition: s.Partition}, checkPartition(s.Partition)
+	source := ledger.Source{ID: piece.ID(s.Id), Partition: s.Partition, Path: cmp.Or(s.Path, "a file")}
+	if f := s.Fingerprint; f != nil {
+		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > ledger.SampleRows {
+			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), ledger.SampleRows)
+		}
+		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample}
+	}
+	return source, checkPartition(s.Partition)
 }
 
 func parseFile(f *api.File) (piece.File, error) {

@@ -22,7 +22,7 @@ import (
 func days(t *testing.T, n int) string {
 	dir := t.TempDir()
 	for day := range n {
-		write(dir, fmt.Sprintf("day=%d/log.csv", day), "kg\n1\n")
+		write(dir, fmt.Sprintf("day=%d/log.csv", day), fmt.Sprintf("kg\n%d\n", day))
 	}
 	return dir
 }
@@ -58,7 +58,7 @@ func TestSplitsAreSpreadEvenlyOverTheirOwnSite(t *testing.T) {
 }
 
 func TestALoadAddsEachFileOnceAndEqualFilesEach(t *testing.T) {
-	c := start(t, "a/0", "b/0")
+	c := start(t, "a/0")
 	dir := write(t.TempDir(), "north/0.csv", "kg\n1\n", "south/0.csv", "kg\n1\n", "_SUCCESS", "")
 	link := filepath.Join(t.TempDir(), "link")
 	must(0, os.Symlink(dir, link))
@@ -71,9 +71,7 @@ func TestALoadAddsEachFileOnceAndEqualFilesEach(t *testing.T) {
 	step("two files with equal bytes, one named twice", "a", 2, dir, filepath.Join(dir, "north"))
 	step("a repeat", "a", 2, dir)
 	step("a repeat through a link", "a", 2, link)
-	step("the same files at another site", "b", 4, dir)
-	step("one more file in the folder", "a", 5, write(dir, "north/1.csv", "kg\n1\n"))
-	step("new bytes under an old name", "a", 6, write(dir, "north/1.csv", "kg\n2\n"))
+	step("one more file in the folder", "a", 3, write(dir, "north/1.csv", "kg\n2\n"))
 }
 
 func TestTheSameLoadTwiceAtOnceAddsItsRowsOnce(t *testing.T) {

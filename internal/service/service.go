@@ -102,6 +102,7 @@ var roles = map[string]auth.Role{
 	api.BraidGetOutputProcedure:  auth.Read,
 	api.BraidReadPartProcedure:   auth.Read,
 	api.BraidTablesProcedure:     auth.Read,
+	api.BraidLoadsProcedure:      auth.Read,
 	api.BraidSubmitProcedure:     auth.Submit,
 	api.BraidCancelProcedure:     auth.Submit,
 	api.BraidRetryProcedure:      auth.Submit,
@@ -109,6 +110,7 @@ var roles = map[string]auth.Role{
 	api.BraidBeginLoadProcedure:  auth.Load,
 	api.BraidPutSplitProcedure:   auth.Load,
 	api.BraidCommitLoadProcedure: auth.Load,
+	api.BraidRevertProcedure:     auth.Load, // in a sealed partition: Administer
 	api.BraidAbortLoadProcedure:  auth.Load,
 	api.BraidRenewLoadProcedure:  auth.Load,
 	api.BraidKeepProcedure:       auth.Read, // to change it: Administer

@@ -130,7 +130,7 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	if err != nil {
 		return err
 	}
-	task.Inputs = paths(read)
+	task.Inputs, task.Hidden = paths(read), t.Hidden
 	for _, whole := range t.Wholes {
 		parts, err := w.gather(ctx, t.Owner, whole.Parts) // the job's next task here reads them too
 		if err != nil {

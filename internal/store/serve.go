@@ -32,6 +32,7 @@ func Serve(m *mesh.Mesh, s *Store) {
 		return s.servePush(r)
 	}))
 	serveVouch(m, s)
+	serveSound(m, s)
 }
 
 type handler func(http.ResponseWriter, *http.Request) error

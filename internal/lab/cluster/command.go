@@ -41,6 +41,7 @@ func (c *Cluster) Braid(ctx context.Context, site piece.Site, args ...string) (s
 }
 
 // Load loads each folder at its site: the sites at once, and each one's tables in turn.
+// Every file counts, even one that another site has too.
 func (c *Cluster) Load(ctx context.Context, folders []scenario.Folder) error {
 	group, ctx := errgroup.WithContext(ctx)
 	for _, site := range c.Sites {
@@ -49,7 +50,7 @@ func (c *Cluster) Load(ctx context.Context, folders []scenario.Folder) error {
 				if folder.Site != site.Name {
 					continue
 				}
-				if _, err := c.Braid(ctx, site.Name, "load", folder.Table, folder.Dir); err != nil {
+				if _, err := c.Braid(ctx, site.Name, "load", "--append", folder.Table, folder.Dir); err != nil {
 					return err
 				}
 			}

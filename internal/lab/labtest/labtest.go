@@ -165,7 +165,7 @@ func (c *Cluster) Load(site piece.Site, table, sql string) {
 	path := filepath.Join(dir, table, "rows.parquet")
 	table, _, _ = strings.Cut(table, "/")
 	c.Must(oracle.Write(path, sql))
-	c.Do(site, "load", table, filepath.Join(dir, table))
+	c.Do(site, "load", "--append", table, filepath.Join(dir, table))
 	c.Data = append(c.Data, scenario.Folder{Site: site, Table: table, Dir: filepath.Join(dir, table), Files: []string{path}})
 }
 

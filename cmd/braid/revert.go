@@ -1,0 +1,25 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+)
+
+func revertVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "revert TABLE LOAD",
+		Short: "Undo a load --replace of the last day, at this site",
+		Long: `Undo a "braid load --replace", in one step: its rows go, and the rows that it
+replaced come back. They are kept for a day. A sealed partition needs an
+administrator. "braid loads TABLE" shows what can be brought back.`,
+		Args: cobra.ExactArgs(2),
+	}
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		res, err := s.Revert(ctx, args[0], args[1])
+		if err != nil {
+			return err
+		}
+		return s.say(res, "reverted %s: %s has the %s that it replaced again", args[1], args[0], count(res.Rows, "row"))
+	})
+}

@@ -1,0 +1,83 @@
+package ledger
+
+// This file drops a column. Splits never change (rule 3), so its values stay in them. Instead
+// the table remembers the drop, and every split from before it reads as NULL in that column. So a
+// later load may bring a column of the same name, of any type, without the old values returning.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+)
+
+// A droppedColumn is hidden, from a version of the table on, in the rows that came before it.
+type droppedColumn struct {
+	Name  string // in lower case
+	Since int64
+}
+
+// DropColumn removes a column that a version of the table had. Zero is the latest.
+// Jobs that have pinned an earlier version still read it.
+func (l *Ledger) DropColumn(ctx context.Context, table, column string, version int64) error {
+	name := strings.ToLower(column)
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if err != nil {
+			return err
+		}
+		seen := cmp.Or(version, h.Version)
+		if slices.ContainsFunc(h.DroppedColumns, func(d droppedColumn) bool { return d.Name == name && d.Since > seen }) {
+			return nil
+		}
+		now := h.latest()
+		left := without(now.Columns, []string{name})
+		switch {
+		case len(left) == len(now.Columns) && t.unsure:
+			return nil
+		case len(left) == len(now.Columns):
+			return fmt.Errorf("column %q of table %s: %w; `braid tables %[2]s` lists its columns", column, table, ErrNotFound)
+		case len(left) == 0:
+			return fmt.Errorf("%w: %q is the only column of table %s; drop the table instead", ErrInvalid, column, table)
+		case len(h.Attachments) > 0:
+			return fmt.Errorf("%w: the next listing of %s would bring the column back; first `braid detach %s --site %s`", ErrInvalid, h.Attachments[0].Location, table, h.Attachments[0].Site)
+		case now.isPartitionedBy(name):
+			return fmt.Errorf("%w: table %s is partitioned by %q; drop those partitions first", ErrInvalid, table, column)
+		}
+		h.DroppedColumns = append(slices.Clone(h.DroppedColumns), droppedColumn{name, h.Version + 1})
+		t.advance(h.reshaped(left))
+		return nil
+	})
+}
+
+func (t Table) isPartitionedBy(column string) bool {
+	return slices.ContainsFunc(slices.Concat(t.Loads, t.Replaced), func(load Load) bool {
+		return slices.ContainsFunc(load.Partitions, func(p Partition) bool { return slices.Contains(strings.Split(layout(p.Name), "/"), column) })
+	})
+}
+
+// hideDropped gives a load as a version of the table reads it.
+func (h head) hideDropped(load Load, version int64) Load {
+	for _, d := range h.DroppedColumns {
+		if load.first() < d.Since && d.Since <= version {
+			load.hidden = append(slices.Clip(load.hidden), d.Name)
+		}
+	}
+	load.Stats = withoutStats(load.Stats, load.hidden)
+	return load
+}
+
+func without(columns []piece.Column, hidden []string) []piece.Column {
+	return slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return slices.Contains(hidden, strings.ToLower(c.Name)) })
+}
+
+// withoutStats keeps the bounds of hidden values from settling a filter.
+func withoutStats(stats []piece.Stats, hidden []string) []piece.Stats {
+	if len(hidden) == 0 {
+		return stats
+	}
+	return slices.DeleteFunc(slices.Clone(stats), func(s piece.Stats) bool { return slices.Contains(hidden, strings.ToLower(s.Column)) })
+}

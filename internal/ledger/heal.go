@@ -1,0 +1,177 @@
+package ledger
+
+// This file heals a load whose splits are lost, from its files.
+//
+// Conversion need not give the same bytes twice, so healing does not put the old splits back.
+// It is a load of its own, and one write swaps it for the lost partitions. Every version of the
+// table therefore has each row once, also if the nodes that had them were only down, and a
+// job that pinned the old version still needs the old splits (rule 1). For the same reason
+// a seal need not stop it.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// findLost asks about the partitions, at this site, in which an offered file's bytes were loaded.
+func (c *comparison) findLost(ctx context.Context) (map[LoadPartition]bool, error) {
+	offered, asked := map[identity]bool{}, map[LoadPartition]bool{}
+	for _, s := range c.Sources {
+		offered[identity{partition: s.Partition, id: s.content()}] = !s.Fingerprint.Empty
+	}
+	var loads []Load
+	for _, f := range c.loaded {
+		if f.load.Site == c.site && !f.Fingerprint.Empty && (f.offered != nil || offered[identity{partition: f.Partition, id: f.content()}]) {
+			if asked[f.unit()] = true; len(loads) == 0 || loads[len(loads)-1].ID != f.load.ID {
+				loads = append(loads, *f.load)
+			}
+		}
+	}
+	if c.Lost == nil || len(loads) == 0 {
+		return nil, nil
+	}
+	for i, load := range loads {
+		loads[i] = load.Only(func(p Partition) bool { return asked[LoadPartition{load.ID, p.Name}] })
+	}
+	units, err := c.Lost(ctx, loads)
+	lost := map[LoadPartition]bool{}
+	for _, unit := range units {
+		lost[unit] = true
+	}
+	return lost, err
+}
+
+// A repair is a lost partition of a load, and how much of it is offered.
+type repair struct {
+	load           *Load
+	unit           LoadPartition
+	files, offered int // that have rows
+}
+
+func (c *comparison) repairs(lost map[LoadPartition]bool) (repairs []*repair) {
+	byUnit := map[LoadPartition]*repair{}
+	for _, f := range c.loaded {
+		if !lost[f.unit()] || f.Fingerprint.Empty {
+			continue
+		}
+		r := byUnit[f.unit()]
+		if r == nil {
+			r = &repair{load: f.load, unit: f.unit()}
+			byUnit[r.unit], repairs = r, append(repairs, r)
+		}
+		if r.files++; f.offered != nil && c.readAlike(f) {
+			r.offered++
+		}
+	}
+	return slices.DeleteFunc(repairs, func(r *repair) bool { return r.offered == 0 })
+}
+
+// heal plans to heal the lost partitions whose files are all offered, if there are any. An offer
+// that heals is a restored copy, so its other files with loaded bytes are those files too. All else
+// waits for the next load, as do partitions from the other side of a dropped column.
+func (c *comparison) heal(lost map[LoadPartition]bool, columns []piece.Column) (begun Loading, heals []LoadPartition, err error) {
+	repairs, healing := c.repairs(lost), map[LoadPartition]bool{}
+	first := slices.IndexFunc(repairs, func(r *repair) bool { return r.offered == r.files })
+	if first < 0 && len(repairs) > 0 {
+		r := repairs[0]
+		return begun, nil, fmt.Errorf("%w: no live node has all the rows that %s loaded into %s, and only %d of those %d files are here, unchanged.\n"+
+			"  To heal it: bring the site's nodes back, or load all of those files together.\n"+
+			"  If the others are gone for good: load what is left of the partition with --replace", ErrInvalid, r.unit.Load, partitionWords(r.unit.Partition), r.offered, r.files)
+	} else if first < 0 {
+		return begun, nil, nil
+	}
+	hidden := repairs[first].load.hidden
+	for _, r := range repairs {
+		if r.offered == r.files && slices.Equal(r.load.hidden, hidden) {
+			healing[r.unit], heals = true, append(heals, r.unit)
+		}
+	}
+	for i := range c.Sources {
+		switch s, f := &c.Sources[i], c.same[&c.Sources[i]]; {
+		case f != nil && healing[f.unit()] && f.offered == s && !f.Fingerprint.Empty:
+			begun.Sources = append(begun.Sources, *s)
+		case f == nil || !c.readAlike(f) || lost[f.unit()] && !healing[f.unit()]:
+			begun.Later = append(begun.Later, *s)
+		}
+	}
+	begun.Heals, begun.Columns = true, without(columns, hidden)
+	return begun, heals, nil
+}
+
+// lostLoads gives the partitions that a load heals, or ErrChanged if the table no longer has them.
+func (h history) lostLoads(site piece.Site, heals []LoadPartition) (lost []Load, err error) {
+	wanted := map[LoadPartition]bool{}
+	for _, unit := range heals {
+		wanted[unit] = true
+	}
+	found := 0
+	for _, load := range h.latest().Loads {
+		if load = load.Only(func(p Partition) bool { return wanted[LoadPartition{load.ID, p.Name}] }); load.Site == site && len(load.Partitions) > 0 {
+			lost, found = append(lost, load), found+len(load.Partitions)
+		}
+	}
+	if found != len(wanted) {
+		return nil, fmt.Errorf("the lost rows were healed or dropped meanwhile: table %s %w", h.Name, ErrChanged)
+	}
+	return lost, nil
+}
+
+// healedSources gives the lost loads' own sources, each with the path that it was now read from
+// as well, so that a repeat from either folder adds nothing.
+func (l *Ledger) healedSources(ctx context.Context, lost []Load, read []Source) (sources []Source, err error) {
+	for _, load := range lost {
+		own, err := l.Sources(ctx, load)
+		if err != nil {
+			return nil, err
+		}
+		sources = append(sources, own...)
+	}
+	files := make([]*loadedFile, len(sources))
+	for i, s := range sources {
+		files[i] = &loadedFile{Source: s, load: &lost[0]}
+	}
+	c := compare(Offer{Sources: read, Intent: Intent{Options: lost[0].Options}}, lost[0].Site, files)
+	c.matchMoved(nil)
+	for i, f := range files {
+		if f.offered == nil && !f.Fingerprint.Empty {
+			return nil, fmt.Errorf("%w: a load that heals must have all the lost files of %s", ErrInvalid, partitionWords(f.Partition))
+		} else if c.moved[f.offered] {
+			sources[i].Fingerprint.Paths = slices.Concat(f.Fingerprint.Paths, f.offered.Fingerprint.Paths)
+		}
+	}
+	return sources, nil
+}
+
+// swapHealed takes the lost partitions out of the table's next version, and returns the load
+// that stands for them.
+func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, error) {
+	lost, err := h.lostLoads(load.Site, heals)
+	if err != nil {
+		return load, err
+	}
+	surplus := map[string]int64{}
+	for _, p := range load.Partitions {
+		surplus[p.Name] = p.Rows
+	}
+	load.Healed, load.First, load.Began, load.hidden = true, lost[0].first(), lost[0].Began, lost[0].hidden
+	for _, old := range lost {
+		for _, p := range old.Partitions {
+			surplus[p.Name] -= p.Rows
+		}
+		if load.First = min(load.First, old.first()); old.Began.After(load.Began) {
+			load.Began = old.Began
+		}
+		record, _ := h.load(old.ID)
+		t.dropFrom(h, record, func(p Partition) bool { return old.has(p.Name) })
+	}
+	for _, name := range slices.Sorted(maps.Keys(surplus)) {
+		if surplus[name] != 0 {
+			return load, fmt.Errorf("%w: these files now give %+d rows more for %s than were lost; if that is right, load them with --replace", ErrInvalid, surplus[name], partitionWords(name))
+		}
+	}
+	return load, nil
+}

@@ -1,0 +1,345 @@
+package ledger
+
+// This file decides what becomes of each file that a loader offers. The rule is that no file
+// is doubled or skipped on a guess:
+//
+//	the table has                                           so the file is
+//	its path and bytes, in this partition at this site      skipped, or read to heal lost splits
+//	its bytes from another path, in a partition that is     read to heal them
+//	  lost at this site
+//	its bytes in any other way                              refused, without Append or SkipLoaded
+//	other bytes from its path; or, in this partition        refused, without Append or Replace
+//	  at this site, its name or most of its rows
+//	none of these                                           loaded
+//
+// Offered files are never compared with each other, so equal files within one load all count.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// An Offer is a request to load some files.
+type Offer struct {
+	Sources []Source
+	Intent
+	// Lost says which partitions of some loads have a split that no live node holds.
+	// If it is nil, nothing is healed.
+	Lost func(context.Context, []Load) ([]LoadPartition, error)
+
+	table string // for errors
+}
+
+// An Intent is what a loader asks for, apart from its files.
+type Intent struct {
+	// Options spells the flags that decide how files are read, the same way for the same flags.
+	Options string `cbor:",omitempty"`
+	// Append says that files which resemble loaded ones hold new rows.
+	Append bool `cbor:",omitempty"`
+	// SkipLoaded says that files whose bytes the table has are those very files.
+	SkipLoaded bool `cbor:",omitempty"`
+	// Replace lists partitions whose rows at this site give way to the files', with the partitions below them.
+	Replace []string `cbor:",omitempty"`
+	// Administrator allows it to replace sealed partitions.
+	Administrator bool `cbor:",omitempty"`
+}
+
+// A LoadPartition is one partition of one load: the least that can be dropped, replaced or healed.
+type LoadPartition struct {
+	Load      piece.Owner
+	Partition string
+}
+
+// A loadedFile is a source that the table has.
+type loadedFile struct {
+	Source
+	load *Load
+	// offered is the offered file that is taken to be this one, if any.
+	offered *Source
+}
+
+func (f *loadedFile) unit() LoadPartition { return LoadPartition{f.load.ID, f.Partition} }
+
+const (
+	// Loads of other partitions and sites are searched, newest first, for this many files
+	// plus as many as are offered. It is a second or so of work, on any night.
+	searchedFiles = 100_000
+	// filesPerRead is what it costs to fetch a load's list at all, so at most some 100 are fetched.
+	filesPerRead = 1000
+	// mostCandidates bounds the files that are compared by one row, which all of them may have.
+	mostCandidates = 32
+)
+
+// relatedFiles reads the files of those loads that an offer must be compared with, newest first.
+//
+// That is every load of the offer's partitions at its site. To read all others too would cost
+// ninety nights' lists on the ninetieth, so they are read if their marks match or, where the
+// marks are only a sample, if they are recent. What escapes is a few files out of a large and
+// old load, offered under another partition or at another site.
+func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site, offer Offer) (files []*loadedFile, err error) {
+	partitions, contents, paths := map[string]bool{}, map[uint32]bool{}, map[uint32]bool{}
+	for _, s := range offer.Sources {
+		partitions[s.Partition], contents[s.contentMark()] = true, true
+		for _, path := range s.Fingerprint.Paths {
+			paths[uint32(path)] = true
+		}
+	}
+	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
+	for _, load := range slices.Backward(loads) {
+		here := load.Site == site
+		related := here && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) }) ||
+			slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] || here && paths[mark] })
+		if cost := max(load.Sum().Files, filesPerRead); !related && len(load.Marks) == mostMarks && cost <= budget {
+			related, budget = true, budget-cost
+		}
+		if !related || load.Attached != 0 {
+			continue
+		}
+		sources, err := l.Sources(ctx, load)
+		if errors.Is(err, ErrForged) && !here {
+			continue // jobs fail on it, but it must not stop another site's loads
+		} else if err != nil {
+			return nil, err
+		}
+		for _, s := range sources {
+			files = append(files, &loadedFile{Source: s, load: &load})
+		}
+	}
+	return files, nil
+}
+
+// A comparison matches one offer with the files that the table has.
+type comparison struct {
+	Offer
+	site   piece.Site
+	loaded []*loadedFile
+	// The indexes are of loaded.
+	byIdentity map[identity][]*loadedFile
+	byContent  map[piece.ID][]*loadedFile
+	byPath     map[uint64][]*loadedFile
+	byClue     map[clue][]*loadedFile
+	// same has the loaded file that an offered one is taken to be, and moved marks
+	// those of them that only the bytes speak for.
+	same  map[*Source]*loadedFile
+	moved map[*Source]bool
+}
+
+// An identity is a source's ID, or its content with one of its paths, in a partition of this site.
+type identity struct {
+	partition string
+	id        piece.ID
+	path      uint64
+}
+
+func identitiesOf(s Source) []identity {
+	all := []identity{{partition: s.Partition, id: s.ID}}
+	for _, path := range s.Fingerprint.Paths {
+		all = append(all, identity{s.Partition, s.content(), path})
+	}
+	return all
+}
+
+// A clue is the hash of a file's name or of one of its rows, in a partition of this site.
+type clue struct {
+	partition string
+	hash      uint64
+}
+
+func cluesOf(s Source) (all []clue) {
+	for _, hash := range append([]uint64{s.Fingerprint.Name, s.Fingerprint.FirstRow}, s.Fingerprint.Sample...) {
+		if hash != 0 {
+			all = append(all, clue{s.Partition, hash})
+		}
+	}
+	return all
+}
+
+// compare finds the offered files that the site has loaded from the same path.
+func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
+	c := &comparison{
+		Offer: offer, site: site, loaded: loaded, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{},
+		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID][]*loadedFile{}, byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{},
+	}
+	for _, f := range loaded {
+		c.index(f)
+	}
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		for _, id := range identitiesOf(*s) {
+			for _, f := range c.byIdentity[id] {
+				if was := c.same[s]; was == nil || was.offered != s && f.offered == nil {
+					c.same[s], f.offered = f, cmp.Or(f.offered, s)
+				}
+			}
+		}
+	}
+	return c
+}
+
+func (c *comparison) index(f *loadedFile) {
+	if f.Fingerprint.Content != (piece.ID{}) {
+		c.byContent[f.content()] = append(c.byContent[f.content()], f)
+	}
+	if f.load.Site != c.site {
+		return
+	}
+	for _, id := range identitiesOf(f.Source) {
+		c.byIdentity[id] = append(c.byIdentity[id], f)
+	}
+	if f.Fingerprint.Empty {
+		return // whatever it has become, no row of it can be doubled
+	}
+	for _, path := range f.Fingerprint.Paths {
+		c.byPath[path] = append(c.byPath[path], f)
+	}
+	for _, clue := range cluesOf(f.Source) {
+		if len(c.byClue[clue]) < mostCandidates {
+			c.byClue[clue] = append(c.byClue[clue], f)
+		}
+	}
+}
+
+// beside reports whether a loaded file is in an offered one's partition, at this site.
+func (c *comparison) beside(s *Source, f *loadedFile) bool {
+	return f.load.Site == c.site && f.Partition == s.Partition
+}
+
+// readAlike reports whether a loaded file was read as this offer would read it.
+func (c *comparison) readAlike(f *loadedFile) bool {
+	return f.load.Options == c.Options || f.Fingerprint.Empty || f.Fingerprint.Content == piece.ID{}
+}
+
+// matchMoved pairs offered files with loaded ones that have their bytes and came from another
+// path, one to one. Those of lost partitions are paired first.
+func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
+	if c.Append && !c.SkipLoaded {
+		return
+	}
+	for _, wantLost := range []bool{true, false} {
+		unpaired := map[identity][]*loadedFile{}
+		for _, f := range c.loaded {
+			if key := (identity{partition: f.Partition, id: f.content()}); f.offered == nil && f.load.Site == c.site && c.readAlike(f) && lost[f.unit()] == wantLost {
+				unpaired[key] = append(unpaired[key], f)
+			}
+		}
+		for i := range c.Sources {
+			s := &c.Sources[i]
+			if key := (identity{partition: s.Partition, id: s.content()}); c.same[s] == nil && len(unpaired[key]) > 0 {
+				f := unpaired[key][0]
+				c.same[s], c.moved[s], f.offered, unpaired[key] = f, true, s, unpaired[key][1:]
+			}
+		}
+	}
+}
+
+// fresh returns the files to load, and counts those of them that are new only by the loader's
+// word. It refuses the offer if it cannot tell for some file.
+func (c *comparison) fresh() (sources []Source, appended int, err error) {
+	var doubts []string
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		isNew, doubt := c.judge(s)
+		switch {
+		case doubt != "" && !isNew:
+			doubts = append(doubts, doubt)
+		case doubt != "":
+			sources, appended = append(sources, *s), appended+1
+		case isNew:
+			sources = append(sources, *s)
+		}
+	}
+	if len(doubts) > 1 {
+		doubts[0] += fmt.Sprintf("\nThat is the first of %d such files.", len(doubts))
+	}
+	if len(doubts) > 0 {
+		return nil, 0, fmt.Errorf("%w: %s", ErrInvalid, doubts[0])
+	}
+	return sources, appended, nil
+}
+
+// judge says whether to load a file, and why it may be one that the table has, if it may.
+func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
+	same, equal := c.same[s], c.byContent[s.content()]
+	i := slices.IndexFunc(equal, func(f *loadedFile) bool { return c.beside(s, f) })
+	switch {
+	case s.Fingerprint.Empty: // equal every night, and harmless
+		return same == nil && i < 0, ""
+	case same != nil && !c.moved[s] && c.readAlike(same), c.SkipLoaded && (same != nil || len(equal) > 0):
+		return false, ""
+	case same != nil && !c.moved[s]:
+		return false, c.otherOptions(s, same)
+	case i >= 0 && !c.readAlike(equal[i]) && !c.Append:
+		return false, c.otherOptions(s, equal[i])
+	case len(equal) > 0:
+		return c.Append, c.equalBytes(s, equal[max(i, 0)])
+	}
+	if f, how := c.earlierVersion(s); f != nil {
+		return c.Append, fmt.Sprintf("%s %s %s.\n"+
+			"  If it is that file, corrected or grown: load all the files of its partition with --replace, which swaps this site's rows there.\n"+
+			"  If all its rows are new: load with --append.", s.Path, how, f.describe())
+	}
+	return true, ""
+}
+
+// earlierVersion finds a loaded file of which an offered one may be a corrected or a longer version.
+// A path or a name says nothing if the file that had it is offered too.
+func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
+	for _, path := range s.Fingerprint.Paths {
+		for _, f := range c.byPath[path] {
+			if f.offered == nil {
+				return f, "has the path, but not the bytes, of"
+			}
+		}
+	}
+	for _, clue := range cluesOf(*s) {
+		for _, f := range c.byClue[clue] {
+			if s.Fingerprint.sharesRows(f.Fingerprint) {
+				return f, "has rows in common with"
+			} else if f.offered == nil && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name {
+				return f, "has the name, but not the bytes, of"
+			}
+		}
+	}
+	return nil, ""
+}
+
+func (f *loadedFile) describe() string {
+	return fmt.Sprintf("a file that %s loaded into %s at %s (%s)", f.load.Site, partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)
+}
+
+func partitionWords(name string) string { return cmp.Or(name, "the table, without a partition,") }
+
+func (c *comparison) otherOptions(s *Source, f *loadedFile) string {
+	words := func(options string) string { return cmp.Or(options, "no options") }
+	return fmt.Sprintf("%s is %s, but that was read with %s and this load has %s.\n"+
+		"  To heal it or to repeat that load: give the same options.\n"+
+		"  To keep its rows as they were read: load with --skip-loaded.\n"+
+		"  To read it anew: load all the files of its partition with --replace.", s.Path, f.describe(), words(f.load.Options), words(c.Options))
+}
+
+func (c *comparison) equalBytes(s *Source, f *loadedFile) string {
+	doubt := fmt.Sprintf("%s has the same bytes as %s.\n"+
+		"  If it is that file, moved or copied: load with --skip-loaded.\n"+
+		"  If its rows are new, and only equal: load with --append.", s.Path, f.describe())
+	if !c.beside(s, f) {
+		doubt += fmt.Sprintf("\n  If it belongs in %s at %s and not there: first `braid drop --table %s --load %s`, with --partition to drop only one.",
+			partitionWords(s.Partition), c.site, c.table, f.load.ID)
+	}
+	return doubt
+}
+
+// distinct lists each source once.
+func distinct(sources []Source) []Source {
+	seen := map[identity]bool{}
+	return slices.DeleteFunc(slices.Clone(sources), func(s Source) bool {
+		key := identity{partition: s.Partition, id: s.ID}
+		defer func() { seen[key] = true }()
+		return seen[key]
+	})
+}

@@ -1,0 +1,297 @@
+package ledger
+
+// This file swaps a site's rows of some partitions for others, and back.
+//
+// A replacement is one write: the old partitions end with the version in which the new load
+// begins. They are marked as Replaced, and their splits stay for as long as that mark does. A write
+// takes it off after a day, so that what the ledger calls dead depends on no clock (rule 6).
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// RevertFor is how long replaced rows can be brought back: until the next night's jobs have shown the mistake.
+const RevertFor = 24 * time.Hour
+
+// A Replacement says which load took a partition's place.
+type Replacement struct {
+	By piece.Owner
+	At time.Time
+}
+
+// A scope is a set of partitions, each with those below it: day=1 covers day=1/hour=5.
+// The partition without a name covers only itself.
+type scope map[string]bool
+
+func scopeOf(partitions []string) scope {
+	s := scope{}
+	for _, name := range partitions {
+		s[name] = true
+	}
+	return s
+}
+
+func (s scope) covers(partition string) bool { return slices.ContainsFunc(lineage(partition), s.has) }
+
+func (s scope) has(partition string) bool { return s[partition] }
+
+// lineage lists a partition and those above it.
+func lineage(partition string) []string {
+	all := []string{partition}
+	for i := range partition {
+		if partition[i] == '/' {
+			all = append(all, partition[:i])
+		}
+	}
+	return all
+}
+
+// layout reduces "day=4/region=eu" to "day/region".
+func layout(partition string) string {
+	terms := strings.Split(strings.ToLower(partition), "/")
+	for i := range terms {
+		terms[i], _, _ = strings.Cut(terms[i], "=")
+	}
+	return strings.Join(terms, "/")
+}
+
+// within lists a site's loads with only their partitions that the scope covers.
+func (t Table) within(site piece.Site, s scope) (loads []Load) {
+	for _, load := range t.Loads {
+		if load = load.Only(func(p Partition) bool { return s.covers(p.Name) }); load.Site == site && len(load.Partitions) > 0 {
+			loads = append(loads, load)
+		}
+	}
+	return loads
+}
+
+// compareReplacing compares an offer with the files that will stay. But if the partitions hold just
+// these files, read just so, it is a repeat: that must not replace anything, or there would be no
+// way back to the rows from before the first run.
+func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
+	replaced := scopeOf(offer.Replace)
+	var going, staying []*loadedFile
+	for _, f := range loaded {
+		if f.load.Site == site && replaced.covers(f.Partition) {
+			going = append(going, f)
+		} else {
+			staying = append(staying, f)
+		}
+	}
+	c := compare(offer, site, going)
+	differs := func(f *loadedFile) bool {
+		return f.offered == nil || f.load.Options != offer.Options || len(f.load.hidden) > 0
+	}
+	if len(c.same) < len(offer.Sources) || slices.ContainsFunc(going, differs) {
+		return compare(offer, site, staying)
+	}
+	c.Replace = nil
+	return c
+}
+
+// checkReplace refuses a replacement that would leave the rows which it was meant to take out.
+func (t Table) checkReplace(load Load, replace []string) error {
+	replaced, above, layouts := scopeOf(replace), scope{}, map[string]string{}
+	for _, p := range load.Partitions {
+		if !replaced.covers(p.Name) {
+			return fmt.Errorf("%w: a replacement must name the partition of each of its files, and does not name %q", ErrInvalid, p.Name)
+		}
+		for _, name := range lineage(p.Name)[1:] {
+			above[name] = true
+		}
+	}
+	some, found := "", false
+	for _, old := range t.Loads {
+		for _, p := range old.Partitions {
+			switch {
+			case old.Site != load.Site:
+				continue
+			case old.Attached != 0 && replaced.covers(p.Name):
+				return fmt.Errorf("%w: %s has attached %s of table %s; change the attached files instead", ErrInvalid, old.Site, partitionWords(p.Name), t.Name)
+			case above[p.Name] && !replaced.covers(p.Name):
+				return fmt.Errorf("%w: these files are in partitions below %s, which has rows of its own; to replace all of it, name its folder", ErrInvalid, p.Name)
+			}
+			some, found, layouts[layout(p.Name)] = p.Name, found || replaced.covers(p.Name), p.Name
+		}
+	}
+	if _, known := layouts[layout(load.Partitions[0].Name)]; !found && !known && len(layouts) > 0 {
+		return fmt.Errorf("%w: nothing would be replaced: these files are in partition %q, and %s has partitions such as %q; put them in folders like those, and name such a folder",
+			ErrInvalid, load.Partitions[0].Name, load.Site, some)
+	}
+	return nil
+}
+
+// swapReplaced takes the rows that a load replaces out of the table's next version.
+func (t *txn) swapReplaced(h history, load Load, replace []string) error {
+	now, replaced := h.latest(), scopeOf(replace)
+	if err := now.checkReplace(load, replace); err != nil {
+		return err
+	}
+	filled := scope{}
+	for _, p := range load.Partitions {
+		for _, name := range lineage(p.Name) {
+			filled[name] = filled[name] || p.Rows > 0
+		}
+	}
+	empty := func(partition string) error {
+		return fmt.Errorf("%w: the replacement for %s has no rows; to remove rows, use `braid drop --table %s --site %s`, with --partition for only one",
+			ErrInvalid, partitionWords(partition), h.Name, load.Site)
+	}
+	if load.Sum().Rows == 0 {
+		return empty(replace[0])
+	}
+	mark := &Replacement{By: load.ID, At: time.Now().UTC()}
+	for _, old := range now.within(load.Site, replaced) {
+		for _, p := range old.Partitions {
+			if p.Rows > 0 && !slices.ContainsFunc(lineage(p.Name), func(name string) bool { return replaced[name] && filled[name] }) {
+				return empty(p.Name)
+			}
+		}
+		record, _ := h.load(old.ID)
+		t.rewrite(record, func(p Partition) Partition {
+			if p.Until == 0 && replaced.covers(p.Name) {
+				p.Until, p.Replaced = h.Version+1, mark
+			}
+			return p
+		})
+	}
+	return nil
+}
+
+// ReplacedBy lists the partitions, by load, that a load replaced and that can still be brought back.
+func (t Table) ReplacedBy(id piece.Owner) (loads []Load) {
+	for _, load := range t.Replaced {
+		if load = load.Only(func(p Partition) bool { return p.Replaced.By == id }); len(load.Partitions) > 0 {
+			loads = append(loads, load)
+		}
+	}
+	return loads
+}
+
+// Revert undoes a replacement at a site, in one write: the load's rows go, and those that it
+// replaced come back. It returns their sum. A repeat changes nothing.
+func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, site piece.Site, administrator bool) (back Partition, err error) {
+	err = l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if err != nil {
+			return err
+		}
+		returned := Load{}
+		for _, load := range h.loads {
+			returned.Partitions = append(returned.Partitions, load.Only(func(p Partition) bool { return p.Reverts == id && p.Until == 0 }).Partitions...)
+		}
+		if back = returned.Sum(); len(returned.Partitions) > 0 {
+			return nil
+		}
+		old := h.latest().ReplacedBy(id)
+		if err := h.checkRevert(id, old, site, administrator); err != nil {
+			return err
+		}
+		for _, load := range old {
+			returned.Partitions = append(returned.Partitions, load.Partitions...)
+			t.bringBack(h, load.ID, id)
+		}
+		if replacing, found := h.load(id); found {
+			t.dropLoad(h, replacing)
+		}
+		back = returned.Sum()
+		t.advance(h.head)
+		return nil
+	})
+	return back, err
+}
+
+// checkRevert refuses if rows have come into the partitions since. They may be the old files again, or
+// stand for the replacement's, and either would then count twice.
+func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, administrator bool) error {
+	if len(old) == 0 {
+		return fmt.Errorf("rows of table %s that %s replaced: %w; they are kept for a day, and `braid loads %[1]s` lists them", h.Name, id, ErrNotFound)
+	}
+	if old[0].Site != site {
+		return fmt.Errorf("%w: %s was loaded at %s; revert it there", ErrInvalid, id, old[0].Site)
+	}
+	replacing, _ := h.load(id)
+	touched, version := scope{}, old[0].Partitions[0].Until
+	for _, load := range append(old, replacing.in(h.Version)) {
+		for _, p := range load.Partitions {
+			if touched[p.Name] = true; !administrator && h.sealed(site, p.Name) {
+				return h.needsAdministrator(site, p.Name)
+			}
+		}
+	}
+	above := scope{}
+	for name := range touched {
+		for _, name := range lineage(name) {
+			above[name] = true
+		}
+	}
+	for _, later := range h.latest().Loads {
+		for _, p := range later.Partitions {
+			if later.Site == site && later.ID != id && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
+				return fmt.Errorf("%w: %s has added to %s since; first revert that load if it was a replacement, or else `braid drop --table %s --load %[2]s`",
+					ErrInvalid, later.ID, partitionWords(p.Name), h.Name)
+			}
+		}
+	}
+	return nil
+}
+
+// bringBack lists each partition a second time, from the next version on. The first entry
+// stays, since a job may have pinned a version from before the replacement, or one from during it.
+func (t *txn) bringBack(h history, id, replacedBy piece.Owner) {
+	record, _ := h.load(id)
+	var partitions []Partition
+	for _, p := range record.Partitions {
+		if p.Replaced != nil && p.Replaced.By == replacedBy {
+			p.Replaced = nil
+			partitions = append(partitions, p)
+			p.Since, p.Until, p.Reverts = h.Version+1, 0, replacedBy
+		}
+		partitions = append(partitions, p)
+	}
+	record.Partitions = partitions
+	t.put(record.key, record)
+}
+
+// ReleaseReplaced lets go of the rows that were replaced before a time.
+func (l *Ledger) ReleaseReplaced(ctx context.Context, before time.Time) error {
+	due := func(p Partition) bool { return p.Replaced != nil && p.Replaced.At.Before(before) }
+	all, err := view(ctx, l.Local(), (*txn).histories)
+	for i := 0; err == nil && i < len(all); i++ {
+		if !slices.ContainsFunc(all[i].loads, func(load Load) bool { return slices.ContainsFunc(load.Partitions, due) }) {
+			continue
+		}
+		err = l.update(ctx, func(t *txn) error {
+			h, err := t.history(tableID(all[i].Name))
+			for _, load := range h.loads {
+				t.rewrite(load, func(p Partition) Partition {
+					if due(p) {
+						p.Replaced = nil
+					}
+					return p
+				})
+			}
+			if len(t.writes) > 0 {
+				t.advance(h.head)
+			}
+			return err
+		})
+	}
+	return err
+}
+
+// SeenBy lists those of a replaced load's partitions that were in the version which a job pinned.
+func (l Load) SeenBy(pin Pin) (partitions []string) {
+	for _, p := range l.Partitions {
+		if pin.Reading == nil && l.first() <= pin.Version && pin.Version < p.Until {
+			partitions = append(partitions, p.Name)
+		}
+	}
+	return partitions
+}

@@ -1,0 +1,132 @@
+package ledger
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"braid/internal/piece"
+)
+
+// A Source is one input file of a load.
+type Source struct {
+	_ struct{} `cbor:",toarray"`
+	// ID is the loader's name for the file, such as a hash of its path and bytes.
+	ID        piece.ID
+	Partition string
+	// Fingerprint is zero for a file that is known only by its ID: an attached one,
+	// or one from a loader that sends no more.
+	Fingerprint Fingerprint
+	// Path names the file in errors. It is not stored.
+	Path string `cbor:"-"`
+}
+
+// A Fingerprint recognises a file that has been moved, recompressed, corrected or
+// extended. It holds only hashes, because the ledger is copied to every site.
+type Fingerprint struct {
+	// Content is a hash of the bytes, after decompression.
+	Content piece.ID `cbor:"1,keyasint,omitzero"`
+	// Paths has a hash of the file's real path, less any .gz or .zst. Healing adds the path of the copy that it read.
+	Paths []uint64 `cbor:"2,keyasint,omitempty"`
+	// Name is a hash of its path below its partition's folder, less the extensions. It is 0 without a partition.
+	Name uint64 `cbor:"3,keyasint,omitempty"`
+	// Empty says that it has no rows.
+	Empty bool `cbor:"4,keyasint,omitempty"`
+	// FirstRow is a hash of a text file's first row. Sample has the SampleRows lowest
+	// hashes of its distinct rows, in rising order (a bottom-k MinHash).
+	FirstRow uint64   `cbor:"5,keyasint,omitempty"`
+	Sample   []uint64 `cbor:"6,keyasint,omitempty"`
+}
+
+// SampleRows is enough to tell "mostly the same rows" from "mostly others", and
+// costs the ledger some 60 bytes for each text file.
+const SampleRows = 8
+
+// UnmarshalCBOR also reads the sources that were recorded before there were fingerprints.
+func (s *Source) UnmarshalCBOR(data []byte) error {
+	var fields []cbor.RawMessage
+	err := codec().decode.Unmarshal(data, &fields)
+	for i, into := range []any{&s.ID, &s.Partition, &s.Fingerprint} {
+		if err == nil && i < len(fields) {
+			err = codec().decode.Unmarshal(fields[i], into)
+		}
+	}
+	return err
+}
+
+// content is equal for files that hold the same bytes, as far as is known.
+func (s Source) content() piece.ID {
+	if s.Fingerprint.Content == (piece.ID{}) {
+		return s.ID
+	}
+	return s.Fingerprint.Content
+}
+
+// sharesRows estimates whether half or more of the smaller file's rows are in the other.
+//
+// Up to the lower of two samples' highest hashes, both list every row of their file, so they
+// can be compared. A file that has grown many times over may leave none of the smaller one's
+// rows in that range; it still begins with the same row.
+func (f Fingerprint) sharesRows(g Fingerprint) bool {
+	limit := min(f.sampledUpTo(), g.sampledUpTo())
+	above := func(hash uint64) bool { return hash > limit }
+	few, many := slices.DeleteFunc(slices.Clone(f.Sample), above), slices.DeleteFunc(slices.Clone(g.Sample), above)
+	if len(few) > len(many) {
+		few, many = many, few
+	}
+	if len(few) == 0 {
+		return f.FirstRow != 0 && f.FirstRow == g.FirstRow
+	}
+	shared := 0
+	for _, hash := range few {
+		if slices.Contains(many, hash) {
+			shared++
+		}
+	}
+	return 2*shared >= len(few)
+}
+
+func (f Fingerprint) sampledUpTo() uint64 {
+	if len(f.Sample) < SampleRows {
+		return ^uint64(0)
+	}
+	return f.Sample[len(f.Sample)-1]
+}
+
+// mostMarks adds at most 160 bytes to a load's record, which every job reads.
+const mostMarks = 32
+
+func (s Source) contentMark() uint32 {
+	content := s.content()
+	return binary.BigEndian.Uint32(content[:])
+}
+
+// marksOf gives the value of Load.Marks. A load of up to 15 files is described in full.
+func marksOf(sources []Source) (marks []uint32) {
+	for _, s := range sources {
+		if s.Fingerprint.Empty {
+			continue
+		}
+		marks = append(marks, s.contentMark())
+		for _, path := range s.Fingerprint.Paths {
+			marks = append(marks, uint32(path))
+		}
+	}
+	slices.Sort(marks)
+	marks = slices.Compact(marks)
+	return slices.Clone(marks[:min(len(marks), mostMarks)])
+}
+
+// Sources lists the input files of a load's partitions.
+func (l *Ledger) Sources(ctx context.Context, load Load) (sources []Source, err error) {
+	if err := l.checkLoad(load); err != nil {
+		return nil, err
+	}
+	if err := l.readBlob(ctx, load.ID, load.Sources, &sources); err != nil {
+		return nil, fmt.Errorf("read the sources of %s: %w", load.ID, err)
+	}
+	return slices.DeleteFunc(sources, func(s Source) bool { return !load.has(s.Partition) }), nil
+}

@@ -1,0 +1,191 @@
+package load
+
+// This file reads each input once, to describe it to the site. Package ledger compares the
+// descriptions. They are stored there, so what they are made from must never change.
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/apache/thrift/lib/go/thrift"
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/xxh3"
+
+	"braid/api"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// identify gives the source its id and its fingerprint. Header says whether a CSV file's first line is no row.
+func (s *source) identify(ctx context.Context, header bool) error {
+	file, err := os.Open(s.path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	defer context.AfterFunc(ctx, func() { file.Close() })()
+	plain := uncompressedName(s.path)
+	stored, content := sha256.New(), sha256.New()
+	rows := &rowSampler{skip: header && slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(plain)))}
+	var sink io.Writer = rows
+	if isParquet(plain) {
+		sink = io.Discard
+	}
+	if plain == s.path {
+		content = stored
+		_, err = io.Copy(io.MultiWriter(stored, sink), file)
+	} else {
+		err = decompress(io.MultiWriter(content, sink), io.TeeReader(file, stored))
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w; correct the file or leave it out, and load again", s.path, err)
+	}
+	rows.endLine()
+	s.id = piece.Name([]byte(s.real), stored.Sum(nil))
+	s.fingerprint = &api.Fingerprint{
+		Content: content.Sum(nil)[:len(piece.ID{})], Path: xxh3.HashString(uncompressedName(s.real)), Name: s.nameInPartition(),
+		Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest,
+	}
+	if isParquet(plain) {
+		s.fingerprint.Empty = hasNoRows(ctx, file, s.info.Size())
+	}
+	return nil
+}
+
+func uncompressedName(path string) string {
+	if ext := filepath.Ext(path); strings.EqualFold(ext, ".gz") || strings.EqualFold(ext, ".zst") {
+		return strings.TrimSuffix(path, ext)
+	}
+	return path
+}
+
+// decompress copies all of a stream, decoded if it begins as gzip or zstd does.
+func decompress(to io.Writer, from io.Reader) error {
+	buffered := bufio.NewReader(from)
+	var plain io.Reader = buffered
+	switch magic, _ := buffered.Peek(4); { // an error comes again at the next read
+	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
+		decoder, err := gzip.NewReader(buffered)
+		if err != nil {
+			return err
+		}
+		plain = decoder
+	case string(magic) == "\x28\xb5\x2f\xfd", bytes.HasSuffix(magic, []byte("\x2a\x4d\x18")): // the second is a skippable frame, as pzstd writes
+		decoder, err := zstd.NewReader(buffered, zstd.WithDecoderConcurrency(1))
+		if err != nil {
+			return err
+		}
+		defer decoder.Close()
+		plain = decoder
+	}
+	_, err := io.Copy(to, plain)
+	return err
+}
+
+// nameInPartition hashes what a corrected copy in another folder, or another format, would still be
+// called. Without a partition a name says nothing: each night's folder may have a scans.csv.
+func (s *source) nameInPartition() uint64 {
+	if s.partition == "" {
+		return 0
+	}
+	folders, name := strings.Split(filepath.Dir(s.path), string(filepath.Separator)), uncompressedName(filepath.Base(s.path))
+	name = strings.TrimSuffix(name, filepath.Ext(name))
+	for i := len(folders) - 1; i >= 0 && !IsPartition(folders[i]); i-- {
+		name = folders[i] + "/" + name
+	}
+	return xxh3.HashString(name)
+}
+
+// A rowSampler is written a text file, and keeps the hash of its first row and the lowest hashes of
+// all. It takes each line for a row, however lines end, and passes over those that are blank.
+type rowSampler struct {
+	skip   bool // the next row, which is the header
+	first  uint64
+	lowest []uint64 // rising
+	line   []byte   // the start of one that the last write did not end
+}
+
+// longestLine bounds the memory for a file without line ends. The rest of a longer line is not hashed.
+const longestLine = 64 << 10
+
+func (r *rowSampler) Write(p []byte) (int, error) {
+	for rest := p; len(rest) > 0; {
+		line, after, ended := bytes.Cut(rest, []byte{'\n'})
+		for {
+			part, more, returned := bytes.Cut(line, []byte{'\r'})
+			if r.line, line = append(r.line, part[:min(len(part), longestLine-len(r.line))]...), more; !returned {
+				break
+			}
+			r.endLine()
+		}
+		if rest = after; ended {
+			r.endLine()
+		}
+	}
+	return len(p), nil
+}
+
+func (r *rowSampler) endLine() {
+	row := bytes.Trim(r.line, "\x00") // UTF-16 has one beside each line end
+	if r.line = r.line[:0]; len(row) == 0 {
+		return
+	}
+	if r.skip {
+		r.skip = false
+		return
+	}
+	hash := xxh3.Hash(row)
+	if len(r.lowest) == 0 {
+		r.first = hash
+	} else if len(r.lowest) == ledger.SampleRows && hash > r.lowest[ledger.SampleRows-1] {
+		return
+	}
+	if i, found := slices.BinarySearch(r.lowest, hash); !found {
+		r.lowest = slices.Insert(r.lowest, i, hash)
+		r.lowest = r.lowest[:min(len(r.lowest), ledger.SampleRows)]
+	}
+}
+
+// hasNoRows reads the count of rows in a Parquet file's footer. If it cannot, conversion will say why.
+func hasNoRows(ctx context.Context, file io.ReaderAt, size int64) bool {
+	const numRows = 3 // the field of FileMetaData
+	var tail [8]byte  // the footer's length, and "PAR1"
+	if _, err := file.ReadAt(tail[:], size-int64(len(tail))); err != nil {
+		return false
+	}
+	length := int64(binary.LittleEndian.Uint32(tail[:]))
+	footer := thrift.NewTCompactProtocolConf(thrift.NewStreamTransportR(io.NewSectionReader(file, size-int64(len(tail))-length, length)), nil)
+	for {
+		_, kind, field, err := footer.ReadFieldBegin(ctx)
+		if err == nil && field == numRows && kind == thrift.I64 {
+			rows, err := footer.ReadI64(ctx)
+			return err == nil && rows == 0
+		}
+		if err != nil || kind == thrift.STOP || footer.Skip(ctx, kind) != nil {
+			return false
+		}
+	}
+}
+
+// refuseTwins stops a load of both a file and its compressed copy, as `gzip --keep` leaves them.
+func refuseTwins(sources []*source) error {
+	seen := map[string]*source{}
+	for _, s := range sources {
+		key := uncompressedName(s.real) + "\x00" + string(s.fingerprint.Content)
+		if twin := seen[key]; twin != nil && !s.fingerprint.Empty {
+			return misfit("%s and %s are one file, and its rows would count twice; move one of them away, or rename it if both should count", twin.path, s.path)
+		}
+		seen[key] = s
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package load
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"braid/api"
+)
+
+// offer asks to load some of the spec's files.
+func (spec Spec) offer(sources []*source) *api.BeginLoadRequest {
+	req := &api.BeginLoadRequest{Table: spec.Table, Options: spec.options(), Append: spec.Append, SkipLoaded: spec.SkipLoaded}
+	for _, s := range sources {
+		req.Sources = append(req.Sources, &api.Source{Id: s.id[:], Partition: s.partition, Fingerprint: s.fingerprint, Path: strings.ToValidUTF8(s.path, "?")})
+	}
+	if spec.Replace {
+		req.Replace = namedPartitions(spec.Paths, sources)
+	}
+	return req
+}
+
+// options spells the flags that decide which rows a file gives. Loads are recognised by it.
+func (spec Spec) options() string {
+	flags := []string{spec.Text.String()}
+	for column, spelled := range maps.All(spec.Types) {
+		flags = append(flags, fmt.Sprintf("--type %q", strings.ToLower(column)+"="+strings.ToUpper(strings.Join(strings.Fields(spelled), " "))))
+	}
+	slices.Sort(flags)
+	return strings.TrimSpace(strings.Join(flags, " "))
+}
+
+// namedPartitions lists what a replacement names. A path that is a partition's folder names
+// all of that partition, with any below it that the folder no longer has. Otherwise each file names its own.
+func namedPartitions(paths []string, sources []*source) []string {
+	named := map[string]bool{}
+	for _, path := range paths {
+		if path, err := filepath.Abs(path); err == nil && IsPartition(filepath.Base(path)) && !slices.ContainsFunc(sources, func(s *source) bool { return s.path == path }) {
+			named[strings.Join(append(partitionsAbove(path), filepath.Base(path)), "/")] = true
+		}
+	}
+	folders := slices.Collect(maps.Keys(named))
+	for _, s := range sources {
+		if !named[s.partition] && !slices.ContainsFunc(folders, func(folder string) bool { return strings.HasPrefix(s.partition, folder+"/") }) {
+			named[s.partition] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(named))
+}

@@ -1,0 +1,181 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/driver"
+	"braid/internal/ledger"
+	"braid/internal/piece"
+	"braid/internal/plan"
+)
+
+// surveyFor bounds the search for lost splits or for readers. It is half of a client's usual patience.
+const surveyFor = 30 * time.Second
+
+// Loads lists a table's loads, and the rows that can be brought back.
+func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsResponse, error) {
+	reading, cancel := patiently(ctx)
+	defer cancel()
+	table, err := s.Ledger.Table(reading, req.Table)
+	if err := cmp.Or(checkPartition(req.Partition), err); err != nil {
+		return nil, err
+	}
+	ctx, cancel = context.WithTimeout(ctx, surveyFor)
+	defer cancel()
+	selection := ledger.Selection{Partition: req.Partition, Site: piece.Site(req.Site), Load: piece.Owner(req.Load)}
+	res, loads, replaced := new(api.LoadsResponse), selection.Select(table.Loads), selection.Select(table.Replaced)
+	switch displaced := table.ReplacedBy(selection.Load); {
+	case req.Lost:
+		loads, err = s.onlyLost(ctx, loads)
+		replaced = nil
+	case req.Load != "" && len(loads)+len(replaced)+len(displaced) == 0:
+		err = fmt.Errorf("table %s%v: %w", table.Name, selection, ledger.ErrNotFound)
+	case req.Load != "":
+		replaced = append(displaced, replaced...)
+		res.Readers, err = s.readers(ctx, table.Name, replaced)
+	}
+	res.Loads = each(loads, tableLoadOf)
+	for _, load := range replaced {
+		for len(load.Partitions) > 0 {
+			by := *load.Partitions[0].Replaced
+			entry := tableLoadOf(load.Only(func(p ledger.Partition) bool { return p.Replaced.By == by.By }))
+			entry.ReplacedBy, entry.KeptUntil = string(by.By), timeOf(by.At.Add(ledger.RevertFor))
+			res.Loads, load = append(res.Loads, entry), load.Only(func(p ledger.Partition) bool { return p.Replaced.By != by.By })
+		}
+	}
+	slices.SortStableFunc(res.Loads, func(a, b *api.TableLoad) int { return a.Began.AsTime().Compare(b.Began.AsTime()) })
+	return res, err
+}
+
+func tableLoadOf(load ledger.Load) *api.TableLoad {
+	sum := load.Sum()
+	entry := &api.TableLoad{
+		Id: string(load.ID), Site: string(load.Site), Began: timeOf(load.Began), Options: load.Options, Attached: load.Attached != 0,
+		Files: int64(sum.Files), Rows: sum.Rows, Bytes: sum.Bytes,
+	}
+	for _, p := range load.Partitions {
+		if p.Name != "" {
+			entry.Partitions = append(entry.Partitions, p.Name)
+		}
+	}
+	return entry
+}
+
+func (s *Service) onlyLost(ctx context.Context, loads []ledger.Load) (damaged []ledger.Load, err error) {
+	bySite, lost := map[piece.Site][]ledger.Load{}, map[ledger.LoadPartition]bool{}
+	for _, load := range loads {
+		bySite[load.Site] = append(bySite[load.Site], load)
+	}
+	for site, own := range bySite {
+		units, err := s.lostAt(ctx, site, own, func(map[piece.Hash][]piece.Node) {}) // only a site's own nodes can have its disks read
+		if err != nil {
+			return nil, fmt.Errorf("%w; --site asks only one site", err)
+		}
+		for _, unit := range units {
+			lost[unit] = true
+		}
+	}
+	for _, load := range loads {
+		if load = load.Only(func(p ledger.Partition) bool { return lost[ledger.LoadPartition{Load: load.ID, Partition: p.Name}] }); len(load.Partitions) > 0 {
+			damaged = append(damaged, load)
+		}
+	}
+	return damaged, nil
+}
+
+// readers lists the finished and running jobs that read replaced rows, or an output that was made from them.
+func (s *Service) readers(ctx context.Context, table string, replaced []ledger.Load) (readers []*api.Job, err error) {
+	if len(replaced) == 0 {
+		return nil, nil
+	}
+	jobs, err := s.Ledger.Jobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	standIns := map[string]piece.Split{}
+	for _, load := range replaced {
+		splits, err := s.Ledger.Splits(ctx, load)
+		if err != nil {
+			return nil, err
+		}
+		for _, split := range splits {
+			standIns[split.Partition] = partitionOnly(split)
+		}
+	}
+	stale := map[ledger.JobID]bool{}
+	for _, j := range jobs { // the oldest first, so an output comes before its readers
+		if j.State != ledger.Finished && j.State != ledger.Running {
+			continue
+		}
+		for _, input := range j.Inputs {
+			stale[j.ID] = stale[j.ID] || stale[input]
+		}
+		var seen []piece.Split
+		if i := slices.IndexFunc(j.Pin, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, table) }); i >= 0 {
+			for _, load := range replaced {
+				seen = append(seen, each(load.SeenBy(j.Pin[i]), func(partition string) piece.Split { return standIns[partition] })...)
+			}
+		}
+		if stale[j.ID] = stale[j.ID] || len(seen) > 0 && s.mayHaveRead(ctx, j, table, seen); stale[j.ID] {
+			readers = append(readers, jobOf(j))
+		}
+	}
+	return readers, nil
+}
+
+// partitionOnly leaves a split only the statistics of its partition's columns. A job that found
+// no match among the old rows' values still read them, and may find one among the new.
+func partitionOnly(split piece.Split) piece.Split {
+	split.Stats = slices.DeleteFunc(slices.Clone(split.Stats), func(s piece.Stats) bool {
+		return !strings.Contains("/"+strings.ToLower(split.Partition), "/"+strings.ToLower(s.Column)+"=")
+	})
+	return split
+}
+
+// mayHaveRead is false only if the job's filters exclude all the splits. A job that can no
+// longer be planned, or for which no time is left, may have read them.
+func (s *Service) mayHaveRead(ctx context.Context, j ledger.Job, table string, splits []piece.Split) bool {
+	if ctx.Err() != nil {
+		return true
+	}
+	tables, err := s.Ledger.Pinned(ctx, j.Pin...)
+	if err != nil {
+		return true
+	}
+	p, err := plan.Make(ctx, s.Pool, driver.Query(j.Spec, tables))
+	if err != nil {
+		return true
+	}
+	for _, stage := range p.Stages {
+		for _, side := range stage.Sides {
+			if side.Scan != nil && strings.EqualFold(side.Scan.Table, table) {
+				if kept, err := plan.Prune(ctx, s.Pool, side.Scan, splits); err != nil || len(kept) > 0 {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// Revert undoes a replacement at this site.
+func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.RevertResponse, err error) {
+	defer func() { auth.Audit(ctx, "revert a replacement", err, "table", req.Table, "load", req.Load) }()
+	if err := cmp.Or(s.checkSite(req.Site), s.checkServing()); err != nil {
+		return nil, err
+	}
+	if req.Load == "" {
+		return nil, invalid("name the load to revert")
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	back, err := s.Ledger.Revert(ctx, req.Table, piece.Owner(req.Load), s.site, auth.From(ctx).May(auth.Administer))
+	return &api.RevertResponse{Rows: back.Rows}, err
+}

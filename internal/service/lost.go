@@ -1,0 +1,130 @@
+package service
+
+// This file finds the partitions of loads that no job could read. A mistake either way is safe:
+// healing what was only out of reach swaps rows for the same rows, and a loss that is missed
+// fails the next job that needs it, which also makes it known.
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+const (
+	// verifyFor bounds the time for which nodes read splits from their disks, to find what is gone or
+	// corrupt without their knowing. At 100 MB/s on each of 100 nodes that is 50 GB. For the rest, the
+	// lead's list counts.
+	verifyFor    = 5 * time.Second
+	verifyAtOnce = 16 // splits in one call, so that little is wasted when the time is up
+	// locateAtOnce keeps a question to a lead well within a message, and its lock free for others.
+	locateAtOnce = 10_000
+	// reportWithin is how long a node that has just started, or found a new lead, may take to list its files.
+	reportWithin = time.Second
+)
+
+// lostHere lists the partitions of this site's loads in which some split has no sound copy on a live node.
+func (s *Service) lostHere(ctx context.Context, loads []ledger.Load) ([]ledger.LoadPartition, error) {
+	return s.lostAt(ctx, s.site, loads, func(holders map[piece.Hash][]piece.Node) { s.verify(ctx, holders) })
+}
+
+// lostAt goes by a site's lead, less the holders that check takes out.
+func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Load, check func(holders map[piece.Hash][]piece.Node)) (lost []ledger.LoadPartition, err error) {
+	owners, holders := map[piece.Hash][]ledger.LoadPartition{}, map[piece.Hash][]piece.Node{}
+	var hashes []piece.Hash
+	for _, load := range loads {
+		splits, err := s.Ledger.Splits(ctx, load)
+		if err != nil {
+			return nil, err
+		}
+		for _, split := range splits {
+			if !split.InPlace() {
+				owners[split.Hash], hashes = append(owners[split.Hash], ledger.LoadPartition{Load: load.ID, Partition: split.Partition}), append(hashes, split.Hash)
+			}
+		}
+	}
+	missing := func() []piece.Hash {
+		return slices.DeleteFunc(slices.Clone(hashes), func(hash piece.Hash) bool { return len(holders[hash]) > 0 })
+	}
+	if err = s.locateAll(ctx, site, hashes, holders); err == nil && len(missing()) > 0 && sleep(ctx, reportWithin) {
+		err = s.locateAll(ctx, site, missing(), holders)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("ask %s which splits it has: %w", site, err))
+	}
+	check(holders)
+	for _, hash := range missing() {
+		lost = append(lost, owners[hash]...)
+	}
+	return lost, nil
+}
+
+func (s *Service) locateAll(ctx context.Context, site piece.Site, hashes []piece.Hash, into map[piece.Hash][]piece.Node) error {
+	for some := range slices.Chunk(hashes, locateAtOnce) {
+		asking, cancel := context.WithTimeout(ctx, askPatience)
+		holders, err := s.Locate(asking, s.Mesh, site, some)
+		if cancel(); err != nil {
+			return err
+		}
+		for i, nodes := range holders {
+			into[some[i]] = nodes
+		}
+	}
+	return nil
+}
+
+// verify has each split's first holder read it. If that copy is bad it is taken off the list, and the next is read.
+func (s *Service) verify(ctx context.Context, holders map[piece.Hash][]piece.Node) {
+	ctx, cancel := context.WithTimeout(ctx, verifyFor)
+	defer cancel()
+	var doubted []piece.Hash
+	for hash := range holders {
+		doubted = append(doubted, hash)
+	}
+	for len(doubted) > 0 {
+		byNode := map[piece.Node][]piece.Hash{}
+		for _, hash := range doubted {
+			if nodes := holders[hash]; len(nodes) > 0 {
+				byNode[nodes[0]] = append(byNode[nodes[0]], hash)
+			}
+		}
+		doubted = nil
+		var mu sync.Mutex
+		var asking sync.WaitGroup
+		for node, hashes := range byNode {
+			asking.Go(func() {
+				bad := s.badCopies(ctx, node, hashes)
+				mu.Lock()
+				defer mu.Unlock()
+				doubted = append(doubted, bad...)
+			})
+		}
+		asking.Wait()
+		for _, hash := range doubted {
+			holders[hash] = holders[hash][1:]
+		}
+	}
+}
+
+// badCopies has what a node found before it, or the time, gave out.
+func (s *Service) badCopies(ctx context.Context, node piece.Node, hashes []piece.Hash) (bad []piece.Hash) {
+	for some := range slices.Chunk(hashes, verifyAtOnce) {
+		sound, err := store.Sound(ctx, s.Mesh, node, some)
+		if err != nil {
+			break
+		}
+		for i, hash := range some {
+			if !sound[i] {
+				bad = append(bad, hash)
+			}
+		}
+	}
+	return bad
+}
