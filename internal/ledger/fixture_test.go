@@ -43,6 +43,7 @@ func setUp(t *testing.T) fixture {
 
 type flakyKV struct {
 	clientv3.KV
+	calls  atomic.Int64
 	rounds atomic.Int64 // calls that need the leader
 	// lose, if set, runs after the next write has applied, whose answer is then lost.
 	lose atomic.Pointer[func()]
@@ -80,6 +81,7 @@ func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	}
 	resp, err := t.Txn.Commit()
 	t.kv.last.Store(resp)
+	t.kv.calls.Add(1)
 	if t.round {
 		t.kv.rounds.Add(1)
 	}

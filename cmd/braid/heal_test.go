@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"braid/api"
+	"braid/internal/lab/labtest"
+)
+
+// An operator runs commands at site c, whose only node loses its splits.
+type operator struct {
+	*labtest.Cluster
+	t   *testing.T
+	dir string
+}
+
+// write makes files below the operator's folder, from pairs of names and contents.
+func (o operator) write(pairs ...string) {
+	for i := 0; i < len(pairs); i += 2 {
+		path := filepath.Join(o.dir, pairs[i])
+		o.Must(os.MkdirAll(filepath.Dir(path), 0o700))
+		o.Must(os.WriteFile(path, []byte(pairs[i+1]), 0o600))
+	}
+}
+
+// says runs a command, in which ./ is the operator's folder, and demands a pattern of its output or
+// its error. It returns the pattern's last group.
+func (o operator) says(command, pattern string) string {
+	o.t.Helper()
+	printed, err := o.Braid(o.Context(), "c", strings.Fields(strings.ReplaceAll(command, "./", o.dir+"/"))...)
+	found := regexp.MustCompile(pattern).FindStringSubmatch(fmt.Sprint(printed, err))
+	if found == nil {
+		o.t.Fatalf("braid %s said:\n%s%v\nwant %s", command, printed, err, pattern)
+	}
+	return found[len(found)-1]
+}
+
+func (o operator) answer(sql, want string) {
+	o.t.Helper()
+	if got := strings.Join(strings.Fields(o.Do("a", "sql", sql))[1:], " "); got != want {
+		o.t.Fatalf("%s gives %s, want %s", sql, got, want)
+	}
+}
+
+func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
+	t.Parallel()
+	o := operator{labtest.Start(t, labtest.Sites(3, 1)), t, t.TempDir()}
+	const byDay = "SELECT day, sum(n), count(note) FROM t GROUP BY day ORDER BY day"
+	o.write("a/day=1/x.csv", "n\n1000\n", "gone/x.csv", "n\n7\n",
+		"logs/day=1/x.csv", "n,note\n1,old\n", "logs/day=1/twin.csv", "n,note\n1,old\n", "logs/day=1/quiet.csv", "n,note\n", "logs/day=2/x.csv", "n,note\n10,old\n")
+	o.Do("a", "load", "t", o.dir+"/a")
+	o.says("load t ./logs", "^loaded 3 rows")
+	o.says("drop --table t --column note", "^dropped")
+	o.write("logs/day=3/x.csv", "n,note\n100,5\n")
+	o.says("load t ./logs", "^loaded 1 row")
+	o.says("load gone ./gone", "^loaded 1 row")
+	o.says("declare t --sites a,c --seal-by day", "")
+	for _, day := range []string{"day=1", "day=2", "day=3"} {
+		o.Do("a", "seal", "t", day)
+		o.Do("c", "seal", "t", day)
+	}
+	o.Must(os.CopyFS(o.dir+"/restored", os.DirFS(o.dir+"/logs")))
+
+	// The site's disk is erased. Its job, and the doctor, say what to do.
+	o.Fault("wipe: c/0")()
+	job := o.Submit("a", byDay)
+	if job = o.Wait(job); job.State != api.State_FAILED || !strings.Contains(job.Reason, "load its files again at that site, from any folder") {
+		t.Fatalf("the job is %s: %s", job.State.Word(), job.Reason)
+	}
+	o.says(o.says("doctor", "`braid (loads t --lost)`"), `(?s)day=1 day=2\n.*day=3\n`)
+	o.says("load t ./restored/day=1/x.csv", "only 1 of those 2 files are here")
+	o.says("load t ./restored --type n=DOUBLE", "To heal it or to repeat that load: give the same options")
+	o.says("load t ./restored/day=2", "^healed 1 lost row")
+	o.says("loads t --lost", `(?s)day=1\n.*day=3\n`)
+	o.answer("SELECT sum(n) FROM t WHERE day = 2", "10")
+	o.says("load t ./restored", "^healed 3 lost rows of t at c, from 3 files")
+	o.says("retry "+job.Id, "")
+	o.says("wait "+job.Id, "finished")
+	o.says("get "+job.Id+" -", "\n1,1002,0\n2,10,0\n3,100,1\n")
+	o.says("load t ./restored", "^nothing to load")
+	o.says("load t ./logs", "^nothing to load")
+
+	// Where the files are gone too, the doctor's other remedy loses no other rows.
+	o.write("a2/x.csv", "n\n9\n")
+	o.Do("a", "load", "gone", o.dir+"/a2")
+	lost := o.says("loads gone --lost", `load-\S+`)
+	o.says(o.says("doctor", "`braid (drop --table gone --load) LOAD`")+" "+lost, "^dropped")
+	o.answer("SELECT sum(n) FROM gone", "9")
+
+	// Nobody knows yet that the files have gone bad. The same path heals them.
+	_, err := o.Nodes("c/0")[0].Corrupt()
+	o.Must(err)
+	o.says("load t ./logs", "^healed 4 lost rows")
+	o.answer(byDay, "1,1002,0 2,10,0 3,100,1")
+}

@@ -1,0 +1,166 @@
+package ledger_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// at is a file with some content, at a path.
+func at(path uint64, partition, content string) ledger.Source {
+	return ledger.Source{ID: piece.Name(path, content), Partition: partition, Fingerprint: ledger.Fingerprint{Content: piece.Name(content), Paths: []uint64{path}}}
+}
+
+func (f fixture) offer(site piece.Site, intent ledger.Intent, sources ...ledger.Source) (ledger.Loading, error) {
+	return f.BeginLoad(f.ctx, "t", piece.Node(site+"/0"), ledger.Offer{Sources: sources, Intent: intent})
+}
+
+func (f fixture) add(site piece.Site, intent ledger.Intent, sources ...ledger.Source) ledger.Load {
+	return ok(f.commit(ok(f.offer(site, intent, sources...)), numbers))
+}
+
+// offerLost offers files at a site whose nodes have nothing, as far as its lead can see.
+func (f fixture) offerLost(sources ...ledger.Source) (ledger.Loading, error) {
+	return f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: sources, Lost: func(_ context.Context, loads []ledger.Load) (lost []ledger.LoadPartition, _ error) {
+		for _, load := range loads {
+			for _, p := range load.Partitions {
+				lost = append(lost, ledger.LoadPartition{Load: load.ID, Partition: p.Name})
+			}
+		}
+		return lost, nil
+	}})
+}
+
+var (
+	plainly   = ledger.Intent{}
+	replacing = ledger.Intent{Replace: []string{"day=1"}}
+)
+
+func TestOfTwoLoadsThatRaceWithLikeFilesOnlyOneIsCommitted(t *testing.T) {
+	f := setUp(t)
+	first := ok(f.offer("a", plainly, at(1, "day=1", "x")))
+	rivals := []ledger.Loading{
+		ok(f.offer("a", plainly, at(2, "day=1", "x"))), ok(f.offer("a", plainly, at(1, "day=1", "grown"))),
+		ok(f.offer("a", plainly, at(2, "day=2", "x"))), ok(f.offer("b", plainly, at(1, "day=1", "x"))),
+		ok(f.offer("a", ledger.Intent{Append: true}, at(1, "day=1", "x"))), ok(f.offer("a", replacing, at(1, "day=1", "x"))),
+	}
+	stranger := ok(f.offer("b", plainly, at(1, "day=1", "y")))
+	ok(f.commit(first, numbers))
+	for _, rival := range rivals {
+		f.is(errOf(f.commit(rival, numbers)), ledger.ErrChanged)
+	}
+	ok(f.commit(stranger, numbers))
+	f.same(f.rows("t"), 2)
+}
+
+func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
+	f := setUp(t)
+	old := f.add("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "y"), at(3, "day=2", "z"))
+	before := f.submit("before", "", "t")
+	begun := ok(f.offer("a", replacing, at(1, "day=1", "fixed")))
+	f.loseNextAnswer(func() {})
+	fix := ok(f.commit(begun, numbers))
+	during := f.submit("during", "", "t")
+	f.loseNextAnswer(func() {})
+	f.same(ok(f.Revert(f.ctx, "t", fix.ID, "a", false)).Rows, 2)
+	f.same([]any{rowsOf(ok(f.Pinned(f.ctx, before.Pin...))[0]), rowsOf(ok(f.Pinned(f.ctx, during.Pin...))[0]), f.rows("t")}, []any{3, 2, 3})
+	f.same(f.life(fix.ID), ledger.Kept)
+	ok(f.publish(before))
+	ok(f.publish(during))
+	f.same(f.life(fix.ID), ledger.Dead)
+
+	fix = f.add("a", replacing, at(1, "day=1", "fixed"))
+	keeps := func() bool { return ok(f.Fate(f.ctx, old.ID)).Keeps(hash(at(1, "", "x").ID.String())) }
+	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(-ledger.RevertFor)), nil)
+	ok(f.Tidy(f.ctx))
+	f.same(keeps(), true)
+	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
+	f.same(keeps(), false)
+	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a", false)), ledger.ErrNotFound)
+	f.same(f.rows("t"), 2)
+}
+
+func TestHealingWhatWasOnlyOutOfReachDoublesNothing(t *testing.T) {
+	f := setUp(t)
+	old := f.add("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "x"), at(3, "day=2", "y"))
+	running := f.submit("r", "", "t")
+	restored := []ledger.Source{at(11, "day=1", "x"), at(12, "day=1", "x"), at(14, "day=3", "new")}
+	begun, rival := ok(f.offerLost(restored...)), ok(f.offerLost(restored...))
+	f.same([]any{begun.Heals, len(begun.Sources), len(begun.Later)}, []any{true, 2, 1})
+
+	short := begun
+	short.Sources = short.Sources[:1]
+	f.is(errOf(f.commit(short, numbers)), ledger.ErrInvalid)
+	f.is(errOf(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{Partition: "day=1", Rows: 3}})), ledger.ErrInvalid)
+
+	seen := ok(f.Table(f.ctx, "t")).Version
+	f.loseNextAnswer(func() {})
+	ok(f.commit(begun, numbers))
+	f.is(errOf(f.commit(rival, numbers)), ledger.ErrChanged)
+	pinned := ok(f.Pinned(f.ctx, running.Pin...))[0]
+	f.same([]any{f.rows("t"), rowsOf(pinned), pinned.Loads[0].ID}, []any{3, 3, old.ID})
+
+	// A drop that was sent before the healing means these rows too.
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, seen))
+	f.same(f.rows("t"), 1)
+}
+
+func TestRowsThatMovedToAnHeirAreKnownThereAndKeepTheirColumnDropped(t *testing.T) {
+	f := setUp(t)
+	both := append([]piece.Column{{Name: "note", Type: "VARCHAR"}}, numbers...)
+	ok(f.commit(ok(f.offer("a", plainly, at(1, "day=1", "x"))), both))
+	fix := ok(f.commit(ok(f.offer("a", replacing, at(1, "day=1", "fixed"))), both))
+	f.is(f.DropColumn(f.ctx, "t", "note", 0), nil)
+	f.is(f.at("b").CommitMove(f.ctx, fix, ok(f.BeginEmpty(f.ctx, "t", "b/0"))), nil)
+
+	f.same(ok(f.Splits(f.ctx, ok(f.Table(f.ctx, "t")).Loads[0]))[0].Hidden, "[note]")
+	f.same(ok(f.offer("b", plainly, at(1, "day=1", "fixed"))).ID, "")
+	f.is(errOf(f.offer("b", plainly, at(2, "day=1", "fixed"))), ledger.ErrInvalid)
+	f.is(errOf(f.offer("a", plainly, at(1, "day=1", "fixed"))), ledger.ErrInvalid)
+	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a", false)), ledger.ErrNotFound)
+}
+
+func TestALateCopyOfAColumnsDropSparesItsNamesake(t *testing.T) {
+	f := setUp(t)
+	both := append([]piece.Column{{Name: "note", Type: "VARCHAR"}}, numbers...)
+	ok(f.commit(ok(f.offer("a", plainly, at(1, "", "x"))), both))
+	seen := ok(f.Table(f.ctx, "t")).Version
+	f.is(f.DropColumn(f.ctx, "t", "note", seen), nil)
+	ok(f.commit(ok(f.offer("a", plainly, at(2, "", "y"))), both))
+	f.is(f.DropColumn(f.ctx, "t", "note", seen), nil)
+	f.same(len(ok(f.Table(f.ctx, "t")).Columns), 2)
+}
+
+// night is one partition's files. They are too many for the load's marks to name them all.
+func night(n int) (sources []ledger.Source) {
+	for i := range 40 {
+		sources = append(sources, at(uint64(n*100+i)*0x9e3779b97f4a7c15, fmt.Sprint("day=", n), fmt.Sprint(n, " ", i)))
+	}
+	return sources
+}
+
+func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
+	f := setUp(t)
+	const nights = 130
+	for n := range nights {
+		f.add("a", plainly, night(n)...)
+	}
+	cold, before := f.at("a"), f.kv.calls.Load()
+	ok(cold.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: night(nights)}))
+	if calls := f.kv.calls.Load() - before; calls >= nights-10 {
+		t.Errorf("a load made %d calls to the ledger after %d nights", calls, nights)
+	}
+	// The oldest folder is still known under another date, and any one file of a recent one.
+	renamed := night(0)
+	for i := range renamed {
+		renamed[i].Partition = "day=999"
+	}
+	f.is(errOf(f.offer("a", plainly, renamed...)), ledger.ErrInvalid)
+	for _, s := range night(nights - 50) {
+		f.is(errOf(f.offer("b", plainly, s)), ledger.ErrInvalid)
+	}
+}
