@@ -24,6 +24,8 @@ type engine struct {
 	memory int64
 	hidden []string // from programs
 	tasks  int
+	// joinsAsWritten says that DuckDB's join_order optimizer is off.
+	joinsAsWritten bool
 }
 
 func (w *worker) openEngine() (*engine, error) {
@@ -32,7 +34,7 @@ func (w *worker) openEngine() (*engine, error) {
 		return nil, err
 	}
 	db, err := duck.Open(w.settings(filepath.Join(w.dir, "spill")) +
-		"SET allowed_directories = " + sqltext.List([]string{jail}) + ";" + lockDown)
+		"SET allowed_directories = " + sqltext.List([]string{jail}) + "; SET allowed_configs = ['disabled_optimizers'];" + lockDown)
 	if err != nil {
 		return nil, errorf(Crash, "%v", err)
 	}
@@ -79,6 +81,27 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 		return e.unpack(t)
 	}
 	return Result{}, errorf(Query, "a task of op %d lacks its stage, its side (%d) or its input", t.Op, t.Side)
+}
+
+// setJoinOrder has DuckDB run a query's joins in the order written, unless the query
+// asks otherwise. The planner has ordered them by the tables' counts of distinct
+// values. A task's DuckDB has only counts of rows, so it takes every equality for a
+// match on a unique key, and may begin with one that multiplies rows a thousandfold.
+// It still chooses which side of each join to build. See journal/join-order.md.
+func (e *engine) setJoinOrder(query string) error {
+	asWritten := !strings.Contains(query, piece.ReorderJoins)
+	if asWritten == e.joinsAsWritten {
+		return nil
+	}
+	setting := "RESET disabled_optimizers"
+	if asWritten {
+		setting = "SET disabled_optimizers = 'join_order'"
+	}
+	if err := e.db.Exec(setting); err != nil {
+		return errorf(Crash, "%s: %v", setting, err)
+	}
+	e.joinsAsWritten = asWritten
+	return nil
 }
 
 // explain drops DuckDB's quotation of SQL that the user never wrote, and tells

@@ -125,3 +125,7 @@ type Demand struct {
 	// Home says that each key lies at one site.
 	Home bool
 }
+
+// ReorderJoins is a comment that lets a task's DuckDB choose the order of all joins
+// in the Map or Reduce that holds it. Otherwise they run in the order written.
+const ReorderJoins = "/*+ reorder_joins */"

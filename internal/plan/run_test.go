@@ -24,6 +24,7 @@ import (
 type run struct {
 	*world
 	ctx    context.Context
+	pool   *kernel.Pool // for its tasks
 	random *rand.Rand
 	// scale multiplies every size that the planner is told, so that small tables
 	// get the plans of large ones.
@@ -74,7 +75,7 @@ func must[T any](value T, err error) T {
 }
 
 func (w *world) newRun(t testing.TB, seed uint64, scale int64) *run {
-	return &run{world: w, ctx: t.Context(), random: rand.New(rand.NewPCG(seed, 1)), scale: scale, groups: 3,
+	return &run{world: w, ctx: t.Context(), pool: pool, random: rand.New(rand.NewPCG(seed, 1)), scale: scale, groups: 3,
 		mapped: map[piece.ID]*mapped{}, parts: map[piece.ID][]located{}}
 }
 
@@ -176,7 +177,8 @@ func (r *run) do(task kernel.Task) kernel.Result {
 	for _, id := range before(*task.Stage) {
 		task.Wholes[id] = paths(r.parts[id])
 	}
-	result := must(pool.Run(r.ctx, task))
+	result, err := r.pool.Run(r.ctx, task)
+	must(result, cmp.Or(context.Cause(r.ctx), err))
 	r.cpu += result.CPU
 	return result
 }

@@ -66,8 +66,8 @@ func (r *run) report(t *testing.T) {
 	if r.plan == nil {
 		return
 	}
-	t.Logf("%s: %d bytes, %d stages, %d more mapped, %d more reduced, warnings %q",
-		t.Name(), r.sent, len(r.plan.Stages), len(r.mapped)-len(r.parts), r.undone, r.plan.Warnings)
+	t.Logf("%s: %d bytes, %d stages, %d more mapped, %d more reduced, %.2f s of CPU, warnings %q",
+		t.Name(), r.sent, len(r.plan.Stages), len(r.mapped)-len(r.parts), r.undone, r.cpu.Seconds(), r.plan.Warnings)
 	if *showPlans {
 		t.Logf("mapped: %q\n%s", r.steps, show(r.plan))
 	}

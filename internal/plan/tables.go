@@ -98,7 +98,7 @@ func (t Table) shaped() *rel.Table {
 	sum := addUp(t.Sites...)
 	table := &rel.Table{Name: t.Name, Columns: t.Columns, Rows: float64(sum.Rows)}
 	for _, c := range t.Columns {
-		shape := rel.Shape{Distinct: max(1, table.Rows), TableRows: table.Rows, Width: rel.TypeWidth(c.Type)}
+		shape := rel.Shape{Distinct: max(1, table.Rows), Uncounted: true, TableRows: table.Rows, Width: rel.TypeWidth(c.Type)}
 		if stats, ok := statsOf(sum.Stats, c.Name); ok {
 			t.refine(&shape, c, stats)
 		}
@@ -120,7 +120,7 @@ func (t Table) refine(shape *rel.Shape, c piece.Column, sum piece.Stats) {
 		distinct = shape.AtSites
 	}
 	if distinct > 0 {
-		shape.Distinct = min(shape.Distinct, distinct)
+		shape.Distinct, shape.Uncounted = min(shape.Distinct, distinct), false
 	}
 	low, okLow := rel.Measure(sum.Min)
 	high, okHigh := rel.Measure(sum.Max)

@@ -6,22 +6,22 @@ import (
 	"testing"
 )
 
-var tpcScale = flag.Float64("tpc", 0, "run every TPC query at this scale factor with true sizes, and log its bytes")
+var tpcScale = flag.Float64("tpc", 0, "run the TPC queries at this scale factor with true sizes, and log its bytes")
 
 func TestTPCH(t *testing.T) {
-	testTPC(t, "CALL dbgen(sf = %g)", "FROM tpch_queries()", 1)
+	testTPC(t, "CALL dbgen(sf = %g)", "FROM tpch_queries()")
 }
 
 func TestTPCDS(t *testing.T) {
-	testTPC(t, "CALL dsdgen(sf = %g)", "FROM tpcds_queries()", 4)
+	testTPC(t, "CALL dsdgen(sf = %g)", "FROM tpcds_queries()")
 }
 
-// testTPC runs one query in every so many, unless -tpc is given.
-func testTPC(t *testing.T, generate, list string, every int) {
+// testTPC runs every query over small tables, which the planner is told are large.
+func testTPC(t *testing.T, generate, list string) {
 	t.Parallel()
 	factor, scale := 0.01, int64(300)
 	if *tpcScale > 0 {
-		factor, scale, every = *tpcScale, 1, 1
+		factor, scale = *tpcScale, 1
 	}
 	w := newWorld(t, 3, fmt.Sprintf(generate, factor))
 	names, err := w.rows("SELECT table_name FROM duckdb_tables() ORDER BY ALL")
@@ -32,9 +32,6 @@ func testTPC(t *testing.T, generate, list string, every int) {
 	queries, err := w.rows(list)
 	check(t, err)
 	for i, query := range queries {
-		if i%every != 0 {
-			continue
-		}
 		t.Run("q"+query[0], func(t *testing.T) {
 			t.Parallel()
 			r := w.newRun(t, uint64(i), scale)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )
@@ -169,6 +170,9 @@ func (o *opaque) finish(reason string) (r relation) {
 	sql, err := syntax.Print(o.Ask, o.tree)
 	must(err)
 	o.node.SQL, o.node.Reason = sql, reason
+	if o.tree.Any(isJoinWithoutKey) {
+		o.node.SQL = piece.ReorderJoins + " " + sql
+	}
 	stubs := rel.Each(o.node.Views, func(v rel.View) string { return v.Over(rel.Stub(rel.Merge(v.Columns))) })
 	if len(stubs) > 0 {
 		sql = fmt.Sprintf("WITH %s FROM (%s)", strings.Join(stubs, ", "), sql)
@@ -177,12 +181,25 @@ func (o *opaque) finish(reason string) (r relation) {
 	must(err)
 	for i, name := range names {
 		c := o.Column(name, nil)
-		c.Type, c.Shape = types[i], rel.Shape{Distinct: rel.Unknown, Width: rel.TypeWidth(types[i])}
+		c.Type, c.Shape = types[i], rel.Shape{Distinct: rel.Unknown, Uncounted: true, Width: rel.TypeWidth(types[i])}
 		r.fields = append(r.fields, field{name: name, column: c})
 	}
 	o.node.Out, o.node.Columns = r.columns(), r.columns()
 	r.node = o.node.Sized()
 	return r
+}
+
+// isJoinWithoutKey reports whether a node is an inner join whose own clause equates
+// no columns, such as a comma. In the order written, "FROM a, b, c WHERE a.x = c.x AND
+// b.y = c.y" begins with the cross product of a and b, so DuckDB must be free to reorder it.
+func isJoinWithoutKey(n syntax.Node) bool {
+	if n.Text("type") != "JOIN" || n.Text("join_type") != "INNER" || n.Text("ref_type") == "NATURAL" || len(n.List("using_columns")) > 0 {
+		return false
+	}
+	isColumn := func(m syntax.Node) bool { return m.Text("class") == "COLUMN_REF" }
+	return !slices.ContainsFunc(conjuncts(n.Child("condition")), func(cond syntax.Node) bool {
+		return cond.Text("type") == "COMPARE_EQUAL" && cond.Child("left").Any(isColumn) && cond.Child("right").Any(isColumn)
+	})
 }
 
 func conjuncts(n syntax.Node) (conds []syntax.Node) {

@@ -22,6 +22,7 @@ type Column struct {
 // A Shape is what is guessed about a column's values.
 type Shape struct {
 	Distinct  float64 // before any filter
+	Uncounted bool    // Distinct is only an upper bound, for lack of statistics
 	AtSites   float64 // the sum of each site's distinct values, in its table; 0 if unknown
 	TableRows float64 // of the table that it came from
 	Width     float64 // bytes a row on a link

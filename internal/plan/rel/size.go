@@ -205,6 +205,7 @@ func shapeOf(e *Expr) Shape {
 	for _, arg := range e.Args {
 		s := shapeOf(arg)
 		shape.Distinct = min(Unknown, shape.Distinct*max(1, s.Distinct))
+		shape.Uncounted = shape.Uncounted || s.Uncounted
 		shape.Width, shape.TableRows = max(shape.Width, s.Width), max(shape.TableRows, s.TableRows)
 	}
 	if most, ok := fewValued[e.Op]; ok {
@@ -212,6 +213,9 @@ func shapeOf(e *Expr) Shape {
 	}
 	return shape
 }
+
+// Uncounted reports whether e reads a column whose distinct values nobody has counted.
+func (e *Expr) Uncounted() bool { return shapeOf(e).Uncounted }
 
 func derive(c *Column) Shape {
 	shape := shapeOf(c.Def)

@@ -61,8 +61,9 @@ func (p pusher) orderJoins(n *rel.Node, conds []*rel.Expr) *rel.Node {
 	for i, leaf := range r.leaves {
 		r.leaves[i] = r.ride(p.push(leaf, r.take(leaf.Out)), false)
 	}
+	doubtful := r.doubtfulEqualities()
 	for len(r.leaves) > 1 {
-		i, j := r.cheapestPair()
+		i, j := r.cheapestPair(doubtful)
 		left, right := r.leaves[i], r.leaves[j]
 		joined := rel.NewJoin(rel.Inner, left, right, nil, r.take(slices.Concat(left.Out, right.Out))...)
 		r.leaves = slices.Delete(r.leaves, j, j+1)
@@ -123,8 +124,36 @@ func (r *region) ride(n *rel.Node, all bool) *rel.Node {
 // maxPairs bounds the search in a region of very many tables.
 const maxPairs = 400
 
-// cheapestPair prefers two leaves that an equality ties to any that none does.
-func (r *region) cheapestPair() (first, second int) {
+// doubtfulEqualities lists the equalities that should only filter rows, and never
+// be the reason to join two leaves. In
+//
+//	FROM ship JOIN place a ON src = a.id JOIN place b ON dst = b.id WHERE a.country = b.country
+//
+// any two of the three equalities connect the tables. Without statistics, as on another
+// job's output, country looks as unique as id, so a and b would be joined first. Such an
+// equality is doubtful if its leaves are connected anyway, by equalities that have
+// statistics or were written before it: people write a join's keys before its filters.
+func (r *region) doubtfulEqualities() (doubtful []*rel.Expr) {
+	connected := rel.Each(r.leaves, func(leaf *rel.Node) []*rel.Column { return leaf.Out })
+	uncounted, counted := rel.Part(r.conds, (*rel.Expr).Uncounted)
+	for _, cond := range slices.Concat(counted, uncounted) {
+		if cond.Op != "=" && cond.Op != rel.Same || cond.Raises() {
+			continue
+		}
+		switch i, j := slices.IndexFunc(connected, cond.Args[0].Within), slices.IndexFunc(connected, cond.Args[1].Within); {
+		case i < 0 || j < 0:
+		case i != j:
+			connected[i] = slices.Concat(connected[i], connected[j])
+			connected = slices.Delete(connected, j, j+1)
+		case cond.Uncounted():
+			doubtful = append(doubtful, cond)
+		}
+	}
+	return doubtful
+}
+
+// cheapestPair prefers two leaves that an equality ties, and not only a doubtful one, to all others.
+func (r *region) cheapestPair(doubtful []*rel.Expr) (first, second int) {
 	type pair struct {
 		i, j, loose int
 		rows        float64
@@ -136,7 +165,10 @@ func (r *region) cheapestPair() (first, second int) {
 			both := slices.Concat(left.Out, right.Out)
 			conds := rel.Keep(r.conds, func(cond *rel.Expr) bool { return cond.Within(both) })
 			p := pair{i, j, 1, rel.NewJoin(rel.Inner, left, right, nil, conds...).Size.Rows}
-			if slices.ContainsFunc(conds, func(cond *rel.Expr) bool { _, _, ok := cond.Sides(left.Out, right.Out); return ok }) {
+			if slices.ContainsFunc(conds, func(cond *rel.Expr) bool {
+				_, _, ties := cond.Sides(left.Out, right.Out)
+				return ties && !slices.Contains(doubtful, cond)
+			}) {
 				p.loose = 0
 			}
 			pairs = append(pairs, p)
