@@ -3,7 +3,8 @@
 //
 // Points do nothing unless $BRAID_CRASH_DIR names a folder. A test arms a point
 // by making a file of its name there. The first process to reach the point
-// renames the file, which tells the test who was hit, and signals itself.
+// renames the file, which tells the test who was hit, and signals itself. A test
+// can also plant a Bug there, which stays until it is removed.
 package crash
 
 import (

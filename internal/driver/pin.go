@@ -105,11 +105,7 @@ func unsealed(ctx context.Context, pool *kernel.Pool, spec ledger.Spec, tables [
 		if len(table.SealBy) == 0 {
 			continue
 		}
-		p, err := plan.Make(ctx, pool, Query(spec, tables))
-		if err != nil {
-			return "", err
-		}
-		partitions, err := plan.Partitions(ctx, pool, p, table.Name, table.SealBy, table.Begun())
+		partitions, err := plan.Partitions(ctx, pool, Query(spec, tables), table.Name, table.SealBy, table.Begun())
 		if err != nil {
 			return "", err
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"braid/internal/crash"
 	"braid/internal/kernel/proctree"
 )
 
@@ -76,6 +77,7 @@ func (c *child) start(memory int64) error {
 	// Go would hand it to another thread at every call of DuckDB.
 	c.cmd.Env = []string{fmt.Sprintf("%s=%d %s", childVariable, memory, c.dir), "TZ=UTC", "GOMAXPROCS=2"}
 	c.cmd.Env = append(c.cmd.Env, allocators...)
+	c.cmd.Env = append(c.cmd.Env, crash.DirEnv+"="+os.Getenv(crash.DirEnv))
 	c.cmd.ExtraFiles = []*os.File{theirRequests, theirReplies}
 	c.cmd.Stderr = &c.stderr
 	c.cmd.SysProcAttr = proctree.ContinueIfOrphaned()

@@ -38,6 +38,15 @@ func tuneCollector(slot int64) []byte {
 // guardMemory ends the process if it grows far past its limit before stop is
 // called. DuckDB's own limit does not cover single huge values.
 func guardMemory(slot int64) (stop func()) {
+	return guard(func() {
+		if privateMemory() > slot+slot/4+memorySlack {
+			os.Exit(exitMemory)
+		}
+	})
+}
+
+// guard runs a check ten times a second, until stop is called.
+func guard(check func()) (stop func()) {
 	done, ticks := make(chan struct{}), time.NewTicker(100*time.Millisecond)
 	go func() {
 		defer ticks.Stop()
@@ -46,9 +55,7 @@ func guardMemory(slot int64) (stop func()) {
 			case <-done:
 				return
 			case <-ticks.C:
-				if privateMemory() > slot+slot/4+memorySlack {
-					os.Exit(exitMemory)
-				}
+				check()
 			}
 		}
 	}()

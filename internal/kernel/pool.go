@@ -11,7 +11,8 @@
 //   - A job's tasks (Pool.Run) go to the engine, whose SQL is the user's and is locked in.
 //   - The user's own files (Infer, Convert, Survey, Export) go to the clerk, which
 //     reaches any file and so runs only braid's SQL.
-//   - The planner's questions go to a Session, which reaches no file at all.
+//   - A Session reaches no file at all. Nor does the DuckDB of a Function, which is
+//     how the planner runs in a child.
 //
 // The same task over the same inputs, in the same order and with the same memory,
 // writes the same bytes. Every error from a child has a Class.
@@ -54,6 +55,8 @@ type Config struct {
 	// Hidden folders.
 	Programs bool
 	Hidden   []string
+	// CallCPU is the most CPU time for one call of a Function. The default is 30 s.
+	CallCPU time.Duration
 }
 
 // A Pool owns child processes. It is safe for concurrent use.
@@ -66,6 +69,7 @@ type Pool struct {
 	children sync.WaitGroup
 	aside    *Pool
 	tenants  tenants
+	caller   *caller
 
 	mu   sync.Mutex
 	idle []*child // the most recently used last
@@ -80,7 +84,11 @@ func NewPool(config Config) *Pool {
 	if config.Dir == "" {
 		config.Dir = os.TempDir()
 	}
+	if config.CallCPU <= 0 {
+		config.CallCPU = defaultCallCPU
+	}
 	p := emptyPool(config)
+	p.caller = newCaller(config)
 	p.aside = emptyPool(Config{Slots: 1, Memory: min(asideMemory, config.Memory/int64(config.Slots)), Dir: config.Dir})
 	return p
 }
@@ -103,6 +111,7 @@ func (p *Pool) Close() {
 	p.children.Wait()
 	if p.aside != nil {
 		p.aside.Close()
+		p.caller.close()
 	}
 }
 

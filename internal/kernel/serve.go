@@ -21,11 +21,12 @@ import (
 // childVariable holds a child's memory limit and its folder.
 const childVariable = "BRAID_KERNEL_CHILD"
 
-// A request has one field set.
+// A request has one field set, and perhaps EndSession too.
 type request struct {
 	Task         *Task
 	Hidden       []string // goes with Task
 	Statement    *statement
+	Call         *call
 	Sniff        []Source
 	Infer        *inference
 	Convert      *Conversion
@@ -35,14 +36,14 @@ type request struct {
 }
 
 type reply struct {
-	Err     *Error
-	More    bool // another reply follows
-	Rows    [][]string
-	Splits  []Converted
-	Block   *lane.Block
-	Text    string
-	Result  Result
-	Columns []piece.Column
+	Err      *Error
+	More     bool // another reply follows
+	Rows     [][]string
+	Splits   []Converted
+	Block    *lane.Block
+	Returned []byte // by a Function
+	Result   Result
+	Columns  []piece.Column
 }
 
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
@@ -120,6 +121,8 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	switch {
 	case req.Statement != nil:
 		err = w.execute(req.Statement, rep)
+	case req.Call != nil:
+		err = w.call(req.Call, rep)
 	case req.Task != nil && req.Task.Op == Cut:
 		rep.Result, err = cut(req.Task)
 	case req.Task != nil:

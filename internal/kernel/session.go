@@ -8,8 +8,8 @@ import (
 	"braid/internal/piece"
 )
 
-// A Session is an empty DuckDB that reaches no file, for planning. It is for
-// one goroutine. An error in one statement leaves it usable, if its class is Query.
+// A Session is an empty DuckDB that reaches no file. It is for one goroutine.
+// An error in one statement leaves it usable, if its class is Query.
 type Session struct {
 	child *child
 }
@@ -18,7 +18,6 @@ type statement struct {
 	SQL    string
 	Args   []string
 	Script bool
-	KeyOf  *piece.Side
 }
 
 // Session lends a new session to use. It never waits behind tasks. Sessions
@@ -55,36 +54,27 @@ func (s *Session) Describe(ctx context.Context, query string) ([]piece.Column, e
 	return described(s.Query(ctx, "DESCRIBE "+query))
 }
 
-// KeySQL gives the BLOB expression, over a side's Columns, whose bytes are a
-// row's piece.Key. It reads only the side's Key and Columns.
-func (s *Session) KeySQL(ctx context.Context, side piece.Side) (string, error) {
-	rep, err := s.child.call(ctx, request{Statement: &statement{KeyOf: &side}}, nil)
-	if err != nil {
-		return "", err
-	}
-	return rep.Text, nil
-}
-
 func (s *statement) onlyReads() bool {
 	return !s.Script && strings.HasPrefix(s.SQL, "SELECT ")
 }
 
 func (w *worker) execute(s *statement, rep *reply) (err error) {
-	if w.session == nil {
-		if err := w.openSession(); err != nil {
-			return err
-		}
+	if err := w.needSession(); err != nil {
+		return err
 	}
 	defer func() { w.marked = w.marked || err != nil || !s.onlyReads() }()
-	switch {
-	case s.Script:
-		err = w.session.Exec(s.SQL)
-	case s.KeyOf != nil:
-		rep.Text, err = keySQL(w.session, s.KeyOf)
-	default:
-		rep.Rows, err = w.session.Texts(s.SQL, s.Args...)
+	if s.Script {
+		return w.session.Exec(s.SQL)
 	}
+	rep.Rows, err = w.session.Texts(s.SQL, s.Args...)
 	return err
+}
+
+func (w *worker) needSession() error {
+	if w.session != nil {
+		return nil
+	}
+	return w.openSession()
 }
 
 func (w *worker) openSession() (err error) {

@@ -3,48 +3,58 @@ package plan
 import (
 	"context"
 	"errors"
-	"sync"
+	"fmt"
 
 	"braid/internal/kernel"
 	"braid/internal/piece"
 )
 
+// A Breakdown is the Refusal of a query on which the planner crashed, or passed
+// its limit of CPU time or memory.
+type Breakdown struct{ Refusal }
+
+func (b *Breakdown) Unwrap() error { return &b.Refusal }
+
+// contained makes a step of planning run in a child process, so that whatever a query
+// makes it do can cost only that query. It may only initialize a package's variable.
+// Any error of the step reaches the caller as a *Refusal.
+func contained[In, Out any](name string, step func(*duck, In) (Out, error)) func(context.Context, *kernel.Pool, In) (Out, error) {
+	f := kernel.Define(name, func(db *kernel.Database, in In) (Out, error) {
+		d := &duck{db: db}
+		out, err := step(d, in)
+		if d.trouble == nil && err != nil {
+			return out, &kernel.Error{Class: kernel.Query, Text: err.Error()}
+		}
+		return out, d.trouble
+	})
+	return func(ctx context.Context, pool *kernel.Pool, in In) (Out, error) {
+		out, err := f.Call(ctx, pool, in)
+		if b, broke := errors.AsType[*kernel.Breakdown](err); broke {
+			return out, &Breakdown{Refusal{Reason: fmt.Sprintf("the planner %s on this query; simplify the query, or divide it into several jobs. "+
+				"If it is a simple one, please report it as a bug in braid", b.How)}}
+		} else if kernel.ClassOf(err) == kernel.Query {
+			return out, &Refusal{Reason: err.Error()}
+		}
+		return out, err
+	}
+}
+
 // memoBytes bounds the memo. A night's different queries fit many times over.
 const memoBytes = 16 << 20
 
-// memo keeps DuckDB's answers. All that the planner asks has one answer for
-// ever, so a plan that is made again seldom needs a session.
+// memo keeps DuckDB's answers, in a child that plans one query at a time. All that the
+// planner asks has one answer for ever, so a plan that is made again in mid-job asks little.
 var memo struct {
-	sync.Mutex
 	answers map[piece.ID][][]string
 	bytes   int
 }
 
-var errNotInMemo = errors.New("not in the memo")
-
 // A duck answers the planner's questions.
 type duck struct {
-	ctx     context.Context
-	session *kernel.Session // nil while the memo is tried alone
+	db *kernel.Database
 	// trouble is the first error that was not the SQL's fault. Once it is set no
 	// plan counts, since a lesser one may have been made for want of an answer.
 	trouble error
-}
-
-// consult runs work on the memo alone, and again with a session if it must.
-func consult(ctx context.Context, pool *kernel.Pool, work func(*duck) error) error {
-	try := func(session *kernel.Session) error {
-		d := &duck{ctx: ctx, session: session}
-		err := work(d)
-		if d.trouble != nil {
-			return d.trouble
-		}
-		return err
-	}
-	if err := try(nil); !errors.Is(err, errNotInMemo) {
-		return err
-	}
-	return pool.Session(ctx, try)
 }
 
 func (d *duck) ask(sql string, args ...string) ([][]string, error) {
@@ -55,18 +65,18 @@ func (d *duck) ask(sql string, args ...string) ([][]string, error) {
 func (d *duck) askAfter(script, sql string, args ...string) ([][]string, error) {
 	return d.recall(piece.Name(script, sql, args), func() ([][]string, error) {
 		if script != "" {
-			if err := d.session.Exec(d.ctx, script); err != nil {
+			if err := d.db.Exec(script); err != nil {
 				return nil, err
 			}
 		}
-		return d.session.Query(d.ctx, sql, args...)
+		return d.db.Query(sql, args...)
 	})
 }
 
 // keySQL gives the SQL for a row's key, or nothing if DuckDB could not say.
 func (d *duck) keySQL(side piece.Side) string {
 	rows, err := d.recall(piece.Name(side.Key, side.Columns), func() ([][]string, error) {
-		sql, err := d.session.KeySQL(d.ctx, side)
+		sql, err := d.db.KeySQL(side)
 		return [][]string{{sql}}, err
 	})
 	if err != nil {
@@ -76,14 +86,8 @@ func (d *duck) keySQL(side piece.Side) string {
 }
 
 func (d *duck) recall(question piece.ID, find func() ([][]string, error)) ([][]string, error) {
-	memo.Lock()
-	rows, known := memo.answers[question]
-	memo.Unlock()
-	switch {
-	case known:
+	if rows, known := memo.answers[question]; known {
 		return rows, nil
-	case d.trouble == nil && d.session == nil:
-		d.trouble = errNotInMemo
 	}
 	if d.trouble != nil {
 		return nil, d.trouble
@@ -99,8 +103,6 @@ func (d *duck) recall(question piece.ID, find func() ([][]string, error)) ([][]s
 }
 
 func remember(question piece.ID, rows [][]string) {
-	memo.Lock()
-	defer memo.Unlock()
 	if memo.answers == nil || memo.bytes > memoBytes {
 		memo.answers, memo.bytes = map[piece.ID][][]string{}, 0
 	}

@@ -30,10 +30,10 @@ func TestJoinOrderKeepsIntermediateResultsSmall(t *testing.T) {
 		// The planner leaves a query with a LIMIT in percent to DuckDB, joins and all.
 		unsplit = " LIMIT 100%"
 	)
-	// The yardstick of work has the same answer, and no third equality to join on.
+	// The yardstick of work makes the same joins, and has no third equality to begin with.
 	yardstick := w.newRun(t, 1, 1)
 	yardstick.steady = true
-	yardstick.verify(t, totals+commas+" AND a.country - b.country = 0", false)
+	yardstick.verify(t, totals+commas, false)
 	for _, c := range []struct {
 		name, sql string
 		// uncounted tables have no statistics, as an earlier job's output has none.

@@ -20,29 +20,39 @@ import (
 const maxNamed = 3660
 
 // Partitions lists the partitions of a table that must be sealed before the
-// plan's input is pinned: those that its filters name, and those that were
+// query's input is pinned: those that its filters name, and those that were
 // begun and that the filters do not exclude. By names the columns of a
 // partition, in order.
-func Partitions(ctx context.Context, pool *kernel.Pool, plan *Plan, table string, by, begun []string) (needed []string, err error) {
-	scans := rel.Keep(plan.scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(table) })
-	if len(scans) == 0 { // a program has no filter
-		return begun, nil
-	}
-	err = consult(ctx, pool, func(d *duck) error {
-		needed = nil
-		for _, n := range scans {
-			candidates := slices.Concat(begun, named(d, n, by, begun))
-			scan := &piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}
-			if scan.Keep != "" && len(candidates) > 0 {
-				candidates = rel.Each(survivors(d, scan, rel.Each(candidates, asSplit)), func(s piece.Split) string { return s.Partition })
-			}
-			needed = append(needed, candidates...)
-		}
-		return nil
-	})
-	slices.Sort(needed)
-	return slices.Compact(needed), err
+func Partitions(ctx context.Context, pool *kernel.Pool, q Query, table string, by, begun []string) ([]string, error) {
+	return listPartitions(ctx, pool, partitionQuestion{q, table, by, begun})
 }
+
+type partitionQuestion struct {
+	Query     Query
+	Table     string
+	By, Begun []string
+}
+
+var listPartitions = contained("plan.Partitions", func(d *duck, q partitionQuestion) (needed []string, err error) {
+	plan, err := d.plan(q.Query)
+	if err != nil {
+		return nil, err
+	}
+	scans := rel.Keep(plan.scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(q.Table) })
+	if len(scans) == 0 {
+		return q.Begun, nil
+	}
+	for _, n := range scans {
+		candidates := slices.Concat(q.Begun, named(d, n, q.By, q.Begun))
+		scan := &piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}
+		if scan.Keep != "" && len(candidates) > 0 {
+			candidates = rel.Each(survivors(d.ask, scan, rel.Each(candidates, asSplit)), func(s piece.Split) string { return s.Partition })
+		}
+		needed = append(needed, candidates...)
+	}
+	slices.Sort(needed)
+	return slices.Compact(needed), nil
+})
 
 // asSplit describes a partition as a split of one row.
 func asSplit(partition string) piece.Split {

@@ -6,6 +6,9 @@
 // DuckDB on their behalf, and has it check the stages. It also says which splits
 // a scan must read (Prune) and which partitions a job must wait for (Partitions).
 //
+// All of that runs in a child process with limits on its CPU time and memory (see
+// contained). A query that crashes the planner or passes a limit is refused.
+//
 // Planning is deterministic: the same Query gives the same stages on any node,
 // and a stage is named by what it contains. The answer never depends on the
 // statistics or on what was observed; only the bytes do.
@@ -51,7 +54,7 @@ type Plan struct {
 	// Demands has a guess for each stage of a query.
 	Demands []piece.Demand
 
-	scans []*rel.Node
+	scans []*rel.Node // only in the child that made the plan
 }
 
 // A Refusal is an error in the user's SQL, in words for that user.
@@ -59,44 +62,46 @@ type Refusal = syntax.Refusal
 
 // Tables lists the tables that a query names, in lower case. It refuses what is
 // not one safe SELECT.
-func Tables(ctx context.Context, pool *kernel.Pool, sql string) (names []string, err error) {
-	err = consult(ctx, pool, func(d *duck) error {
-		tree, err := parse(d, sql)
-		names = tableNames(tree)
-		return err
-	})
-	return names, err
+func Tables(ctx context.Context, pool *kernel.Pool, sql string) ([]string, error) {
+	return listTables(ctx, pool, sql)
 }
 
+var listTables = contained("plan.Tables", func(d *duck, sql string) ([]string, error) {
+	tree, err := parse(d, sql)
+	return tableNames(tree), err
+})
+
 // Make plans a query. An error that is the user's is a *Refusal.
-func Make(ctx context.Context, pool *kernel.Pool, q Query) (plan *Plan, err error) {
-	if q.Program != nil {
+func Make(ctx context.Context, pool *kernel.Pool, q Query) (*Plan, error) {
+	if q.Program != nil { // which has no SQL to go wrong, and may have many bytes
 		return Stream(q.Tables[0], *q.Program), nil
 	}
-	err = consult(ctx, pool, func(d *duck) error {
-		tree, err := parse(d, q.SQL)
-		if err != nil {
-			return err
-		}
-		names := tableNames(tree)
-		tables, err := find(names, q.Tables)
-		if err != nil {
-			return err
-		}
-		columns, err := describe(d, q.SQL, tables)
-		if err != nil {
-			return err
-		}
-		syntax.DropSchemas(tree, names)
-		if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
-			return err
-		}
-		b := builder{duck: d, Query: q, tree: tree, columns: columns}
-		b.Tables = tables // only those that the query names
-		plan, err = b.build()
-		return err
-	})
-	return plan, err
+	return makePlan(ctx, pool, q)
+}
+
+var makePlan = contained("plan.Make", (*duck).plan)
+
+func (d *duck) plan(q Query) (*Plan, error) {
+	tree, err := parse(d, q.SQL)
+	if err != nil {
+		return nil, err
+	}
+	names := tableNames(tree)
+	tables, err := find(names, q.Tables)
+	if err != nil {
+		return nil, err
+	}
+	columns, err := describe(d, q.SQL, tables)
+	if err != nil {
+		return nil, err
+	}
+	syntax.DropSchemas(tree, names)
+	if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
+		return nil, err
+	}
+	b := builder{duck: d, Query: q, tree: tree, columns: columns}
+	b.Tables = tables // only those that the query names
+	return b.build()
 }
 
 func parse(d *duck, sql string) (syntax.Node, error) {

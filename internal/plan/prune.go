@@ -12,6 +12,7 @@ import (
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/split"
+	"braid/internal/plan/syntax"
 )
 
 // Prune drops the splits in which the scan's filter can find no row, and says
@@ -20,19 +21,40 @@ func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []pi
 	if scan.Keep == "" || len(splits) == 0 {
 		return splits, nil
 	}
-	err = consult(ctx, pool, func(d *duck) error {
-		kept = survivors(d, scan, splits)
-		return nil
-	})
-	return kept, err
+	ask := func(sql string, args ...string) (rows [][]string, _ error) {
+		rows, err = askOfSplits(ctx, pool, statement{sql, args})
+		return rows, err
+	}
+	for some := range slices.Chunk(splits, splitsAtOnce) {
+		if kept = append(kept, survivors(ask, scan, some)...); err != nil {
+			return nil, err
+		}
+	}
+	return kept, nil
 }
+
+// splitsAtOnce keeps each question to tens of milliseconds, so that a site's
+// hundreds of thousands of splits never add up to a limit that is meant for bad SQL.
+const splitsAtOnce = 4096
+
+type statement struct {
+	SQL  string
+	Args []string
+}
+
+// askOfSplits evaluates the user's filter, which is all of pruning that a query can
+// make go wrong. It gives no rows if the filter is in error.
+var askOfSplits = contained("plan.Prune", func(d *duck, s statement) ([][]string, error) {
+	rows, _ := d.ask(s.SQL, s.Args...)
+	return rows, nil
+})
 
 // statistics are the names that split.Bound takes, in the order of bounds.
 var statistics = []string{"min", "max", "some", "single", "full"}
 
 // survivors gives the splits that the scan must read. If DuckDB cannot tell,
 // that is all of them, and the scan itself will say what is wrong.
-func survivors(d *duck, scan *piece.Scan, splits []piece.Split) (kept []piece.Split) {
+func survivors(ask syntax.Ask, scan *piece.Scan, splits []piece.Split) (kept []piece.Split) {
 	verdicts := []string{"(" + scan.Keep + ") IS FALSE"}
 	for _, term := range scan.Terms {
 		verdicts = append(verdicts, term.Always)
@@ -54,7 +76,7 @@ func survivors(d *duck, scan *piece.Scan, splits []piece.Split) (kept []piece.Sp
 	facts, _ := json.Marshal(rel.Each(splits, func(s piece.Split) []*string { // strings cannot fail
 		return slices.Concat(rel.Each(columns, func(c piece.Column) []*string { return bounds(s, c.Name) })...)
 	}))
-	rows, err := d.ask(fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]'))
+	rows, err := ask(fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]'))
 		WITH ORDINALITY splits(facts, place)) ORDER BY place`, asked, strings.Join(selected, ", ")), string(facts))
 	if err != nil || len(rows) != len(splits) {
 		return splits

@@ -51,11 +51,8 @@ func (s *Service) foresee(ctx context.Context, query plan.Query, to *api.Explana
 		atlas.Heard(site, bulletin, 0)
 	}
 	query.Rate = atlas.UsualRate()
-	var p *plan.Plan
-	if err := s.inTurn(ctx, func(ctx context.Context) (err error) {
-		p, err = plan.Make(ctx, s.Pool, query)
-		return err
-	}); err != nil {
+	p, err := plan.Make(ctx, s.Pool, query)
+	if err != nil {
 		return err
 	}
 	to.Stages, to.Columns, to.Warnings = each(p.Stages, stageOf), each(p.Columns, columnOf), p.Warnings

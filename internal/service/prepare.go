@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"braid/internal/driver"
 	"braid/internal/kernel"
@@ -15,15 +14,9 @@ import (
 	"braid/internal/plan/syntax"
 )
 
-const (
-	// The rest of a burst queues before its time limit begins.
-	plansAtOnce = 3
-	// Planning takes milliseconds, unless constants are made to be costly.
-	planLimit = time.Minute
-	// The columns of an unfinished job come from planning it, and so the jobs that
-	// it reads. Beyond this many, a query is checked only when it starts.
-	maxForesight = 16
-)
+// The columns of an unfinished job come from planning it, and so the jobs that
+// it reads. Beyond this many, a query is checked only when it starts.
+const maxForesight = 16
 
 // A prepared query has been checked against its tables.
 type prepared struct {
@@ -46,18 +39,15 @@ func (s *Service) prepare(ctx context.Context, spec ledger.Spec) (prepared, erro
 		return prepared{}, invalid("the SQL has %d bytes, and the limit is %d; load long lists as a table", len(spec.SQL), maxSQL)
 	}
 	query, err := (&preparer{s, s.Ledger.Local(), maxForesight}).prepare(ctx, spec)
-	if isRefusal(err) && len(query.tables) > 0 { // a column may be newer than the nearest voter
+	// A column may be newer than the nearest voter.
+	if isRefusal(err) && len(query.tables) > 0 && !errors.As(err, new(*plan.Breakdown)) {
 		return (&preparer{s, s.Ledger, maxForesight}).prepare(ctx, spec)
 	}
 	return query, err
 }
 
 func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepared, err error) {
-	err = p.inTurn(ctx, func(ctx context.Context) (err error) {
-		query.names, err = plan.Tables(ctx, p.Pool, spec.SQL)
-		return err
-	})
-	if err != nil {
+	if query.names, err = plan.Tables(ctx, p.Pool, spec.SQL); err != nil {
 		return query, err
 	}
 	query.inputs = map[string]ledger.JobID{}
@@ -79,10 +69,8 @@ func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepare
 	if slices.ContainsFunc(query.tables, func(t ledger.Table) bool { return len(t.Columns) == 0 }) {
 		return query, nil
 	}
-	return query, p.inTurn(ctx, func(ctx context.Context) (err error) {
-		query.plan, err = plan.Make(ctx, p.Pool, driver.Query(spec, query.tables))
-		return err
-	})
+	query.plan, err = plan.Make(ctx, p.Pool, driver.Query(spec, query.tables))
+	return query, err
 }
 
 // resolve finds what a name in a query means: the job that was given for it, or
@@ -131,22 +119,4 @@ func (p *preparer) foresee(ctx context.Context, name string, j ledger.Job) (ledg
 		table.Columns = ledger.AsStored(earlier.plan.Columns)
 	}
 	return table, err
-}
-
-// inTurn runs one step of planning. A query that exhausts the planner is
-// refused, or its client would go on to exhaust every node's.
-func (s *Service) inTurn(ctx context.Context, step func(context.Context) error) error {
-	select {
-	case s.planning <- struct{}{}:
-		defer func() { <-s.planning }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	limited, cancel := context.WithTimeout(ctx, planLimit)
-	defer cancel()
-	err := step(limited)
-	if err != nil && ctx.Err() == nil && (limited.Err() != nil || kernel.ClassOf(err) == kernel.Memory) {
-		return &plan.Refusal{Reason: fmt.Sprintf("the query is too costly to plan (%v); simplify it", err)}
-	}
-	return err
 }

@@ -64,7 +64,6 @@ type Config struct {
 type Service struct {
 	Config
 	site      piece.Site
-	planning  chan struct{}
 	farAsks   *rate.Limiter
 	manifests *lru.Cache[ledger.JobID, piece.Manifest]
 }
@@ -72,10 +71,9 @@ type Service struct {
 // Register serves the API on the node's port.
 func Register(config Config) {
 	s := &Service{
-		Config:   config,
-		site:     config.Mesh.Self().Site(),
-		planning: make(chan struct{}, plansAtOnce),
-		farAsks:  rate.NewLimiter(farAsksPerSecond, farAsksPerSecond),
+		Config:  config,
+		site:    config.Mesh.Self().Site(),
+		farAsks: rate.NewLimiter(farAsksPerSecond, farAsksPerSecond),
 	}
 	s.manifests, _ = lru.New[ledger.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
 	for procedure, role := range roles {

@@ -1,0 +1,278 @@
+package kernel
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"braid/internal/crash"
+	"braid/internal/piece"
+)
+
+// This file runs Go code in a child process. Go can neither stop a goroutine nor bound
+// its memory, nor recover from a stack overflow, so code that a user's SQL can drive
+// to any of those cannot safely run in a node.
+//
+// A call is first tried in one of a few warm children, with little CPU time and
+// memory. If it breaks down there, it is tried again in a new child with the full
+// limits, one call at a time. That has two effects. Costly calls queue behind each
+// other and hardly delay the cheap ones. And only a breakdown in a new process is
+// held against a call, so nothing that an earlier call left behind can fail it.
+//
+// No limit is on the wall clock, so a busy or paused machine never fails a call.
+// Nor does a child that could not start, or that someone killed.
+
+const (
+	// firstTryCPU is several times what the hardest TPC-DS query takes to plan.
+	firstTryCPU = 2 * time.Second
+	// defaultCallCPU is how long one bad call can keep other costly ones waiting.
+	defaultCallCPU = 30 * time.Second
+	// These are in bytes, and count as a slot's memory does: see guardMemory.
+	firstTryMemory, lastTryMemory = 256 << 20, 1 << 30
+	// maxResultBytes keeps a huge result out of the node, and a plan well within one
+	// message between nodes (64 MiB).
+	maxResultBytes = 16 << 20
+	// resultCacheBytes holds the plans of a night's jobs many times over.
+	resultCacheBytes = 16 << 20
+	// exitCPU is the status of a child whose call used up its CPU time.
+	exitCPU = 98
+)
+
+// A Breakdown is a call that crashed or passed a limit, even with a new process
+// to itself. It would do so again on any node.
+type Breakdown struct {
+	// How completes a sentence such as "The planner ...".
+	How string
+	// stack is the start of what the child printed as it died.
+	stack string
+}
+
+func (b *Breakdown) Error() string { return b.How }
+
+// A Function is Go code that runs in a child, beside an empty DuckDB.
+type Function[In, Out any] struct{ name string }
+
+// functions is filled while the program starts, so a child has the same as its parent.
+var functions = map[string]func(*Database, []byte) ([]byte, error){}
+
+var (
+	callEncoding, _ = cbor.EncOptions{Sort: cbor.SortCanonical, Time: cbor.TimeRFC3339Nano}.EncMode()
+	// Both ends are this program, so no length is suspect. SQL may hold any bytes.
+	callDecoding, _ = cbor.DecOptions{MaxArrayElements: 1 << 30, MaxMapPairs: 1 << 30, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
+)
+
+// Define makes a Function, and may only initialize a package's variable. Only the
+// exported fields of In and Out reach the other process. The body must always give
+// the same result for the same argument, since results are cached. An error that is
+// the argument's fault must have the class Query; any other is a Breakdown.
+func Define[In, Out any](name string, body func(*Database, In) (Out, error)) Function[In, Out] {
+	if functions[name] != nil {
+		panic("two functions are named " + name)
+	}
+	functions[name] = func(db *Database, argument []byte) ([]byte, error) {
+		var in In
+		if err := callDecoding.Unmarshal(argument, &in); err != nil {
+			return nil, err
+		}
+		out, err := body(db, in)
+		if err != nil {
+			return nil, err
+		}
+		return callEncoding.Marshal(out)
+	}
+	return Function[In, Out]{name}
+}
+
+// Call runs the function. It never waits behind tasks. An error that is neither of
+// class Query nor a *Breakdown is the machine's, and another call may succeed.
+func (f Function[In, Out]) Call(ctx context.Context, p *Pool, in In) (out Out, err error) {
+	argument, err := callEncoding.Marshal(in)
+	if err != nil {
+		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
+	}
+	result, err := p.caller.call(ctx, f.name, argument)
+	if err != nil {
+		return out, err
+	}
+	return out, callDecoding.Unmarshal(result, &out)
+}
+
+// A call is a request to run a Function.
+type call struct {
+	Name     string
+	Argument []byte
+	CPU      time.Duration
+}
+
+// A caller has the children that run a pool's functions.
+type caller struct {
+	firstTry, lastTry *Pool
+	cpu               time.Duration
+
+	mu sync.Mutex
+	// results spares the children the jobs that wait for their input, each of which
+	// asks the same twice a second.
+	results map[[sha256.Size]byte][]byte
+	bytes   int
+}
+
+func newCaller(config Config) *caller {
+	slot := config.Memory / int64(config.Slots)
+	return &caller{
+		firstTry: emptyPool(Config{Slots: 1, Memory: min(firstTryMemory, slot), Dir: config.Dir}),
+		lastTry:  emptyPool(Config{Slots: 1, Memory: min(lastTryMemory, slot), Dir: config.Dir}),
+		cpu:      config.CallCPU,
+	}
+}
+
+func (c *caller) close() {
+	c.firstTry.Close()
+	c.lastTry.Close()
+}
+
+func (c *caller) call(ctx context.Context, name string, argument []byte) (result []byte, err error) {
+	key := sha256.Sum256(append([]byte(name+"\n"), argument...))
+	if result, known := c.cached(key); known {
+		return result, nil
+	}
+	err = c.firstTry.with(ctx, c.firstTry.sessions, func(warm *child) (err error) {
+		result, err = warm.try(ctx, &call{name, argument, min(firstTryCPU, c.cpu)})
+		return err
+	})
+	if errors.As(err, new(*Breakdown)) {
+		err = c.lastTry.with(ctx, c.lastTry.slots, func(fresh *child) (err error) {
+			defer fresh.kill()
+			result, err = fresh.try(ctx, &call{name, argument, c.cpu})
+			return err
+		})
+	}
+	if b, broke := errors.AsType[*Breakdown](err); broke {
+		slog.Warn("a call broke down in a child process", "function", name, "how", b.How, "stack", b.stack)
+	} else if err == nil {
+		c.cache(key, result)
+	}
+	return result, err
+}
+
+func (c *caller) cached(key [sha256.Size]byte) (result []byte, known bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	result, known = c.results[key]
+	return result, known
+}
+
+func (c *caller) cache(key [sha256.Size]byte, result []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.results == nil || c.bytes > resultCacheBytes {
+		c.results, c.bytes = map[[sha256.Size]byte][]byte{}, 0
+	}
+	c.results[key] = result
+	c.bytes += 2*len(key) + len(result)
+}
+
+// faultSignals are those that a process brings on itself.
+var faultSignals = []syscall.Signal{syscall.SIGSEGV, syscall.SIGBUS, syscall.SIGILL, syscall.SIGFPE, syscall.SIGABRT}
+
+// try has the child make a call, and decides whose fault an error is.
+func (c *child) try(ctx context.Context, f *call) ([]byte, error) {
+	const exitGoCrash = 2 // the status after a panic or a fatal error
+	began := false
+	rep, err := c.call(ctx, request{Call: f, EndSession: true}, func(*reply) error { began = true; return nil })
+	switch {
+	case err == nil:
+		return rep.Returned, nil
+	case !began, ctx.Err() != nil, ClassOf(err) == Query:
+		return nil, err
+	case ClassOf(err) == Memory:
+		return nil, &Breakdown{How: "ran out of memory", stack: err.Error()}
+	case rep != nil:
+		return nil, crashed(err.Error())
+	}
+	status := c.cmd.ProcessState.Sys().(syscall.WaitStatus) // without a reply, call has waited for the end
+	switch {
+	case status.ExitStatus() == exitCPU:
+		return nil, &Breakdown{How: fmt.Sprintf("used more than %v of CPU time", f.CPU)}
+	case status.ExitStatus() == exitGoCrash:
+		return nil, crashed(string(c.stderr))
+	case slices.Contains(faultSignals, status.Signal()):
+		return nil, crashed(c.cmd.ProcessState.String())
+	}
+	return nil, err
+}
+
+func crashed(report string) *Breakdown {
+	first, _, _ := strings.Cut(strings.TrimSpace(report), "\n")
+	return &Breakdown{How: fmt.Sprintf("crashed (%.200s)", first), stack: report}
+}
+
+// call is the child's end of try.
+func (w *worker) call(f *call, rep *reply) (err error) {
+	if err := w.needSession(); err != nil {
+		return err
+	}
+	// The parent holds against the call only what happens after this reply.
+	if err := w.replies.Encode(reply{More: true}); err != nil {
+		return err
+	}
+	defer guardCPU(f.CPU)()
+	crash.Misbehave(f.Name, f.Argument)
+	result, err := functions[f.Name](&Database{w}, f.Argument)
+	if len(result) > maxResultBytes {
+		return errorf(Memory, "the result has %d bytes, and the limit is %d", len(result), maxResultBytes)
+	}
+	rep.Returned = result
+	return err
+}
+
+// guardCPU ends the process if it uses so much more CPU time before stop is called.
+func guardCPU(limit time.Duration) (stop func()) {
+	spent := cpuTime() + limit
+	return guard(func() {
+		if cpuTime() > spent {
+			os.Exit(exitCPU)
+		}
+	})
+}
+
+// A Database is a Session as a Function sees it, from within the child. Its errors
+// have a Class, and it stays usable after one of class Query.
+type Database struct{ worker *worker }
+
+// Query is Session.Query.
+func (db *Database) Query(sql string, args ...string) ([][]string, error) {
+	var rep reply
+	err := db.worker.execute(&statement{SQL: sql, Args: args}, &rep)
+	return rep.Rows, classified(err)
+}
+
+// Exec is Session.Exec.
+func (db *Database) Exec(script string) error {
+	return classified(db.worker.execute(&statement{SQL: script, Script: true}, new(reply)))
+}
+
+// KeySQL gives the BLOB expression, over a side's Columns, whose bytes are a
+// row's piece.Key. It reads only the side's Key and Columns.
+func (db *Database) KeySQL(side piece.Side) (string, error) {
+	db.worker.marked = true
+	sql, err := keySQL(db.worker.session, &side)
+	return sql, classified(err)
+}
+
+// classified is classify as an error, which is nil if there is none.
+func classified(err error) error {
+	if err == nil {
+		return nil
+	}
+	return classify(err)
+}
