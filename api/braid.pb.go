@@ -2605,6 +2605,7 @@ type AttachRequest struct {
 	// In place of those that would be inferred, by column.
 	Types         map[string]string `protobuf:"bytes,4,rep,name=types,proto3" json:"types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Ticket        int64             `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Text          *TextOptions      `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2674,6 +2675,114 @@ func (x *AttachRequest) GetTicket() int64 {
 	return 0
 }
 
+func (x *AttachRequest) GetText() *TextOptions {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+// How CSV and JSON lines files are written. Each field is the flag of `braid load` with that name.
+type TextOptions struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Delimiter     string                 `protobuf:"bytes,1,opt,name=delimiter,proto3" json:"delimiter,omitempty"`
+	Quote         string                 `protobuf:"bytes,2,opt,name=quote,proto3" json:"quote,omitempty"`
+	Escape        string                 `protobuf:"bytes,3,opt,name=escape,proto3" json:"escape,omitempty"`
+	Encoding      string                 `protobuf:"bytes,4,opt,name=encoding,proto3" json:"encoding,omitempty"`
+	Nulls         []string               `protobuf:"bytes,5,rep,name=nulls,proto3" json:"nulls,omitempty"`
+	Columns       []string               `protobuf:"bytes,6,rep,name=columns,proto3" json:"columns,omitempty"`
+	Header        bool                   `protobuf:"varint,7,opt,name=header,proto3" json:"header,omitempty"`
+	DateFormats   []string               `protobuf:"bytes,8,rep,name=date_formats,json=dateFormats,proto3" json:"date_formats,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextOptions) Reset() {
+	*x = TextOptions{}
+	mi := &file_braid_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextOptions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextOptions) ProtoMessage() {}
+
+func (x *TextOptions) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextOptions.ProtoReflect.Descriptor instead.
+func (*TextOptions) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *TextOptions) GetDelimiter() string {
+	if x != nil {
+		return x.Delimiter
+	}
+	return ""
+}
+
+func (x *TextOptions) GetQuote() string {
+	if x != nil {
+		return x.Quote
+	}
+	return ""
+}
+
+func (x *TextOptions) GetEscape() string {
+	if x != nil {
+		return x.Escape
+	}
+	return ""
+}
+
+func (x *TextOptions) GetEncoding() string {
+	if x != nil {
+		return x.Encoding
+	}
+	return ""
+}
+
+func (x *TextOptions) GetNulls() []string {
+	if x != nil {
+		return x.Nulls
+	}
+	return nil
+}
+
+func (x *TextOptions) GetColumns() []string {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *TextOptions) GetHeader() bool {
+	if x != nil {
+		return x.Header
+	}
+	return false
+}
+
+func (x *TextOptions) GetDateFormats() []string {
+	if x != nil {
+		return x.DateFormats
+	}
+	return nil
+}
+
 type AttachResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// While there is a ticket, doing says how it is going.
@@ -2682,14 +2791,16 @@ type AttachResponse struct {
 	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
 	Files    int64  `protobuf:"varint,4,opt,name=files,proto3" json:"files,omitempty"`
 	// Why this try failed, if another may not: a node died, or a file changed.
-	Trouble       string `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	Trouble string `protobuf:"bytes,5,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// Sentences about columns that the table gained, or that a file lacks.
+	Notes         []string `protobuf:"bytes,6,rep,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2701,7 +2812,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2714,7 +2825,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AttachResponse) GetTicket() int64 {
@@ -2752,6 +2863,13 @@ func (x *AttachResponse) GetTrouble() string {
 	return ""
 }
 
+func (x *AttachResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
+}
+
 type DetachRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -2764,7 +2882,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2894,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2907,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DetachRequest) GetTable() string {
@@ -2825,7 +2943,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2955,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2968,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -2887,7 +3005,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +3017,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3030,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -2960,7 +3078,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2972,7 +3090,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2985,7 +3103,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -3081,7 +3199,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3093,7 +3211,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3106,7 +3224,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -3156,7 +3274,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3168,7 +3286,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3181,7 +3299,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -3220,7 +3338,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3232,7 +3350,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3245,7 +3363,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TableLoad) GetId() string {
@@ -3338,7 +3456,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3468,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3481,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -3397,7 +3515,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3409,7 +3527,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3422,7 +3540,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -3448,7 +3566,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3460,7 +3578,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3473,7 +3591,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Source) GetId() []byte {
@@ -3523,7 +3641,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +3653,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +3666,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -3613,7 +3731,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3743,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3756,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -3714,7 +3832,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3844,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3857,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -3816,7 +3934,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3828,7 +3946,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3841,7 +3959,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Load) GetId() string {
@@ -3879,7 +3997,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3891,7 +4009,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3904,7 +4022,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -3945,7 +4063,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3957,7 +4075,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3970,7 +4088,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -3993,7 +4111,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4005,7 +4123,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4018,7 +4136,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -4058,7 +4176,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4188,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4201,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -4105,7 +4223,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4117,7 +4235,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4130,7 +4248,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Split) GetFile() *File {
@@ -4177,7 +4295,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4189,7 +4307,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4202,7 +4320,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -4267,7 +4385,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4279,7 +4397,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4292,7 +4410,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *User) GetName() string {
@@ -4324,7 +4442,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4336,7 +4454,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4349,7 +4467,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 type UsersResponse struct {
@@ -4361,7 +4479,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4373,7 +4491,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4386,7 +4504,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -4407,7 +4525,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4419,7 +4537,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4432,7 +4550,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -4458,7 +4576,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4470,7 +4588,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4483,7 +4601,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -4509,7 +4627,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4521,7 +4639,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4534,7 +4652,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Node) GetName() string {
@@ -4587,7 +4705,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4599,7 +4717,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4612,7 +4730,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 type NodesResponse struct {
@@ -4626,7 +4744,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4638,7 +4756,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4651,7 +4769,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -4676,7 +4794,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4688,7 +4806,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4701,7 +4819,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 type DoctorResponse struct {
@@ -4714,7 +4832,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4726,7 +4844,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4739,7 +4857,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -4764,7 +4882,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4776,7 +4894,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4789,7 +4907,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Finding) GetCheck() string {
@@ -4831,7 +4949,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +4961,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4856,7 +4974,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -4885,7 +5003,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4897,7 +5015,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4910,7 +5028,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Invitation) GetToken() string {
@@ -4948,7 +5066,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4960,7 +5078,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4973,7 +5091,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -5007,7 +5125,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5019,7 +5137,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5032,7 +5150,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -5054,7 +5172,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5066,7 +5184,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5079,7 +5197,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -5120,7 +5238,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5132,7 +5250,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5145,7 +5263,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -5212,7 +5330,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5224,7 +5342,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5237,7 +5355,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -5445,23 +5563,34 @@ const file_braid_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\tR\n" +
 	"partitions\x12\x16\n" +
 	"\x06sealed\x18\x05 \x03(\tR\x06sealed\x12\x1a\n" +
-	"\battached\x18\x06 \x01(\tR\battached\"\xe1\x01\n" +
+	"\battached\x18\x06 \x01(\tR\battached\"\x8c\x02\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\tR\blocation\x128\n" +
 	"\x05types\x18\x04 \x03(\v2\".braid.v1.AttachRequest.TypesEntryR\x05types\x12\x16\n" +
-	"\x06ticket\x18\x05 \x01(\x03R\x06ticket\x1a8\n" +
+	"\x06ticket\x18\x05 \x01(\x03R\x06ticket\x12)\n" +
+	"\x04text\x18\x06 \x01(\v2\x15.braid.v1.TextOptionsR\x04text\x1a8\n" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8a\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\x01\n" +
+	"\vTextOptions\x12\x1c\n" +
+	"\tdelimiter\x18\x01 \x01(\tR\tdelimiter\x12\x14\n" +
+	"\x05quote\x18\x02 \x01(\tR\x05quote\x12\x16\n" +
+	"\x06escape\x18\x03 \x01(\tR\x06escape\x12\x1a\n" +
+	"\bencoding\x18\x04 \x01(\tR\bencoding\x12\x14\n" +
+	"\x05nulls\x18\x05 \x03(\tR\x05nulls\x12\x18\n" +
+	"\acolumns\x18\x06 \x03(\tR\acolumns\x12\x16\n" +
+	"\x06header\x18\a \x01(\bR\x06header\x12!\n" +
+	"\fdate_formats\x18\b \x03(\tR\vdateFormats\"\xa0\x01\n" +
 	"\x0eAttachResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x03R\x06ticket\x12\x14\n" +
 	"\x05doing\x18\x02 \x01(\tR\x05doing\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\tR\blocation\x12\x14\n" +
 	"\x05files\x18\x04 \x01(\x03R\x05files\x12\x18\n" +
-	"\atrouble\x18\x05 \x01(\tR\atrouble\"S\n" +
+	"\atrouble\x18\x05 \x01(\tR\atrouble\x12\x14\n" +
+	"\x05notes\x18\x06 \x03(\tR\x05notes\"S\n" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
@@ -5699,7 +5828,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 78)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -5738,68 +5867,69 @@ var file_braid_proto_goTypes = []any{
 	(*Table)(nil),                 // 34: braid.v1.Table
 	(*TableSite)(nil),             // 35: braid.v1.TableSite
 	(*AttachRequest)(nil),         // 36: braid.v1.AttachRequest
-	(*AttachResponse)(nil),        // 37: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 38: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 39: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 40: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 41: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 42: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 43: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 44: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 45: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 46: braid.v1.RevertResponse
-	(*Source)(nil),                // 47: braid.v1.Source
-	(*Fingerprint)(nil),           // 48: braid.v1.Fingerprint
-	(*BeginLoadRequest)(nil),      // 49: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 50: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 51: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 52: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 53: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 54: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 55: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 56: braid.v1.Split
-	(*ColumnStats)(nil),           // 57: braid.v1.ColumnStats
-	(*User)(nil),                  // 58: braid.v1.User
-	(*UsersRequest)(nil),          // 59: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 60: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 61: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 62: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 63: braid.v1.Node
-	(*NodesRequest)(nil),          // 64: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 65: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 66: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 67: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 68: braid.v1.Finding
-	(*InviteRequest)(nil),         // 69: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 70: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 71: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 72: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 73: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 74: braid.v1.Policy
-	(*BackupRequest)(nil),         // 75: braid.v1.BackupRequest
-	nil,                           // 76: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 77: braid.v1.Program.FilesEntry
-	nil,                           // 78: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 79: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 80: google.protobuf.Duration
+	(*TextOptions)(nil),           // 37: braid.v1.TextOptions
+	(*AttachResponse)(nil),        // 38: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 39: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 40: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 41: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 42: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 43: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 44: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 45: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 46: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 47: braid.v1.RevertResponse
+	(*Source)(nil),                // 48: braid.v1.Source
+	(*Fingerprint)(nil),           // 49: braid.v1.Fingerprint
+	(*BeginLoadRequest)(nil),      // 50: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 51: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 52: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 53: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 54: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 55: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 56: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 57: braid.v1.Split
+	(*ColumnStats)(nil),           // 58: braid.v1.ColumnStats
+	(*User)(nil),                  // 59: braid.v1.User
+	(*UsersRequest)(nil),          // 60: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 61: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 62: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 63: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 64: braid.v1.Node
+	(*NodesRequest)(nil),          // 65: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 66: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 67: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 68: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 69: braid.v1.Finding
+	(*InviteRequest)(nil),         // 70: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 71: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 72: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 73: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 74: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 75: braid.v1.Policy
+	(*BackupRequest)(nil),         // 76: braid.v1.BackupRequest
+	nil,                           // 77: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 78: braid.v1.Program.FilesEntry
+	nil,                           // 79: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 80: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 81: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	79,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	79,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	79,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	80,  // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	76,  // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	80,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	80,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	80,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	81,  // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	77,  // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	5,   // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	4,   // 7: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	80,  // 8: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	77,  // 9: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	80,  // 10: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	81,  // 8: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	78,  // 9: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	81,  // 10: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	2,   // 11: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,   // 12: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	80,  // 13: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	81,  // 13: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	12,  // 14: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	80,  // 15: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	81,  // 15: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	17,  // 16: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	18,  // 17: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	13,  // 18: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -5807,12 +5937,12 @@ var file_braid_proto_depIdxs = []int32{
 	15,  // 20: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	16,  // 21: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	19,  // 22: braid.v1.Group.moves:type_name -> braid.v1.Move
-	80,  // 23: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	81,  // 23: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	23,  // 24: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	25,  // 25: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	11,  // 26: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	22,  // 27: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	80,  // 28: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	81,  // 28: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	24,  // 29: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	2,   // 30: braid.v1.Output.job:type_name -> braid.v1.Job
 	25,  // 31: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -5821,110 +5951,111 @@ var file_braid_proto_depIdxs = []int32{
 	34,  // 34: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	25,  // 35: braid.v1.Table.columns:type_name -> braid.v1.Column
 	35,  // 36: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	78,  // 37: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	44,  // 38: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
-	2,   // 39: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	79,  // 40: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	79,  // 41: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	48,  // 42: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	47,  // 43: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	51,  // 44: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	47,  // 45: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	25,  // 46: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	47,  // 47: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	51,  // 48: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	28,  // 49: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	51,  // 50: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	47,  // 51: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	25,  // 52: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	56,  // 53: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	51,  // 54: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	28,  // 55: braid.v1.Split.file:type_name -> braid.v1.File
-	57,  // 56: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	58,  // 57: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	58,  // 58: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	63,  // 59: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	68,  // 60: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	80,  // 61: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	79,  // 62: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	80,  // 63: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	80,  // 64: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	80,  // 65: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	80,  // 66: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	80,  // 67: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	80,  // 68: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	4,   // 69: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	3,   // 70: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	7,   // 71: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	6,   // 72: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	6,   // 73: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	8,   // 74: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	20,  // 75: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	9,   // 76: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	9,   // 77: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	26,  // 78: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	30,  // 79: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	32,  // 80: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	39,  // 81: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	40,  // 82: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	41,  // 83: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	42,  // 84: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	45,  // 85: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	36,  // 86: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	38,  // 87: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	49,  // 88: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	52,  // 89: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	54,  // 90: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	51,  // 91: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	55,  // 92: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	74,  // 93: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	75,  // 94: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	59,  // 95: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	61,  // 96: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	62,  // 97: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	64,  // 98: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	66,  // 99: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	69,  // 100: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	71,  // 101: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	73,  // 102: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,   // 103: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,   // 104: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,   // 105: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	11,  // 106: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	11,  // 107: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	21,  // 108: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	10,  // 109: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	10,  // 110: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	27,  // 111: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	31,  // 112: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	33,  // 113: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,   // 114: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,   // 115: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,   // 116: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	43,  // 117: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	46,  // 118: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	37,  // 119: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,   // 120: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	50,  // 121: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	53,  // 122: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,   // 123: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,   // 124: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,   // 125: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	74,  // 126: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	31,  // 127: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	60,  // 128: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,   // 129: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,   // 130: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	65,  // 131: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	67,  // 132: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	70,  // 133: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	72,  // 134: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,   // 135: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	103, // [103:136] is the sub-list for method output_type
-	70,  // [70:103] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	79,  // 37: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	37,  // 38: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	45,  // 39: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	2,   // 40: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	80,  // 41: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	80,  // 42: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	49,  // 43: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	48,  // 44: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	52,  // 45: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	48,  // 46: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	25,  // 47: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	48,  // 48: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	52,  // 49: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	28,  // 50: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	52,  // 51: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	48,  // 52: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	25,  // 53: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	57,  // 54: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	52,  // 55: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	28,  // 56: braid.v1.Split.file:type_name -> braid.v1.File
+	58,  // 57: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	59,  // 58: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	59,  // 59: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	64,  // 60: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	69,  // 61: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	81,  // 62: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	80,  // 63: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	81,  // 64: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	81,  // 65: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	81,  // 66: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	81,  // 67: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	81,  // 68: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	81,  // 69: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	4,   // 70: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	3,   // 71: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	7,   // 72: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	6,   // 73: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	6,   // 74: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	8,   // 75: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	20,  // 76: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	9,   // 77: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	9,   // 78: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	26,  // 79: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	30,  // 80: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	32,  // 81: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	40,  // 82: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	41,  // 83: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	42,  // 84: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	43,  // 85: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	46,  // 86: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	36,  // 87: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	39,  // 88: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	50,  // 89: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	53,  // 90: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	55,  // 91: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	52,  // 92: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	56,  // 93: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	75,  // 94: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	76,  // 95: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	60,  // 96: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	62,  // 97: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	63,  // 98: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	65,  // 99: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	67,  // 100: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	70,  // 101: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	72,  // 102: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	74,  // 103: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,   // 104: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,   // 105: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,   // 106: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	11,  // 107: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	11,  // 108: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	21,  // 109: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	10,  // 110: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	10,  // 111: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	27,  // 112: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	31,  // 113: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	33,  // 114: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,   // 115: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,   // 116: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,   // 117: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	44,  // 118: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	47,  // 119: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	38,  // 120: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,   // 121: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	51,  // 122: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	54,  // 123: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,   // 124: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,   // 125: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,   // 126: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	75,  // 127: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	31,  // 128: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	61,  // 129: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,   // 130: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,   // 131: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	66,  // 132: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	68,  // 133: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	71,  // 134: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	73,  // 135: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,   // 136: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	104, // [104:137] is the sub-list for method output_type
+	71,  // [71:104] is the sub-list for method input_type
+	71,  // [71:71] is the sub-list for extension type_name
+	71,  // [71:71] is the sub-list for extension extendee
+	0,   // [0:71] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -5941,7 +6072,7 @@ func file_braid_proto_init() {
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[40].OneofWrappers = []any{
+	file_braid_proto_msgTypes[41].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -5951,7 +6082,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   78,
+			NumMessages:   79,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,7 +12,8 @@ func attachVerb() *cobra.Command {
 		Short: "Read a table's files where they lie, at this site",
 		Long: `Make the files below a prefix in this site's store, or in a folder that its nodes
 share, part of a table. The site's operator must have allowed the place. Formats,
-partitions and types are as for braid load.
+partitions, types and the flags for text are as for braid load, and the flags
+hold for files that come later, too. A job fails while a file would be refused.
 
 Each job has the site list the files again, and reads them as they were then.
 Parquet stays where it is. A text file is converted once for each version of it.
@@ -22,17 +23,21 @@ Repeat the command to list the files now, as when they have gained a column.`,
   braid attach depots /mnt/shared/depots --type zip=VARCHAR`,
 		Args: cobra.ExactArgs(2),
 	}
-	readTypes := typeFlag(cmd)
+	readTypes, readText := typeFlag(cmd), textFlags(cmd)
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, err := readTypes()
 		if err != nil {
 			return err
 		}
+		text, err := readText()
+		if err != nil {
+			return err
+		}
 		var live display
-		done, err := s.Attach(ctx, args[0], args[1], types, live.show)
+		done, err := s.Attach(ctx, args[0], args[1], types, text, live.show)
 		if live.show(""); err != nil {
 			return err
 		}
-		return s.say(done, "attached %s at %s to %s, which has %s", args[0], s.Site(), done.Location, count(done.Files, "file"))
+		return s.say(done, "attached %s at %s to %s, which has %s%s", args[0], s.Site(), done.Location, count(done.Files, "file"), belowIt(done.Notes))
 	})
 }

@@ -41,7 +41,7 @@ The table gains columns that it lacks, and a number's type widens as needed.`,
   braid load depots depots.csv --type zip=VARCHAR`,
 		Args: cobra.MinimumNArgs(2),
 	}
-	readTypes := typeFlag(cmd)
+	readTypes, readText := typeFlag(cmd), textFlags(cmd)
 	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once")
 	appending := cmd.Flags().Bool("append", false, "files that resemble loaded ones hold new rows: add them")
 	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
@@ -52,10 +52,14 @@ The table gains columns that it lacks, and a number's type widens as needed.`,
 		if err != nil {
 			return err
 		}
+		text, err := readText()
+		if err != nil {
+			return err
+		}
 		if i := slices.IndexFunc(args, origin.InStore); i >= 0 {
 			return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", args[0], args[i])
 		}
-		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types, Append: *appending, SkipLoaded: *skipping, Replace: *replacing}, *workers)
+		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types, Text: text.Options(), Append: *appending, SkipLoaded: *skipping, Replace: *replacing}, *workers)
 	})
 }
 
@@ -107,6 +111,9 @@ func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Prog
 	if done.Files > 0 {
 		fmt.Printf("loaded %s from %s into %s at %s (%s, %s)\n", count(done.Rows, "row"), count(done.Files, "file"),
 			spec.Table, s.Site(), count(done.Splits, "split"), size(done.Bytes))
+	}
+	for _, note := range done.Notes {
+		fmt.Println(note)
 	}
 	if done.Skipped > 0 {
 		fmt.Printf("passed over %s loaded before\n", count(done.Skipped, "file"))

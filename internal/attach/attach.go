@@ -58,6 +58,8 @@ type Answer struct {
 	// Since and Listings are the attachment's, as listed. They are 0 if there is none.
 	Since, Listings int64
 	Files           int
+	// Notes tell the user who attaches of new and missing columns.
+	Notes []string
 }
 
 // Ask puts a question to a site's lead.

@@ -29,6 +29,7 @@ type lister struct {
 	*desk
 	tell    func(doing string)
 	holders map[piece.Hash][]piece.Node // of the converted splits
+	notes   []string                    // for the user, about columns
 	ledger.Listing
 }
 
@@ -48,8 +49,8 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		return Answer{}, nil
 	case !attached:
 		at = *q.New
-	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types)):
-		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v; detach it first", table.Name, d.site, at.Location, at.Types)}
+	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types) || q.New.Text.String() != at.Text.String()):
+		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v and the flags [%s]; repeat those, or detach it first", table.Name, d.site, at.Location, at.Types, at.Text)}
 	}
 	l := &lister{desk: d, tell: tell, holders: map[piece.Hash][]piece.Node{}}
 	listed, err := l.files(ctx, at.Location)
@@ -66,8 +67,16 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	if l.Listing, unread = compare(listed, records, l.holders); !attached || len(l.Retired)+len(unread) > 0 {
 		l.Attachment, l.Columns = at, table.Columns
 		at, err = l.record(ctx, q.Table, unread)
+		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}
-	return Answer{Since: at.Since, Listings: at.Listings, Files: len(listed)}, err
+	if err == nil && len(l.notes) > 0 {
+		slog.Info("an attached table's columns differ from its files'", "table", q.Table, "notes", l.notes)
+	}
+	answer := Answer{Since: at.Since, Listings: at.Listings, Files: len(listed)}
+	if q.New != nil { // then the asker is at this site
+		answer.Notes = l.notes
+	}
+	return answer, err
 }
 
 func (l *lister) files(ctx context.Context, location string) ([]file, error) {

@@ -24,6 +24,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/store"
+	"braid/internal/textfile"
 )
 
 const (
@@ -41,11 +42,12 @@ type lot struct {
 	// Columns are the table's so far.
 	Columns []piece.Column
 	Types   map[string]string
+	Text    textfile.Options
 }
 
 // A yield is what came of a lot.
 type yield struct {
-	Columns []piece.Column
+	load.Choice
 	Splits  []piece.Split
 	Refused string
 }
@@ -54,7 +56,7 @@ func (l *lister) lots(table string, files []file) (lots []lot) {
 	var size int64
 	for i, f := range files {
 		if i == 0 || size+f.Size > lotBytes || len(lots[len(lots)-1].Files) == kernel.FilesAtOnce {
-			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, Types: l.Types}), 0
+			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, Types: l.Types, Text: l.Text}), 0
 		}
 		last := &lots[len(lots)-1]
 		last.Files, size = append(last.Files, f), size+f.Size
@@ -75,6 +77,7 @@ func (l *lister) readAll(ctx context.Context, table string, files []file) error 
 		l.tell(fmt.Sprintf("reading new files in %s: %d of %d done", l.Location, done.Add(int64(more)), len(files)))
 	}
 	progress(0)
+	var all []*yield
 	for lots := l.lots(table, files); len(lots) > 0; {
 		round := lots
 		if len(l.Columns) == 0 {
@@ -89,7 +92,16 @@ func (l *lister) readAll(ctx context.Context, table string, files []file) error 
 			if l.Columns, err = ledger.Agree(l.Columns, y.Columns); err != nil {
 				return fmt.Errorf("the files in %s differ: %w", l.Location, err)
 			}
-			l.Splits = append(l.Splits, y.Splits...)
+			if l.Splits, all = append(l.Splits, y.Splits...), append(all, y); len(l.notes) == 0 {
+				l.notes = y.Gaps // one lot's are enough for an example
+			}
+		}
+	}
+	for _, y := range all { // a later lot may have widened a column
+		for _, split := range y.Splits {
+			if err := ledger.CheckWidening(y.Columns, l.Columns, split.Stats); err != nil {
+				return fmt.Errorf("%s: %w", split.Origin.Name, err)
+			}
 		}
 	}
 	return nil
@@ -142,8 +154,12 @@ func (d *desk) read(ctx context.Context, given *lot) (*yield, error) {
 	}
 	y, err := r.run(ctx)
 	crash.LotRead.Reach()
+	renamer := strings.NewReplacer(trueNames...)
 	if isRefusal(err) {
-		return &yield{Refused: strings.NewReplacer(trueNames...).Replace(err.Error())}, nil
+		return &yield{Refused: renamer.Replace(err.Error())}, nil
+	}
+	for i, gap := range y.Gaps {
+		y.Gaps[i] = renamer.Replace(gap)
 	}
 	return &y, err
 }
@@ -158,7 +174,7 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	}); err != nil {
 		return y, err
 	}
-	if y.Columns, err = load.Columns(ctx, r.Pool, load.Target{Table: r.Table, Has: r.Columns, Types: r.Types}, r.sources); err != nil || len(y.Columns) == 0 {
+	if y.Choice, err = load.Columns(ctx, r.Pool, r.target(), r.sources); err != nil || len(y.Columns) == 0 {
 		return y, err
 	}
 	splits := make([][]piece.Split, len(r.Files))
@@ -173,6 +189,10 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	})
 	y.Splits = slices.Concat(splits...)
 	return y, err
+}
+
+func (r reader) target() load.Target {
+	return load.Target{Table: r.Table, Has: r.Columns, Types: r.Types, Text: r.Text}
 }
 
 func (r reader) each(ctx context.Context, do func(context.Context, int) error) error {
@@ -190,13 +210,13 @@ func (r reader) canStay(ctx context.Context, local string, columns []piece.Colum
 	if !strings.EqualFold(path.Ext(local), ".parquet") {
 		return false, nil
 	}
-	own, err := r.Pool.Infer(ctx, []kernel.Source{{Path: local}})
-	agreed, differ := ledger.Agree(columns, own)
+	own, err := r.Pool.Infer(ctx, []kernel.Source{{Path: local}}, r.Text)
+	agreed, differ := ledger.Agree(columns, own.Columns)
 	return err == nil && differ == nil && slices.Equal(agreed, columns), err
 }
 
 func (r reader) survey(ctx context.Context, i int, columns []piece.Column) ([]piece.Split, error) {
-	found, err := r.Pool.Survey(ctx, r.sources[i], columns)
+	found, err := r.Pool.Survey(ctx, r.target().Conversion(r.sources[i:i+1], columns, ""))
 	if err != nil || found.Rows == 0 {
 		return nil, err
 	}
@@ -217,7 +237,7 @@ func (r reader) convert(ctx context.Context, i int, columns []piece.Column) (spl
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	converted, err := r.Pool.Convert(ctx, kernel.Conversion{Sources: r.sources[i : i+1], Columns: columns, Dir: dir})
+	converted, err := r.Pool.Convert(ctx, r.target().Conversion(r.sources[i:i+1], columns, dir))
 	for n, c := range converted {
 		stored, err := r.keep(ctx, c.Path, r.First+i+n)
 		if err != nil {

@@ -3,7 +3,6 @@ package kernel
 import (
 	"os"
 	"path/filepath"
-	"slices"
 
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
@@ -15,9 +14,6 @@ import (
 type clerk struct {
 	db  *duck.DB
 	dir string
-	// atOnce is how many text files DuckDB may open together. It keeps 32 MiB for
-	// each that it has sniffed, however small.
-	atOnce int
 }
 
 func (w *worker) withClerk(use func(clerk) error) (err error) {
@@ -26,21 +22,9 @@ func (w *worker) withClerk(use func(clerk) error) (err error) {
 			return errorf(Crash, "%v", err)
 		}
 	}
-	const fileMemory, mostFiles = 96 << 20, 16 // three times what sniffing keeps, so that reading has room too
-	c := clerk{db: w.unlocked, dir: filepath.Join(w.dir, "clerk"), atOnce: int(min(max(duckMemory(w.memory)/fileMemory, 1), mostFiles))}
+	c := clerk{db: w.unlocked, dir: filepath.Join(w.dir, "clerk")}
 	defer os.RemoveAll(c.dir)
 	return use(c)
-}
-
-// handfuls cuts a batch into those that DuckDB can read together.
-func (c clerk) handfuls(b batch) (all []batch) {
-	if b.reader == parquetReader {
-		return []batch{b}
-	}
-	for paths := range slices.Chunk(b.paths, c.atOnce) {
-		all = append(all, batch{b.reader, paths})
-	}
-	return all
 }
 
 func (c clerk) describe(query string) ([]piece.Column, error) {

@@ -1,17 +1,17 @@
 package kernel
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 
+	"braid/internal/kernel/duck"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
+	"braid/internal/textfile"
 )
 
 const (
@@ -27,7 +27,14 @@ type Conversion struct {
 	Sources []Source
 	// Columns are the table's. They must include the sources', in types as wide.
 	Columns []piece.Column
-	Dir     string // an empty folder for the splits
+	// Declared names the columns whose types the user gave, which allows what textfile.Column says.
+	Declared []string
+	Text     textfile.Options
+	Dir      string // an empty folder for the splits
+}
+
+func (v *Conversion) declares(column string) bool {
+	return slices.ContainsFunc(v.Declared, func(name string) bool { return strings.EqualFold(name, column) })
 }
 
 // A Converted is one split, not yet named by its hash.
@@ -39,7 +46,8 @@ type Converted struct {
 }
 
 // Convert gathers small sources and cuts large ones, keeping the order of rows.
-// No split is empty. Errors name the file, the line or column, and the remedy.
+// No split is empty, and no value is rounded or cut to fit its column. Errors name
+// the file, the line or column, and the remedy.
 func (p *Pool) Convert(ctx context.Context, conversion Conversion) ([]Converted, error) {
 	rep, err := p.ask(ctx, request{Convert: &conversion}, nil)
 	if err != nil {
@@ -48,84 +56,75 @@ func (p *Pool) Convert(ctx context.Context, conversion Conversion) ([]Converted,
 	return rep.Splits, nil
 }
 
-func (c clerk) convert(v *Conversion) (splits []Converted, err error) {
+// A converter carries out one Conversion.
+type converter struct {
+	clerk
+	*Conversion
+	fixed map[string]string // SQL for each of the partition's columns, by its name in lower case
+}
+
+func (c clerk) converter(v *Conversion) (converter, error) {
 	if err := checkTypes(v.Columns); err != nil {
-		return nil, err
+		return converter{}, err
 	}
-	all, err := batches(v.Sources)
-	if err != nil || len(all) == 0 {
-		return nil, err
+	fixed, err := c.partitionValues(v.Sources, v.Columns)
+	return converter{c, v, fixed}, err
+}
+
+func (c clerk) convert(conversion *Conversion) ([]Converted, error) {
+	if len(conversion.Sources) == 0 || len(conversion.Columns) == 0 { // then every file is empty
+		return nil, nil
 	}
-	fixed, err := c.partitionValues(v.Sources)
+	v, err := c.converter(conversion)
 	if err != nil {
 		return nil, err
 	}
+	var paths []string
+	for _, source := range v.Sources {
+		if paths = append(paths, source.Path); formatOf(source.Path) == parquet {
+			if err := v.checkParquet(source.Path); err != nil {
+				return nil, blame([]string{source.Path}, err, nil)
+			}
+		}
+	}
 	// A split may lack a column, and so one without values is left out.
-	columns := slices.DeleteFunc(slices.Clone(v.Columns), func(c piece.Column) bool { return c.Type == unknownType })
-	if len(columns) == 0 {
-		columns = v.Columns
+	kept := slices.DeleteFunc(slices.Clone(v.Columns), func(c piece.Column) bool { return c.Type == textfile.NoType })
+	if len(kept) == 0 {
+		kept = v.Columns
 	}
-	var handfuls []batch
-	for _, b := range all {
-		handfuls = append(handfuls, c.handfuls(b)...)
+	dir := filepath.Join(v.Dir, "splits")
+	if err := v.writeSplits(v.Sources, kept, dir); err != nil {
+		return nil, blame(paths, err, func(path string) error { return v.writeSplits([]Source{{Path: path}}, kept, dir) })
 	}
-	rows, dir := handfuls[0], filepath.Join(v.Dir, "splits")
-	if len(handfuls) > 1 {
-		if rows, err = c.gather(handfuls, columns, fixed); err != nil {
-			return nil, err
-		}
-	}
-	if err := c.writeOrBlame(rows, columns, fixed, dir); err != nil {
-		return nil, err
-	}
-	return c.measureAll(dir, columns)
+	return c.measureAll(dir, kept)
 }
 
-// gather converts each handful by itself, and gives the results as one batch.
-func (c clerk) gather(handfuls []batch, columns []piece.Column, fixed map[string]string) (batch, error) {
-	all := batch{reader: parquetReader}
-	if err := os.MkdirAll(c.dir, 0o700); err != nil {
-		return all, err
-	}
-	for i, b := range handfuls {
-		dir := filepath.Join(c.dir, strconv.Itoa(i))
-		if err := c.writeOrBlame(b, columns, fixed, dir); err != nil {
-			return all, err
-		}
-		paths, err := splitsIn(dir)
-		if err != nil {
-			return all, err
-		}
-		all.paths = append(all.paths, paths...)
-	}
-	return all, nil
-}
-
-func (c clerk) writeOrBlame(b batch, columns []piece.Column, fixed map[string]string, dir string) error {
-	if err := c.writeSplits(b, columns, fixed, dir); err != nil {
-		return blame(b.paths, err, func(path string) error { return c.writeSplits(batch{b.reader, []string{path}}, columns, fixed, dir) })
-	}
-	return nil
-}
-
-func (c clerk) writeSplits(b batch, columns []piece.Column, fixed map[string]string, dir string) error {
-	rows, present, err := c.read(b, slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return fixed[strings.ToLower(c.Name)] != "" }))
+func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string) error {
+	all, err := batches(sources)
 	if err != nil {
 		return err
 	}
-	query := "SELECT " + join(columns, func(_ int, column piece.Column) string {
-		value := "NULL"
-		if find(present, column.Name) >= 0 {
-			value = sqltext.Name(column.Name)
+	var queries []string
+	var scans []*duck.Source
+	for _, b := range all {
+		if b.format == parquet {
+			queries = append(queries, readFixed(literally(b.paths), kept, v.fixed))
+			continue
 		}
-		return cast(cmp.Or(fixed[strings.ToLower(column.Name)], value), column.Type)
-	}) + " FROM (" + rows + ")"
-	return exactly(columns, func(stored []piece.Column) error {
+		text, err := v.scanText(b)
+		if err != nil {
+			return err
+		}
+		defer text.close()
+		queries, scans = append(queries, v.castText(b.format, kept, duck.Scan(len(scans)))), append(scans, text.source)
+	}
+	query := strings.Join(queries, " UNION ALL ")
+	return exactly(kept, func(stored []piece.Column) error {
 		write := func(limit string) error {
 			if err := os.RemoveAll(dir); err != nil {
 				return err
 			}
-			return c.db.Exec(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), sqltext.Quote(dir), splitOptions, limit))
+			return v.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), sqltext.Quote(dir), splitOptions, limit), scans...)
 		}
 		// DuckDB takes one limit at a time, and few rows are so wide as to need the second.
 		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", splitRowGroups)); err != nil || largestFile(dir) <= maxSplitBytes {
@@ -143,37 +142,6 @@ func largestFile(dir string) (size int64) {
 		}
 	}
 	return size
-}
-
-// read is a query for a batch's rows, and its columns. Text is parsed straight
-// into the table's types where those are not what it looks like.
-func (c clerk) read(b batch, columns []piece.Column) (query string, present []piece.Column, err error) {
-	if b.reader == parquetReader && len(columns) > 0 {
-		return readParquet(literally(b.paths), columns), columns, nil
-	}
-	if present, err = c.describe(b.query("")); err != nil {
-		return "", nil, err
-	}
-	var differing []piece.Column
-	for i, column := range present {
-		j := find(columns, column.Name)
-		if j < 0 || column.Type == columns[j].Type || column.Type == unknownType {
-			continue
-		}
-		// Given types, the JSON reader stops detecting how dates are written. A cast loses only text.
-		if b.reader == csvReader || strings.Contains(columns[j].Type, "VARCHAR") || strings.Contains(columns[j].Type, "JSON") {
-			present[i].Type = columns[j].Type
-			differing = append(differing, present[i])
-		}
-	}
-	spell := func(_ int, c piece.Column) string { return sqltext.Quote(c.Name) + ": " + sqltext.Quote(c.Type) }
-	switch {
-	case len(differing) == 0:
-		return b.query(""), present, nil
-	case b.reader == csvReader:
-		return b.query(", types = {" + join(differing, spell) + "}"), present, nil
-	}
-	return b.query(", auto_detect = true, columns = {" + join(present, spell) + "}"), present, nil
 }
 
 // splitsIn lists what writeSplits wrote, in the order of the rows.

@@ -2,167 +2,181 @@ package kernel
 
 import (
 	"context"
+	"os"
 	"slices"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/piece"
+	"braid/internal/textfile"
 )
 
-// unknownType is the type of a column that has held no value.
-const unknownType = `"NULL"`
+const (
+	// FilesAtOnce is the most files in one request to a child, so that thousands of small ones keep every slot busy.
+	FilesAtOnce = 200
+	// inspectBytes does the same for large ones. It is in bytes on disk, and takes about a tenth of a second.
+	inspectBytes = 16 << 20
+)
 
-// Infer gives the columns that DuckDB would, reading the sources together by
-// name, with their partitions' columns. One that holds no value has the type
-// "NULL", so that it clashes with nothing. Errors name the file and the remedy.
-func (p *Pool) Infer(ctx context.Context, sources []Source) ([]piece.Column, error) {
-	// JSON is quick to sniff, and its files must be seen together: see witness.
-	isJSON := func(s Source) bool { return readerOf(s.Path) == jsonReader }
-	lots := slices.Collect(slices.Chunk(slices.DeleteFunc(slices.Clone(sources), isJSON), FilesAtOnce))
-	if json := slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return !isJSON(s) }); len(json) > 0 {
-		at := len(lots)
-		if isJSON(sources[0]) { // the first file's columns come first
-			at = 0
-		}
-		lots = slices.Insert(lots, at, json)
-	}
-	all := inference{Sources: sources, Found: make([][]piece.Column, len(lots))}
-	group, each := errgroup.WithContext(ctx)
-	for i, lot := range lots {
-		group.Go(func() error {
-			rep, err := p.ask(each, request{Sniff: lot}, nil)
-			if err == nil {
-				all.Found[i] = rep.Columns
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	rep, err := p.ask(ctx, request{Infer: &all}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return rep.Columns, nil
+// An Inference is what some files hold.
+type Inference struct {
+	// Columns are those of all the files by name, and of their partitions. One that holds no value has the type
+	// "NULL", so that it clashes with nothing.
+	Columns []piece.Column
+	// Partitions are those of the columns that folders give.
+	Partitions []piece.Column
+	// Schemas has each different list of columns that a file has.
+	Schemas []Schema
 }
 
-// FilesAtOnce is about a second's work, however small the files: DuckDB guesses
-// each one's form by itself.
-const FilesAtOnce = 200
+// A Schema is a file's own columns. They have types only if it is Parquet.
+type Schema struct {
+	Path    string // of the first file that has it
+	Columns []piece.Column
+}
 
-// An inference has the columns that were found, in each lot of sources.
+// An inspection asks a child what some files hold, and findings are its answer.
+type inspection struct {
+	Sources []Source
+	Text    textfile.Options
+}
+
+type findings struct {
+	Schemas []Schema
+	Shapes  map[textfile.Format]*textfile.Shape
+}
+
+// An inference asks a child to unite the columns that were found, which only DuckDB can do for Parquet's types.
 type inference struct {
 	Sources []Source
 	Found   [][]piece.Column
 }
 
-func (c clerk) sniff(sources []Source) ([]piece.Column, error) {
-	all, err := batches(sources)
+// Infer reads every line of the text files, and the schema of each Parquet file. Errors name the file, the line and the remedy.
+func (p *Pool) Infer(ctx context.Context, sources []Source, text textfile.Options) (Inference, error) {
+	lots := inspections(sources, text)
+	found := make([]*findings, len(lots))
+	group, each := errgroup.WithContext(ctx)
+	for i, lot := range lots {
+		group.Go(func() error {
+			rep, err := p.ask(each, request{Inspect: lot}, nil)
+			if err == nil {
+				found[i] = rep.Found
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return Inference{}, err
+	}
+	var all findings
+	for _, f := range found {
+		all.add(f)
+	}
+	if len(all.Schemas) == 0 {
+		return Inference{}, nil
+	}
+	rep, err := p.ask(ctx, request{Infer: &inference{Sources: sources, Found: all.columns()}}, nil)
 	if err != nil {
+		return Inference{}, err
+	}
+	rep.Inferred.Schemas = all.Schemas
+	return *rep.Inferred, nil
+}
+
+func inspections(sources []Source, text textfile.Options) (lots []*inspection) {
+	var bytes int64
+	for i, source := range sources {
+		if i == 0 || bytes >= inspectBytes || len(lots[len(lots)-1].Sources) == FilesAtOnce {
+			lots, bytes = append(lots, &inspection{Text: text}), 0
+		}
+		last := lots[len(lots)-1]
+		last.Sources = append(last.Sources, source)
+		if info, err := os.Stat(source.Path); err == nil && formatOf(source.Path) != parquet { // the child reports the error
+			bytes += info.Size()
+		}
+	}
+	return lots
+}
+
+func (f *findings) add(more *findings) {
+	for _, schema := range more.Schemas {
+		same := func(s Schema) bool {
+			return slices.Equal(s.Columns, schema.Columns) && formatOf(s.Path) == formatOf(schema.Path)
+		}
+		if len(schema.Columns) > 0 && !slices.ContainsFunc(f.Schemas, same) {
+			f.Schemas = append(f.Schemas, schema)
+		}
+	}
+	if f.Shapes == nil {
+		f.Shapes = map[textfile.Format]*textfile.Shape{textfile.CSV: {}, textfile.JSON: {}}
+	}
+	for format, shape := range more.Shapes {
+		f.Shapes[format].Merge(shape)
+	}
+}
+
+// columns lists the columns of each format of text and of each Parquet schema, those of the first file first.
+func (f *findings) columns() (lists [][]piece.Column) {
+	listed := map[textfile.Format]bool{}
+	for _, schema := range f.Schemas {
+		if format := formatOf(schema.Path); format == parquet {
+			lists = append(lists, schema.Columns)
+		} else if !listed[format] {
+			lists, listed[format] = append(lists, f.Shapes[format].Columns(format)), true
+		}
+	}
+	return lists
+}
+
+func (c clerk) inspect(lot *inspection) (*findings, error) {
+	if _, err := batches(lot.Sources); err != nil {
 		return nil, err
 	}
-	var columns []piece.Column
-	for _, b := range all {
-		var witnesses []string
-		var shown []piece.Column
-		for _, some := range c.handfuls(b) {
-			if b.reader != jsonReader || len(witnesses) > c.atOnce {
-				if columns, err = c.unite(columns, shown); err != nil {
-					return nil, err
-				}
-				witnesses, shown = nil, nil
+	found := new(findings)
+	for _, source := range lot.Sources {
+		path, format := source.Path, formatOf(source.Path)
+		if format == parquet {
+			columns, err := c.describe(ownRows(path))
+			if err != nil {
+				return nil, blame([]string{path}, err, nil)
 			}
-			if witnesses, shown, err = c.witness(witnesses, shown, some); err != nil {
-				return nil, blame(some.paths, err, func(path string) error {
-					_, err := c.inferBatch(batch{b.reader, []string{path}})
-					return err
-				})
-			}
+			found.add(&findings{Schemas: []Schema{{path, columns}}})
+			continue
 		}
-		if columns, err = c.unite(columns, shown); err != nil {
-			return nil, err
-		}
-	}
-	return columns, nil
-}
-
-func (c clerk) infer(all *inference) (columns []piece.Column, err error) {
-	for _, found := range all.Found {
-		if columns, err = c.unite(columns, found); err != nil {
-			return nil, err
-		}
-	}
-	if columns == nil {
-		return nil, nil
-	}
-	return c.addPartitions(columns, all.Sources)
-}
-
-func (c clerk) unite(a, b []piece.Column) ([]piece.Column, error) {
-	switch {
-	case a == nil:
-		return b, nil
-	case b == nil, slices.Equal(a, b):
-		return a, nil
-	}
-	return c.describe("(" + noRows(a) + ") UNION ALL BY NAME (" + noRows(b) + ")")
-}
-
-// witness gives the columns of some more files together with the witnesses,
-// which have shown the columns so far. JSON's types unite by rules that only its
-// reader knows, so the few files that changed them are read again with the rest.
-func (c clerk) witness(witnesses []string, shown []piece.Column, more batch) ([]string, []piece.Column, error) {
-	all, err := c.inferBatch(batch{more.reader, slices.Concat(witnesses, more.paths)})
-	for _, path := range more.paths {
-		if err != nil || more.reader != jsonReader || slices.Equal(shown, all) {
-			break
-		}
-		var with []piece.Column
-		if with, err = c.inferBatch(batch{jsonReader, append(slices.Clip(witnesses), path)}); !slices.Equal(with, shown) {
-			witnesses, shown = append(witnesses, path), with
-		}
-	}
-	return witnesses, all, err
-}
-
-func (c clerk) inferBatch(b batch) ([]piece.Column, error) {
-	columns, err := c.describe(b.query(""))
-	switch {
-	case err != nil:
-		return nil, err
-	case b.reader == csvReader:
-		return c.markEmpty(b, columns)
-	case b.reader == jsonReader && len(columns) == 1 && columns[0].Name == "json": // as DuckDB describes a file without lines
-		if rows, err := c.db.Script(b.query("") + " LIMIT 1"); len(rows) == 0 {
-			return nil, err
-		}
-	}
-	return columns, nil
-}
-
-// markEmpty finds the CSV columns that DuckDB calls text for want of any value.
-// Real text mostly shows in the first rows.
-func (c clerk) markEmpty(b batch, columns []piece.Column) ([]piece.Column, error) {
-	var empty []int
-	for i, column := range columns {
-		if column.Type == "VARCHAR" {
-			empty = append(empty, i)
-		}
-	}
-	for _, rows := range []string{batch{csvReader, b.paths[:1]}.query("") + " LIMIT 100", b.query("")} {
-		if len(empty) == 0 {
-			break
-		}
-		seen, err := c.db.Script("SELECT DISTINCT lower(name) FROM (UNPIVOT (SELECT nullif(count(COLUMNS(*)), 0) FROM (" + rows + ")) ON COLUMNS(*))")
+		shape, err := textfile.Infer(path, lot.Text)
 		if err != nil {
+			return nil, errorf(Input, "%v", err)
+		}
+		schema := Schema{Path: path}
+		for _, field := range shape.Fields {
+			schema.Columns = append(schema.Columns, piece.Column{Name: field.Name})
+		}
+		found.add(&findings{[]Schema{schema}, map[textfile.Format]*textfile.Shape{format: shape}})
+	}
+	return found, nil
+}
+
+func (c clerk) infer(all *inference) (_ *Inference, err error) {
+	var result Inference
+	for _, found := range all.Found {
+		query := noRows(found) // even one list goes through DuckDB, which spells its types as the ledger has them
+		if result.Columns != nil {
+			query = "(" + noRows(result.Columns) + ") UNION ALL BY NAME (" + query + ")"
+		}
+		if result.Columns, err = c.describe(query); err != nil {
 			return nil, err
 		}
-		empty = slices.DeleteFunc(empty, func(i int) bool { return slices.Contains(slices.Concat(seen...), strings.ToLower(columns[i].Name)) })
 	}
-	for _, i := range empty {
-		columns[i].Type = unknownType
+	if result.Partitions, err = c.partitionColumns(all.Sources); err != nil {
+		return nil, err
 	}
-	return columns, nil
+	for _, column := range result.Partitions {
+		if i := find(result.Columns, column.Name); i >= 0 {
+			result.Columns[i].Type = column.Type
+		} else {
+			result.Columns = append(result.Columns, column)
+		}
+	}
+	return &result, nil
 }

@@ -20,28 +20,28 @@ type Plain struct {
 
 // Survey is Convert for one Parquet file that is to stay as it is. The file's
 // own types must be no wider than the columns'.
-func (p *Pool) Survey(ctx context.Context, source Source, columns []piece.Column) (Converted, error) {
-	rep, err := p.ask(ctx, request{Survey: &Conversion{Sources: []Source{source}, Columns: columns}}, nil)
+func (p *Pool) Survey(ctx context.Context, conversion Conversion) (Converted, error) {
+	rep, err := p.ask(ctx, request{Survey: &conversion}, nil)
 	if err != nil {
 		return Converted{}, err
 	}
 	return rep.Splits[0], nil
 }
 
-func (c clerk) survey(v *Conversion) ([]Converted, error) {
-	if err := checkTypes(v.Columns); err != nil {
-		return nil, err
-	}
-	fixed, err := c.partitionValues(v.Sources)
+func (c clerk) survey(conversion *Conversion) ([]Converted, error) {
+	v, err := c.converter(conversion)
 	if err != nil {
 		return nil, err
 	}
 	path := v.Sources[0].Path
-	split, err := c.measure(path, v.Columns, fixed)
+	var split Converted
+	if err = v.checkParquet(path); err == nil {
+		split, err = c.measure(path, v.Columns, v.fixed)
+	}
 	if err != nil {
 		return nil, blame([]string{path}, err, nil)
 	}
-	split.Fixed = fixed
+	split.Fixed = v.fixed
 	return []Converted{split}, nil
 }
 

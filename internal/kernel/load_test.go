@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/piece"
 	"braid/internal/sqltext"
+	"braid/internal/textfile"
 )
 
 // source writes a file, from text or from a query.
@@ -30,11 +31,13 @@ func (r *rig) load(batches ...[]Source) (columns []piece.Column, splits []Conver
 	for _, batch := range batches {
 		all = append(all, batch...)
 	}
-	if columns, err = r.pool.Infer(r.Context(), all); err != nil {
+	inferred, err := r.pool.Infer(r.Context(), all, textfile.Options{})
+	if err != nil {
 		return nil, nil, err
 	}
+	columns = inferred.Columns
 	for _, batch := range batches {
-		some, err := r.pool.Convert(r.Context(), Conversion{batch, columns, r.folder()})
+		some, err := r.pool.Convert(r.Context(), Conversion{Sources: batch, Columns: columns, Dir: r.folder()})
 		if err != nil {
 			return nil, nil, err
 		}

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"braid/internal/piece"
 	"braid/internal/sqltext"
+	"braid/internal/textfile"
 )
 
 // readPartitions is a query with a row for each partition. It reads made-up
@@ -33,13 +35,13 @@ func (c clerk) readPartitions(partitions []string, options string) (string, erro
 		sqltext.List(literally(paths)), options), nil
 }
 
-func (c clerk) addPartitions(columns []piece.Column, sources []Source) ([]piece.Column, error) {
+func (c clerk) partitionColumns(sources []Source) ([]piece.Column, error) {
 	partitions := map[string]bool{}
 	for _, source := range sources {
 		partitions[source.Partition] = true
 	}
 	if len(partitions) == 1 && partitions[""] {
-		return columns, nil
+		return nil, nil
 	}
 	query, err := c.readPartitions(slices.Sorted(maps.Keys(partitions)), "")
 	if err != nil {
@@ -50,18 +52,11 @@ func (c clerk) addPartitions(columns []piece.Column, sources []Source) ([]piece.
 		complaint, _, _ := strings.Cut(err.Error(), "\n")
 		return nil, errorf(Input, "%s; give every file's folders the same columns", strings.ReplaceAll(complaint, c.dir+"/", ""))
 	}
-	for _, column := range added {
-		if i := find(columns, column.Name); i >= 0 {
-			columns[i].Type = column.Type
-		} else {
-			columns = append(columns, column)
-		}
-	}
-	return columns, nil
+	return added, nil
 }
 
 // partitionValues gives SQL for each of the partition's columns, by its name in lower case.
-func (c clerk) partitionValues(sources []Source) (map[string]string, error) {
+func (c clerk) partitionValues(sources []Source, columns []piece.Column) (map[string]string, error) {
 	partition := sources[0].Partition
 	if slices.ContainsFunc(sources, func(s Source) bool { return s.Partition != partition }) {
 		return nil, errorf(Input, "convert %s: its batch spans several partitions", sources[0].Path)
@@ -78,7 +73,34 @@ func (c clerk) partitionValues(sources []Source) (map[string]string, error) {
 	for _, row := range rows {
 		if values[row[0]] = sqltext.Quote(row[2]); row[1] == "true" {
 			values[row[0]] = "NULL"
+		} else if i := find(columns, row[0]); i >= 0 {
+			if err := checkPartitionValue(row[2], columns[i]); err != nil {
+				return nil, errorf(Input, "%s: in the folder %s, %v", sources[0].Path, partition, err)
+			}
 		}
 	}
+	if err == nil && len(values) != strings.Count(partition, "/")+1 {
+		return nil, errorf(Input, "%s: the folders %s do not each give one column a value; rename or move them", sources[0].Path, partition)
+	}
 	return values, err
+}
+
+// checkPartitionValue refuses a value that its column would change. It also refuses a second way to write a date, since
+// seals, drops and replacements go by a partition's name, and would miss one of the two.
+func checkPartitionValue(value string, column piece.Column) error {
+	// Padding, as in hour=07, is usual in folders' names, so the type counts as declared.
+	if err := (textfile.Column{Name: column.Name, Type: column.Type, Declared: true}).Check(value); err != nil {
+		return err
+	}
+	if _, err := time.Parse(time.DateOnly, value); err != nil && column.Type == "DATE" {
+		return fmt.Errorf("the date %q is not written like 2027-01-04; rename the folder, so that each day has one name", value)
+	}
+	return nil
+}
+
+// differsFromFolder is SQL that is true where a file gives a partition's column another value than its folder does.
+// The number 7 agrees with the folder hour=07.
+func differsFromFolder(value, folder, typ string) string {
+	return fmt.Sprintf("%s IS NOT NULL AND TRY_CAST(%[1]s AS %[3]s) IS DISTINCT FROM CAST(%[2]s AS %[3]s) AND NOT coalesce(CAST(%[1]s AS VARCHAR) = ltrim(%[2]s, '0') OR CAST(%[1]s AS VARCHAR) = '0' AND %[2]s SIMILAR TO '0+', false)",
+		value, folder, typ)
 }

@@ -14,7 +14,6 @@ import (
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-	"braid/internal/piece"
 	"braid/internal/sqltext"
 )
 
@@ -27,7 +26,7 @@ type request struct {
 	Hidden       []string // goes with Task
 	Statement    *statement
 	Call         *call
-	Sniff        []Source
+	Inspect      *inspection
 	Infer        *inference
 	Convert      *Conversion
 	Survey       *Conversion
@@ -43,7 +42,8 @@ type reply struct {
 	Block    *lane.Block
 	Returned []byte // by a Function
 	Result   Result
-	Columns  []piece.Column
+	Found    *findings
+	Inferred *Inference
 }
 
 // RunChildIfAsked serves a pool and exits, if a pool started this process.
@@ -129,10 +129,10 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task, req.Hidden); return err })
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
-	case req.Sniff != nil:
-		return w.withClerk(func(c clerk) error { rep.Columns, err = c.sniff(req.Sniff); return err })
+	case req.Inspect != nil:
+		return w.withClerk(func(c clerk) error { rep.Found, err = c.inspect(req.Inspect); return err })
 	case req.Infer != nil:
-		return w.withClerk(func(c clerk) error { rep.Columns, err = c.infer(req.Infer); return err })
+		return w.withClerk(func(c clerk) error { rep.Inferred, err = c.infer(req.Infer); return err })
 	case req.Convert != nil:
 		return w.withClerk(func(c clerk) error { rep.Splits, err = c.convert(req.Convert); return err })
 	case req.Survey != nil:

@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -8,7 +9,9 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/kernel/duck"
 	"braid/internal/sqltext"
+	"braid/internal/textfile"
 )
 
 // A Source is a user's file of Parquet, CSV or JSON lines, told by its name.
@@ -17,54 +20,42 @@ type Source struct {
 	Partition string // such as "day=2027-01-04/region=eu", or empty
 }
 
-type reader string
+// parquet stands beside the formats of text files.
+const parquet textfile.Format = "Parquet"
 
-const (
-	parquetReader reader = "read_parquet"
-	csvReader     reader = "read_csv"
-	jsonReader    reader = "read_json"
-)
-
-func readerOf(path string) reader {
-	switch filepath.Ext(strings.TrimSuffix(strings.TrimSuffix(strings.ToLower(path), ".gz"), ".zst")) {
-	case ".parquet":
-		return parquetReader
-	case ".csv", ".tsv":
-		return csvReader
-	case ".jsonl", ".ndjson", ".json":
-		return jsonReader
+func formatOf(path string) textfile.Format {
+	if strings.EqualFold(filepath.Ext(path), ".parquet") {
+		return parquet
 	}
-	return ""
+	return textfile.FormatOf(path)
 }
 
 // Loadable reports whether a file's name is that of a Source.
-func Loadable(path string) bool { return readerOf(path) != "" }
+func Loadable(path string) bool { return formatOf(path) != "" }
 
 // A batch is files of one format.
 type batch struct {
-	reader reader
+	format textfile.Format
 	paths  []string
+	bytes  int64
 }
 
-// batches divides sources by format, in order of first appearance. It leaves
-// out empty text files, in which DuckDB would see a column.
+// batches divides sources by format, in order of first appearance.
 func batches(sources []Source) (all []batch, err error) {
 	for _, source := range sources {
 		info, err := os.Stat(source.Path)
-		r := readerOf(source.Path)
+		format := formatOf(source.Path)
 		switch {
 		case err != nil:
 			return nil, errorf(Input, "%v", err)
-		case r == "":
+		case format == "":
 			return nil, errorf(Input, "%s: unknown format; name it .parquet, .csv or .jsonl (the last two also with .gz or .zst)", source.Path)
-		case info.Size() == 0 && r != parquetReader:
-			continue
 		}
-		i := slices.IndexFunc(all, func(b batch) bool { return b.reader == r })
+		i := slices.IndexFunc(all, func(b batch) bool { return b.format == format })
 		if i < 0 {
-			i, all = len(all), append(all, batch{reader: r})
+			i, all = len(all), append(all, batch{format: format})
 		}
-		all[i].paths = append(all[i].paths, source.Path)
+		all[i].paths, all[i].bytes = append(all[i].paths, source.Path), all[i].bytes+info.Size()
 	}
 	return all, nil
 }
@@ -83,18 +74,19 @@ func literally(paths []string) []string {
 	return plain
 }
 
-func (b batch) query(options string) string {
-	if b.reader == csvReader {
-		options += ", header = true"
-	}
-	return fmt.Sprintf("FROM %s(%s, union_by_name = true, hive_partitioning = false%s)", b.reader, sqltext.List(literally(b.paths)), options)
+// ownRows is a query for a Parquet file's rows, in the types that it has.
+func ownRows(path string) string {
+	return fmt.Sprintf("FROM read_parquet(%s, hive_partitioning = false)", sqltext.List(literally([]string{path})))
 }
 
 // advice is where DuckDB's messages turn to options that braid does not have.
-var advice = regexp.MustCompile(`(?s)\s*(\n\s*\n|\nPossible|\nTry |\. Try |\nThe search space).*`)
+var advice = regexp.MustCompile(`(?s)\s*(\n\s*\n|\nPossible|\nTry |\. Try ).*`)
 
-// blame finds the file that made a batch fail, by trying each alone.
+// blame finds the file that made DuckDB fail on some files, by trying each alone.
 func blame(paths []string, err error, try func(path string) error) error {
+	if _, fromDuckDB := errors.AsType[duck.Error](err); !fromDuckDB {
+		return err
+	}
 	if class := classify(err).Class; class != Query && class != Input {
 		return err
 	}
@@ -108,7 +100,10 @@ func blame(paths []string, err error, try func(path string) error) error {
 			}
 		}
 	}
-	what := strings.Join(strings.Fields(strings.ReplaceAll(advice.ReplaceAllString(err.Error(), ""), "\n", "; ")), " ")
-	what = strings.Replace(what, " in line ", " near line ", 1) // DuckDB's count of JSON lines can be one too high
+	if ClassOf(err) == Input { // it has the file's name already
+		return err
+	}
+	what := strings.TrimPrefix(advice.ReplaceAllString(err.Error(), ""), "Invalid Input Error: ")
+	what = strings.Join(strings.Fields(strings.ReplaceAll(what, "\n", "; ")), " ")
 	return errorf(Input, "%s: %s; correct the file or leave it out, and load again", culprit, strings.TrimRight(what, ".;"))
 }

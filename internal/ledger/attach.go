@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/piece"
 	"braid/internal/pki"
+	"braid/internal/textfile"
 )
 
 // This file records attached tables. A site's listing is the loads that carry its
@@ -20,6 +21,8 @@ type Attachment struct {
 	Location string
 	// Types override those that would be inferred, by column.
 	Types map[string]string `cbor:",omitempty"`
+	// Text says how its CSV and JSON lines files are written.
+	Text textfile.Options `cbor:",omitzero"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
@@ -91,7 +94,7 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op) (At
 	if err := (history{head: h.head}).accepts(load); err != nil {
 		return after, err
 	}
-	if h.head, err = h.agreed(listing.Columns); err != nil {
+	if h.head, err = h.agreed(listing.Columns, load.Stats); err != nil {
 		return after, err
 	}
 	if after.Since == 0 {

@@ -2,16 +2,19 @@ package ledger
 
 import (
 	"fmt"
+	"math"
 	"math/big"
 	"slices"
+	"strconv"
 	"strings"
 
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // Agree returns a table's columns after a load. The table gains the columns that
-// it lacks, and a type widens where DuckDB would widen it to read both. Any
-// other difference is refused.
+// it lacks, and a type widens where DuckDB would widen it to read both. A STRUCT
+// gains fields in the same way. Any other difference is refused.
 func Agree(table, load []piece.Column) ([]piece.Column, error) {
 	agreed := slices.Clone(table)
 	for _, c := range load {
@@ -50,7 +53,11 @@ var ladders = [][]string{
 	{"DATE", "TIMESTAMP_S", "TIMESTAMP_MS", "TIMESTAMP", "TIMESTAMP_NS"},
 }
 
-const maxDigits = 38
+const (
+	maxDigits = 38
+	// maxFields stops a STRUCT whose keys are really data from growing with every night's load.
+	maxFields = 1000
+)
 
 func widen(a, b string) (string, bool) {
 	const unknown = `"NULL"` // a column that has held no value yet
@@ -59,6 +66,9 @@ func widen(a, b string) (string, bool) {
 		return a, true
 	case a == unknown:
 		return b, true
+	}
+	if wide, ok := widenNested(a, b); ok {
+		return wide, true
 	}
 	for _, ladder := range ladders {
 		if i, j := slices.Index(ladder, a), slices.Index(ladder, b); i >= 0 && j >= 0 {
@@ -79,6 +89,67 @@ func widen(a, b string) (string, bool) {
 		return fmt.Sprintf("DECIMAL(%d,%d)", whole+scale, scale), whole+scale <= maxDigits
 	}
 	return "DOUBLE", numeric(a) && numeric(b)
+}
+
+// widenNested widens two lists, maps or structs, part by part.
+func widenNested(a, b string) (string, bool) {
+	// No statistics are kept of what is nested, so nothing could show that a DOUBLE holds the exact numbers stored so far.
+	part := func(a, b string) (string, bool) {
+		wide, ok := widen(a, b)
+		_, _, wasExact := digitsOf(a)
+		return wide, ok && !(wasExact && wide == "DOUBLE")
+	}
+	if strings.HasSuffix(a, "[]") && strings.HasSuffix(b, "[]") {
+		wide, ok := part(strings.TrimSuffix(a, "[]"), strings.TrimSuffix(b, "[]"))
+		return wide + "[]", ok
+	}
+	keyA, valueA, isMap := sqltext.MapOf(a)
+	if keyB, valueB, _ := sqltext.MapOf(b); isMap && keyA == keyB {
+		wide, ok := part(valueA, valueB)
+		return "MAP(" + keyA + ", " + wide + ")", ok
+	}
+	fields, more := sqltext.Fields(a), sqltext.Fields(b)
+	if len(fields) == 0 || len(more) == 0 {
+		return "", false
+	}
+	had, ok := len(fields), true
+	for _, field := range more {
+		if i := slices.IndexFunc(fields, func(f sqltext.Field) bool { return strings.EqualFold(f.Name, field.Name) }); i < 0 {
+			fields = append(fields, field)
+		} else if fields[i].Type, ok = part(fields[i].Type, field.Type); !ok {
+			return "", false
+		}
+	}
+	var spelled []string
+	for _, field := range fields {
+		spelled = append(spelled, field.Spelled+" "+field.Type)
+	}
+	return "STRUCT(" + strings.Join(spelled, ", ") + ")", len(fields) <= max(had, maxFields)
+}
+
+// CheckWidening refuses to make a DOUBLE of a column of exact numbers, if the statistics show one that would be rounded.
+// Otherwise one stray 1.5 among 64-bit ids would change ids that were loaded long ago.
+func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
+	const doubleBits, doubleDigits = 53, 15
+	for _, s := range stats {
+		named := func(c piece.Column) bool { return strings.EqualFold(c.Name, s.Column) }
+		i, j := slices.IndexFunc(before, named), slices.IndexFunc(after, named)
+		if i < 0 || j < 0 || after[j].Type != "DOUBLE" {
+			continue
+		}
+		_, scale, exact := digitsOf(before[i].Type)
+		limit := math.Ldexp(1, doubleBits)
+		if scale > 0 {
+			limit = math.Pow10(doubleDigits - scale)
+		}
+		for _, bound := range []string{s.Min, s.Max} {
+			if value, err := strconv.ParseFloat(bound, 64); exact && err == nil && math.Abs(value) >= limit {
+				return fmt.Errorf("%w: column %q would change from %s to DOUBLE, which could round numbers that it has, such as %s; add --type '%[2]s=%[3]s' to find the value that needs the change",
+					ErrInvalid, s.Column, before[i].Type, bound)
+			}
+		}
+	}
+	return nil
 }
 
 func integerOf(name string) *integer {

@@ -245,11 +245,19 @@ func (l *Ledger) stageLoad(ctx context.Context, begun Loading, columns []piece.C
 }
 
 // agreed is the head once the table has taken in splits with these columns.
-func (h history) agreed(columns []piece.Column) (head, error) {
-	now := h.latest().Columns
-	agreed, err := Agree(now, columns)
-	if err != nil || slices.Equal(agreed, now) {
+func (h history) agreed(columns []piece.Column, stats []piece.Stats) (head, error) {
+	now := h.latest()
+	agreed, err := Agree(now.Columns, columns)
+	if err == nil { // another load may have widened a column since this one chose its types
+		err = CheckWidening(columns, agreed, stats)
+	}
+	if err != nil || slices.Equal(agreed, now.Columns) {
 		return h.head, err
+	}
+	for _, load := range now.Loads {
+		if err := CheckWidening(now.Columns, agreed, load.Stats); err != nil {
+			return h.head, err
+		}
 	}
 	return h.reshaped(agreed), nil
 }
@@ -279,7 +287,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	if err != nil {
 		return load, err
 	}
-	if h.head, err = h.agreed(without(columns, load.hidden)); err != nil {
+	if h.head, err = h.agreed(without(columns, load.hidden), load.Stats); err != nil {
 		return load, err
 	}
 	load.Since, load.Pending = h.Version+1, nil

@@ -38,6 +38,9 @@ func (a Attachment) statement(table string) pki.Statement {
 	for _, column := range slices.Sorted(maps.Keys(a.Types)) {
 		words = append(words, column, a.Types[column])
 	}
+	if flags := a.Text.String(); flags != "" { // one word, so it cannot be taken for a column and its type
+		words = append(words, flags)
+	}
 	return pki.State("attachment", words...)
 }
 

@@ -7,9 +7,11 @@ import (
 	"slices"
 	"strings"
 
+	"braid/api"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/textfile"
 )
 
 // A Target is the table that some files are for.
@@ -18,39 +20,138 @@ type Target struct {
 	Has   []piece.Column
 	// Types overrides the types that would be inferred, by column.
 	Types map[string]string
+	Text  textfile.Options
+}
+
+// Conversion says how to turn some of the files into splits with the chosen columns.
+func (t Target) Conversion(sources []kernel.Source, columns []piece.Column, dir string) kernel.Conversion {
+	return kernel.Conversion{Sources: sources, Columns: columns, Declared: slices.Sorted(maps.Keys(t.Types)), Text: t.Text, Dir: dir}
+}
+
+func (l *loader) target() Target {
+	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types, Text: l.Text}
+}
+
+func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
+	target := l.target()
+	chosen, err := Columns(ctx, l.pool, target, forKernel(sources))
+	l.columns = chosen.Columns
+	l.note(func(p *Progress) { p.Notes = append(Changes(target.Has, chosen.Columns), chosen.Gaps...) })
+	return err
+}
+
+// A Choice is the columns for some files.
+type Choice struct {
+	Columns []piece.Column
+	// Gaps has a sentence for each column that some CSV or Parquet file lacks.
+	Gaps []string
 }
 
 type chooser struct {
 	Target
+	kernel.Inference
 	pool *kernel.Pool
 }
 
-// Columns gives the sources' columns the types that the table will have.
-func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []kernel.Source) ([]piece.Column, error) {
-	l := chooser{target, pool}
-	columns, err := pool.Infer(ctx, sources)
-	if err != nil {
-		return nil, err
+// Columns gives the sources' columns the types that the table will have. It refuses files that seem meant for another table.
+func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []kernel.Source) (Choice, error) {
+	inferred, err := pool.Infer(ctx, sources, target.Text)
+	if err != nil || len(inferred.Columns) == 0 {
+		return Choice{}, err
+	}
+	l, columns := chooser{target, inferred, pool}, inferred.Columns
+	if err := l.refuseStrangers(); err != nil {
+		return Choice{}, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.Types)) {
 		i := indexOf(columns, name)
 		if i < 0 {
-			return nil, misfit("--type names the column %q, which these files do not have", name)
+			return Choice{}, misfit("--type names the column %q, which these files do not have", name)
 		}
 		if columns[i].Type, err = l.spell(ctx, l.Types[name]); err != nil {
-			return nil, fmt.Errorf("--type of column %q: %w", name, err)
+			return Choice{}, fmt.Errorf("--type of column %q: %w", name, err)
 		}
 	}
 	for _, has := range l.Has {
-		i := indexOf(columns, has.Name)
-		if i < 0 {
-			continue
-		}
-		if columns[i], err = l.agree(ctx, has, columns[i], sources); err != nil {
-			return nil, err
+		if i := indexOf(columns, has.Name); i >= 0 {
+			if columns[i], err = l.agree(has, columns[i]); err != nil {
+				return Choice{}, err
+			}
 		}
 	}
-	return columns, nil
+	return Choice{columns, l.gaps()}, nil
+}
+
+// refuseStrangers finds a file that shares no column with the table or, if that is new, with the files that make it.
+// The columns of partitions do not count, since they say where a file lies and not what it is.
+func (l chooser) refuseStrangers() error {
+	own := func(columns []piece.Column) []piece.Column {
+		return slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return indexOf(l.Partitions, c.Name) >= 0 })
+	}
+	known, whose := own(l.Has), "table "+l.Table
+	isNew := len(known) == 0
+	strangers := slices.DeleteFunc(slices.Clone(l.Schemas), func(s kernel.Schema) bool { return len(own(s.Columns)) == 0 })
+	if isNew && len(strangers) > 0 {
+		known, whose = own(strangers[0].Columns), strangers[0].Path
+	}
+	for before := -1; len(strangers) != before; {
+		before = len(strangers)
+		strangers = slices.DeleteFunc(strangers, func(s kernel.Schema) bool {
+			shares := slices.ContainsFunc(s.Columns, func(c piece.Column) bool { return indexOf(known, c.Name) >= 0 })
+			if shares && isNew { // a third file may join two that share nothing
+				known = append(known, slices.DeleteFunc(own(s.Columns), func(c piece.Column) bool { return indexOf(known, c.Name) >= 0 })...)
+			}
+			return shares
+		})
+	}
+	if len(strangers) == 0 {
+		return nil
+	}
+	return misfit("%s: its columns (%s) have none in common with those of %s (%s); load it into another table or, if it has no header line, name its columns with --columns",
+		strangers[0].Path, listed(strangers[0].Columns, false), whose, listed(known, false))
+}
+
+// gaps passes over JSON, where a key is often left out.
+func (l chooser) gaps() (sentences []string) {
+	all := slices.Concat(l.Has, l.Columns)
+	for i, c := range all {
+		lacks := func(s kernel.Schema) bool {
+			return textfile.FormatOf(s.Path) != textfile.JSON && indexOf(s.Columns, c.Name) < 0
+		}
+		if indexOf(all, c.Name) == i && indexOf(l.Partitions, c.Name) < 0 {
+			if j := slices.IndexFunc(l.Schemas, lacks); j >= 0 {
+				sentences = append(sentences, fmt.Sprintf("column %s is NULL in the rows of each file that lacks it, such as %s", c.Name, l.Schemas[j].Path))
+			}
+		}
+	}
+	return sentences
+}
+
+// Changes has a sentence for the columns that a table gains, and one for each that gets another type.
+func Changes(before, after []piece.Column) (sentences []string) {
+	var added []piece.Column
+	for _, c := range after {
+		if i := indexOf(before, c.Name); i < 0 {
+			added = append(added, c)
+		} else if before[i].Type != c.Type {
+			sentences = append(sentences, fmt.Sprintf("column %s was %s, and is now %s", c.Name, before[i].Type, c.Type))
+		}
+	}
+	if len(added) > 0 {
+		sentences = slices.Insert(sentences, 0, "new columns: "+listed(added, true))
+	}
+	return sentences
+}
+
+func listed(columns []piece.Column, withTypes bool) string {
+	var names []string
+	for _, c := range columns {
+		if withTypes {
+			c.Name += " " + c.Type
+		}
+		names = append(names, c.Name)
+	}
+	return strings.Join(names, ", ")
 }
 
 func indexOf(columns []piece.Column, name string) int {
@@ -70,33 +171,32 @@ func (l chooser) spell(ctx context.Context, given string) (spelled string, err e
 }
 
 // agree widens a table's column to hold the files' values. Where it cannot, a
-// type that was only guessed from text gives way: the text is parsed as the
+// type that was only inferred from text gives way: the text is parsed as the
 // table's type, and fails at the line that does not fit.
-func (l chooser) agree(ctx context.Context, table, files piece.Column, sources []kernel.Source) (piece.Column, error) {
+func (l chooser) agree(table, files piece.Column) (piece.Column, error) {
 	agreed, err := ledger.Agree([]piece.Column{table}, []piece.Column{files})
-	if err == nil {
+	declared := slices.ContainsFunc(slices.Collect(maps.Keys(l.Types)), func(name string) bool { return strings.EqualFold(name, table.Name) })
+	switch {
+	case declared && err != nil:
+		return table, misfit("column %q of table %s is %s, which cannot become %s; to change it, empty it with `braid drop --table %[2]s --column %[1]s`, "+
+			"and load every site's files again with --replace; or drop the table", table.Name, l.Table, table.Type, files.Type)
+	case declared:
+		return agreed[0], nil
+	// A DECIMAL was chosen for its exactness, and text is inferred as DOUBLE only for want of knowing that.
+	case err == nil && !(strings.HasPrefix(table.Type, "DECIMAL") && agreed[0].Type == "DOUBLE"):
 		return agreed[0], nil
 	}
-	for name := range l.Types {
-		if strings.EqualFold(name, table.Name) {
-			return table, misfit("column %q of table %s is %s, which cannot become %s; to change it, empty it with `braid drop --table %[2]s --column %[1]s`, "+
-				"and load every site's files again with --replace; or drop the table", table.Name, l.Table, table.Type, files.Type)
-		}
-	}
-	for _, s := range sources {
-		if !isParquet(s.Path) {
+	for _, s := range l.Schemas {
+		i := indexOf(s.Columns, table.Name)
+		if i < 0 || !isParquet(s.Path) || indexOf(l.Partitions, table.Name) >= 0 {
 			continue
 		}
-		own, err := l.pool.Infer(ctx, []kernel.Source{{Path: s.Path}})
+		wider, err := ledger.Agree([]piece.Column{table}, s.Columns[i:i+1])
 		if err != nil {
-			return table, err
+			return table, misfit("%s: column %q is %s, but %s in table %s; cast it with --type '%[2]s=%[4]s', or load it into another table",
+				s.Path, table.Name, s.Columns[i].Type, table.Type, l.Table)
 		}
-		if i := indexOf(own, table.Name); i >= 0 {
-			if _, err := ledger.Agree([]piece.Column{table}, own[i:i+1]); err != nil {
-				return table, misfit("%s: column %q is %s, but %s in table %s; cast it with --type '%[2]s=%[4]s', or load it into another table",
-					s.Path, table.Name, own[i].Type, table.Type, l.Table)
-			}
-		}
+		table = wider[0]
 	}
 	return table, nil
 }

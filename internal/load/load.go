@@ -73,6 +73,8 @@ type Progress struct {
 	// ReplacedFiles and ReplacedRows were in the replaced partitions when the load began.
 	ReplacedFiles int64 `json:"replaced_files,omitempty"`
 	ReplacedRows  int64 `json:"replaced_rows,omitempty"`
+	// Notes tell of columns that the table gains or widens, and of those that a file lacks.
+	Notes []string `json:"notes,omitempty"`
 }
 
 // Files loads files at the client's site: all that are new, or none. It converts
@@ -82,7 +84,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 	if err != nil {
 		return Progress{}, err
 	}
-	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.identify(ctx, true) }); err != nil {
+	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.identify(ctx, !spec.Text.Headerless()) }); err != nil {
 		return Progress{}, err
 	}
 	if err := refuseTwins(sources); err != nil {
@@ -175,8 +177,7 @@ func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err 
 }
 
 func (l *loader) add(ctx context.Context, sources []*source) (err error) {
-	target := Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types}
-	if l.columns, err = Columns(ctx, l.pool, target, forKernel(sources)); err != nil {
+	if err := l.chooseColumns(ctx, sources); err != nil {
 		return err
 	}
 	batches := pack(sources, int(l.open.Nodes))
@@ -254,7 +255,7 @@ func (l *loader) store(ctx context.Context, b *batch) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	converted, err := l.pool.Convert(ctx, kernel.Conversion{Sources: forKernel(b.sources), Columns: l.columns, Dir: dir})
+	converted, err := l.pool.Convert(ctx, l.target().Conversion(forKernel(b.sources), l.columns, dir))
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"braid/api"
 	"braid/internal/kernel"
+	"braid/internal/origin"
 	"braid/internal/piece"
 )
 
@@ -46,6 +47,7 @@ func forKernel(sources []*source) (list []kernel.Source) {
 // A finder gathers sources, each once however many paths lead to it.
 type finder struct {
 	seen    map[string]bool
+	tables  origin.TableGuard
 	sources []*source
 }
 
@@ -101,6 +103,9 @@ func (f *finder) add(path string, partitions []string) error {
 	if err != nil || f.seen[real] {
 		return err
 	}
+	if err := f.refuseTables(info.IsDir(), path, real); err != nil {
+		return err
+	}
 	f.seen[real] = true
 	if info.IsDir() {
 		return f.addFolder(path, partitions)
@@ -109,6 +114,19 @@ func (f *finder) add(path string, partitions []string) error {
 		return Unloadable(path)
 	}
 	f.sources = append(f.sources, &source{path: path, real: real, partition: strings.Join(partitions, "/"), info: info})
+	return nil
+}
+
+// refuseTables is given both the path as written and the real one, since a link may lead into a table or out of one.
+func (f *finder) refuseTables(isFolder bool, paths ...string) error {
+	for _, path := range paths {
+		if !isFolder {
+			path = filepath.Dir(path)
+		}
+		if err := f.tables.Check(path); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

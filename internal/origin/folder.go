@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,7 @@ func (f folder) list(ctx context.Context, location string, hidden func(string) b
 	}
 	defer root.Close()
 	top := f.relative(location)
+	var tables TableGuard
 	err = fs.WalkDir(root.FS(), top, func(at string, entry fs.DirEntry, err error) error {
 		name := path.Join(string(f), at)
 		switch {
@@ -37,7 +39,11 @@ func (f folder) list(ctx context.Context, location string, hidden func(string) b
 			return fmt.Errorf("%s %w: name its folder", name, ErrRefused)
 		case at != top && hidden(entry.Name()) && entry.IsDir():
 			return fs.SkipDir
-		case entry.IsDir(), hidden(entry.Name()):
+		case at == top:
+			return cmp.Or(tables.Check(name), tables.Check(resolved(name)))
+		case entry.IsDir():
+			return tables.Check(name)
+		case hidden(entry.Name()):
 			return nil
 		case !entry.Type().IsRegular():
 			return fmt.Errorf("%s %w: it is a link or a device; move it away", name, ErrRefused)

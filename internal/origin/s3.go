@@ -85,7 +85,16 @@ func bucketAndKey(name string) (bucket, key string) {
 	return bucket, key
 }
 
-func (b *Bucket) list(ctx context.Context, location string, hidden func(string) bool) (files []File, err error) {
+func (b *Bucket) list(ctx context.Context, location string, hidden func(string) bool) ([]File, error) {
+	files, err := b.listBelow(ctx, location, hidden)
+	if err != nil {
+		return nil, err
+	}
+	// After the files, so that they cannot be those of a table that was made meanwhile.
+	return files, b.refuseTableAbove(ctx, location)
+}
+
+func (b *Bucket) listBelow(ctx context.Context, location string, hidden func(string) bool) (files []File, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	stall := time.AfterFunc(stallLimit, func() { cancel(errStalled) })
@@ -94,6 +103,9 @@ func (b *Bucket) list(ctx context.Context, location string, hidden func(string) 
 	for object := range b.client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		stall.Reset(stallLimit)
 		below := strings.TrimPrefix(object.Key, prefix)
+		if err := refuseTableKey(location, below, hidden); err != nil {
+			return nil, err
+		}
 		switch name := location + "/" + below; {
 		case object.Err != nil:
 			return nil, cmp.Or(context.Cause(ctx), object.Err)
@@ -141,7 +153,7 @@ func (b *Bucket) PutFile(ctx context.Context, path string) error {
 // at, and the marker last. If it fails, it removes what it can of them.
 func (b *Bucket) PutFolder(ctx context.Context, paths []string) error {
 	bucket, prefix := bucketAndKey(b.top + "/")
-	if there, err := b.list(ctx, b.top, func(string) bool { return false }); err != nil {
+	if there, err := b.listBelow(ctx, b.top, func(string) bool { return false }); err != nil {
 		return fmt.Errorf("list %s: %w", b.top, err)
 	} else if len(there) > 0 {
 		return fmt.Errorf("%s is not empty: remove what is there or choose another prefix, so that two outputs cannot mix", b.top)

@@ -36,7 +36,11 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 			return nil, err
 		}
 	}
-	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types}
+	text := req.Text.Options()
+	if err := text.Check(); err != nil {
+		return nil, invalid("%v", err)
+	}
+	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types, Text: text}
 	answer, err := attach.Ask(ctx, s.Mesh, s.site, attach.Question{Table: req.Table, New: wanted, Ticket: req.Ticket})
 	if err != nil || answer.Ticket != 0 {
 		return &api.AttachResponse{Ticket: answer.Ticket, Doing: answer.Why}, err
@@ -48,7 +52,7 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 		err = connect.NewError(connect.CodeFailedPrecondition, errors.New(answer.Why))
 	}
 	auth.Audit(ctx, "attach a table", err, "table", req.Table, "location", location)
-	return &api.AttachResponse{Location: location, Files: int64(answer.Files)}, err
+	return &api.AttachResponse{Location: location, Files: int64(answer.Files), Notes: answer.Notes}, err
 }
 
 // Detach takes a site's attached files out of a table. It works from any site,

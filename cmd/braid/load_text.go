@@ -1,0 +1,37 @@
+package main
+
+import (
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+)
+
+// textFlags adds the flags that say how text files are written, and returns what reads them.
+func textFlags(cmd *cobra.Command) func() (*api.TextOptions, error) {
+	text, flags := new(api.TextOptions), cmd.Flags()
+	flags.StringVar(&text.Delimiter, "delimiter", "", "the `text` between CSV fields, or tab (default: the comma, tab, ; or | in the header)")
+	flags.StringVar(&text.Quote, "quote", "", "the `character` around a CSV field, or none (default \")")
+	flags.StringVar(&text.Escape, "escape", "", "the `character` before a quote inside quotes (default: the quote is doubled)")
+	flags.StringVar(&text.Encoding, "encoding", "", "the `name` of the files' encoding, such as windows-1252 (default utf-8)")
+	flags.StringArrayVar(&text.Nulls, "null", nil, "`text` that means NULL in CSV when it has no quotes; may be repeated (default: an empty field)")
+	flags.StringSliceVar(&text.Columns, "columns", nil, "the `names` of the columns, for CSV files without a header line")
+	flags.BoolVar(&text.Header, "header", false, "the first line is a header, though it looks like values or --columns replaces it")
+	flags.StringArrayVar(&text.DateFormats, "date-format", nil, "a `format` such as %d/%m/%Y, for dates that do not begin with the year; may be repeated")
+	return func() (*api.TextOptions, error) {
+		if text.Delimiter == "tab" || text.Delimiter == `\t` {
+			text.Delimiter = "\t"
+		}
+		if text.Quote == "" && flags.Changed("quote") {
+			text.Quote = "none"
+		}
+		if err := text.Options().Check(); err != nil {
+			return nil, usageError("%v", err)
+		}
+		return text, nil
+	}
+}
+
+// belowIt puts each note on a line of its own, after the line that it is appended to.
+func belowIt(notes []string) string { return strings.Join(append([]string{""}, notes...), "\n") }

@@ -1,0 +1,75 @@
+package kernel
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+
+	"braid/internal/piece"
+	"braid/internal/sqltext"
+	"braid/internal/textfile"
+)
+
+var integerType = regexp.MustCompile(`^U?((TINY|SMALL|BIG|HUGE)INT|INTEGER)$`)
+
+// checkParquet refuses a file with a value that would change: by the cast to its column's type, or because its folder
+// gives the column another. It reads only columns that are in doubt, and so mostly nothing.
+func (v converter) checkParquet(path string) error {
+	own, err := v.describe(ownRows(path))
+	if err != nil {
+		return err
+	}
+	for _, from := range own {
+		i := find(v.Columns, from.Name)
+		if i < 0 {
+			continue
+		}
+		to := v.Columns[i]
+		changes := castChanges("value", from.Type, to, v.declares(to.Name))
+		why := fmt.Sprintf("would change as %s; give the column a type that holds it, or allow rounding with --type %s", to.Type, sqltext.Quote(to.Name+"=DOUBLE"))
+		if folder, inFolder := v.fixed[strings.ToLower(to.Name)]; inFolder {
+			if changes != "" {
+				changes = " OR " + changes
+			}
+			changes, why = differsFromFolder("value", folder, to.Type)+changes, "differs from the folder's "+folder+"; move the file, or correct it"
+		}
+		if changes == "" {
+			continue
+		}
+		rows, err := v.db.Texts(fmt.Sprintf("FROM (SELECT row_number() OVER () AS place, %s AS value %s) WHERE %s LIMIT 1", sqltext.Name(from.Name), ownRows(path), changes))
+		if err != nil {
+			return err
+		}
+		if len(rows) > 0 {
+			return errorf(Input, "%s: row %s: %.60q in column %q %s", path, rows[0][0], rows[0][1], from.Name, why)
+		}
+	}
+	return nil
+}
+
+// castChanges is SQL that is true where a cast would alter a value. It is empty if no value can be altered without an
+// error, or if the user has asked for a type that rounds by its nature.
+func castChanges(value, from string, to piece.Column, declared bool) string {
+	has := func(typ, prefix string) bool { return strings.HasPrefix(typ, prefix) && !textfile.IsNested(typ) }
+	rounds := to.Type == "DOUBLE" || to.Type == "FLOAT" || has(from, "TIMESTAMP") && has(to.Type, "TIMESTAMP")
+	switch {
+	case from == to.Type, from == textfile.NoType, to.Type == "VARCHAR", to.Type == "JSON", declared && rounds:
+		return ""
+	case integerType.MatchString(from) && integerType.MatchString(to.Type):
+		return ""
+	}
+	// A value is compared with what comes back from the cast. Text has many ways to write one value, so it is compared
+	// in a type that keeps what the cast could lose.
+	if from == "VARCHAR" {
+		switch {
+		case integerType.MatchString(to.Type), has(to.Type, "DECIMAL"):
+			from = "DOUBLE"
+		case to.Type == "DATE", has(to.Type, "TIMESTAMP"):
+			from = "TIMESTAMPTZ"
+		default:
+			return ""
+		}
+		return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) <> TRY_CAST(%[1]s AS %[3]s)", value, to.Type, from)
+	}
+	return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) IS DISTINCT FROM %[1]s", value, to.Type, from)
+}

@@ -1,0 +1,68 @@
+package sqltext
+
+import "strings"
+
+// These take apart a type that is spelled as DuckDB spells it.
+
+// A Field is one field of a STRUCT.
+type Field struct {
+	Name    string
+	Spelled string // the name with the quotes that it had
+	Type    string
+}
+
+// Element gives the type of a list's or an array's elements.
+func Element(spelled string) (string, bool) {
+	if i := strings.LastIndex(spelled, "["); i > 0 && strings.HasSuffix(spelled, "]") {
+		return spelled[:i], true
+	}
+	return "", false
+}
+
+// MapOf gives the types of a MAP's keys and values.
+func MapOf(spelled string) (key, value string, ok bool) {
+	if parts := arguments(spelled, "MAP"); len(parts) == 2 {
+		return parts[0], parts[1], true
+	}
+	return "", "", false
+}
+
+// Fields gives a STRUCT's fields, or none for any other type.
+func Fields(spelled string) (fields []Field) {
+	for _, part := range arguments(spelled, "STRUCT") {
+		var f Field
+		for k, token := range tokens(part) {
+			if k == blank {
+				break
+			}
+			f.Spelled += token
+		}
+		f.Name, f.Type = f.Spelled, strings.TrimSpace(part[len(f.Spelled):])
+		if len(f.Name) > 1 && f.Name[0] == '"' {
+			f.Name = strings.ReplaceAll(f.Name[1:len(f.Name)-1], `""`, `"`)
+		}
+		fields = append(fields, f)
+	}
+	return fields
+}
+
+// arguments splits "name(a, b)" at its outermost commas.
+func arguments(spelled, name string) (parts []string) {
+	inside, ok := strings.CutPrefix(spelled, name+"(")
+	if !ok || !strings.HasSuffix(inside, ")") {
+		return nil
+	}
+	depth, start, at := 0, 0, 0
+	for _, token := range tokens(inside) {
+		switch token {
+		case "(":
+			depth++
+		case ")":
+			depth--
+		}
+		if at += len(token); token == "," && depth == 0 || depth < 0 {
+			parts, start = append(parts, strings.TrimSpace(inside[start:at-1])), at
+		}
+	}
+	return parts
+}

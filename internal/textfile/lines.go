@@ -1,0 +1,195 @@
+package textfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/klauspost/compress/gzip"
+	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding/unicode"
+)
+
+const (
+	// maxRowBytes bounds memory when a quote is never closed or a file has no line ends. It is twice what DuckDB allows.
+	maxRowBytes = 32 << 20
+	// maxColumns is in columns. Each costs memory in every reader of the table, and room in the ledger for each load.
+	maxColumns  = 10_000
+	bufferBytes = 64 << 10
+)
+
+var utf8Mark = []byte("\xef\xbb\xbf")
+
+// A Format is a kind of text file.
+type Format string
+
+// The formats.
+const (
+	CSV  Format = "CSV"
+	JSON Format = "JSON lines"
+)
+
+// FormatOf tells a file's format by its name. It is empty for any other file.
+func FormatOf(path string) Format {
+	switch extension(path) {
+	case ".csv", ".tsv":
+		return CSV
+	case ".jsonl", ".ndjson", ".json":
+		return JSON
+	}
+	return ""
+}
+
+func extension(path string) string {
+	path = strings.ToLower(path)
+	if last := filepath.Ext(path); last == ".gz" || last == ".zst" {
+		path = strings.TrimSuffix(path, last)
+	}
+	return filepath.Ext(path)
+}
+
+// An Error says where and why a file is refused, and what to do about it.
+type Error struct {
+	Path string
+	Line int64 // from 1
+	What string
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s: line %d: %s", e.Path, e.Line, e.What) }
+
+// lines gives a file's lines as valid UTF-8.
+type lines struct {
+	path    string
+	number  int64 // of the line last given
+	from    *bufio.Reader
+	long    []byte // holds a line that is longer than the buffer
+	decoded string // the name of the encoding, unless it is UTF-8
+	close   func()
+}
+
+func openLines(path string, options Options) (*lines, error) {
+	if err := options.Check(); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	l := &lines{path: path, close: func() { file.Close() }}
+	if err := l.start(file, options); err != nil {
+		l.close()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *lines) start(file *os.File, options Options) error {
+	plain, err := l.decompress(file)
+	if err != nil {
+		return l.unreadable(err)
+	}
+	l.from = bufio.NewReaderSize(plain, bufferBytes)
+	start, err := l.from.Peek(len(utf8Mark))
+	if err != nil && err != io.EOF {
+		return l.unreadable(err)
+	}
+	name, charset, _ := options.charset() // it has been checked
+	// A byte order mark is the file's own word on its encoding, and so goes before the flag.
+	switch {
+	case bytes.HasPrefix(start, utf8Mark):
+		_, err := l.from.Discard(len(utf8Mark))
+		return err
+	case bytes.HasPrefix(start, []byte("\xff\xfe")), bytes.HasPrefix(start, []byte("\xfe\xff")):
+		name, charset = "utf-16", unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM)
+	}
+	if charset != nil {
+		l.from, l.decoded = bufio.NewReaderSize(charset.NewDecoder().Reader(l.from), bufferBytes), name
+	}
+	return nil
+}
+
+func (l *lines) decompress(file *os.File) (io.Reader, error) {
+	compression := strings.ToLower(filepath.Ext(l.path))
+	if compression != ".gz" && compression != ".zst" {
+		return file, nil
+	}
+	packed := bufio.NewReaderSize(file, bufferBytes)
+	if _, err := packed.Peek(1); err == io.EOF { // even no text at all takes some bytes
+		return nil, io.ErrUnexpectedEOF
+	}
+	if compression == ".gz" {
+		return gzip.NewReader(packed)
+	}
+	plain, err := zstd.NewReader(packed, zstd.WithDecoderConcurrency(1))
+	if err == nil {
+		l.close = func() { plain.Close(); file.Close() }
+	}
+	return plain, err
+}
+
+func (l *lines) errorAt(line int64, format string, args ...any) error {
+	return &Error{l.path, line, fmt.Sprintf(format, args...)}
+}
+
+func (l *lines) unreadable(err error) error {
+	return l.errorAt(l.number+1, "the file is cut short, damaged, or not compressed as its name says (%v); load it once it is whole", err)
+}
+
+// next gives a line with its line end, if it has one, or io.EOF. The bytes are good until the next call.
+func (l *lines) next() ([]byte, error) {
+	line, err := l.from.ReadSlice('\n')
+	if errors.Is(err, bufio.ErrBufferFull) {
+		for l.long = append(l.long[:0], line...); errors.Is(err, bufio.ErrBufferFull); l.long = append(l.long, line...) {
+			if len(l.long) > maxRowBytes {
+				return nil, l.errorAt(l.number+1, "it is longer than %d MiB; each row must have a line of its own", maxRowBytes>>20)
+			}
+			line, err = l.from.ReadSlice('\n')
+		}
+		line = l.long
+	}
+	switch {
+	case err != nil && err != io.EOF:
+		return nil, l.unreadable(err)
+	case len(line) == 0:
+		return nil, io.EOF
+	}
+	switch l.number++; {
+	case bytes.IndexByte(line, 0) >= 0:
+		return nil, l.errorAt(l.number, "it has a zero byte, so the file is damaged or is not UTF-8; if it is UTF-16, add --encoding utf-16le")
+	case !utf8.Valid(line):
+		return nil, l.errorAt(l.number, "it is not UTF-8; name the file's encoding, as in --encoding windows-1252")
+	case l.decoded != "" && bytes.ContainsRune(line, utf8.RuneError): // which a decoder puts for bytes that it does not know
+		return nil, l.errorAt(l.number, "it is not valid %s; name the file's true encoding with --encoding", l.decoded)
+	case l.number > 1 && bytes.HasPrefix(line, utf8Mark):
+		return nil, l.errorAt(l.number, "it begins with a byte order mark, as when files are joined end to end; load them as separate files")
+	}
+	return line, nil
+}
+
+// afterBlank is called at a blank line. It gives io.EOF if only blank lines follow, since editors leave those.
+func (l *lines) afterBlank() error {
+	for blank := l.number; ; {
+		line, err := l.next()
+		if err != nil {
+			return err
+		}
+		if len(withoutEnd(line)) > 0 {
+			return l.errorAt(blank, "it is blank, and more lines follow; remove it")
+		}
+	}
+}
+
+func withoutEnd(line []byte) []byte {
+	for _, end := range [2]byte{'\n', '\r'} {
+		if n := len(line); n > 0 && line[n-1] == end {
+			line = line[:n-1]
+		}
+	}
+	return line
+}

@@ -1,0 +1,89 @@
+package textfile
+
+import "strings"
+
+// Rows are a file's rows, as text that can be cast to the columns' types without loss.
+type Rows struct {
+	row    target // has the columns as its fields
+	values [][]byte
+	lines  *lines
+
+	csv    *csvFile
+	places []int // of the CSV file's fields among the columns
+	json   *jsonReader
+}
+
+// Open begins to read a file. The columns must include the file's own. The caller must call Close.
+func Open(path string, options Options, columns []Column) (*Rows, error) {
+	l, err := openLines(path, options)
+	if err != nil {
+		return nil, err
+	}
+	r := &Rows{row: target{spelled: "the table's columns"}, values: make([][]byte, len(columns)), lines: l}
+	for _, column := range columns {
+		r.row.addField(newTarget(column, column.Name, column.Type, options.DateFormats))
+	}
+	if FormatOf(path) == JSON {
+		r.json = &jsonReader{jsonFile: &jsonFile{lines: l}, out: []byte{}}
+	} else if err := r.placeFields(options); err != nil {
+		l.close()
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Rows) placeFields(options Options) (err error) {
+	if r.csv, err = openCSV(r.lines, options); err != nil {
+		return err
+	}
+	for _, name := range r.csv.names {
+		i, known := r.row.byName[strings.ToLower(name)]
+		if !known {
+			return r.lines.errorAt(1, "the column %q was not there when the file's types were found; load it once it is complete", name)
+		}
+		r.places = append(r.places, i)
+	}
+	return nil
+}
+
+// Close closes the file.
+func (r *Rows) Close() { r.lines.close() }
+
+// Next gives a row, with a value for each column and nil for NULL, and the line on which it begins. The values are good
+// until the next call. After the last row it gives io.EOF.
+func (r *Rows) Next() (values [][]byte, line int64, err error) {
+	if r.json != nil {
+		clear(r.values)
+		r.json.out = r.json.out[:0]
+		err = r.json.read(r.object)
+		return r.values, r.lines.number, err
+	}
+	if err := r.csv.read(); err != nil {
+		return nil, 0, err
+	}
+	for n, field := range r.csv.fields {
+		i := r.places[n]
+		switch column := r.row.fields[i]; {
+		case field == nil, column.family == textFamily:
+			r.values[i] = field
+		case len(trim(field)) == 0: // only text can be empty
+			r.values[i] = nil
+		default:
+			if r.values[i], err = column.check(field); err != nil {
+				return nil, 0, r.lines.errorAt(r.csv.began, "%v", err)
+			}
+		}
+	}
+	return r.values, r.csv.began, nil
+}
+
+func (r *Rows) object() error {
+	return r.json.fields(&r.row, func(i int) error {
+		start, null := len(r.json.out), r.json.decoder.PeekKind() == 'n'
+		err := r.json.value(r.row.fields[i], false)
+		if !null {
+			r.values[i] = r.json.out[start:] // if out moves as it grows, the old array keeps this
+		}
+		return err
+	})
+}

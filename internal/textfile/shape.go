@@ -1,0 +1,274 @@
+package textfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"braid/internal/piece"
+	"braid/internal/sqltext"
+)
+
+const (
+	// settledAfter is in values, and is the size of DuckDB's sample. A column that has had so many numbers or dates in one
+	// file does not turn into text for a later value. That value is more likely a mistake, and is refused with its line.
+	settledAfter = 20_480
+	// mostFields is in keys, and is DuckDB's limit too. An object with more is taken for a MAP, whose keys are data.
+	mostFields = 200
+	// deepest is in levels of nesting. What lies below is kept as JSON.
+	deepest = 32
+)
+
+// NoType is the type of a column that has held no value.
+const NoType = `"NULL"`
+
+// A Shape sums up all the values of a column, or all the rows of some files. Its fields are exported only for gob.
+type Shape struct {
+	Name   string
+	Kinds  kind
+	Fields []*Shape // of objects, in the order in which they first appear
+	Values *Shape   // of objects that are a MAP, which then have no fields
+	Items  *Shape   // of lists
+
+	seen   int
+	byName map[string]*Shape // in lower case
+}
+
+// Infer reads all of a file, and gives the shape of its rows.
+func Infer(path string, options Options) (*Shape, error) {
+	l, err := openLines(path, options)
+	if err != nil {
+		return nil, err
+	}
+	defer l.close()
+	rows := new(Shape)
+	if FormatOf(path) == CSV {
+		err = rows.inferCSV(l, options)
+	} else {
+		err = rows.inferJSON(l, options)
+	}
+	if err != io.EOF {
+		return nil, err
+	}
+	return rows, nil
+}
+
+func (s *Shape) inferCSV(l *lines, options Options) error {
+	f, err := openCSV(l, options)
+	if err != nil {
+		return err
+	}
+	for _, name := range f.names {
+		s.field(name)
+	}
+	for {
+		if err := f.read(); err != nil {
+			return err
+		}
+		for i, field := range f.fields {
+			if column := s.Fields[i]; field != nil && column.Kinds&text == 0 {
+				column.add(dateFormats(options.DateFormats).refine(kindOf(field), field), CSV)
+			}
+		}
+	}
+}
+
+// refine gives text that is in one of the formats the kind of its date.
+func (formats dateFormats) refine(k kind, b []byte) kind {
+	if k&(text|moments) != 0 {
+		if iso, ok := formats.toISO(trim(b)); ok {
+			return kindOfString(iso)
+		}
+	}
+	return k
+}
+
+func (s *Shape) inferJSON(l *lines, options Options) error {
+	f := jsonShaper{jsonFile: &jsonFile{lines: l}, formats: options.DateFormats}
+	row := func() error { return f.object(s, 0) }
+	for {
+		err := f.read(row)
+		if err == io.EOF && s.Kinds != 0 && len(s.Fields) == 0 {
+			return l.errorAt(1, "no object in the file has a key, so its rows have no columns; leave it out")
+		} else if err != nil {
+			return err
+		}
+		s.Kinds = object
+	}
+}
+
+type jsonShaper struct {
+	*jsonFile
+	formats dateFormats
+}
+
+// object consumes an object. At depth 0 that is a row, whose keys must be fit to be columns.
+func (f jsonShaper) object(s *Shape, depth int) error {
+	place := 0
+	return f.members(func(key []byte) error {
+		// Most lines have their keys in the same order.
+		if place++; place <= len(s.Fields) && s.Fields[place-1].Name == string(key) {
+			return f.value(s.Fields[place-1], depth)
+		}
+		if s.Values != nil {
+			return f.value(s.Values, depth)
+		}
+		name := string(key)
+		field, problem := s.field(name), error(nil)
+		switch {
+		case field.Name != name:
+			problem = sameKey(field.Name, name)
+		case name == "" || strings.Contains(name, "\x00"):
+			problem = fmt.Errorf("the key %q cannot be a column's name; correct the file", name)
+		case len(s.Fields) > maxColumns || depth > 0 && len(s.Fields) > mostFields:
+			problem = errors.New("the objects have too many different keys to be a table's columns; put those that vary into an object of their own")
+		}
+		if problem != nil && depth == 0 {
+			return problem
+		} else if problem != nil {
+			field = s.toMap()
+		}
+		return f.value(field, depth)
+	})
+}
+
+func (f jsonShaper) value(s *Shape, depth int) error {
+	next := f.decoder.PeekKind()
+	switch {
+	case depth >= deepest:
+		s.Kinds |= object | list
+		return f.decoder.SkipValue()
+	case next == '{':
+		s.add(object, JSON)
+		return f.object(s, depth+1)
+	case next == '[':
+		if s.add(list, JSON); s.Items == nil {
+			s.Items = new(Shape)
+		}
+		return f.members(func([]byte) error { return f.value(s.Items, depth+1) })
+	}
+	b, err := f.scalar()
+	switch {
+	case err != nil, next == 'n':
+	case next == '"' && s.Kinds&text == 0:
+		s.add(f.formats.refine(kindOfString(b), b), JSON)
+	case next == '0':
+		k := realNumber // if it is too long for any type, it is refused later, unless the user names one
+		if n, ok := parseNumber(b); ok && n.kind() != text {
+			k = n.kind()
+		}
+		s.add(k, JSON)
+	case next != '"':
+		s.add(boolean, JSON)
+	}
+	return err
+}
+
+func (s *Shape) add(k kind, format Format) {
+	if s.seen++; s.Kinds|k == s.Kinds {
+		return
+	}
+	if with := (s.Kinds | k).scalarType(format); s.seen <= settledAfter || with != "VARCHAR" && with != "JSON" {
+		s.Kinds |= k
+	}
+}
+
+// field finds or adds a field. As in SQL, case does not count.
+func (s *Shape) field(name string) *Shape {
+	if s.byName == nil {
+		s.byName = map[string]*Shape{}
+		for _, field := range s.Fields {
+			s.byName[strings.ToLower(field.Name)] = field
+		}
+	}
+	lower := strings.ToLower(name)
+	if s.byName[lower] == nil {
+		s.byName[lower] = &Shape{Name: name}
+		s.Fields = append(s.Fields, s.byName[lower])
+	}
+	return s.byName[lower]
+}
+
+// toMap gives all of an object's values one shape, and returns it.
+func (s *Shape) toMap() *Shape {
+	if s.Values == nil {
+		s.Values = new(Shape)
+	}
+	for _, field := range s.Fields {
+		s.Values.merge(field)
+	}
+	s.Fields, s.byName = nil, nil
+	return s.Values
+}
+
+// Merge adds the rows of other files of the same format.
+func (s *Shape) Merge(rows *Shape) {
+	for _, column := range rows.Fields {
+		s.field(column.Name).merge(column)
+	}
+}
+
+func (s *Shape) merge(other *Shape) {
+	s.Kinds |= other.Kinds
+	if s.Merge(other); other.Values != nil {
+		s.toMap().merge(other.Values)
+	} else if s.Values != nil || len(s.Fields) > mostFields {
+		s.toMap()
+	}
+	if other.Items != nil {
+		if s.Items == nil {
+			s.Items = new(Shape)
+		}
+		s.Items.merge(other.Items)
+	}
+}
+
+// Columns gives each column of the rows the narrowest type that holds all its values.
+func (s *Shape) Columns(format Format) (columns []piece.Column) {
+	for _, field := range s.Fields {
+		columns = append(columns, piece.Column{Name: field.Name, Type: field.sqlType(format)})
+	}
+	return columns
+}
+
+func (s *Shape) sqlType(format Format) string {
+	switch {
+	case s.Kinds == list:
+		return s.Items.sqlType(format) + "[]"
+	case s.Kinds != object:
+		return s.Kinds.scalarType(format)
+	case s.Values != nil:
+		return "MAP(VARCHAR, " + s.Values.sqlType(format) + ")"
+	case len(s.Fields) == 0:
+		return "MAP(VARCHAR, JSON)"
+	}
+	var fields []string
+	for _, field := range s.Fields {
+		fields = append(fields, sqltext.Name(field.Name)+" "+field.sqlType(format))
+	}
+	return "STRUCT(" + strings.Join(fields, ", ") + ")"
+}
+
+// narrowest lists each type with the kinds that it holds, the narrowest first.
+var narrowest = []struct {
+	holds kind
+	name  string
+}{
+	{0, NoType}, {boolean, "BOOLEAN"}, {integer, "BIGINT"}, {integer | hugeInteger, "HUGEINT"}, {numbers, "DOUBLE"},
+	{date, "DATE"}, {date | timestamp, "TIMESTAMP"}, {moments &^ zoned, "TIMESTAMP_NS"},
+	{moments &^ nanos, "TIMESTAMP WITH TIME ZONE"}, {moments, "TIMESTAMPTZ_NS"}, {clock, "TIME"}, {uuid, "UUID"},
+	{moments | clock | uuid | text, "VARCHAR"},
+}
+
+func (k kind) scalarType(format Format) string {
+	for _, t := range narrowest {
+		if k&^blank&^t.holds == 0 && k != blank {
+			return t.name
+		}
+	}
+	if format == JSON {
+		return "JSON"
+	}
+	return "VARCHAR"
+}

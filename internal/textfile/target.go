@@ -1,0 +1,266 @@
+package textfile
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"braid/internal/sqltext"
+)
+
+// A Column is one that rows are read into.
+type Column struct {
+	Name string
+	Type string // as DuckDB spells it
+	// Declared says that the user named the type for this load. Then 007 may become 7, a DOUBLE may round, and a time
+	// may lose digits after the second. Nothing lets 1.5 into an integer, or a time of day into a DATE.
+	Declared bool
+}
+
+// A family is types whose values are checked alike.
+type family int
+
+const (
+	otherFamily family = iota // DuckDB's cast is left to judge
+	textFamily
+	jsonFamily
+	noFamily // of NoType
+	exactFamily
+	floatFamily
+	dateFamily
+	timestampFamily
+	zonedFamily
+	timeFamily
+	structFamily
+	mapFamily
+	listFamily
+)
+
+// scalars gives types their family, and the digits that they keep after the point.
+var scalars = map[string]struct {
+	family family
+	scale  int
+}{
+	"VARCHAR": {textFamily, 0}, "JSON": {jsonFamily, 0}, NoType: {noFamily, 0}, "FLOAT": {floatFamily, 0}, "DOUBLE": {floatFamily, 0},
+	"DATE": {dateFamily, 0}, "TIME": {timeFamily, microDigits},
+	"TIMESTAMP_S": {timestampFamily, 0}, "TIMESTAMP_MS": {timestampFamily, 3}, "TIMESTAMP": {timestampFamily, microDigits}, "TIMESTAMP_NS": {timestampFamily, nanoDigits},
+	"TIMESTAMP WITH TIME ZONE": {zonedFamily, microDigits}, "TIMESTAMPTZ_NS": {zonedFamily, nanoDigits},
+}
+
+// A target is a column's type, or a type within it, made ready for checking values.
+type target struct {
+	column  Column // that it is, or is within
+	name    string // of the column or field
+	spelled string
+	family  family
+	scale   int
+	formats dateFormats
+
+	inner  *target // a list's elements, or a map's values
+	fields []*target
+	byName map[string]int // in lower case
+	// present marks the fields that the object in hand has had, with the key as it was written.
+	present []string
+}
+
+func newTarget(column Column, name, spelled string, formats dateFormats) *target {
+	t := &target{column: column, name: name, spelled: spelled, family: scalars[spelled].family, scale: scalars[spelled].scale, formats: formats}
+	var width int
+	if element, ok := sqltext.Element(spelled); ok {
+		t.family, t.inner = listFamily, newTarget(column, name, element, formats)
+	} else if _, value, ok := sqltext.MapOf(spelled); ok {
+		t.family, t.inner = mapFamily, newTarget(column, name, value, formats)
+	} else if _, err := fmt.Sscanf(spelled, "DECIMAL(%d,%d)", &width, &t.scale); err == nil || strings.HasSuffix(spelled, "INT") || strings.HasSuffix(spelled, "INTEGER") {
+		t.family = exactFamily
+	}
+	for _, field := range sqltext.Fields(spelled) {
+		t.addField(newTarget(column, field.Name, field.Type, formats))
+	}
+	return t
+}
+
+func (t *target) addField(field *target) {
+	if t.byName == nil {
+		t.family, t.byName = structFamily, map[string]int{}
+	}
+	t.byName[strings.ToLower(field.name)] = len(t.fields)
+	t.fields, t.present = append(t.fields, field), append(t.present, "")
+}
+
+// IsNested reports whether Rows gives the values that a JSON file has for a type as JSON.
+func IsNested(spelled string) bool { return newTarget(Column{}, "", spelled, nil).isNested() }
+
+func (t *target) isNested() bool { return t.family >= structFamily }
+
+// Check says why text cannot be cast to the column's type without loss, if it cannot.
+func (c Column) Check(value string) error {
+	_, err := newTarget(c, c.Name, c.Type, nil).check([]byte(value))
+	return err
+}
+
+// check gives a value as DuckDB should cast it. DuckDB refuses what is out of range, but would round or cut the rest.
+func (t *target) check(value []byte) (_ []byte, err error) {
+	switch t.family {
+	case textFamily, jsonFamily:
+		return value, nil
+	case noFamily:
+		return nil, t.misfit(value, "the file has changed since its types were found; load it once it is complete")
+	case exactFamily, floatFamily:
+		value = trim(value)
+		return value, t.checkNumber(value)
+	case dateFamily, timestampFamily, zonedFamily:
+		value, _ = t.formats.toISO(trim(value))
+		return value, t.checkMoment(value)
+	case timeFamily:
+		value = trim(value)
+		if needed, rest, ok := parseClock(value); !ok || len(rest) > 0 || needed > t.scale && !t.column.Declared {
+			return nil, t.misfit(value, t.orText("correct the file"))
+		}
+	}
+	return trim(value), nil
+}
+
+func (t *target) checkNumber(value []byte) error {
+	n, ok := parseNumber(value)
+	switch {
+	case !ok && (t.family == exactFamily || !isNotFinite(value)):
+		return t.misfit(value, t.orText("correct the file, or name the text for a missing value with --null"))
+	case !ok:
+	case n.isCode && !t.column.Declared:
+		return t.misfit(value, t.orText("its leading zero or plus sign would be lost; allow that with "+t.declare()))
+	case t.family == exactFamily && n.scale() > t.scale:
+		return t.misfit(value, "it would be rounded; correct the file, or give the column a wider type with --type")
+	case t.family == floatFamily && !t.column.Declared && !n.fitsDouble():
+		return t.misfit(value, t.orText("it would be rounded; allow that with "+t.declare()))
+	}
+	return nil
+}
+
+func (t *target) checkMoment(value []byte) error {
+	m, ok := parseMoment(value)
+	switch {
+	case !ok && string(value) != "infinity" && string(value) != "-infinity":
+		return t.misfit(value, t.orText("correct the file, or say how its dates are written, as in --date-format %d/%m/%Y"))
+	case m.awayFromUTC && t.family != zonedFamily:
+		return t.misfit(value, "its time zone would be lost; write it in UTC, or load it into a table where the column is TIMESTAMPTZ")
+	case m.pastMidnight && t.family == dateFamily:
+		return t.misfit(value, "its time of day would be lost; correct the file, or make the column a TIMESTAMP with --type")
+	case m.digits > t.scale && !t.column.Declared:
+		return t.misfit(value, "digits after the second would be lost; allow that with "+t.declare())
+	}
+	return nil
+}
+
+func (t *target) declare() string {
+	return "--type " + sqltext.Quote(t.column.Name+"="+t.column.Type)
+}
+
+func (t *target) orText(remedy string) string {
+	return remedy + "; a new table can keep it as it is, with --type " + sqltext.Quote(t.column.Name+"=VARCHAR")
+}
+
+func (t *target) misfit(value []byte, remedy string) error {
+	return fmt.Errorf("%.60q in column %q does not fit %s: %s", value, t.column.Name, t.spelled, remedy)
+}
+
+// A jsonReader reads a JSON file's values into targets.
+type jsonReader struct {
+	*jsonFile
+	out []byte // the row's values, end to end
+}
+
+// fields consumes an object, and calls each for the field that each key names.
+func (r *jsonReader) fields(t *target, each func(i int) error) error {
+	clear(t.present)
+	place := 0
+	return r.members(func(key []byte) error {
+		i, written := place, ""
+		if i < len(t.fields) && t.fields[i].name == string(key) {
+			written = t.fields[i].name
+		} else {
+			var known bool
+			written = string(key)
+			if i, known = t.byName[strings.ToLower(written)]; !known {
+				return fmt.Errorf("the key %q has no place in %s; correct the file, or load it into another table", key, t.spelled)
+			}
+		}
+		if t.present[i] != "" {
+			return sameKey(t.present[i], written)
+		}
+		t.present[i], place = written, i+1
+		return each(i)
+	})
+}
+
+// value consumes a value, and appends it to out: as JSON if it is or lies within a nested type, and otherwise as text.
+func (r *jsonReader) value(t *target, within bool) error {
+	switch next := r.decoder.PeekKind(); {
+	case next == 'n', t.family == jsonFamily:
+		raw, err := r.decoder.ReadValue()
+		r.out = append(r.out, raw...)
+		return err
+	case next == '{' && t.family == structFamily:
+		return r.structure(t)
+	case next == '{' && t.family == mapFamily:
+		return r.collection(t.inner, '{', '}')
+	case next == '[' && t.family == listFamily:
+		return r.collection(t.inner, '[', ']')
+	}
+	value, err := r.scalar()
+	if err != nil {
+		return err
+	}
+	if t.isNested() {
+		return t.misfit(value, "correct the file; a new table can keep any value, with --type "+sqltext.Quote(t.column.Name+"=JSON"))
+	}
+	if value, err = t.check(value); err != nil || !within {
+		r.out = append(r.out, value...)
+		return err
+	}
+	r.out, err = jsontext.AppendQuote(r.out, value) // even a number, which DuckDB would otherwise read as a double first
+	return err
+}
+
+// structure writes every field, under its own name, since DuckDB's cast takes no other object.
+func (r *jsonReader) structure(t *target) error {
+	r.out = append(r.out, '{')
+	err := r.fields(t, func(i int) error {
+		r.key([]byte(t.fields[i].name))
+		return r.value(t.fields[i], true)
+	})
+	for i, field := range t.fields {
+		if t.present[i] == "" {
+			r.key([]byte(field.name))
+			r.out = append(r.out, "null"...)
+		}
+	}
+	r.out = append(r.out, '}')
+	return err
+}
+
+func (r *jsonReader) collection(inner *target, opening, closing byte) error {
+	r.out = append(r.out, opening)
+	err := r.members(func(key []byte) error {
+		if opening == '{' {
+			r.key(key)
+		} else {
+			r.comma()
+		}
+		return r.value(inner, true)
+	})
+	r.out = append(r.out, closing)
+	return err
+}
+
+func (r *jsonReader) key(name []byte) {
+	r.comma()
+	r.out, _ = jsontext.AppendQuote(r.out, name) // it fails only for what is not UTF-8
+	r.out = append(r.out, ':')
+}
+
+func (r *jsonReader) comma() {
+	if last := r.out[len(r.out)-1]; last != '{' && last != '[' {
+		r.out = append(r.out, ',')
+	}
+}
