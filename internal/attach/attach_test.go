@@ -138,7 +138,7 @@ func TestEachJobReadsTheFilesAsTheyAreWhenItIsSubmitted(t *testing.T) {
 	w.s3.Put(t, "scans/_temporary/half.parquet", filepath.Join(w.twins, text))
 	w.s3.Put(t, "scans-old/a.parquet", filepath.Join(w.twins, parquet))
 	w.Must(oracle.Write(filepath.Join(w.shared, "scans/day=2027-01-04/x.parquet"), rows(4)))
-	if got := w.Do("a", "attach", "scans", "s3://logs/scans/"); got != "attached scans at a to s3://logs/scans, which has 3 files\n" {
+	if got := w.Do("a", "attach", "scans", "s3://logs/scans/"); got != "attached scans at a to s3://logs/scans, which has 3 files\nnew columns: k BIGINT, v BIGINT, day DATE\n" {
 		t.Errorf("attach printed %q", got)
 	}
 	w.Do("b", "attach", "scans", filepath.Join(w.shared, "scans"))

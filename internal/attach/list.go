@@ -70,7 +70,7 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}
 	if err == nil && len(l.notes) > 0 {
-		slog.Info("an attached table's columns differ from its files'", "table", q.Table, "notes", l.notes)
+		slog.Info("a listing changed or missed columns", "table", q.Table, "notes", l.notes)
 	}
 	answer := Answer{Since: at.Since, Listings: at.Listings, Files: len(listed)}
 	if q.New != nil { // then the asker is at this site

@@ -49,9 +49,9 @@ func (r *rig) load(batches ...[]Source) (columns []piece.Column, splits []Conver
 func TestLoadEqualsDuckDBReadingByName(t *testing.T) {
 	r := newRig(t, Config{})
 	first := []Source{
-		r.source("day=2027-01-04/at=a%20b/1.csv", "n,gap,on,code\n1,,13/02/2020,1.50\n"),
+		r.source("day=2027-01-04/at=a%20b/1.csv", "n,gap,on,code\n1,,2020/02/13,1.50\n"),
 		r.source("day=2027-01-04/at=a%20b/[2].jsonl", `{"n": 2, "s": {"x": 1}, "never": null, "t": "2020-01-01"}`),
-		r.source("day=2027-01-04/at=a%20b/3.parquet", "SELECT 3::TINYINT AS n, 'x' AS day"),
+		r.source("day=2027-01-04/at=a%20b/3.parquet", "SELECT 3::TINYINT AS n, '2027-01-04' AS day"),
 	}
 	second := []Source{
 		r.source("day=__HIVE_DEFAULT_PARTITION__/at=7/4.csv.gz", "SELECT 4.5 AS n, 5 AS gap, 'x' AS code"),
@@ -72,7 +72,7 @@ func TestLoadEqualsDuckDBReadingByName(t *testing.T) {
 	}
 }
 
-func TestMoreFilesThanDuckDBCanOpenBecomeOneSplit(t *testing.T) {
+func TestManyFilesOfSeveralFormatsBecomeOneSplit(t *testing.T) {
 	r := newRig(t, Config{Memory: 400 << 20})
 	var sources []Source
 	for i := range 20 {
@@ -111,11 +111,11 @@ func TestBadSourceIsNamed(t *testing.T) {
 	r := newRig(t, Config{})
 	good := r.source("good.csv", "a,b\n1,2\n")
 	for name, c := range map[string]struct{ content, want string }{
-		"late.csv":    {"a,b\n" + strings.Repeat("1,2\n", 30000) + "1,oops\n", `Line: 30002; Original Line: 1,oops; Error when converting column "b"`},
-		"short.csv":   {"a,b\n" + strings.Repeat("1,2\n", 30000) + "1\n", "Line: 30002"},
-		"bad.jsonl":   {"{\"a\": 1}\n{\"a\": }\n", "Malformed JSON"},
+		"late.csv":    {"a,b\n" + strings.Repeat("1,2\n", 30000) + "1,oops\n", `line 30002: "oops" in column "b" does not fit BIGINT`},
+		"short.csv":   {"a,b\n" + strings.Repeat("1,2\n", 30000) + "1\n", "line 30002: it has only 1"},
+		"bad.jsonl":   {"{\"a\": 1}\n{\"a\": }\n", "line 2: it is not JSON"},
 		"bad.parquet": {"this is no Parquet file", "magic bytes"},
-		"bad.csv.gz":  {"a,b\n1,2\n3,4\n5,6\n", "GZIP"},
+		"bad.csv.gz":  {"a,b\n1,2\n3,4\n5,6\n", "gzip: invalid header"},
 		"notes.txt":   {"hello", "unknown format"},
 	} {
 		bad := r.source(name, c.content)

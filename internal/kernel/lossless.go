@@ -58,18 +58,29 @@ func castChanges(value, from string, to piece.Column, declared bool) string {
 	case integerType.MatchString(from) && integerType.MatchString(to.Type):
 		return ""
 	}
-	// A value is compared with what comes back from the cast. Text has many ways to write one value, so it is compared
-	// in a type that keeps what the cast could lose.
 	if from == "VARCHAR" {
-		switch {
-		case integerType.MatchString(to.Type), has(to.Type, "DECIMAL"):
-			from = "DOUBLE"
-		case to.Type == "DATE", has(to.Type, "TIMESTAMP"):
-			from = "TIMESTAMPTZ"
-		default:
-			return ""
-		}
-		return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) <> TRY_CAST(%[1]s AS %[3]s)", value, to.Type, from)
+		return parseChanges(value, to.Type)
 	}
 	return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) IS DISTINCT FROM %[1]s", value, to.Type, from)
+}
+
+// cutting finds, outside quotes, the types that round or cut the text that is cast to them.
+var cutting = regexp.MustCompile(`"[^"]*"|'[^']*'|\b(?:(U?(?:TINY|SMALL|BIG|HUGE)INT|U?INTEGER|DECIMAL\([\d,]+\))|(DATE|TIMESTAMP))($|[,)\[])`)
+
+// parseChanges is castChanges for text. That has many ways to write one value, so it cannot be compared with what comes
+// back from the cast. The two are compared in a type that keeps what the cast could lose.
+func parseChanges(value, to string) string {
+	keeping := cutting.ReplaceAllStringFunc(to, func(found string) string {
+		switch parts := cutting.FindStringSubmatch(found); {
+		case parts[1] != "":
+			return "DOUBLE" + parts[3]
+		case parts[2] != "":
+			return "TIMESTAMPTZ" + parts[3]
+		}
+		return found
+	})
+	if keeping == to {
+		return ""
+	}
+	return fmt.Sprintf("TRY_CAST(TRY_CAST(%s AS %s) AS %s) IS DISTINCT FROM TRY_CAST(%[1]s AS %[3]s)", value, to, keeping)
 }

@@ -121,6 +121,8 @@ func (v converter) castText(format textfile.Format, kept []piece.Column, scan st
 			return fmt.Sprintf("coalesce(TRY_CAST(%s AS %s), CASE WHEN %[1]s IS NOT NULL THEN %[3]s END)", value, c.Type, refuse("does not fit "+c.Type))
 		case format == textfile.JSON:
 			value = cast(value, "JSON")
+		case parseChanges(value, c.Type) != "": // a CSV field has DuckDB's own notation, which textfile does not look into
+			value = fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", parseChanges(value, c.Type), refuse("does not fit "+c.Type), value)
 		}
 		return cast(value, c.Type) // TRY_CAST would put NULL for an element, and go on
 	}) + " FROM " + scan

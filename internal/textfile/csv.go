@@ -52,7 +52,11 @@ func openCSV(l *lines, o Options) (*csvFile, error) {
 		}
 	}
 	if o.Headerless() {
-		f.pending = line
+		f.pending, f.headerBytes = line, len(withoutEnd(line))
+		for _, name := range f.names { // the file may have a header after all
+			f.fields = append(f.fields, []byte(name))
+		}
+		f.header = sorted(f.fields)
 		return f, nil
 	}
 	return f, f.readHeader(line, o)
@@ -134,7 +138,10 @@ func (f *csvFile) read() (err error) {
 	if err := f.split(line); err != nil {
 		return err
 	}
-	if f.header != nil && length == f.headerBytes && f.repeatsHeader() {
+	if length == f.headerBytes && f.repeatsHeader() {
+		if f.began == 1 {
+			return f.errorAt(1, "it is a header, which --columns says that the file lacks; leave out that flag, or add --header")
+		}
 		return f.errorAt(f.began, "it repeats the header, as when files are joined end to end; remove it, or load them as separate files")
 	}
 	return f.checkCount()

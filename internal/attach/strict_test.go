@@ -1,0 +1,64 @@
+package attach_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+// write puts a file both in site a's store and in site b's folder.
+func (w *world) write(key, content string) {
+	w.t.Helper()
+	path := filepath.Join(w.shared, key)
+	w.Must(os.MkdirAll(filepath.Dir(path), 0o755))
+	w.Must(os.WriteFile(path, []byte(content), 0o644))
+	w.s3.Put(w.t, key, path)
+}
+
+func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	w.write("cities/a.csv", "id,city,kg\n"+strings.Repeat("1,Lyon,2\n", 999)+"1,Frankfurt, Oder,2\n")
+	w.refused("a", "s3://logs/cities/a.csv: line 1001: it has 4 fields", "attach", "cities", "s3://logs/cities")
+	w.refused("b", "/cities/a.csv: line 1001: it has 4 fields", "attach", "cities", w.shared+"/cities")
+	w.refused("c", "does not exist", "sql", "FROM cities")
+
+	// The flags hold for files that come later, whichever node lists them.
+	w.write("odd/a.csv", "city:kg\nK\xf6ln:1\n")
+	flags := []string{"--delimiter", ":", "--encoding", "latin-1", "--null", "NA"}
+	if got := w.Do("a", append([]string{"attach", "odd", "s3://logs/odd"}, flags...)...); !strings.HasSuffix(got, "\nnew columns: city VARCHAR, kg BIGINT\n") {
+		t.Errorf("attach printed %q", got)
+	}
+	w.Do("b", append([]string{"attach", "odd", w.shared + "/odd"}, flags...)...)
+	w.refused("a", "repeat those, or detach it first", "attach", "odd", "s3://logs/odd")
+	w.write("odd/b.csv", "kg:city\nNA:K\xf6ln\n")
+	const sums = "SELECT city, count(*) AS n, sum(kg) AS kg FROM odd GROUP BY city"
+	if got := w.Do("c", "sql", sums); got != "city,n,kg\nKöln,4,2\n" {
+		t.Errorf("the answer is %q", got)
+	}
+	w.write("odd/c.csv", "name:age\nAda:36\n")
+	w.refused("c", "odd/c.csv: its columns .* none in common", "sql", sums)
+	w.write("odd/c.csv", "city:kg\nLyon\n")
+	w.refused("c", "odd/c.csv: line 2: it has only 1", "sql", sums)
+
+	w.put("days/day=1/a.parquet", "SELECT 1 AS kg, 2 AS day")
+	w.refused("a", "a.parquet: row 1: .* differs from the folder's", "attach", "days", "s3://logs/days")
+
+	for format, log := range map[string]string{"Delta": "_delta_log/0.json", "Iceberg": "metadata/v1.metadata.json", "Hudi": ".hoodie/hoodie.properties"} {
+		root := "lake-" + format + "/t"
+		w.write(root+"/data/day=1/a.csv", "kg\n1\n")
+		w.Do("a", "attach", format+"_a", "s3://logs/"+root+"/data")
+		w.Do("b", "attach", format+"_b", filepath.Join(w.shared, root))
+		w.write(root+"/"+log, "{}")
+		refusal := root + " is an? " + format
+		w.refused("c", refusal, "sql", "FROM "+format+"_a")
+		w.refused("c", refusal, "sql", "FROM "+format+"_b")
+		for _, location := range []string{filepath.Dir(root), root, root + "/data/day=1"} {
+			w.refused("a", refusal, "attach", "lake", "s3://logs/"+location)
+			w.refused("b", refusal, "attach", "lake", filepath.Join(w.shared, location))
+		}
+	}
+	w.Must(os.Symlink("lake-Delta/t/data", filepath.Join(w.shared, "link")))
+	w.refused("b", "t is a Delta", "attach", "lake", filepath.Join(w.shared, "link"))
+}
