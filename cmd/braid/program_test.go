@@ -25,8 +25,8 @@ func needPrograms(t *testing.T, c *labtest.Cluster, site piece.Site) {
 func TestAProgramThatAnswersDifferentlyOnARerunFails(t *testing.T) {
 	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Programs: true})
 	needPrograms(t, c, "c")
-	c.Load("a", "t", "SELECT 'quick'")
-	c.Load("b", "t", "SELECT 'slow'") // which keeps the job open
+	c.Load("a", "t", "SELECT 'quick' AS speed")
+	c.Load("b", "t", "SELECT 'slow' AS speed") // which keeps the job open
 	mapper := `read speed; [ $speed = quick ] || sleep 3600; date +%s%N`
 	job, err := c.At("c").Submit(c.Context(), &api.SubmitRequest{Program: &api.Program{Table: "t", Mapper: mapper}})
 	c.Must(err)
