@@ -270,7 +270,7 @@ func TestNoValueIsRoundedOrCut(t *testing.T) {
 		"rounding allowed":   {files: csvFile("a\n12345678901234567.89\n"), types: as("DOUBLE"), want: "a DOUBLE / 1.2345678901234568e+16"},
 		"beyond a double":    {files: csvFile("a\n1e999\n"), want: `a.csv: line 2: "1e999" in column "a" does not fit DOUBLE`},
 		"ids among doubles":  {files: csvFile("a\n9007199254740993\n"), has: "a DOUBLE", want: `a.csv: line 2: "9007199254740993" in column "a" does not fit DOUBLE`},
-		"a list's element":   {files: csvFile("a\n[1]\n[1.5]\n"), has: "a BIGINT[]", want: `a.csv: line 3: "1.5" in column "a" does not fit BIGINT`},
+		"a list's element":   {files: csvFile("a\n[1]\n[1.5]\n"), has: "a BIGINT[]", want: `a.csv: line 3: "[1.5]" in column "a" does not fit BIGINT[]`},
 		"a list":             {files: csvFile("a\n\"[x, y]\"\n"), has: "a VARCHAR[]", want: "a VARCHAR[] / [x, y]"},
 
 		"Parquet rounded":      {files: parquet("unnest([1.0, 1.5])::DOUBLE"), types: as("BIGINT"), want: `a.parquet: row 2: "1.5" in column "a" would change as BIGINT`},
