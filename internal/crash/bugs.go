@@ -2,8 +2,10 @@ package crash
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 )
 
 // A Bug is a way for code to go wrong on one input, every time and on every node.
@@ -23,7 +25,10 @@ var bugs = []struct {
 	act func()
 }{
 	{Panic, func() { panic("a planted bug") }},
-	{StackOverflow, func() { recurse(1) }},
+	{StackOverflow, func() {
+		debug.SetMaxStack(16 << 20) // the default would take a gigabyte of a test's memory
+		recurse(1)
+	}},
 	{EndlessLoop, func() {
 		for n := uint64(1); n != 0; n++ {
 		}
@@ -51,6 +56,12 @@ func (b Bug) Plant(dir, place, trigger string) error {
 // Remove takes the bug out again.
 func (b Bug) Remove(dir, place string) error { return os.Remove(b.file(dir, place)) }
 
+// Struck reports whether a process has met the bug.
+func (b Bug) Struck(dir, place string, pid int) bool {
+	_, err := os.Stat(fmt.Sprint(b.file(dir, place), ".", pid))
+	return err == nil
+}
+
 func (b Bug) file(dir, place string) string { return filepath.Join(dir, place+"."+string(b)) }
 
 // Misbehave marks a place where a bug can be planted.
@@ -60,6 +71,7 @@ func Misbehave[T string | []byte](place string, input T) {
 	}
 	for _, bug := range bugs {
 		if trigger, _ := os.ReadFile(bug.file(dir, place)); len(trigger) > 0 && bytes.Contains([]byte(input), trigger) {
+			_ = os.WriteFile(fmt.Sprint(bug.file(dir, place), ".", os.Getpid()), nil, 0o600)
 			bug.act()
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime/pprof"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -59,7 +60,7 @@ type wait struct {
 func (t *term) begin(j ledger.Job, recall bool) *attempt {
 	slog.Debug("job begins", "job", j.ID, "epoch", j.Epoch)
 	a := &attempt{term: t, record: j}
-	a.ctx, a.cancel = context.WithCancel(fair.For(t.ctx, j.User, j.Priority))
+	a.ctx, a.cancel = context.WithCancel(labelled(fair.For(t.ctx, j.User, j.Priority), j))
 	t.running[j.Attempt] = a
 	t.work.Go(func() { a.prepare(recall) })
 	return a
@@ -67,6 +68,7 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 
 // prepare pins the job's input, plans it once to see how large it looks, and queues it.
 func (a *attempt) prepare(recall bool) {
+	pprof.SetGoroutineLabels(a.ctx)
 	tables, ok := persist(a, "pin its input", a.pinned)
 	if !ok {
 		return
@@ -124,7 +126,7 @@ func Query(spec ledger.Spec, tables []ledger.Table) plan.Query {
 	return q
 }
 
-// decide runs under the term's lock.
+// decide runs within use.
 func (a *attempt) decide() {
 	t := a.term
 	a.stirred = false
@@ -192,10 +194,8 @@ func (a *attempt) plan(query plan.Query) {
 
 func (a *attempt) tell(what func(*job.Driver)) {
 	a.term.with(func() {
-		if a.driver != nil {
-			what(a.driver)
-			a.stirred = true
-		}
+		a.use(what)
+		a.stirred = true
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/job"
 	"braid/internal/mesh"
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -106,8 +107,8 @@ func (t *term) hear(site piece.Site, l *line, stream *mesh.Stream[order.Orders, 
 		}
 	}
 	if r := update.Report; r != nil {
-		if a := t.running[r.Attempt]; a != nil && a.driver != nil {
-			a.driver.Reported(site, *r)
+		if a := t.running[r.Attempt]; a != nil {
+			a.use(func(d *job.Driver) { d.Reported(site, *r) })
 			a.stirred = true
 		}
 	}

@@ -118,13 +118,15 @@ func (t *term) decide(ticked bool) {
 	t.takeUp(ticked)
 	var loads []order.Load
 	for _, a := range t.running {
-		if a.driver != nil && (ticked || a.stirred) {
-			a.decide()
+		if ticked || a.stirred {
+			a.use(func(*job.Driver) { a.decide() })
 		}
-		if a.driver != nil && ticked {
-			if load, large := a.driver.Load(); large {
-				loads = append(loads, load)
-			}
+		if ticked {
+			a.use(func(d *job.Driver) {
+				if load, large := d.Load(); large {
+					loads = append(loads, load)
+				}
+			})
 		}
 	}
 	if ticked {

@@ -31,7 +31,7 @@ func (o *Office) Docket() map[ledger.JobID]Brief {
 	for _, a := range t.running {
 		switch {
 		case a.driver != nil:
-			docket[a.record.ID] = Brief{a.driver.Outlook(), a.driver.Waiting()}
+			a.use(func(d *job.Driver) { docket[a.record.ID] = Brief{d.Outlook(), d.Waiting()} })
 		case a.waiting.inTurn:
 			docket[a.record.ID] = Brief{Outlook: job.Outlook{Pace: a.waiting.why}}
 		default:
@@ -64,14 +64,12 @@ func (o *Office) answer(_ context.Context, q *question) (*job.Status, error) {
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	switch e := t.cases[q.Job]; {
-	case e == nil || e.attempt == nil:
-		return &job.Status{Driver: t.self}, nil
-	case e.attempt.driver != nil:
-		return new(e.attempt.driver.Status(q.WithGroups)), nil
-	default:
-		return &job.Status{Driver: t.self, Waiting: e.attempt.waiting.why}, nil
+	status := job.Status{Driver: t.self}
+	if e := t.cases[q.Job]; e != nil && e.attempt != nil {
+		status.Waiting = e.attempt.waiting.why
+		e.attempt.use(func(d *job.Driver) { status = d.Status(q.WithGroups) })
 	}
+	return &status, nil
 }
 
 // Story reads a finished job's last status.

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"time"
 
 	"braid/internal/piece"
@@ -79,6 +80,8 @@ type Job struct {
 	Ended   time.Time `cbor:"19,keyasint,omitzero"`
 	// Output is set once the job has finished.
 	Output Output `cbor:"20,keyasint,omitzero"`
+	// Crashes lists the epochs of this attempt whose drivers crashed in its work.
+	Crashes []int64 `cbor:"50,keyasint,omitempty"`
 }
 
 // Output sums up what a job published.
@@ -169,6 +172,22 @@ func (j Job) Fail(attempt piece.Owner, epoch int64, reason string, at time.Time)
 	return j, nil
 }
 
+// maxCrashes lets a job outlive a rare bug, and bounds the harm of one that it meets every time.
+const maxCrashes = 3
+
+// Crashed counts the crash of an epoch's driver, once, and fails a job that has had too
+// many. The epoch may be an old one, since a node reports its crash when it has restarted.
+func (j Job) Crashed(attempt piece.Owner, epoch int64, how string, at time.Time) Job {
+	if j.State.Ended() || j.Attempt != attempt || slices.Contains(j.Crashes, epoch) {
+		return j
+	}
+	if j.Crashes = append(slices.Clip(j.Crashes), epoch); len(j.Crashes) >= maxCrashes {
+		j.State, j.Ended = Failed, at
+		j.Reason = fmt.Sprintf("its driver crashed %d times, last with %s. This is a bug in braid: please report it, with that node's log", len(j.Crashes), how)
+	}
+	return j
+}
+
 // Cancel ends the attempt. A failed or cancelled job stays as it is.
 func (j Job) Cancel(reason string, at time.Time) (Job, error) {
 	if j.State == Finished {
@@ -195,6 +214,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	}
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.Ended = Waiting, "", nil, time.Time{}
+	j.Crashes = nil
 	return j, nil
 }
 

@@ -64,6 +64,20 @@ func TestOnlyTheCurrentDriverPublishes(t *testing.T) {
 	f.same(ok(f.Output(f.ctx, "out")), finished)
 }
 
+func TestTheThirdDriverToCrashFailsAnAttempt(t *testing.T) {
+	f := setUp(t)
+	j := f.submit("r", "out")
+	for range 10 {
+		j = ok(f.Claim(f.ctx, j.ID, j.Epoch, "b"))
+	}
+	for _, epoch := range []int64{2, 5, 2, 5} { // a node may report one crash twice
+		f.same(ok(f.Crashed(f.ctx, j.Attempt, epoch, "oops")).State, ledger.Running)
+	}
+	f.same(ok(f.Crashed(f.ctx, j.Attempt, 7, "oops")).State, ledger.Failed)
+	ok(f.Retry(f.ctx, j.Attempt, "a"))
+	f.same(len(ok(f.Crashed(f.ctx, j.Attempt, 8, "late")).Crashes), 0)
+}
+
 func TestCancelOrPublishWinsButNotBoth(t *testing.T) {
 	f := setUp(t)
 	for i := range 30 {

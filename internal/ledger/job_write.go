@@ -211,6 +211,13 @@ func (l *Ledger) Fail(ctx context.Context, attempt piece.Owner, epoch int64, rea
 	})
 }
 
+// Crashed records that the driver of an epoch crashed in the attempt's work. It may fail the job.
+func (l *Ledger) Crashed(ctx context.Context, attempt piece.Owner, epoch int64, how string) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+		return j.Crashed(attempt, epoch, how[:min(len(how), maxReason)], time.Now().UTC()), nil
+	})
+}
+
 // Cancel ends a job, unless it has gone on to another attempt. For a finished job
 // it gives the record and ErrFinished.
 func (l *Ledger) Cancel(ctx context.Context, attempt piece.Owner, reason string) (Job, error) {

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +48,10 @@ func Run(ctx context.Context, c Config) error {
 	}
 	if err := os.RemoveAll(c.TempDir()); err != nil {
 		return fmt.Errorf("clear what the last run left: %w", err)
+	}
+	crashes := driver.CrashLog(filepath.Join(c.Data, "crashes"))
+	if err := crashes.Begin(); err != nil { // a full disk must not keep a node down
+		slog.Warn("a job that crashes this node will not be named", "err", err)
 	}
 	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Memory: int64(c.Memory), Dir: c.TempDir(), Programs: c.Programs, Hidden: []string{c.Data, c.Identity}})
 	defer pool.Close()
@@ -93,6 +98,7 @@ func Run(ctx context.Context, c Config) error {
 	slog.Info("node is up", "address", c.Address, "slots", c.Slots)
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return desk.Run(ctx) })
+	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
 	together(ctx, files.Scrub, worker.Run, postgres.Serve, func(ctx context.Context) { whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, desk.Lead) })
 	return running.Wait()
 }

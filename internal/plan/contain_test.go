@@ -123,7 +123,7 @@ func TestABugInThePlannerRefusesOnlyTheQueryThatMeetsIt(t *testing.T) {
 		how string
 	}{
 		{crash.Panic, 0, "crashed (panic: a planted bug)"},
-		{crash.StackOverflow, 0, "the planner"}, // it may reach the limit of memory first
+		{crash.StackOverflow, 0, "crashed (runtime: goroutine stack exceeds"},
 		{crash.MemoryLeak, 0, outOfMemory},
 		{crash.EndlessLoop, time.Second, outOfCPU},
 	} {
