@@ -75,7 +75,7 @@ func TestAQueryThatBreaksThePlannerFailsAlone(t *testing.T) {
 func TestAJobThatKeepsCrashingItsDriverFails(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))
-	c.MayCrash = true
+	c.MayCrash, c.MayPanic = true, true
 	loadRows(c, "t", "a", "b", "c")
 
 	remove := plant(c, crash.Panic, "job.Driver")

@@ -203,6 +203,9 @@ func (r *run) strayCrashes() (err error) {
 				err = errors.Join(err, fmt.Errorf("node %s died by itself (%s); see %s", n.Name, crash.How, n.Log()))
 			}
 		}
+		if n.Panicked() {
+			err = errors.Join(err, fmt.Errorf("a job's driver panicked on node %s; see %s", n.Name, n.Log()))
+		}
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"log/slog"
@@ -14,6 +15,7 @@ import (
 	"syscall"
 	"time"
 
+	"braid/internal/driver"
 	"braid/internal/piece"
 )
 
@@ -171,6 +173,13 @@ func (n *Node) Crashes() []Crash {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	return slices.Clone(n.crashes)
+}
+
+// Panicked reports whether a job's driver has panicked on the node. The node lives on,
+// and the job may well finish, so only the log shows that there is a bug.
+func (n *Node) Panicked() bool {
+	text, _ := os.ReadFile(n.Log())
+	return bytes.Contains(text, []byte(driver.PanicMessage))
 }
 
 // Config is the node's configuration file.

@@ -65,6 +65,8 @@ type Cluster struct {
 	Data []scenario.Folder
 	// MayCrash allows nodes to die by themselves, as at a crash point.
 	MayCrash bool
+	// MayPanic allows jobs' drivers to panic, as at a planted bug.
+	MayPanic bool
 
 	t testing.TB
 }
@@ -98,6 +100,9 @@ func StartWith(t testing.TB, config cluster.Config) *Cluster {
 		for _, n := range c.Nodes("") {
 			if crashes := n.Crashes(); len(crashes) > 0 && !c.MayCrash {
 				t.Errorf("node %s died by itself: %v", n.Name, crashes)
+			}
+			if n.Panicked() && !c.MayPanic {
+				t.Errorf("a job's driver panicked on node %s", n.Name)
 			}
 		}
 		ReviewLogs(t, config.Logs)
