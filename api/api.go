@@ -35,3 +35,12 @@ func Columns(given []*Column) (columns []piece.Column) {
 	}
 	return columns
 }
+
+// Shortfalls says what the job runs without, or is empty if it has all its input.
+func (j *Job) Shortfalls() string {
+	var whys []string
+	for _, s := range j.GetPartial() {
+		whys = append(whys, s.Why)
+	}
+	return strings.Join(whys, "; ")
+}

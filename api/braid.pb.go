@@ -142,7 +142,10 @@ type Job struct {
 	Rows  int64 `protobuf:"varint,15,opt,name=rows,proto3" json:"rows,omitempty"`
 	Bytes int64 `protobuf:"varint,16,opt,name=bytes,proto3" json:"bytes,omitempty"`
 	// The job is a program, and its SQL only names its input.
-	IsProgram     bool `protobuf:"varint,17,opt,name=is_program,json=isProgram,proto3" json:"is_program,omitempty"`
+	IsProgram    bool `protobuf:"varint,17,opt,name=is_program,json=isProgram,proto3" json:"is_program,omitempty"`
+	AllowPartial bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// Set if the job runs without some of its input, or reads an output that did.
+	Partial       []*Shortfall `protobuf:"bytes,31,rep,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -296,6 +299,82 @@ func (x *Job) GetIsProgram() bool {
 	return false
 }
 
+func (x *Job) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
+func (x *Job) GetPartial() []*Shortfall {
+	if x != nil {
+		return x.Partial
+	}
+	return nil
+}
+
+// A Shortfall says that a site was behind with a table.
+type Shortfall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Such as "site c has not loaded day=2027-01-05 of table scans".
+	Why           string `protobuf:"bytes,3,opt,name=why,proto3" json:"why,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shortfall) Reset() {
+	*x = Shortfall{}
+	mi := &file_braid_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shortfall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shortfall) ProtoMessage() {}
+
+func (x *Shortfall) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shortfall.ProtoReflect.Descriptor instead.
+func (*Shortfall) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Shortfall) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *Shortfall) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *Shortfall) GetWhy() string {
+	if x != nil {
+		return x.Why
+	}
+	return ""
+}
+
 type SubmitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A submission that repeats a request id gives the job that the first made.
@@ -316,6 +395,9 @@ type SubmitRequest struct {
 	Inputs map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In place of SQL.
 	Program *Program `protobuf:"bytes,8,opt,name=program,proto3" json:"program,omitempty"`
+	// Run on what is there, without waiting for late sites. If any is late, the
+	// job's partial says so.
+	AllowPartial bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// None may be above the policy's.
 	Limits        *Limits `protobuf:"bytes,12,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -324,7 +406,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_braid_proto_msgTypes[2]
+	mi := &file_braid_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +418,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[2]
+	mi := &file_braid_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +431,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{2}
+	return file_braid_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SubmitRequest) GetRequestId() string {
@@ -408,6 +490,13 @@ func (x *SubmitRequest) GetProgram() *Program {
 	return nil
 }
 
+func (x *SubmitRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 func (x *SubmitRequest) GetLimits() *Limits {
 	if x != nil {
 		return x.Limits
@@ -433,7 +522,7 @@ type Limits struct {
 
 func (x *Limits) Reset() {
 	*x = Limits{}
-	mi := &file_braid_proto_msgTypes[3]
+	mi := &file_braid_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +534,7 @@ func (x *Limits) String() string {
 func (*Limits) ProtoMessage() {}
 
 func (x *Limits) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[3]
+	mi := &file_braid_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +547,7 @@ func (x *Limits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Limits.ProtoReflect.Descriptor instead.
 func (*Limits) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{3}
+	return file_braid_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Limits) GetScratch() int64 {
@@ -509,7 +598,7 @@ type Program struct {
 
 func (x *Program) Reset() {
 	*x = Program{}
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +610,7 @@ func (x *Program) String() string {
 func (*Program) ProtoMessage() {}
 
 func (x *Program) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[4]
+	mi := &file_braid_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +623,7 @@ func (x *Program) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Program.ProtoReflect.Descriptor instead.
 func (*Program) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{4}
+	return file_braid_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Program) GetTable() string {
@@ -589,7 +678,7 @@ type JobRequest struct {
 
 func (x *JobRequest) Reset() {
 	*x = JobRequest{}
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +690,7 @@ func (x *JobRequest) String() string {
 func (*JobRequest) ProtoMessage() {}
 
 func (x *JobRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[5]
+	mi := &file_braid_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +703,7 @@ func (x *JobRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobRequest.ProtoReflect.Descriptor instead.
 func (*JobRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{5}
+	return file_braid_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *JobRequest) GetJob() string {
@@ -637,7 +726,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -649,7 +738,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[6]
+	mi := &file_braid_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -662,7 +751,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{6}
+	return file_braid_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobsRequest) GetLimit() int32 {
@@ -690,14 +779,16 @@ type WatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// Also send the driver's progress, about once a second.
-	Progress      bool `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	Progress bool `protobuf:"varint,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Without progress: also send the status when the job comes to wait for a late site.
+	LateSites     bool `protobuf:"varint,3,opt,name=late_sites,json=lateSites,proto3" json:"late_sites,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +800,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[7]
+	mi := &file_braid_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +813,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{7}
+	return file_braid_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WatchRequest) GetJob() string {
@@ -739,19 +830,28 @@ func (x *WatchRequest) GetProgress() bool {
 	return false
 }
 
+func (x *WatchRequest) GetLateSites() bool {
+	if x != nil {
+		return x.LateSites
+	}
+	return false
+}
+
 type ChangeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   string                 `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
 	// If set, the change applies only while this is the job's attempt, so that a
 	// request that is repeated or arrives late does no harm.
-	Attempt       string `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt string `protobuf:"bytes,2,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	// For Retry: as in SubmitRequest, from now on.
+	AllowPartial  bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +863,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[8]
+	mi := &file_braid_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +876,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{8}
+	return file_braid_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ChangeRequest) GetJob() string {
@@ -793,6 +893,13 @@ func (x *ChangeRequest) GetAttempt() string {
 	return ""
 }
 
+func (x *ChangeRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Job   *Job                   `protobuf:"bytes,1,opt,name=job,proto3" json:"job,omitempty"`
@@ -804,7 +911,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +923,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[9]
+	mi := &file_braid_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +936,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{9}
+	return file_braid_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Change) GetJob() *Job {
@@ -856,14 +963,18 @@ type JobStatus struct {
 	// One sentence on the slowest thing that is going on.
 	Pace string `protobuf:"bytes,5,opt,name=pace,proto3" json:"pace,omitempty"`
 	// By how much the job is expected to miss its deadline. Unset if it is not.
-	Late          *durationpb.Duration `protobuf:"bytes,6,opt,name=late,proto3" json:"late,omitempty"`
+	Late *durationpb.Duration `protobuf:"bytes,6,opt,name=late,proto3" json:"late,omitempty"`
+	// Set while the job waits for a late site: what would let it go on.
+	Remedy string `protobuf:"bytes,30,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// For the job's tables that are not all sealed, and so may be incomplete. Only Status gives them.
+	Unsealed      []*LastLoad `protobuf:"bytes,31,rep,name=unsealed,proto3" json:"unsealed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobStatus) Reset() {
 	*x = JobStatus{}
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +986,7 @@ func (x *JobStatus) String() string {
 func (*JobStatus) ProtoMessage() {}
 
 func (x *JobStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[10]
+	mi := &file_braid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +999,7 @@ func (x *JobStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobStatus.ProtoReflect.Descriptor instead.
 func (*JobStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{10}
+	return file_braid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JobStatus) GetJob() *Job {
@@ -933,6 +1044,81 @@ func (x *JobStatus) GetLate() *durationpb.Duration {
 	return nil
 }
 
+func (x *JobStatus) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *JobStatus) GetUnsealed() []*LastLoad {
+	if x != nil {
+		return x.Unsealed
+	}
+	return nil
+}
+
+// A LastLoad is when a site last added to a table, as the job sees that table.
+type LastLoad struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LastLoad) Reset() {
+	*x = LastLoad{}
+	mi := &file_braid_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LastLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LastLoad) ProtoMessage() {}
+
+func (x *LastLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LastLoad.ProtoReflect.Descriptor instead.
+func (*LastLoad) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LastLoad) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *LastLoad) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *LastLoad) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
 type StageStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -950,7 +1136,7 @@ type StageStatus struct {
 
 func (x *StageStatus) Reset() {
 	*x = StageStatus{}
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1148,7 @@ func (x *StageStatus) String() string {
 func (*StageStatus) ProtoMessage() {}
 
 func (x *StageStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[11]
+	mi := &file_braid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1161,7 @@ func (x *StageStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageStatus.ProtoReflect.Descriptor instead.
 func (*StageStatus) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{11}
+	return file_braid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StageStatus) GetId() string {
@@ -1045,7 +1231,7 @@ type Market struct {
 
 func (x *Market) Reset() {
 	*x = Market{}
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1243,7 @@ func (x *Market) String() string {
 func (*Market) ProtoMessage() {}
 
 func (x *Market) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[12]
+	mi := &file_braid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1256,7 @@ func (x *Market) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Market.ProtoReflect.Descriptor instead.
 func (*Market) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{12}
+	return file_braid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Market) GetBids() []*Bid {
@@ -1109,7 +1295,7 @@ type Bid struct {
 
 func (x *Bid) Reset() {
 	*x = Bid{}
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1307,7 @@ func (x *Bid) String() string {
 func (*Bid) ProtoMessage() {}
 
 func (x *Bid) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[13]
+	mi := &file_braid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1320,7 @@ func (x *Bid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bid.ProtoReflect.Descriptor instead.
 func (*Bid) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{13}
+	return file_braid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Bid) GetKind() int32 {
@@ -1174,7 +1360,7 @@ type Seats struct {
 
 func (x *Seats) Reset() {
 	*x = Seats{}
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1372,7 @@ func (x *Seats) String() string {
 func (*Seats) ProtoMessage() {}
 
 func (x *Seats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[14]
+	mi := &file_braid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1385,7 @@ func (x *Seats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seats.ProtoReflect.Descriptor instead.
 func (*Seats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{14}
+	return file_braid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Seats) GetBySite() []int32 {
@@ -1219,7 +1405,7 @@ type Prices struct {
 
 func (x *Prices) Reset() {
 	*x = Prices{}
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1231,7 +1417,7 @@ func (x *Prices) String() string {
 func (*Prices) ProtoMessage() {}
 
 func (x *Prices) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[15]
+	mi := &file_braid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1244,7 +1430,7 @@ func (x *Prices) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prices.ProtoReflect.Descriptor instead.
 func (*Prices) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{15}
+	return file_braid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Prices) GetByReceiver() []float64 {
@@ -1269,7 +1455,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1467,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[16]
+	mi := &file_braid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1480,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{16}
+	return file_braid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SiteProgress) GetSite() string {
@@ -1359,7 +1545,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1557,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[17]
+	mi := &file_braid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1570,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{17}
+	return file_braid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Group) GetFromKey() []byte {
@@ -1462,7 +1648,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1660,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[18]
+	mi := &file_braid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1673,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{18}
+	return file_braid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Move) GetAfter() *durationpb.Duration {
@@ -1531,7 +1717,7 @@ type ExplainRequest struct {
 
 func (x *ExplainRequest) Reset() {
 	*x = ExplainRequest{}
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1729,7 @@ func (x *ExplainRequest) String() string {
 func (*ExplainRequest) ProtoMessage() {}
 
 func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[19]
+	mi := &file_braid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1742,7 @@ func (x *ExplainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExplainRequest.ProtoReflect.Descriptor instead.
 func (*ExplainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{19}
+	return file_braid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExplainRequest) GetSubject() isExplainRequest_Subject {
@@ -1617,7 +1803,7 @@ type Explanation struct {
 
 func (x *Explanation) Reset() {
 	*x = Explanation{}
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1815,7 @@ func (x *Explanation) String() string {
 func (*Explanation) ProtoMessage() {}
 
 func (x *Explanation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[20]
+	mi := &file_braid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1828,7 @@ func (x *Explanation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Explanation.ProtoReflect.Descriptor instead.
 func (*Explanation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{20}
+	return file_braid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Explanation) GetStages() []*Stage {
@@ -1698,7 +1884,7 @@ type ExpectedTraffic struct {
 
 func (x *ExpectedTraffic) Reset() {
 	*x = ExpectedTraffic{}
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1896,7 @@ func (x *ExpectedTraffic) String() string {
 func (*ExpectedTraffic) ProtoMessage() {}
 
 func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[21]
+	mi := &file_braid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1909,7 @@ func (x *ExpectedTraffic) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpectedTraffic.ProtoReflect.Descriptor instead.
 func (*ExpectedTraffic) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{21}
+	return file_braid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ExpectedTraffic) GetFrom() string {
@@ -1763,7 +1949,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1775,7 +1961,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[22]
+	mi := &file_braid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1788,7 +1974,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{22}
+	return file_braid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Stage) GetId() string {
@@ -1849,7 +2035,7 @@ type Side struct {
 
 func (x *Side) Reset() {
 	*x = Side{}
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1861,7 +2047,7 @@ func (x *Side) String() string {
 func (*Side) ProtoMessage() {}
 
 func (x *Side) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[23]
+	mi := &file_braid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1874,7 +2060,7 @@ func (x *Side) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Side.ProtoReflect.Descriptor instead.
 func (*Side) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{23}
+	return file_braid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Side) GetInput() isSide_Input {
@@ -1950,7 +2136,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1962,7 +2148,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[24]
+	mi := &file_braid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1975,7 +2161,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{24}
+	return file_braid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Column) GetName() string {
@@ -2008,7 +2194,7 @@ type OutputRequest struct {
 
 func (x *OutputRequest) Reset() {
 	*x = OutputRequest{}
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2206,7 @@ func (x *OutputRequest) String() string {
 func (*OutputRequest) ProtoMessage() {}
 
 func (x *OutputRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[25]
+	mi := &file_braid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2219,7 @@ func (x *OutputRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRequest.ProtoReflect.Descriptor instead.
 func (*OutputRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{25}
+	return file_braid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OutputRequest) GetJob() string {
@@ -2071,7 +2257,7 @@ type Output struct {
 
 func (x *Output) Reset() {
 	*x = Output{}
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2269,7 @@ func (x *Output) String() string {
 func (*Output) ProtoMessage() {}
 
 func (x *Output) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[26]
+	mi := &file_braid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2282,7 @@ func (x *Output) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Output.ProtoReflect.Descriptor instead.
 func (*Output) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{26}
+	return file_braid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Output) GetJob() *Job {
@@ -2138,7 +2324,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2336,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[27]
+	mi := &file_braid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2349,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{27}
+	return file_braid_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *File) GetHash() []byte {
@@ -2191,7 +2377,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2389,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[28]
+	mi := &file_braid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2402,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{28}
+	return file_braid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Part) GetFile() *File {
@@ -2252,7 +2438,7 @@ type ReadPartRequest struct {
 
 func (x *ReadPartRequest) Reset() {
 	*x = ReadPartRequest{}
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2450,7 @@ func (x *ReadPartRequest) String() string {
 func (*ReadPartRequest) ProtoMessage() {}
 
 func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[29]
+	mi := &file_braid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2463,7 @@ func (x *ReadPartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPartRequest.ProtoReflect.Descriptor instead.
 func (*ReadPartRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{29}
+	return file_braid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReadPartRequest) GetJob() string {
@@ -2310,7 +2496,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2508,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[30]
+	mi := &file_braid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2521,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{30}
+	return file_braid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -2353,7 +2539,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2365,7 +2551,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[31]
+	mi := &file_braid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2378,7 +2564,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{31}
+	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
 type TablesResponse struct {
@@ -2390,7 +2576,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2402,7 +2588,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[32]
+	mi := &file_braid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2415,7 +2601,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{32}
+	return file_braid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -2434,13 +2620,14 @@ type Table struct {
 	SealBy        []string               `protobuf:"bytes,5,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
 	// Rises with every change.
 	Version       int64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Irregular     bool  `protobuf:"varint,30,opt,name=irregular,proto3" json:"irregular,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2639,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2652,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Table) GetName() string {
@@ -2510,6 +2697,13 @@ func (x *Table) GetVersion() int64 {
 	return 0
 }
 
+func (x *Table) GetIrregular() bool {
+	if x != nil {
+		return x.Irregular
+	}
+	return false
+}
+
 type TableSite struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Site       string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
@@ -2525,7 +2719,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2537,7 +2731,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2550,7 +2744,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *TableSite) GetSite() string {
@@ -2612,7 +2806,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2818,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2831,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AttachRequest) GetTable() string {
@@ -2699,7 +2893,7 @@ type TextOptions struct {
 
 func (x *TextOptions) Reset() {
 	*x = TextOptions{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2711,7 +2905,7 @@ func (x *TextOptions) String() string {
 func (*TextOptions) ProtoMessage() {}
 
 func (x *TextOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2724,7 +2918,7 @@ func (x *TextOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextOptions.ProtoReflect.Descriptor instead.
 func (*TextOptions) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TextOptions) GetDelimiter() string {
@@ -2800,7 +2994,7 @@ type AttachResponse struct {
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2812,7 +3006,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2825,7 +3019,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AttachResponse) GetTicket() int64 {
@@ -2882,7 +3076,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +3088,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2907,7 +3101,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *DetachRequest) GetTable() string {
@@ -2936,14 +3130,16 @@ type DeclareRequest struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Sites []string               `protobuf:"bytes,2,rep,name=sites,proto3" json:"sites,omitempty"`
 	// The partition columns that seals go by, such as "day". Empty needs no seals.
-	SealBy        []string `protobuf:"bytes,3,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
+	SealBy []string `protobuf:"bytes,3,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
+	// Sites do not load the table date by date, so one that lacks a date is not late.
+	Irregular     bool `protobuf:"varint,4,opt,name=irregular,proto3" json:"irregular,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3151,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3164,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -2992,6 +3188,13 @@ func (x *DeclareRequest) GetSealBy() []string {
 	return nil
 }
 
+func (x *DeclareRequest) GetIrregular() bool {
+	if x != nil {
+		return x.Irregular
+	}
+	return false
+}
+
 type SealRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -3005,7 +3208,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3017,7 +3220,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3030,7 +3233,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -3078,7 +3281,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +3293,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +3306,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -3199,7 +3402,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3211,7 +3414,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3224,7 +3427,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -3274,7 +3477,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3489,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3502,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -3338,7 +3541,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3350,7 +3553,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3363,7 +3566,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TableLoad) GetId() string {
@@ -3456,7 +3659,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3468,7 +3671,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3481,7 +3684,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -3515,7 +3718,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3730,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3743,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -3566,7 +3769,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3781,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3794,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *Source) GetId() []byte {
@@ -3641,7 +3844,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3653,7 +3856,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3666,7 +3869,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -3731,7 +3934,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3743,7 +3946,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3756,7 +3959,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -3832,7 +4035,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +4047,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +4060,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -3934,7 +4137,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3946,7 +4149,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3959,7 +4162,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Load) GetId() string {
@@ -3997,7 +4200,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4009,7 +4212,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4022,7 +4225,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -4063,7 +4266,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4278,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4291,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -4111,7 +4314,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4123,7 +4326,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4136,7 +4339,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -4176,7 +4379,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4188,7 +4391,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4201,7 +4404,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -4223,7 +4426,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4235,7 +4438,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4248,7 +4451,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Split) GetFile() *File {
@@ -4295,7 +4498,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4307,7 +4510,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4320,7 +4523,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -4385,7 +4588,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4397,7 +4600,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4410,7 +4613,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *User) GetName() string {
@@ -4442,7 +4645,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4454,7 +4657,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4467,7 +4670,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 type UsersResponse struct {
@@ -4479,7 +4682,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4491,7 +4694,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4504,7 +4707,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -4525,7 +4728,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4740,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4753,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -4576,7 +4779,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4588,7 +4791,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4601,7 +4804,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -4627,7 +4830,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4639,7 +4842,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4652,7 +4855,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *Node) GetName() string {
@@ -4705,7 +4908,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4717,7 +4920,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4730,7 +4933,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 type NodesResponse struct {
@@ -4744,7 +4947,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4756,7 +4959,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4769,7 +4972,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -4794,7 +4997,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +5009,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +5022,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 type DoctorResponse struct {
@@ -4832,7 +5035,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +5047,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +5060,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -4882,7 +5085,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4894,7 +5097,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4907,7 +5110,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Finding) GetCheck() string {
@@ -4949,7 +5152,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4961,7 +5164,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4974,7 +5177,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -5003,7 +5206,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5218,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5231,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Invitation) GetToken() string {
@@ -5066,7 +5269,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5078,7 +5281,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5091,7 +5294,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -5125,7 +5328,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5137,7 +5340,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5150,7 +5353,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -5172,7 +5375,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5184,7 +5387,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5197,7 +5400,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -5238,7 +5441,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5250,7 +5453,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5263,7 +5466,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -5330,7 +5533,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5342,7 +5545,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5355,7 +5558,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -5363,7 +5566,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\x86\x04\n" +
+	"\x04Done\"\xda\x04\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -5384,7 +5587,13 @@ const file_braid_proto_rawDesc = "" +
 	"\x04rows\x18\x0f \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x10 \x01(\x03R\x05bytes\x12\x1d\n" +
 	"\n" +
-	"is_program\x18\x11 \x01(\bR\tisProgram\"\x94\x03\n" +
+	"is_program\x18\x11 \x01(\bR\tisProgram\x12#\n" +
+	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12-\n" +
+	"\apartial\x18\x1f \x03(\v2\x13.braid.v1.ShortfallR\apartial\"G\n" +
+	"\tShortfall\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xb9\x03\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -5394,7 +5603,8 @@ const file_braid_proto_rawDesc = "" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\tR\tplacement\x12;\n" +
 	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x12+\n" +
-	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x12(\n" +
+	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x12#\n" +
+	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12(\n" +
 	"\x06limits\x18\f \x01(\v2\x10.braid.v1.LimitsR\x06limits\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -5425,23 +5635,32 @@ const file_braid_proto_rawDesc = "" +
 	"\vJobsRequest\x12\x14\n" +
 	"\x05limit\x18\x01 \x01(\x05R\x05limit\x12'\n" +
 	"\x0funfinished_only\x18\x02 \x01(\bR\x0eunfinishedOnly\x12\x19\n" +
-	"\bown_only\x18\x03 \x01(\bR\aownOnly\"<\n" +
+	"\bown_only\x18\x03 \x01(\bR\aownOnly\"[\n" +
 	"\fWatchRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x1a\n" +
-	"\bprogress\x18\x02 \x01(\bR\bprogress\";\n" +
+	"\bprogress\x18\x02 \x01(\bR\bprogress\x12\x1d\n" +
+	"\n" +
+	"late_sites\x18\x03 \x01(\bR\tlateSites\"`\n" +
 	"\rChangeRequest\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\tR\x03job\x12\x18\n" +
-	"\aattempt\x18\x02 \x01(\tR\aattempt\"C\n" +
+	"\aattempt\x18\x02 \x01(\tR\aattempt\x12#\n" +
+	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\"C\n" +
 	"\x06Change\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
-	"\achanged\x18\x02 \x01(\bR\achanged\"\xe7\x01\n" +
+	"\achanged\x18\x02 \x01(\bR\achanged\"\xaf\x02\n" +
 	"\tJobStatus\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12-\n" +
 	"\x04left\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x04left\x12-\n" +
 	"\x06stages\x18\x04 \x03(\v2\x15.braid.v1.StageStatusR\x06stages\x12\x12\n" +
 	"\x04pace\x18\x05 \x01(\tR\x04pace\x12-\n" +
-	"\x04late\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04late\"\xf6\x01\n" +
+	"\x04late\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04late\x12\x16\n" +
+	"\x06remedy\x18\x1e \x01(\tR\x06remedy\x12.\n" +
+	"\bunsealed\x18\x1f \x03(\v2\x12.braid.v1.LastLoadR\bunsealed\"d\n" +
+	"\bLastLoad\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12.\n" +
+	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\"\xf6\x01\n" +
 	"\vStageStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05title\x18\x02 \x01(\tR\x05title\x12,\n" +
@@ -5547,14 +5766,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"\x0f\n" +
 	"\rTablesRequest\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xcc\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xea\x01\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +
 	"\x05sites\x18\x03 \x03(\v2\x13.braid.v1.TableSiteR\x05sites\x12%\n" +
 	"\x0edeclared_sites\x18\x04 \x03(\tR\rdeclaredSites\x12\x17\n" +
 	"\aseal_by\x18\x05 \x03(\tR\x06sealBy\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x03R\aversion\"\x9d\x01\n" +
+	"\aversion\x18\x06 \x01(\x03R\aversion\x12\x1c\n" +
+	"\tirregular\x18\x1e \x01(\bR\tirregular\"\x9d\x01\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -5594,11 +5814,12 @@ const file_braid_proto_rawDesc = "" +
 	"\rDetachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x03R\aversion\"U\n" +
+	"\aversion\x18\x03 \x01(\x03R\aversion\"s\n" +
 	"\x0eDeclareRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x17\n" +
-	"\aseal_by\x18\x03 \x03(\tR\x06sealBy\"U\n" +
+	"\aseal_by\x18\x03 \x03(\tR\x06sealBy\x12\x1c\n" +
+	"\tirregular\x18\x04 \x01(\bR\tirregular\"U\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
@@ -5828,234 +6049,239 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 79)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
 	(*Job)(nil),                   // 2: braid.v1.Job
-	(*SubmitRequest)(nil),         // 3: braid.v1.SubmitRequest
-	(*Limits)(nil),                // 4: braid.v1.Limits
-	(*Program)(nil),               // 5: braid.v1.Program
-	(*JobRequest)(nil),            // 6: braid.v1.JobRequest
-	(*JobsRequest)(nil),           // 7: braid.v1.JobsRequest
-	(*WatchRequest)(nil),          // 8: braid.v1.WatchRequest
-	(*ChangeRequest)(nil),         // 9: braid.v1.ChangeRequest
-	(*Change)(nil),                // 10: braid.v1.Change
-	(*JobStatus)(nil),             // 11: braid.v1.JobStatus
-	(*StageStatus)(nil),           // 12: braid.v1.StageStatus
-	(*Market)(nil),                // 13: braid.v1.Market
-	(*Bid)(nil),                   // 14: braid.v1.Bid
-	(*Seats)(nil),                 // 15: braid.v1.Seats
-	(*Prices)(nil),                // 16: braid.v1.Prices
-	(*SiteProgress)(nil),          // 17: braid.v1.SiteProgress
-	(*Group)(nil),                 // 18: braid.v1.Group
-	(*Move)(nil),                  // 19: braid.v1.Move
-	(*ExplainRequest)(nil),        // 20: braid.v1.ExplainRequest
-	(*Explanation)(nil),           // 21: braid.v1.Explanation
-	(*ExpectedTraffic)(nil),       // 22: braid.v1.ExpectedTraffic
-	(*Stage)(nil),                 // 23: braid.v1.Stage
-	(*Side)(nil),                  // 24: braid.v1.Side
-	(*Column)(nil),                // 25: braid.v1.Column
-	(*OutputRequest)(nil),         // 26: braid.v1.OutputRequest
-	(*Output)(nil),                // 27: braid.v1.Output
-	(*File)(nil),                  // 28: braid.v1.File
-	(*Part)(nil),                  // 29: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 30: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 31: braid.v1.Chunk
-	(*TablesRequest)(nil),         // 32: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 33: braid.v1.TablesResponse
-	(*Table)(nil),                 // 34: braid.v1.Table
-	(*TableSite)(nil),             // 35: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 36: braid.v1.AttachRequest
-	(*TextOptions)(nil),           // 37: braid.v1.TextOptions
-	(*AttachResponse)(nil),        // 38: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 39: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 40: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 41: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 42: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 43: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 44: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 45: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 46: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 47: braid.v1.RevertResponse
-	(*Source)(nil),                // 48: braid.v1.Source
-	(*Fingerprint)(nil),           // 49: braid.v1.Fingerprint
-	(*BeginLoadRequest)(nil),      // 50: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 51: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 52: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 53: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 54: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 55: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 56: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 57: braid.v1.Split
-	(*ColumnStats)(nil),           // 58: braid.v1.ColumnStats
-	(*User)(nil),                  // 59: braid.v1.User
-	(*UsersRequest)(nil),          // 60: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 61: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 62: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 63: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 64: braid.v1.Node
-	(*NodesRequest)(nil),          // 65: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 66: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 67: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 68: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 69: braid.v1.Finding
-	(*InviteRequest)(nil),         // 70: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 71: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 72: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 73: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 74: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 75: braid.v1.Policy
-	(*BackupRequest)(nil),         // 76: braid.v1.BackupRequest
-	nil,                           // 77: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 78: braid.v1.Program.FilesEntry
-	nil,                           // 79: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 80: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 81: google.protobuf.Duration
+	(*Shortfall)(nil),             // 3: braid.v1.Shortfall
+	(*SubmitRequest)(nil),         // 4: braid.v1.SubmitRequest
+	(*Limits)(nil),                // 5: braid.v1.Limits
+	(*Program)(nil),               // 6: braid.v1.Program
+	(*JobRequest)(nil),            // 7: braid.v1.JobRequest
+	(*JobsRequest)(nil),           // 8: braid.v1.JobsRequest
+	(*WatchRequest)(nil),          // 9: braid.v1.WatchRequest
+	(*ChangeRequest)(nil),         // 10: braid.v1.ChangeRequest
+	(*Change)(nil),                // 11: braid.v1.Change
+	(*JobStatus)(nil),             // 12: braid.v1.JobStatus
+	(*LastLoad)(nil),              // 13: braid.v1.LastLoad
+	(*StageStatus)(nil),           // 14: braid.v1.StageStatus
+	(*Market)(nil),                // 15: braid.v1.Market
+	(*Bid)(nil),                   // 16: braid.v1.Bid
+	(*Seats)(nil),                 // 17: braid.v1.Seats
+	(*Prices)(nil),                // 18: braid.v1.Prices
+	(*SiteProgress)(nil),          // 19: braid.v1.SiteProgress
+	(*Group)(nil),                 // 20: braid.v1.Group
+	(*Move)(nil),                  // 21: braid.v1.Move
+	(*ExplainRequest)(nil),        // 22: braid.v1.ExplainRequest
+	(*Explanation)(nil),           // 23: braid.v1.Explanation
+	(*ExpectedTraffic)(nil),       // 24: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                 // 25: braid.v1.Stage
+	(*Side)(nil),                  // 26: braid.v1.Side
+	(*Column)(nil),                // 27: braid.v1.Column
+	(*OutputRequest)(nil),         // 28: braid.v1.OutputRequest
+	(*Output)(nil),                // 29: braid.v1.Output
+	(*File)(nil),                  // 30: braid.v1.File
+	(*Part)(nil),                  // 31: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 32: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 33: braid.v1.Chunk
+	(*TablesRequest)(nil),         // 34: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 35: braid.v1.TablesResponse
+	(*Table)(nil),                 // 36: braid.v1.Table
+	(*TableSite)(nil),             // 37: braid.v1.TableSite
+	(*AttachRequest)(nil),         // 38: braid.v1.AttachRequest
+	(*TextOptions)(nil),           // 39: braid.v1.TextOptions
+	(*AttachResponse)(nil),        // 40: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 41: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 42: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 43: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 44: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 45: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 46: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 47: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 48: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 49: braid.v1.RevertResponse
+	(*Source)(nil),                // 50: braid.v1.Source
+	(*Fingerprint)(nil),           // 51: braid.v1.Fingerprint
+	(*BeginLoadRequest)(nil),      // 52: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 53: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 54: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 55: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 56: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 57: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 58: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 59: braid.v1.Split
+	(*ColumnStats)(nil),           // 60: braid.v1.ColumnStats
+	(*User)(nil),                  // 61: braid.v1.User
+	(*UsersRequest)(nil),          // 62: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 63: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 64: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 65: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 66: braid.v1.Node
+	(*NodesRequest)(nil),          // 67: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 68: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 69: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 70: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 71: braid.v1.Finding
+	(*InviteRequest)(nil),         // 72: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 73: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 74: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 75: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 76: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 77: braid.v1.Policy
+	(*BackupRequest)(nil),         // 78: braid.v1.BackupRequest
+	nil,                           // 79: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 80: braid.v1.Program.FilesEntry
+	nil,                           // 81: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 82: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 83: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	80,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	80,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	80,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	81,  // 4: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	77,  // 5: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
-	5,   // 6: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	4,   // 7: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	81,  // 8: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	78,  // 9: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	81,  // 10: braid.v1.Program.patience:type_name -> google.protobuf.Duration
-	2,   // 11: braid.v1.Change.job:type_name -> braid.v1.Job
-	2,   // 12: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	81,  // 13: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	12,  // 14: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	81,  // 15: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
-	17,  // 16: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	18,  // 17: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	13,  // 18: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	14,  // 19: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	15,  // 20: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	16,  // 21: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	19,  // 22: braid.v1.Group.moves:type_name -> braid.v1.Move
-	81,  // 23: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	23,  // 24: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	25,  // 25: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	11,  // 26: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	22,  // 27: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	81,  // 28: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	24,  // 29: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,   // 30: braid.v1.Output.job:type_name -> braid.v1.Job
-	25,  // 31: braid.v1.Output.columns:type_name -> braid.v1.Column
-	29,  // 32: braid.v1.Output.parts:type_name -> braid.v1.Part
-	28,  // 33: braid.v1.Part.file:type_name -> braid.v1.File
-	34,  // 34: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	25,  // 35: braid.v1.Table.columns:type_name -> braid.v1.Column
-	35,  // 36: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	79,  // 37: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	37,  // 38: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	45,  // 39: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
-	2,   // 40: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	80,  // 41: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	80,  // 42: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	49,  // 43: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	48,  // 44: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	52,  // 45: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	48,  // 46: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	25,  // 47: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	48,  // 48: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	52,  // 49: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	28,  // 50: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	52,  // 51: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	48,  // 52: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	25,  // 53: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	57,  // 54: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	52,  // 55: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	28,  // 56: braid.v1.Split.file:type_name -> braid.v1.File
-	58,  // 57: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	59,  // 58: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	59,  // 59: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	64,  // 60: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	69,  // 61: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	81,  // 62: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	80,  // 63: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	81,  // 64: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	81,  // 65: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	81,  // 66: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	81,  // 67: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	81,  // 68: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	81,  // 69: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	4,   // 70: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	3,   // 71: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	7,   // 72: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	6,   // 73: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	6,   // 74: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	8,   // 75: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	20,  // 76: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	9,   // 77: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	9,   // 78: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	26,  // 79: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	30,  // 80: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	32,  // 81: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	40,  // 82: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	41,  // 83: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	42,  // 84: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	43,  // 85: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	46,  // 86: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	36,  // 87: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	39,  // 88: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	50,  // 89: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	53,  // 90: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	55,  // 91: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	52,  // 92: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	56,  // 93: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	75,  // 94: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	76,  // 95: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	60,  // 96: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	62,  // 97: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	63,  // 98: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	65,  // 99: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	67,  // 100: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	70,  // 101: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	72,  // 102: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	74,  // 103: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,   // 104: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,   // 105: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,   // 106: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	11,  // 107: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	11,  // 108: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	21,  // 109: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	10,  // 110: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	10,  // 111: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	27,  // 112: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	31,  // 113: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	33,  // 114: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,   // 115: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,   // 116: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,   // 117: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	44,  // 118: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	47,  // 119: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	38,  // 120: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,   // 121: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	51,  // 122: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	54,  // 123: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,   // 124: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,   // 125: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,   // 126: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	75,  // 127: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	31,  // 128: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	61,  // 129: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,   // 130: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,   // 131: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	66,  // 132: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	68,  // 133: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	71,  // 134: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	73,  // 135: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,   // 136: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	104, // [104:137] is the sub-list for method output_type
-	71,  // [71:104] is the sub-list for method input_type
-	71,  // [71:71] is the sub-list for extension type_name
-	71,  // [71:71] is the sub-list for extension extendee
-	0,   // [0:71] is the sub-list for field type_name
+	82,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	82,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	82,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	3,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
+	83,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	79,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	6,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
+	5,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
+	83,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	80,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	83,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	2,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
+	2,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	83,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	14,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	83,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	13,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
+	82,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	19,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	20,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	15,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	16,  // 22: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	17,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	18,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	21,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
+	83,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	25,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	27,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	12,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	24,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	83,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	26,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	2,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
+	27,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
+	31,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
+	30,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
+	36,  // 37: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	27,  // 38: braid.v1.Table.columns:type_name -> braid.v1.Column
+	37,  // 39: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	81,  // 40: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	39,  // 41: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	47,  // 42: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	2,   // 43: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	82,  // 44: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	82,  // 45: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	51,  // 46: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	50,  // 47: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	54,  // 48: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	50,  // 49: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	27,  // 50: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	50,  // 51: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	54,  // 52: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	30,  // 53: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	54,  // 54: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	50,  // 55: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	27,  // 56: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	59,  // 57: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	54,  // 58: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	30,  // 59: braid.v1.Split.file:type_name -> braid.v1.File
+	60,  // 60: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	61,  // 61: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	61,  // 62: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	66,  // 63: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	71,  // 64: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	83,  // 65: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	82,  // 66: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	83,  // 67: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	83,  // 68: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	83,  // 69: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	83,  // 70: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	83,  // 71: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	83,  // 72: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	5,   // 73: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	4,   // 74: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	8,   // 75: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	7,   // 76: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	7,   // 77: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	9,   // 78: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	22,  // 79: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	10,  // 80: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	10,  // 81: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	28,  // 82: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	32,  // 83: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	34,  // 84: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	42,  // 85: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	43,  // 86: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	44,  // 87: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	45,  // 88: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	48,  // 89: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	38,  // 90: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	41,  // 91: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	52,  // 92: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	55,  // 93: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	57,  // 94: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	54,  // 95: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	58,  // 96: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	77,  // 97: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	78,  // 98: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	62,  // 99: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	64,  // 100: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	65,  // 101: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	67,  // 102: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	69,  // 103: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	72,  // 104: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	74,  // 105: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	76,  // 106: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,   // 107: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,   // 108: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,   // 109: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	12,  // 110: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	12,  // 111: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	23,  // 112: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	11,  // 113: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	11,  // 114: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	29,  // 115: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	33,  // 116: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	35,  // 117: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,   // 118: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,   // 119: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,   // 120: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	46,  // 121: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	49,  // 122: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	40,  // 123: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,   // 124: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	53,  // 125: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	56,  // 126: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,   // 127: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,   // 128: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,   // 129: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	77,  // 130: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	33,  // 131: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	63,  // 132: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,   // 133: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,   // 134: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	68,  // 135: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	70,  // 136: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	73,  // 137: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	75,  // 138: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,   // 139: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	107, // [107:140] is the sub-list for method output_type
+	74,  // [74:107] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -6063,16 +6289,16 @@ func file_braid_proto_init() {
 	if File_braid_proto != nil {
 		return
 	}
-	file_braid_proto_msgTypes[3].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[19].OneofWrappers = []any{
+	file_braid_proto_msgTypes[4].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[21].OneofWrappers = []any{
 		(*ExplainRequest_Job)(nil),
 		(*ExplainRequest_Sql)(nil),
 	}
-	file_braid_proto_msgTypes[23].OneofWrappers = []any{
+	file_braid_proto_msgTypes[25].OneofWrappers = []any{
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[41].OneofWrappers = []any{
+	file_braid_proto_msgTypes[43].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -6082,7 +6308,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   79,
+			NumMessages:   81,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

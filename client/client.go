@@ -42,12 +42,16 @@ type Options struct {
 	// Patience is how long a call goes on trying while no node can serve it.
 	// Zero is until its context ends.
 	Patience time.Duration
+	// LateSites, if set, is told when a job that Wait follows without progress comes
+	// to wait for a site's input. It is called from the goroutine that called Wait.
+	LateSites func(*api.JobStatus)
 }
 
 // A Client is safe for concurrent use.
 type Client struct {
 	site      string
 	patience  time.Duration
+	lateSites func(*api.JobStatus)
 	transport *http.Transport
 	signed    http.RoundTripper
 	addresses []string
@@ -64,7 +68,7 @@ func New(p Profile, o Options) (*Client, error) {
 	if len(p.Addresses) == 0 {
 		return nil, errors.New("profile: addresses is empty; list some nodes as host:port")
 	}
-	c := &Client{site: p.Site, patience: o.Patience, transport: newTransport(authority, o)}
+	c := &Client{site: p.Site, patience: o.Patience, lateSites: o.LateSites, transport: newTransport(authority, o)}
 	c.addresses, c.signed = p.Addresses, bearer{p.Token, c.transport}
 	signed := &http.Client{Transport: c.signed}
 	for _, address := range p.Addresses {

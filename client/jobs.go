@@ -51,7 +51,7 @@ func (c *Client) Jobs(ctx context.Context, req *api.JobsRequest) (jobs []*api.Jo
 func (c *Client) Wait(ctx context.Context, job string, progress func(*api.JobStatus)) (*api.Job, error) {
 	var last *api.Job
 	watch := func(node api.BraidClient) error {
-		stream, err := node.Watch(ctx, &api.WatchRequest{Job: job, Progress: progress != nil})
+		stream, err := node.Watch(ctx, &api.WatchRequest{Job: job, Progress: progress != nil, LateSites: c.lateSites != nil})
 		if err != nil {
 			return err
 		}
@@ -61,6 +61,8 @@ func (c *Client) Wait(ctx context.Context, job string, progress func(*api.JobSta
 			job = last.GetId() // its name may pass to a newer job
 			if progress != nil {
 				progress(stream.Msg())
+			} else if c.lateSites != nil && stream.Msg().GetRemedy() != "" {
+				c.lateSites(stream.Msg())
 			}
 			if last.GetState().Ended() {
 				return nil
@@ -116,7 +118,7 @@ func (c *Client) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Exp
 // Cancel ends a job. A job that has ended already is left as it is.
 func (c *Client) Cancel(ctx context.Context, job string) (*api.Change, error) {
 	for {
-		change, err := c.change(ctx, api.BraidClient.Cancel, job)
+		change, err := c.change(ctx, api.BraidClient.Cancel, &api.ChangeRequest{Job: job})
 		if err != nil || change.Job.State.Ended() {
 			return change, err
 		}
@@ -126,15 +128,21 @@ func (c *Client) Cancel(ctx context.Context, job string) (*api.Change, error) {
 
 // Retry starts a new attempt at a job. A finished job is left as it is.
 func (c *Client) Retry(ctx context.Context, job string) (*api.Change, error) {
-	return c.change(ctx, api.BraidClient.Retry, job)
+	return c.change(ctx, api.BraidClient.Retry, &api.ChangeRequest{Job: job})
+}
+
+// RetryPartial is Retry, but the job then runs on what is there, without waiting for late sites.
+func (c *Client) RetryPartial(ctx context.Context, job string) (*api.Change, error) {
+	return c.change(ctx, api.BraidClient.Retry, &api.ChangeRequest{Job: job, AllowPartial: true})
 }
 
 // change aims a request at the job's present attempt, so that a copy of it
 // which a stalled node acts on later can undo nothing.
-func (c *Client) change(ctx context.Context, method func(api.BraidClient, context.Context, *api.ChangeRequest) (*api.Change, error), job string) (*api.Change, error) {
-	now, err := ask(ctx, c, api.BraidClient.GetJob, &api.JobRequest{Job: job})
+func (c *Client) change(ctx context.Context, method func(api.BraidClient, context.Context, *api.ChangeRequest) (*api.Change, error), req *api.ChangeRequest) (*api.Change, error) {
+	now, err := ask(ctx, c, api.BraidClient.GetJob, &api.JobRequest{Job: req.Job})
 	if err != nil {
 		return nil, err
 	}
-	return ask(ctx, c, method, &api.ChangeRequest{Job: now.Id, Attempt: now.Attempt})
+	req.Job, req.Attempt = now.Id, now.Attempt
+	return ask(ctx, c, method, req)
 }

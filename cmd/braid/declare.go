@@ -12,11 +12,16 @@ import (
 
 func declareVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "declare TABLE --sites SITE,... [--seal-by COLUMN,...]",
+		Use:   "declare TABLE [--sites SITE,... [--seal-by COLUMN,...]] [--irregular]",
 		Short: "Say which sites a table has, so that jobs wait for late logs",
 		Long: `Say which sites a table has. With --seal-by, a job on the table waits until each
 of them has sealed every partition that the job's filter names, or that any site
 has begun and the filter does not exclude. See "braid seal".
+
+Without --seal-by, a job on a table that is partitioned by date waits for a site
+that has loaded lately and lacks a date. --sites limits that to the sites named,
+and extends it to one that has never loaded. --irregular ends it, for a table
+that sites do not load date by date; jobs then wait only for loads under way.
 
 A new declaration replaces the old one, and --sites '' ends it.`,
 		Example: "  braid declare scans --sites hamburg,lagos,osaka --seal-by day",
@@ -25,11 +30,15 @@ A new declaration replaces the old one, and --sites '' ends it.`,
 	var req api.DeclareRequest
 	cmd.Flags().StringSliceVar(&req.Sites, "sites", nil, "the sites that hold the table's rows")
 	cmd.Flags().StringSliceVar(&req.SealBy, "seal-by", nil, "the partition columns that seals go by, such as day")
-	cobra.CheckErr(cmd.MarkFlagRequired("sites"))
+	cmd.Flags().BoolVar(&req.Irregular, "irregular", false, "a site that lacks a date is not late")
+	cmd.MarkFlagsOneRequired("sites", "irregular")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		req.Table = args[0]
 		if err := s.Declare(ctx, &req); err != nil {
 			return err
+		}
+		if req.Irregular {
+			return s.say(&req, "declared %s irregular: no job will wait for a site that lacks a date", req.Table)
 		}
 		return s.say(&req, "declared %s at %s", req.Table, cmp.Or(strings.Join(req.Sites, ", "), "no site"))
 	})

@@ -78,6 +78,7 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 		if err != nil {
 			return err
 		}
+		warnIfPartial(out.Job)
 		if err := s.save(ctx, out, to, cmp.Or(format, kernel.CSV), oneFile || to == "-"); err != nil || to == "-" {
 			return err
 		}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -24,8 +25,8 @@ func jobsVerb() *cobra.Command {
 		}
 		header := []string{"ID", "NAME", "STATE", "USER", "PRIORITY", "SUBMITTED", "TIME", "REASON"}
 		return list(s, jobs, header, func(job *api.Job) [][]string {
-			reason, _, _ := strings.Cut(job.Reason, "\n")
-			return [][]string{{job.Id, job.Name, job.State.Word(), job.User, fmt.Sprint(job.Priority),
+			reason, _, _ := strings.Cut(cmp.Or(job.Reason, job.Shortfalls()), "\n")
+			return [][]string{{job.Id, job.Name, stateOf(job), job.User, fmt.Sprint(job.Priority),
 				job.Submitted.AsTime().Local().Format(time.DateTime), age(job).String(), ansi.Truncate(reason, 60, "…")}}
 		})
 	})

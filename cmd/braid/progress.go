@@ -60,6 +60,9 @@ func headline(status *api.JobStatus) string {
 	line := fmt.Sprintf("%s is %s, after %v", label(job), job.State.Word(), age(job))
 	switch job.State {
 	case api.State_FINISHED:
+		if len(job.Partial) > 0 {
+			return fmt.Sprintf("%s finished in %v, but is partial: %s", label(job), age(job), job.Shortfalls())
+		}
 		return fmt.Sprintf("%s finished in %v", label(job), age(job))
 	case api.State_FAILED:
 		return fmt.Sprintf("%s failed: %s", label(job), job.Reason)
@@ -72,7 +75,10 @@ func headline(status *api.JobStatus) string {
 	if status.Late != nil {
 		line += fmt.Sprintf("; expected to miss its deadline by %v", max(time.Second, status.Late.AsDuration().Round(time.Second)))
 	}
-	if why := cmp.Or(status.Waiting, status.Pace); why != "" {
+	if len(job.Partial) > 0 {
+		line += fmt.Sprintf("; it will be partial (%s)", job.Shortfalls())
+	}
+	if why := cmp.Or(status.Waiting, status.Pace, job.Reason); why != "" {
 		line += ": " + why
 	}
 	return line
@@ -82,6 +88,9 @@ func headline(status *api.JobStatus) string {
 // are done, or have not begun, take one line.
 func progress(status *api.JobStatus) string {
 	text := headline(status) + "\n"
+	if status.Remedy != "" {
+		text += strings.ReplaceAll(status.Remedy, "; ", ";\n") + "\n" // a terminal cuts long lines
+	}
 	for i, stage := range status.Stages {
 		text += fmt.Sprintf("stage %d: %s", i+1, stage.Title)
 		if stage.GroupCount > 0 {

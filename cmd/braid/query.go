@@ -26,6 +26,7 @@ type jobFlags struct {
 	deadline                   time.Duration
 	retry                      bool
 	limits                     piece.Limits
+	allowPartial               bool
 	params
 }
 
@@ -33,10 +34,11 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	f, flags := new(jobFlags), cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the name of the job and of its output")
 	flags.Int32Var(&f.priority, "priority", 0, "higher goes first")
-	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for missing input then")
+	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for late sites then, in place of after 6h")
 	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
 	flags.StringVar(&f.requestID, "request-id", "", "a submission that repeats this id gives the first one's job")
 	addLimitFlags(flags, &f.limits)
+	addPartialFlag(flags, &f.allowPartial)
 	f.params.addFlag(cmd)
 	return f
 }
@@ -45,6 +47,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
 	req := &api.SubmitRequest{Sql: sql, Name: cmp.Or(f.name, name), RequestId: f.requestID, Priority: f.priority, Placement: f.placement}
 	req.Limits = api.LimitsOf(f.limits)
+	req.AllowPartial = f.allowPartial
 	if f.deadline != 0 {
 		req.Deadline = durationpb.New(f.deadline)
 	}

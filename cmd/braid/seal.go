@@ -13,8 +13,11 @@ func sealVerb() *cobra.Command {
 		Use:   "seal TABLE PARTITION...",
 		Short: "Say that this site has loaded all of a partition",
 		Long: `Say that this site has loaded all of a partition, so that jobs which wait for it
-can start. A site with no rows for it seals it too. Afterwards the site can load
-no more into it.`,
+can start. This is also how a site says that it has nothing today. Afterwards the
+site can load no more into it.
+
+A table that is partitioned by date needs no declaration. Give the date alone,
+without columns such as region. Sealing a day seals all of its hours.`,
 		Example: "  braid seal scans day=2027-01-04",
 		Args:    cobra.MinimumNArgs(2),
 	}

@@ -86,6 +86,7 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
+	defer warnIfPartial(job) // last, so that it does not scroll away
 	var d *download
 	out, err := q.Output(ctx, job.Id)
 	if err == nil {

@@ -13,7 +13,10 @@ func statusVerb() *cobra.Command {
 		Short: "Show a job's progress by site, and what it waits for",
 		Long: `Show a job's progress by site, and what it waits for. JOB is an id, or a name,
 which means the newest job of that name. The exit code is 0 whatever the job's
-state; "braid wait" exits as the job did.`,
+state; "braid wait" exits as the job did.
+
+Only a seal shows that a site has loaded all it has. So unless the job's input is
+sealed, this also gives the time of each site's last load.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -21,6 +24,6 @@ state; "braid wait" exits as the job did.`,
 		if err != nil {
 			return err
 		}
-		return s.say(status, "%s", strings.TrimSpace(progress(status)))
+		return s.say(status, "%s", strings.TrimSpace(progress(status)+lastLoads(status)))
 	})
 }

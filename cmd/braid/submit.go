@@ -20,6 +20,13 @@ A scheduler that may run this command twice should pass --request-id.
 A query may read another job's output as a table, by that job's name. It waits
 for that job, and fails if that one does. A job cannot have a table's name.
 
+On a table that is partitioned by date or time, a job waits for each site that
+has lately loaded the table and lacks a date that the job reads, and for loads
+that have begun. "braid seal" at that site says that it has nothing to load.
+--allow-partial runs on what is there; the output, and any made from it, is then
+marked as partial. Only a seal shows that a site's rows for a date are complete,
+and on a table without a date no job waits unless "braid declare" says so.
+
 Given a folder, it submits every .sql file in it and waits for them all. The exit
 code is 0 if all finished, else that of the first that did not. A file may have
 its own "-- priority: 10", "-- deadline: 2h" and "-- max-time: 30m" lines, and
@@ -66,6 +73,9 @@ func submitVerb() *cobra.Command {
 		if flags.requestID != "" && job.State.Ended() {
 			return s.say(job, "%s\nthat is the job of this request id; --retry starts it again, unless it has finished", headline(&api.JobStatus{Job: job}))
 		}
+		if job.State == api.State_WAITING && job.Reason != "" {
+			return s.say(job, "%s is submitted, and is waiting: %s\nnext: `braid wait %s`", label(job), job.Reason, job.Id)
+		}
 		return s.say(job, "%s is submitted\nnext: `braid wait %s`", label(job), job.Id)
 	})
 }
@@ -76,9 +86,11 @@ func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry bool
 	if err == nil && req.Program == nil && job.Sql != req.Sql {
 		fmt.Fprintf(os.Stderr, "braid: warning: the request id %s was first used for other SQL or parameters, and %s has those\n", req.RequestId, label(job))
 	}
-	if err != nil || !retry || !job.State.Ended() || job.State == api.State_FINISHED {
+	// A job of this request id that still waits has to be started again for the flag to count.
+	release := req.AllowPartial && job.GetState() == api.State_WAITING && !job.AllowPartial
+	if err != nil || !release && (!retry || !job.State.Ended() || job.State == api.State_FINISHED) {
 		return job, err
 	}
-	change, err := s.Retry(ctx, job.Id)
+	change, err := s.retry(ctx, job.Id, req.AllowPartial)
 	return change.GetJob(), err
 }

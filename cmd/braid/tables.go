@@ -63,5 +63,8 @@ func describeTable(table *api.Table) string {
 	} else if len(table.DeclaredSites) > 0 {
 		text += "\nDeclared sites: " + strings.Join(table.DeclaredSites, ", ")
 	}
+	if table.Irregular {
+		text += "\nDeclared irregular: no job waits for a site that lacks a date"
+	}
 	return text
 }

@@ -142,6 +142,7 @@ func TestEachJobReadsTheFilesAsTheyAreWhenItIsSubmitted(t *testing.T) {
 		t.Errorf("attach printed %q", got)
 	}
 	w.Do("b", "attach", "scans", filepath.Join(w.shared, "scans"))
+	w.Do("c", "declare", "scans", "--irregular") // b has only the first day
 	if got := w.Do("c", "tables"); !regexp.MustCompile(`scans +a +300 .* s3://logs/scans\nscans +b +100 .*/scans\n`).MatchString(got) {
 		t.Errorf("tables printed\n%s", got)
 	}
@@ -274,6 +275,21 @@ func TestAJobWaitsForItsStoreAndForSeals(t *testing.T) {
 	w.waits(job, "has not sealed day=2027-01-05")
 	w.put("scans/day=2027-01-05/late.parquet", rows(3))
 	w.Do("a", "seal", "scans", "day=2027-01-05")
+	w.expect("scans")
+	w.Check(job)
+}
+
+func TestAJobWaitsForALateDayInAttachedFiles(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	w.put("scans/day=2024-03-01/a.parquet", rows(1))
+	w.Do("a", "attach", "scans", "s3://logs/scans")
+	w.Must(oracle.Write(filepath.Join(w.shared, "scans/day=2024-03-01/x.parquet"), rows(2)))
+	w.Must(oracle.Write(filepath.Join(w.shared, "scans/day=2024-03-02/x.parquet"), rows(3)))
+	w.Do("b", "attach", "scans", filepath.Join(w.shared, "scans"))
+	job := w.Submit("c", byDay)
+	w.waits(job, "site a has not loaded day=2024-03-02")
+	w.put("scans/day=2024-03-02/a.parquet", rows(4))
 	w.expect("scans")
 	w.Check(job)
 }

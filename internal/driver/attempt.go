@@ -53,6 +53,8 @@ type attempt struct {
 // A wait is why an attempt has no decider.
 type wait struct {
 	why string
+	// remedy says how to go on, if it waits for a late site.
+	remedy string
 	// inTurn says that it is only behind other jobs, which is no trouble.
 	inTurn bool
 }
@@ -69,7 +71,7 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 // prepare pins the job's input, plans it once to see how large it looks, and queues it.
 func (a *attempt) prepare(recall bool) {
 	pprof.SetGoroutineLabels(a.ctx)
-	tables, ok := persist(a, "pin its input", a.pinned)
+	tables, ok := persist(a, "pin its input", (&gate{attempt: a, listed: listings{}}).pinned)
 	if !ok {
 		return
 	}

@@ -1,7 +1,7 @@
 // Package driver does what package job decides.
 //
 // The lead of each site runs an Office. It follows the ledger, and drives the
-// jobs that name its site: it waits for their seals, pins their input, plans
+// jobs that name its site: it waits for late sites, pins their input, plans
 // them, passes orders and reports over one stream to each site, and makes the
 // write that ends them. It claims the jobs of a site that has gone dark.
 //

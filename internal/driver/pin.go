@@ -5,26 +5,55 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 	"time"
 
-	"braid/internal/kernel"
 	"braid/internal/ledger"
-	"braid/internal/plan"
+	"braid/internal/piece"
 )
 
-// sealsEvery is how often a waiting job looks at its tables. It asks only the
-// nearest voter.
-const sealsEvery = 500 * time.Millisecond
+const (
+	// lookEvery is how often a waiting job looks at its tables. It asks only the
+	// nearest voter.
+	lookEvery = 500 * time.Millisecond
+	// longestWait ends the wait for a late site of a job that has no deadline. It is
+	// one night: by then someone must be told, and a mistyped date never arrives.
+	longestWait = 6 * time.Hour
+	// reloadWithin is how long a job waits for a load that was given up to be begun
+	// again, if nothing else shows that its site is behind. A loader that is
+	// restarted, or that lost a race for a column's type, is back well within it.
+	reloadWithin = time.Minute
+	// A site that attaches its files shows a late partition only when it lists them
+	// again. Each listing is a write to the ledger, so a long wait asks more seldom.
+	relistSoonest, relistLatest = 2 * time.Second, time.Minute
+)
+
+// A gate holds an attempt until its input is there. It times its waits by this
+// node's monotonic clock, so a new driver begins them again.
+type gate struct {
+	*attempt
+	listed   listings
+	relistAt time.Time
+
+	// These are set at the first look, once the jobs and listings that it needs are there.
+	inspection Inspection
+	lookedAt   time.Time
+	awaited    []ledger.AwaitedLoad
+
+	// partitions is the verdict on the versions that judged names, without the loads.
+	partitions Verdict
+	judged     string
+	// abandonedAt is since when a load has been given up, or zero.
+	abandonedAt time.Time
+}
 
 // pinned returns the job's input, once all that it waits for is there (rule 1).
-func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
-	j, book, listed := a.record, a.term.Ledger, listings{}
+func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
+	j, book := g.record, g.term.Ledger
 	for from := book.Local(); j.State == ledger.Waiting; {
-		tables, w, err := a.input(ctx, from, listed)
+		tables, without, w, err := g.input(ctx, from)
 		var pinned ledger.Job
 		if err == nil && w.why == "" {
-			pinned, err = book.Pin(ctx, j.Attempt, j.Epoch, tables)
+			pinned, err = book.Pin(ctx, j.Attempt, j.Epoch, tables, without...)
 		}
 		switch {
 		case errors.Is(err, ledger.ErrChanged):
@@ -33,27 +62,157 @@ func (a *attempt) pinned(ctx context.Context) ([]ledger.Table, error) {
 			return nil, err
 		case w.why == "":
 			j = pinned
-		case !j.Deadline.IsZero() && time.Now().After(j.Deadline):
-			return nil, refusal{errors.New("the deadline passed while " + w.why)}
 		default:
-			a.term.with(func() { a.waiting = w })
+			if err := g.giveUp(w, time.Now()); err != nil {
+				return nil, err
+			}
+			g.term.with(func() { g.waiting = w })
 			from = book.Local()
-			pause(ctx, sealsEvery)
+			pause(ctx, lookEvery)
 		}
 	}
-	return book.Pinned(ctx, j.Pin...)
+	tables, err := book.Pinned(ctx, j.Pin...)
+	for i, pin := range j.Pin {
+		if err == nil && pin.Reading == nil {
+			tables[i].Loads = slices.DeleteFunc(tables[i].Loads, func(load ledger.Load) bool {
+				return slices.ContainsFunc(j.Partial, func(s ledger.Shortfall) bool { return s.LeftOut && s.Site == load.Site })
+			})
+		}
+	}
+	return tables, err
 }
 
-// input reads the job's tables, or says what it waits for: another job, a listing or a seal.
-func (a *attempt) input(ctx context.Context, from *ledger.Ledger, listed listings) (tables []ledger.Table, w wait, err error) {
-	if tables, w.why, err = a.readInput(ctx, from); err != nil || w.why != "" {
-		return nil, wait{why: w.why, inTurn: true}, err
+// giveUp gives the reason to fail a job that has waited long enough, or nil.
+func (g *gate) giveUp(w wait, now time.Time) error {
+	j, reason := g.record, ""
+	switch {
+	case !j.Deadline.IsZero() && now.After(j.Deadline):
+		reason = "the deadline passed while " + w.why
+	case w.remedy == "":
+		return nil
+	case !g.abandonedAt.IsZero() && now.Sub(g.abandonedAt) > reloadWithin:
+		reason = "rows that it waited for never came: " + w.why
+	case j.Deadline.IsZero() && now.Sub(g.lookedAt) > longestWait:
+		reason = fmt.Sprintf("it has waited %v, the most without a --deadline, and still %s", longestWait, w.why)
+	default:
+		return nil
 	}
-	if w.why, err = listed.unlisted(ctx, a.term.Mesh, tables); err != nil || w.why != "" {
-		return nil, w, err
+	if w.remedy != "" {
+		reason += fmt.Sprintf("\n%s; once the input is there, run `braid retry %s`", w.remedy, j.ID)
 	}
-	w.why, err = unsealed(ctx, a.term.Pool, a.record.Spec, tables)
-	return tables, w, err
+	return refusal{errors.New(reason)}
+}
+
+// input reads the job's tables and what it may go without, or says what it waits
+// for: another job, a listing or a late site.
+func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.Table, without []ledger.Shortfall, w wait, err error) {
+	if tables, w.why, err = g.readInput(ctx, from); err != nil || w.why != "" {
+		return nil, nil, wait{why: w.why, inTurn: true}, err
+	}
+	toList, dark := g.toList(tables)
+	if w.why, err = g.listed.unlisted(ctx, g.term.Mesh, toList); err != nil || w.why != "" {
+		return nil, nil, w, err
+	}
+	if i := slices.IndexFunc(tables, func(t ledger.Table) bool { return len(t.Columns) == 0 && len(t.SealBy) > 0 }); i >= 0 {
+		return nil, nil, wait{why: fmt.Sprintf("no site has loaded table %s yet", tables[i].Name)}, nil
+	}
+	v, err := g.judge(ctx, tables)
+	if v.delays = append(dark, v.delays...); err != nil || len(v.delays) == 0 || g.record.AllowPartial {
+		return tables, v.shortfalls(func(site piece.Site) bool {
+			return g.term.Mesh.Reachable(site) && !slices.ContainsFunc(dark, func(d delay) bool { return d.site == site })
+		}), w, err
+	}
+	g.noteWait(v, tables)
+	return nil, nil, wait{why: v.Why(), remedy: v.Remedy(g.record.ID)}, nil
+}
+
+// toList gives the tables with the attachments that must be listed. A job that may
+// be partial does without those of dark sites.
+func (g *gate) toList(tables []ledger.Table) (toList []ledger.Table, dark []delay) {
+	for _, table := range tables {
+		table.Attachments = slices.DeleteFunc(slices.Clone(table.Attachments), func(at ledger.Attachment) bool {
+			skip := g.record.AllowPartial && !g.term.Mesh.Reachable(at.Site)
+			if skip {
+				dark = append(dark, delay{table: table.Name, site: at.Site, lack: unlisted})
+			}
+			return skip
+		})
+		toList = append(toList, table)
+	}
+	return toList, dark
+}
+
+// judge finds the sites that are behind. The first look fixes which loads the job
+// waits for, and which partitions are in the future, so that loads which never
+// stop cannot hold it.
+func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err error) {
+	if slices.ContainsFunc(tables, func(t ledger.Table) bool { return t.OlderThan(g.record) }) {
+		return Verdict{}, ledger.ErrChanged // it might miss a load that began before the job
+	}
+	first := g.lookedAt.IsZero()
+	if first {
+		// The later of two clocks, so that one which is behind does not put today in the future.
+		now := slices.MaxFunc([]time.Time{g.record.Now, time.Now().UTC()}, time.Time.Compare)
+		g.inspection = Inspection{Pool: g.term.Pool, Mesh: g.term.Mesh, Spec: g.record.Spec, Now: now}
+	}
+	if state := g.stateOf(tables); state != g.judged {
+		if g.partitions, err = g.inspection.judgePartitions(ctx, tables); err != nil {
+			g.judged = ""
+			return Verdict{}, err
+		}
+		g.judged = state
+	}
+	if first {
+		if g.awaited, err = g.await(ctx, g.partitions.open); err != nil {
+			return Verdict{}, err
+		}
+		g.lookedAt = time.Now()
+	}
+	return g.partitions.withLoads(g.awaited, tables), nil
+}
+
+// await gives the loads to wait for: those that an earlier driver recorded, or else the open ones.
+func (g *gate) await(ctx context.Context, open []ledger.AwaitedLoad) ([]ledger.AwaitedLoad, error) {
+	j := g.record
+	if len(j.Awaited) > 0 || len(open) == 0 {
+		return j.Awaited, nil
+	}
+	j, err := g.term.Ledger.Await(ctx, j.Attempt, j.Epoch, open)
+	return j.Awaited, err
+}
+
+// stateOf names all that a verdict on partitions depends on, so that 200 waiting
+// jobs do not each judge ninety days of partitions twice a second.
+func (g *gate) stateOf(tables []ledger.Table) string {
+	var state []any
+	for _, table := range tables {
+		state = append(state, table.Version)
+	}
+	for _, site := range g.term.Mesh.Sites() {
+		state = append(state, site, g.term.Mesh.SiteStanding(site))
+	}
+	return fmt.Sprintln(state...)
+}
+
+// noteWait times a load that was given up, and has late sites list their files again when that is due.
+func (g *gate) noteWait(v Verdict, tables []ledger.Table) {
+	now := time.Now()
+	if !slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == abandoned }) {
+		g.abandonedAt = time.Time{}
+	} else if g.abandonedAt.IsZero() {
+		g.abandonedAt = now
+	}
+	if now.Before(g.relistAt) {
+		return
+	}
+	g.relistAt = now.Add(min(max(now.Sub(g.lookedAt)/10, relistSoonest), relistLatest))
+	for _, table := range tables {
+		for _, at := range table.Attachments {
+			if slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == unloaded && d.table == table.Name && d.site == at.Site }) {
+				delete(g.listed, listingKey{table.Name, at.Since})
+			}
+		}
+	}
 }
 
 // readInput reads the job's tables, or says which other job it must wait for.
@@ -91,31 +250,4 @@ func (a *attempt) readOutput(ctx context.Context, from *ledger.Ledger, name stri
 		err = refusal{fmt.Errorf("the output of job %s (%s), which it reads, has been dropped; submit both again", id, name)}
 	}
 	return table, "", err
-}
-
-// unsealed says which seals a job must wait for, or is empty if it need not wait.
-func unsealed(ctx context.Context, pool *kernel.Pool, spec ledger.Spec, tables []ledger.Table) (string, error) {
-	var missing []string
-	for _, table := range tables {
-		if len(table.SealBy) > 0 && len(table.Columns) == 0 {
-			return fmt.Sprintf("no site has loaded table %s yet", table.Name), nil
-		}
-	}
-	for _, table := range tables {
-		if len(table.SealBy) == 0 {
-			continue
-		}
-		partitions, err := plan.Partitions(ctx, pool, Query(spec, tables), table.Name, table.SealBy, table.Begun())
-		if err != nil {
-			return "", err
-		}
-		for _, seal := range table.Unsealed(partitions) {
-			missing = append(missing, fmt.Sprintf("site %s has not sealed %s of table %s", seal.Site, seal.Partition, table.Name))
-		}
-	}
-	const named = 5
-	if len(missing) > named {
-		missing = append(missing[:named], fmt.Sprintf("and %d more seals are missing", len(missing)-named))
-	}
-	return strings.Join(missing, "; "), nil
 }

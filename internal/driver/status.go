@@ -66,7 +66,7 @@ func (o *Office) answer(_ context.Context, q *question) (*job.Status, error) {
 	defer t.mu.Unlock()
 	status := job.Status{Driver: t.self}
 	if e := t.cases[q.Job]; e != nil && e.attempt != nil {
-		status.Waiting = e.attempt.waiting.why
+		status.Waiting, status.Remedy = e.attempt.waiting.why, e.attempt.waiting.remedy
 		e.attempt.use(func(d *job.Driver) { status = d.Status(q.WithGroups) })
 	}
 	return &status, nil

@@ -19,6 +19,8 @@ type Status struct {
 	Sites []piece.Site
 	// Waiting is one sentence on what holds the job up, if anything does.
 	Waiting string
+	// Remedy says how to go on, if it waits for a site's late input.
+	Remedy string `cbor:",omitempty"`
 	// Left and Pace are the Outlook's. Left is zero until there is an estimate.
 	Left   time.Duration
 	Pace   string `cbor:",omitempty"`

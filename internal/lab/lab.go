@@ -52,12 +52,15 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Report, error) 
 		return nil, err
 	}
 	defer c.Close()
-	if err := cluster.Each(rewound(c, s), (*cluster.Node).Snapshot); err != nil {
-		return nil, fmt.Errorf("keep the disks of time 0: %w", err)
-	}
 	n := &night{Scenario: s, Options: o, cluster: c, report: report}
 	if n.data, err = s.Data(); err != nil {
 		return nil, err
+	}
+	if err := c.ExpectNoMore(ctx, n.data); err != nil {
+		return nil, fmt.Errorf("end the loading: %w", err)
+	}
+	if err := cluster.Each(rewound(c, s), (*cluster.Node).Snapshot); err != nil {
+		return nil, fmt.Errorf("keep the disks of time 0: %w", err)
 	}
 	if err := n.play(ctx); err != nil {
 		return nil, err

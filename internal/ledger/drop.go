@@ -78,7 +78,7 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 }
 
 func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
-	incomplete := map[Seal]bool{}
+	lost := map[piece.Site][]string{} // the partitions that lose rows
 	for _, load := range h.loads {
 		t.rewrite(load, func(p Partition) Partition {
 			// Rows that were healed or moved after that version are still the rows that it had.
@@ -86,8 +86,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 				return p
 			}
 			if p.Until == 0 {
-				name, _ := h.sealName(p.Name)
-				p.Until, dropped, incomplete[Seal{load.Site, name}] = h.Version+1, dropped.plus(p), true
+				p.Until, dropped, lost[load.Site] = h.Version+1, dropped.plus(p), append(lost[load.Site], p.Name)
 			} else if s.Load == "" { // or else a revert would bring back only some of what was replaced
 				p.Replaced = nil
 			}
@@ -97,7 +96,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	current := h.Version == upTo
 	for _, seal := range h.seals {
 		named := s.Load == "" && cmp.Or(s.Site, seal.Site) == seal.Site && selects(s.Partition, seal.Partition)
-		if named && (current || len(t.writes) > 0) || s.Load != "" && incomplete[seal] {
+		if named && (current || len(t.writes) > 0) || s.Load != "" && slices.ContainsFunc(lost[seal.Site], sealedBy(h.Declaration, []Seal{seal}, seal.Site)) {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}

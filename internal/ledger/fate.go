@@ -95,7 +95,7 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fa
 }
 
 // needed keeps the partitions of a load that are in the table, in an open job's pin, or
-// marked as replaced. A pin is always of the latest version, and only a partition
+// marked as replaced. A new pin has only rows of the latest version, and only a partition
 // with that mark can be reverted to, so none of the others can come back.
 func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 	load, found := h.load(id)

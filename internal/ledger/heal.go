@@ -165,6 +165,9 @@ func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, err
 		if load.First = min(load.First, old.first()); old.Began.After(load.Began) {
 			load.Began = old.Began
 		}
+		if old.Committed.After(load.Committed) {
+			load.Committed = old.Committed
+		}
 		record, _ := h.load(old.ID)
 		t.dropFrom(h, record, func(p Partition) bool { return old.has(p.Name) })
 	}

@@ -51,6 +51,8 @@ type Spec struct {
 	Program Blob `cbor:"31,keyasint,omitzero"`
 	// Limits are those that the job set for itself.
 	Limits piece.Limits `cbor:"45,keyasint,omitzero"`
+	// AllowPartial runs the job on what is there, without waiting for late sites.
+	AllowPartial bool `cbor:"60,keyasint,omitempty"`
 }
 
 // A Pin fixes one table's input.
@@ -78,10 +80,16 @@ type Job struct {
 	Pin     []Pin     `cbor:"17,keyasint,omitempty"`
 	Retried time.Time `cbor:"18,keyasint,omitzero"`
 	Ended   time.Time `cbor:"19,keyasint,omitzero"`
+	// Awaited is set while the attempt waits for loads.
+	Awaited []AwaitedLoad `cbor:"61,keyasint,omitempty"`
+	// Partial is set with the pin, if the job runs without some of its input.
+	Partial []Shortfall `cbor:"62,keyasint,omitempty"`
 	// Output is set once the job has finished.
 	Output Output `cbor:"20,keyasint,omitzero"`
 	// Crashes lists the epochs of this attempt whose drivers crashed in its work.
 	Crashes []int64 `cbor:"50,keyasint,omitempty"`
+
+	revision int64 // of the record that this was read from, while it waits
 }
 
 // Output sums up what a job published.
@@ -129,7 +137,7 @@ func (j Job) WithPin(attempt piece.Owner, epoch int64, pin []Pin) (Job, error) {
 	if err := j.drivenBy(attempt, epoch); err != nil || j.State == Running {
 		return j, err
 	}
-	j.State, j.Pin = Running, pin
+	j.State, j.Pin, j.Awaited, j.revision = Running, pin, nil, 0
 	return j, nil
 }
 
@@ -215,6 +223,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
 	j.State, j.Reason, j.Pin, j.Ended = Waiting, "", nil, time.Time{}
 	j.Crashes = nil
+	j.Awaited, j.Partial = nil, nil
 	return j, nil
 }
 

@@ -37,6 +37,9 @@ func named(value []byte) JobID {
 
 func decodeJob(kv *mvccpb.KeyValue) (j Job, err error) {
 	err = decode(kv.Value, &j)
+	if j.State == Waiting {
+		j.revision = kv.ModRevision
+	}
 	if j.Seq == 0 {
 		j.Seq = kv.CreateRevision
 	}

@@ -119,8 +119,9 @@ func (l *Ledger) changeAttempt(ctx context.Context, attempt piece.Owner, step fu
 }
 
 // Pin starts a waiting job on the tables as they were read, or gives ErrChanged.
-// Use the pin in the result: an earlier one may have come first.
-func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table) (Job, error) {
+// Without lists the input that the job goes without. Use the pin in the result: an
+// earlier one may have come first.
+func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tables []Table, without ...Shortfall) (Job, error) {
 	leave, err := l.enterWindow(ctx)
 	if err != nil {
 		return Job{}, err
@@ -133,19 +134,15 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 		}
 		for _, table := range tables {
 			if table.reading != nil {
-				if err := t.beginReading(table.reading); err != nil {
-					return j, err
-				}
-				continue
+				err = t.beginReading(table.reading)
+			} else {
+				err = t.checkPin(j, table)
 			}
-			var now head
-			if _, err := t.get(tablePrefix+tableID(table.Name), &now); err != nil {
+			if err != nil {
 				return j, err
 			}
-			if now.Version != table.Version {
-				return j, fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
-			}
 		}
+		pinned.Partial = partialOf(without, tables)
 		return pinned, nil
 	})
 }
@@ -228,6 +225,15 @@ func (l *Ledger) Cancel(ctx context.Context, attempt piece.Owner, reason string)
 // has happened already. For a finished job it gives the record and ErrFinished.
 func (l *Ledger) Retry(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
 	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) { return j.Retry(driver, nonce(), time.Now().UTC()) })
+}
+
+// RetryPartial is Retry, but from now on the job does not wait for late sites.
+func (l *Ledger) RetryPartial(ctx context.Context, attempt piece.Owner, driver piece.Site) (Job, error) {
+	return l.changeOnce(ctx, attempt, func(j Job) (Job, error) {
+		j, err := j.Retry(driver, nonce(), time.Now().UTC())
+		j.AllowPartial = j.AllowPartial || err == nil
+		return j, err
+	})
 }
 
 // changeOnce keeps a write that is repeated, or late, from hitting the next attempt.

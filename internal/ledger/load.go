@@ -68,7 +68,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		return begun, err
 	}
 	begun.ID = loadID(id)
-	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil)}
+	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
 	load.Pending, load.Healed = &pending{c.Intent, h.Version, heals}, begun.Heals
 	if len(c.Replace) > 0 {
 		if err := now.checkReplace(load, c.Replace); err != nil {
@@ -172,22 +172,17 @@ func (h history) accepts(load Load) error {
 		touched = append(touched, old.Partitions...)
 	}
 	for i, partition := range touched {
-		switch name, ok := h.sealName(partition.Name); {
+		switch _, ok := h.sealName(partition.Name); {
 		case len(h.SealBy) > 0 && !ok && i < len(load.Partitions):
 			return fmt.Errorf("%w: table %s is sealed by %v; put its files in folders such as %s=VALUE", ErrInvalid, h.Name, h.SealBy, h.SealBy[0])
 		case !h.sealed(load.Site, partition.Name):
 		case len(p.Replace) == 0:
-			return fmt.Errorf("%w: %s has sealed %s of table %s; to change it, an administrator loads all of its files with --replace", ErrInvalid, load.Site, name, h.Name)
+			return fmt.Errorf("%w: %s has sealed %s of table %s; to change it, an administrator loads all of its files with --replace", ErrInvalid, load.Site, partition.Name, h.Name)
 		case !p.Administrator:
 			return h.needsAdministrator(load.Site, partition.Name)
 		}
 	}
 	return nil
-}
-
-func (h history) sealed(site piece.Site, partition string) bool {
-	name, _ := h.sealName(partition)
-	return slices.Contains(h.seals, Seal{site, name})
 }
 
 func (h history) needsAdministrator(site piece.Site, partition string) error {
@@ -275,7 +270,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 		return open, nil
 	}
 	p := cmp.Or(open.Pending, new(pending))
-	load.Loader, load.Began, load.Options, load.Pending = open.Loader, open.Began, p.Options, p
+	load.Loader, load.Began, load.Files, load.Options, load.Pending = open.Loader, open.Began, open.Files, p.Options, p
 	if err := h.accepts(load); err != nil {
 		return load, err
 	}

@@ -29,7 +29,9 @@ func (l *Ledger) OutputTable(ctx context.Context, name string, j Job, avoid []pi
 	if j.Life(j.Attempt) != Kept {
 		return Table{}, fmt.Errorf("output of job %s: %w", j.ID, ErrNotFound)
 	}
-	return l.readingTable(ctx, Pin{Table: name, Version: -j.Seq, Reading: &Reading{Attempt: j.Attempt, Manifest: j.Output.Manifest, Avoid: avoid}})
+	table, err := l.readingTable(ctx, Pin{Table: name, Version: -j.Seq, Reading: &Reading{Attempt: j.Attempt, Manifest: j.Output.Manifest, Avoid: avoid}})
+	table.Partial = j.Partial
+	return table, err
 }
 
 func (l *Ledger) readingTable(ctx context.Context, pin Pin) (Table, error) {

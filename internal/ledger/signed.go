@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 	"braid/internal/pki"
@@ -21,6 +22,9 @@ func (l Load) statement() pki.Statement {
 // putCommitted writes a load that this node vouches for.
 func (t *txn) putCommitted(table string, load Load) Load {
 	load.key = loadKey(table, load.ID)
+	if load.Committed.IsZero() {
+		load.Committed = time.Now().UTC()
+	}
 	load.Signature = t.self.Sign(load.statement())
 	t.put(load.key, load)
 	return load

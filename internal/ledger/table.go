@@ -27,8 +27,12 @@ type Table struct {
 	// Attachments are the present ones, whatever the version.
 	Attachments []Attachment
 
+	// Partial is set if it is the output of a job that ran without some of its input.
+	Partial []Shortfall
+
 	revision int64    // of the head
 	reading  *Reading // if it is a job's output
+	readAt   int64    // the revision of the ledger, if it was read as the latest version
 }
 
 // A Declaration makes jobs wait for late input.
@@ -38,6 +42,9 @@ type Declaration struct {
 	// SealBy names the partition columns that seals go by, such as "day". If it
 	// is empty the table needs no seals.
 	SealBy []string
+	// Irregular says that sites do not load the table date by date, so a site that
+	// lacks a date is not late.
+	Irregular bool `cbor:",omitempty"`
 }
 
 // A Seal says that a site has loaded all of a partition.
@@ -57,6 +64,10 @@ type Load struct {
 	Stats      []piece.Stats
 	Splits     Blob
 	Sources    Blob
+	// Files is the same for loads of the same files, and is set from the beginning.
+	Files piece.ID `cbor:",omitzero"`
+	// Committed is when its rows entered the table, by its site's clock.
+	Committed time.Time `cbor:",omitzero"`
 	// Attached is the Since of the attachment whose files it lists, or else 0.
 	Attached int64 `cbor:",omitempty"`
 	// Signature is that of the node that committed it.

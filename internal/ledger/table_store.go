@@ -86,7 +86,7 @@ func (l *Ledger) Table(ctx context.Context, name string) (Table, error) {
 	return view(ctx, l, func(t *txn) (Table, error) {
 		h, err := t.history(tableID(name))
 		table := h.latest()
-		if err == nil && !table.exists() {
+		if table.readAt = t.revision; err == nil && !table.exists() {
 			err = fmt.Errorf("table %s: %w", name, ErrNotFound)
 		}
 		return table, err
@@ -172,53 +172,4 @@ func (l *Ledger) Splits(ctx context.Context, load Load) (splits []piece.Split, e
 		splits[i].Hidden, splits[i].Stats = load.hidden, withoutStats(s.Stats, load.hidden)
 	}
 	return splits, nil
-}
-
-// Declare sets which sites feed a table, and whether its partitions need seals.
-// The table need not have been loaded yet.
-func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error {
-	if len(d.SealBy) > 0 && len(d.Sites) == 0 {
-		return fmt.Errorf("%w: a table that needs seals must name the sites that seal it", ErrInvalid)
-	}
-	return l.update(ctx, func(t *txn) error {
-		h, err := t.history(tableID(table))
-		if err != nil || slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) {
-			return err
-		}
-		if len(h.seals) > 0 && !slices.Equal(h.SealBy, d.SealBy) {
-			return fmt.Errorf("%w: table %s already has seals by %v; drop those partitions first", ErrInvalid, table, h.SealBy)
-		}
-		h.Name, h.Declaration = cmp.Or(h.Name, table), d
-		t.advance(h.head)
-		return nil
-	})
-}
-
-func sealKey(table string, s Seal) string {
-	return sealPrefix + tableID(table) + "/" + string(s.Site) + "/" + s.Partition
-}
-
-// Seal records that a site has loaded all of a partition. The site can load no
-// more into it, unless the partition is dropped.
-func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
-	return l.update(ctx, func(t *txn) error {
-		h, err := t.history(tableID(table))
-		if err != nil {
-			return err
-		}
-		name, ok := h.sealName(seal.Partition)
-		switch {
-		case len(h.SealBy) == 0:
-			return fmt.Errorf("%w: table %s needs no seals; declare its sites and partition columns first", ErrInvalid, table)
-		case !slices.Contains(h.Sites, seal.Site):
-			return fmt.Errorf("%w: table %s is declared for %v, not for %s", ErrInvalid, table, h.Sites, seal.Site)
-		case !ok || len(name) != len(seal.Partition):
-			return fmt.Errorf("%w: table %s is sealed by %v; write the partition as %s=VALUE", ErrInvalid, table, h.SealBy, h.SealBy[0])
-		}
-		if seal := (Seal{seal.Site, name}); !slices.Contains(h.seals, seal) {
-			t.put(sealKey(table, seal), seal)
-			t.advance(h.head)
-		}
-		return nil
-	})
 }

@@ -39,7 +39,7 @@ func FuzzNoSessionBeginsWithoutTLS(f *testing.F) {
 		f.Add(said)
 	}
 	f.Fuzz(func(t *testing.T, said []byte) {
-		if wire, _ := s.greet(monologue{said: bytes.NewReader(said)}); wire != nil {
+		if wire, _ := s.greet(monologue{said: bytes.NewReader(said)}, new(choices)); wire != nil {
 			t.Error("a session began")
 		}
 	})

@@ -22,6 +22,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"braid/api"
 	"braid/client"
 	"braid/internal/auth"
 	"braid/internal/kernel"
@@ -89,7 +90,8 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	if err := conn.SetDeadline(time.Now().Add(loginLimit)); err != nil {
 		return err
 	}
-	wire, err := s.greet(conn)
+	var chosen choices
+	wire, err := s.greet(conn, &chosen)
 	if wire == nil {
 		return err
 	}
@@ -99,13 +101,14 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	} else if err != nil {
 		return fatal(wire, invalidPassword, err)
 	}
-	c, err := client.New(profile, client.Options{Patience: patience})
+	c, err := client.New(profile, client.Options{Patience: patience, LateSites: func(status *api.JobStatus) { warnOfLateSites(conn, wire, status) }})
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	secret := rand.Text()[:8] // 40 bits, in the key's two fields
 	session := newSession(s, c, conn, wire)
+	session.choices = chosen
 	s.sessions.Store(secret, session)
 	defer s.sessions.Delete(secret)
 	wire.Send(&pgproto3.AuthenticationOk{})
@@ -122,7 +125,7 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 
 // greet returns once a client has begun a session over TLS. It gives nil for
 // one that only came to cancel a query.
-func (s *server) greet(conn net.Conn) (*pgproto3.Backend, error) {
+func (s *server) greet(conn net.Conn, chosen *choices) (*pgproto3.Backend, error) {
 	wire := pgproto3.NewBackend(conn, conn)
 	for range 3 { // ask for GSS, ask for TLS, begin
 		message, err := wire.ReceiveStartupMessage()
@@ -146,7 +149,7 @@ func (s *server) greet(conn net.Conn) (*pgproto3.Backend, error) {
 			if !secure {
 				return nil, fatal(wire, invalidPassword, errors.New("braid needs TLS; connect as `braid env` shows"))
 			}
-			if err := checkStartup(m.Parameters); err != nil {
+			if err := chosen.start(m.Parameters); err != nil {
 				return nil, fatal(wire, unsupported, err)
 			}
 			return wire, nil

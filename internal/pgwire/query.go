@@ -62,7 +62,7 @@ func (s *session) query(ctx context.Context, sql string) (*result, error) {
 		delete(s.statements, forgetting.FindStringSubmatch(line)[1])
 	case setting.MatchString(line):
 		set := setting.FindStringSubmatch(line)
-		if err := checkSetting(set[1], strings.Trim(set[2], `'"`)); err != nil {
+		if err := s.set(set[1], strings.Trim(set[2], `'"`)); err != nil {
 			return nil, err
 		}
 	case line == "", harmless.MatchString(line):
@@ -84,12 +84,15 @@ func (f failure) Error() string {
 }
 
 func (s *session) runJob(ctx context.Context, sql string) (*result, error) {
-	job, err := s.client.Run(ctx, &api.SubmitRequest{Sql: sql}, nil)
+	job, err := s.client.Run(ctx, &api.SubmitRequest{Sql: sql, AllowPartial: s.allowPartial}, nil)
 	if err != nil {
 		return nil, err
 	}
 	if job.State != api.State_FINISHED {
 		return nil, failure{job}
+	}
+	if len(job.Partial) > 0 {
+		s.wire.Send(warning("this result is partial: "+job.Shortfalls(), ""))
 	}
 	out, err := s.client.Output(ctx, job.Id)
 	if err != nil {

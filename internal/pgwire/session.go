@@ -46,8 +46,9 @@ type session struct {
 	statements    map[string]*pgproto3.Parse
 	portals       map[string]*portal
 	inTransaction bool
-	skipping      bool // after an error, until the next Sync
-	stop          atomic.Pointer[context.CancelFunc]
+	choices
+	skipping bool // after an error, until the next Sync
+	stop     atomic.Pointer[context.CancelFunc]
 }
 
 // A portal is a statement with its values. It runs when its columns or rows are

@@ -16,6 +16,27 @@ var settings = map[string]string{
 
 var utc = regexp.MustCompile(`(?i)^((Etc/)?(UTC|UCT|GMT|Universal|Zulu|Greenwich)|Z|(UTC|GMT|Etc/GMT)?[+-]?0+(:00)?|DEFAULT|LOCAL)$`)
 
+// choices are the settings that a client can change.
+type choices struct {
+	allowPartial bool
+}
+
+// set applies a client's setting, or checks that ignoring it is harmless.
+func (c *choices) set(name, value string) error {
+	if !strings.EqualFold(name, partialSetting) {
+		return checkSetting(name, value)
+	}
+	switch strings.ToLower(value) {
+	case "on", "true", "yes", "1":
+		c.allowPartial = true
+	case "off", "false", "no", "0", "default":
+		c.allowPartial = false
+	default:
+		return fmt.Errorf("%s is on or off, and cannot be %s", partialSetting, value)
+	}
+	return nil
+}
+
 // checkSetting accepts a client's setting only if ignoring it changes no answer. Under
 // another time zone, for one, the same SQL would put rows in other days.
 func checkSetting(name, value string) error {
@@ -47,16 +68,16 @@ func checkSetting(name, value string) error {
 // option is one setting in libpq's `options`, where a backslash escapes a space.
 var option = regexp.MustCompile(`(?:-c\s*|--)([\w.-]+)=((?:\\.|\S)*)`)
 
-// checkStartup checks the settings that a client gives as it connects.
-func checkStartup(parameters map[string]string) error {
+// start takes the settings that a client gives as it connects.
+func (c *choices) start(parameters map[string]string) error {
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
 		var err error
 		switch value := parameters[name]; name {
 		case "user", "database": // the token says who the user is
 		case "options":
-			err = checkOptions(value)
+			err = c.setOptions(value)
 		default:
-			err = checkSetting(name, value)
+			err = c.set(name, value)
 		}
 		if err != nil {
 			return err
@@ -65,12 +86,12 @@ func checkStartup(parameters map[string]string) error {
 	return nil
 }
 
-func checkOptions(options string) error {
+func (c *choices) setOptions(options string) error {
 	if rest := strings.TrimSpace(option.ReplaceAllString(options, "")); rest != "" {
 		return fmt.Errorf("the option %s is not supported; leave it out", rest)
 	}
 	for _, pair := range option.FindAllStringSubmatch(options, -1) {
-		if err := checkSetting(strings.ReplaceAll(pair[1], "-", "_"), strings.ReplaceAll(pair[2], `\`, "")); err != nil {
+		if err := c.set(strings.ReplaceAll(pair[1], "-", "_"), strings.ReplaceAll(pair[2], `\`, "")); err != nil {
 			return err
 		}
 	}

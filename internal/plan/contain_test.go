@@ -93,7 +93,7 @@ func TestAFilterThatNeverEndsIsRefusedWhereItIsEvaluated(t *testing.T) {
 	q, p := overLogs("SELECT count(*) FROM logs WHERE hour = "+endless), smallPool(t, time.Second)
 	made, err := plan.Make(t.Context(), pool, q)
 	check(t, err)
-	_, err = plan.Partitions(t.Context(), p, q, "logs", []string{"hour"}, []string{"hour=1"})
+	_, err = plan.Partitions(t.Context(), p, q, []plan.PartitionQuestion{{Table: "logs", Partitions: []string{"hour=1"}, Naming: []string{"hour"}}})
 	wantBreakdown(t, err, outOfCPU)
 	_, err = plan.Prune(t.Context(), p, made.Stages[0].Sides[0].Scan, []piece.Split{{Rows: 1, Stats: []piece.Stats{{Column: "hour", Min: "1", Max: "2"}}}})
 	wantBreakdown(t, err, outOfCPU)

@@ -19,40 +19,51 @@ import (
 // maxNamed bounds the partitions that a filter can name: ten years of days.
 const maxNamed = 3660
 
-// Partitions lists the partitions of a table that must be sealed before the
-// query's input is pinned: those that its filters name, and those that were
-// begun and that the filters do not exclude. By names the columns of a
-// partition, in order.
-func Partitions(ctx context.Context, pool *kernel.Pool, q Query, table string, by, begun []string) ([]string, error) {
-	return listPartitions(ctx, pool, partitionQuestion{q, table, by, begun})
+// A PartitionQuestion asks which partitions of a table a query's filters reach.
+type PartitionQuestion struct {
+	Table string
+	// Partitions are tried on the filters. One may give only some of the table's
+	// partition columns, and then passes unless its values are ruled out.
+	Partitions []string
+	// Naming, if set, lists the columns of a partition, in order. The partitions
+	// that a filter names by them are tried too.
+	Naming []string
 }
 
-type partitionQuestion struct {
-	Query     Query
-	Table     string
-	By, Begun []string
+// A PartitionAnswer lists, for each scan of the table, the partitions that its filter may pass.
+type PartitionAnswer [][]string
+
+// Partitions plans a query and answers the questions, in order.
+func Partitions(ctx context.Context, pool *kernel.Pool, q Query, asked []PartitionQuestion) ([]PartitionAnswer, error) {
+	return answerAll(ctx, pool, partitionQuestions{q, asked})
 }
 
-var listPartitions = contained("plan.Partitions", func(d *duck, q partitionQuestion) (needed []string, err error) {
-	plan, err := d.plan(q.Query)
+type partitionQuestions struct {
+	Query Query
+	Asked []PartitionQuestion
+}
+
+var answerAll = contained("plan.Partitions", func(d *duck, in partitionQuestions) ([]PartitionAnswer, error) {
+	plan, err := d.plan(in.Query)
 	if err != nil {
 		return nil, err
 	}
-	scans := rel.Keep(plan.scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(q.Table) })
-	if len(scans) == 0 {
-		return q.Begun, nil
-	}
-	for _, n := range scans {
-		candidates := slices.Concat(q.Begun, named(d, n, q.By, q.Begun))
-		scan := &piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}
-		if scan.Keep != "" && len(candidates) > 0 {
-			candidates = rel.Each(survivors(d.ask, scan, rel.Each(candidates, asSplit)), func(s piece.Split) string { return s.Partition })
-		}
-		needed = append(needed, candidates...)
-	}
-	slices.Sort(needed)
-	return slices.Compact(needed), nil
+	return rel.Each(in.Asked, func(q PartitionQuestion) PartitionAnswer { return q.answer(d, plan.scans) }), nil
 })
+
+func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
+	scans = rel.Keep(scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(q.Table) })
+	if len(scans) == 0 { // a program has no filter
+		return PartitionAnswer{q.Partitions}
+	}
+	return rel.Each(scans, func(n *rel.Node) []string {
+		passed := slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions))
+		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(passed) > 0 {
+			passed = rel.Each(survivors(d.ask, scan, rel.Each(passed, asSplit)), func(s piece.Split) string { return s.Partition })
+		}
+		return passed
+	})
+}
 
 // asSplit describes a partition as a split of one row.
 func asSplit(partition string) piece.Split {

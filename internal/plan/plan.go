@@ -4,7 +4,7 @@
 // it and refuses what a job may not do; bind makes it a tree of rel's operators;
 // rewrite improves the tree; and split cuts it into stages. This package asks
 // DuckDB on their behalf, and has it check the stages. It also says which splits
-// a scan must read (Prune) and which partitions a job must wait for (Partitions).
+// a scan must read (Prune) and which partitions its filters reach (Partitions).
 //
 // All of that runs in a child process with limits on its CPU time and memory (see
 // contained). A query that crashes the planner or passes a limit is refused.

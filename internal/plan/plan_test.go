@@ -172,10 +172,11 @@ func TestPartitionsThatNeedSeals(t *testing.T) {
 		{"FROM logs WHERE day = '2027-01-02' AND hour = 1", "day hour", "day=2027-01-02/hour=01 day=2027-01-02/hour=02", "day=2027-01-02/hour=01"},
 		{"FROM logs WHERE day = '2027-01-03'", "day code", "day=2027-01-02/code=eu", "day=2027-01-03/code=eu"},
 	} {
-		q := plan.Query{SQL: c.sql, Now: now, Tables: []plan.Table{logs}}
-		got, err := plan.Partitions(t.Context(), pool, q, "logs", strings.Fields(c.by), strings.Fields(c.begun))
-		if err != nil || strings.Join(got, " ") != c.want {
-			t.Errorf("%s: got %v, %v; want %s", c.sql, got, err, c.want)
+		asked := plan.PartitionQuestion{Table: "logs", Partitions: strings.Fields(c.begun), Naming: strings.Fields(c.by)}
+		answers, err := plan.Partitions(t.Context(), pool, plan.Query{SQL: c.sql, Now: now, Tables: []plan.Table{logs}}, []plan.PartitionQuestion{asked})
+		check(t, err)
+		if got := slices.Compact(slices.Sorted(slices.Values(slices.Concat(answers[0]...)))); strings.Join(got, " ") != c.want {
+			t.Errorf("%s: got %v; want %s", c.sql, got, c.want)
 		}
 	}
 }

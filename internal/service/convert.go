@@ -40,14 +40,19 @@ func jobOf(j ledger.Job) *api.Job {
 		Reason: legible(j.Reason + j.Output.Dropped), Priority: int32(j.Priority), Placement: j.Placement,
 		Driver: string(j.Driver), Attempt: string(j.Attempt), IsProgram: j.Program != ledger.Blob{}, Rows: j.Output.Rows, Bytes: j.Output.Bytes,
 		Submitted: timeOf(j.Now), Deadline: timeOf(j.Deadline), Ended: timeOf(j.Ended),
+		AllowPartial: j.AllowPartial, Partial: each(j.Partial, shortfallOf),
 	}
+}
+
+func shortfallOf(s ledger.Shortfall) *api.Shortfall {
+	return &api.Shortfall{Table: s.Table, Site: string(s.Site), Why: legible(s.Why)}
 }
 
 func statusOf(j ledger.Job, status job.Status, withGroups bool) *api.JobStatus {
 	out := &api.JobStatus{Job: jobOf(j)}
 	if !j.State.Ended() {
 		out.Waiting, out.Left = legible(status.Waiting), durationpb.New(status.Left)
-		out.Pace = legible(status.Pace)
+		out.Pace, out.Remedy = legible(status.Pace), legible(status.Remedy)
 		if late := j.Late(time.Now(), status.Left); late > 0 {
 			out.Late = durationpb.New(late)
 		}

@@ -117,7 +117,6 @@ func TestGetPassesOverADarkSiteADeadNodeAndACorruptCopy(t *testing.T) {
 	c := start(t, "a/0", "b/0", "c/0", "c/1", "c/2")
 	contents := [][]byte{bytes.Repeat([]byte(rand.Text()), 50_000), []byte("second"), []byte("third")}
 	manifest := c.publish(c.submit(c.admin("a"), "x"), []piece.Node{"b/0", "c/0", "c/1", "c/2"}, contents...)
-	c.submit(c.admin("a"), "x") // until it finishes, the name means the old output
 	for _, part := range manifest.Parts {
 		loan, _ := c.stores["c/1"].Borrow(part.Hash)
 		path := loan.Path
@@ -139,6 +138,18 @@ func TestGetPassesOverADarkSiteADeadNodeAndACorruptCopy(t *testing.T) {
 	}
 	if _, err := c.admin("a").Get(c.ctx, "x", dir); err == nil || !strings.Contains(err.Error(), "not empty") {
 		t.Errorf("a second get into the folder gave %v", err)
+	}
+}
+
+func TestANameGivesAnOlderOutputOnlyIfAsked(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	old := c.submit(c.admin("a"), "x")
+	c.publish(old, c.nodes, []byte("last night"))
+	c.submit(c.admin("a"), "x")
+	_, err := c.admin("b").Output(c.ctx, "x")
+	wantCode(t, "the name of a running job", err, connect.CodeFailedPrecondition)
+	if got := must(c.admin("b").FindOutput(c.ctx, &api.OutputRequest{Job: "x", LastFinished: true})); got.Job.Id != old.Id {
+		t.Errorf("got job %s, want %s", got.Job.Id, old.Id)
 	}
 }
 

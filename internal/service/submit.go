@@ -12,6 +12,7 @@ import (
 	"braid/api"
 	"braid/internal/auth"
 	"braid/internal/crash"
+	"braid/internal/driver"
 	"braid/internal/keep"
 	"braid/internal/mesh"
 	"braid/internal/piece"
@@ -62,6 +63,14 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	if err != nil {
 		return j, err
 	}
+	// Attached files must be listed, and all columns be known, before the input can be judged.
+	var late driver.Verdict
+	judged := query.plan != nil && !slices.ContainsFunc(query.tables, func(t ledger.Table) bool { return len(t.Attachments) > 0 })
+	if judged {
+		if late, err = (driver.Inspection{Pool: s.Pool, Mesh: s.Mesh, Spec: spec, Now: spec.Now}).Judge(ctx, query.tables); err != nil {
+			return j, err
+		}
+	}
 	// Finding a name free takes a round too. An administrator cannot be refused it, so need not wait.
 	var naming errgroup.Group
 	naming.Go(func() error { return s.claimName(ctx, spec.Name) })
@@ -78,9 +87,11 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	writing, cancel := patiently(ctx)
 	defer cancel()
 	spec.Tables, spec.Inputs = query.names, query.inputs
-	pinNow := !slices.ContainsFunc(query.tables, awaited)
-	j, err = s.Ledger.Submit(writing, spec, s.driverSite(), query.tables, pinNow)
+	j, err = s.Ledger.Submit(writing, spec, s.driverSite(), query.tables, judged && late.Why() == "")
 	crash.JobSubmitted.Reach()
+	if j.State == ledger.Waiting && j.Now.Equal(spec.Now) && !j.AllowPartial && late.Why() != "" {
+		j.Reason = late.Why() + "\n" + late.Remedy(j.ID) // only for this answer: the driver has the last word
+	}
 	return j, cmp.Or(err, naming.Wait())
 }
 
@@ -105,6 +116,7 @@ func (s *Service) checkLimits(ctx context.Context, own piece.Limits) error {
 func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
 		Priority: int(req.Priority), Placement: req.Placement, Now: time.Now().UTC(), Inputs: map[string]ledger.JobID{}}
+	spec.AllowPartial = req.AllowPartial
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())
 	}
@@ -131,9 +143,6 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 }
 
 func needsSeals(t ledger.Table) bool { return len(t.SealBy) > 0 }
-
-// awaited reports whether a job must wait for the table's seals or listings before it is pinned.
-func awaited(t ledger.Table) bool { return needsSeals(t) || len(t.Attachments) > 0 }
 
 // driverSite is where a new job is driven: here, unless this site is draining.
 func (s *Service) driverSite() piece.Site {

@@ -22,7 +22,7 @@ func (s *Service) Tables(ctx context.Context, _ *api.TablesRequest) (*api.Tables
 }
 
 func tableOf(t ledger.Table) *api.Table {
-	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy}
+	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy, Irregular: t.Irregular}
 	at := func(site piece.Site) *api.TableSite {
 		i, found := slices.BinarySearchFunc(table.Sites, string(site), func(s *api.TableSite, name string) int { return cmp.Compare(s.Site, name) })
 		if !found {
@@ -57,12 +57,12 @@ func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	defer func() {
-		auth.Audit(ctx, "declare a table", err, "table", req.Table, "sites", req.Sites, "seal_by", req.SealBy)
+		auth.Audit(ctx, "declare a table", err, "table", req.Table, "sites", req.Sites, "seal_by", req.SealBy, "irregular", req.Irregular)
 	}()
 	if err := s.checkTableName(ctx, req.Table); err != nil {
 		return nil, err
 	}
-	d, known := ledger.Declaration{SealBy: req.SealBy}, s.Mesh.Sites()
+	d, known := ledger.Declaration{SealBy: req.SealBy, Irregular: req.Irregular}, s.Mesh.Sites()
 	for _, site := range slices.Compact(slices.Sorted(slices.Values(req.Sites))) {
 		if !slices.Contains(known, piece.Site(site)) {
 			return nil, invalid("there is no site %q; the sites are %v", site, known)

@@ -26,7 +26,11 @@ func (s *Service) Status(ctx context.Context, req *api.JobRequest) (*api.JobStat
 	if err != nil {
 		return nil, err
 	}
-	return s.status(ctx, j, false)
+	status, err := s.status(ctx, j, false)
+	if err == nil {
+		status.Unsealed, err = s.lastLoads(ctx, j)
+	}
+	return status, err
 }
 
 func (s *Service) status(ctx context.Context, j ledger.Job, withGroups bool) (_ *api.JobStatus, err error) {
@@ -77,6 +81,8 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest, stream *conn
 		defer close(stopped)
 		if req.Progress {
 			s.report(waiting, j, stream)
+		} else if req.LateSites {
+			s.reportLateSites(waiting, j, stream)
 		}
 	}()
 	ended, err := s.Ledger.WaitJob(ctx, j.ID)

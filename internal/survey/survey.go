@@ -12,6 +12,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -129,6 +130,8 @@ type Job struct {
 	Stalled bool `json:"stalled"`
 	// Note is one sentence on what it waits for, or on why it failed.
 	Note string `json:"note"`
+	// Partial says what input it runs without, if any.
+	Partial string `json:"partial,omitempty"`
 }
 
 // A Seat is one member of the ledger.
@@ -228,6 +231,9 @@ func (p *Picture) addJobs(past history, reports []report) {
 			continue
 		}
 		j := Job{ID: r.ID, Name: r.Name, User: r.User, State: r.State, Driver: r.Driver, Submitted: r.Now, Deadline: r.Deadline, Ended: r.Ended, Note: r.Reason}
+		for _, s := range r.Partial {
+			j.Partial = strings.TrimPrefix(j.Partial+"; "+s.Why, "; ")
+		}
 		if !r.State.Ended() {
 			b := brief{Held: true, Note: "its driver's site " + string(r.Driver) + " is dark, and another has yet to take over"}
 			if i := slices.IndexFunc(p.Sites, func(s Site) bool { return s.Name == r.Driver && !s.Dark }); i >= 0 {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -12,6 +14,7 @@ import (
 
 	"braid/client"
 	"braid/internal/lab/scenario"
+	"braid/internal/period"
 	"braid/internal/piece"
 )
 
@@ -56,6 +59,27 @@ func (c *Cluster) Load(ctx context.Context, folders []scenario.Folder) error {
 			}
 			return nil
 		})
+	}
+	return group.Wait()
+}
+
+// ExpectNoMore tells the cluster that a site which lacks a date of the folders'
+// tables is not late: a scenario has all its data from the start.
+func (c *Cluster) ExpectNoMore(ctx context.Context, folders []scenario.Folder) error {
+	group, ctx := errgroup.WithContext(ctx)
+	declared := map[string]bool{}
+	for _, folder := range folders {
+		dated := slices.ContainsFunc(folder.Files, func(path string) bool {
+			_, ok := period.Parse(filepath.Dir(path))
+			return ok
+		})
+		if dated && !declared[folder.Table] {
+			declared[folder.Table] = true
+			group.Go(func() error {
+				_, err := c.Braid(ctx, folder.Site, "declare", folder.Table, "--irregular")
+				return err
+			})
+		}
 	}
 	return group.Wait()
 }

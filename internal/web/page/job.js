@@ -96,6 +96,7 @@ export function jobView(night, job, run, pointed) {
   return [
     h('div', {class: 'title'}, h('h2', {}, nameOf(job), h('span', {class: `badge ${kind}`}, words)), h('span', {class: 'quiet'}, facts(job))),
     h('p', {class: `verdict ${kind}`}, verdict(job, run)),
+    h('p', {class: 'bad'}, job.partial && `Its output is partial: ${job.partial}.`),
     h('p', {class: 'bad'}, run?.error && `Its stages cannot be read just now: ${run.error}`),
     h('p', {class: 'quiet'}, !run && 'Asking for its stages…'),
     h('div', {}, run?.stages?.map((stage, i) => stageView(stage, i, run.sites, colour, pointed))),

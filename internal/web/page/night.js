@@ -24,6 +24,7 @@ export function standing(job, now) {
   const ended = when(job.ended), over = ended - when(job.deadline);
   if (job.state === 'finished') {
     const took = `took ${span(ended - when(job.submitted))}`;
+    if (job.partial) return ['tardy', `partial, ${took}`];
     return over > 0 ? ['tardy', `${took}, ${span(over)} late`] : ['finished', took];
   }
   if (ended) return [job.state, job.state];

@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"braid/api"
+)
+
+// This file words what users are told of late sites, and of outputs that lack their rows.
+
+func addPartialFlag(flags *pflag.FlagSet, allow *bool) {
+	flags.BoolVar(allow, "allow-partial", false, "do not wait for late sites; if any is late, the output is marked as partial")
+}
+
+// warnOfLateSites tells a script's log why its job does not start.
+func warnOfLateSites(status *api.JobStatus) {
+	fmt.Fprintf(os.Stderr, "braid: %s is waiting: %s\n%s\n", label(status.Job), status.Waiting, status.Remedy)
+}
+
+// warnIfPartial goes to standard error, since the rows may be on standard output.
+func warnIfPartial(job *api.Job) {
+	if len(job.Partial) > 0 {
+		fmt.Fprintf(os.Stderr, "braid: warning: the output of %s is partial: %s\n", label(job), job.Shortfalls())
+	}
+}
+
+// stateOf is a job's state in a list.
+func stateOf(job *api.Job) string {
+	if len(job.Partial) > 0 && (job.State == api.State_FINISHED || job.State == api.State_RUNNING) {
+		return job.State.Word() + " (partial)"
+	}
+	return job.State.Word()
+}
+
+// lastLoads gives the evidence by which a user can judge whether unsealed input is complete.
+func lastLoads(status *api.JobStatus) string {
+	if len(status.Unsealed) == 0 {
+		return ""
+	}
+	var rows [][]string
+	for _, last := range status.Unsealed {
+		rows = append(rows, []string{"", last.Table, last.Site, last.Time.AsTime().Local().Format(time.DateTime)})
+	}
+	return "not all of its input is sealed, so it may be incomplete; each site's last load was at:\n" + align(rows)
+}

@@ -1,0 +1,151 @@
+package await
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"braid/internal/period"
+	"braid/internal/piece"
+)
+
+// A filter is the set of candidates that one scan of the table may read.
+type filter map[string]bool
+
+// Late gives, for each site that the job must wait for, the partitions that it
+// has neither loaded nor sealed, the oldest first. Scans lists, for each of the
+// job's scans of the table, the candidates that its filter passes.
+//
+// A site is late with a period if the job needs the period (see needed) and the
+// site owes it (see owes). The two mistakes are not equal: a needless wait is
+// announced, and a seal or a flag ends it, while a short answer is silent. So
+// doubt is settled by waiting, and a site is let off only on evidence.
+//
+// The wait cannot be drawn out by loads that keep coming. Only periods that begin
+// by a fixed time are needed, unless the filter names them, so the needed set is
+// finite; and a load or a seal only ever takes from what its site owes of it.
+func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
+	missing := map[piece.Site][]period.Period{}
+	for _, passed := range scans {
+		filter := filter{}
+		for _, name := range passed {
+			filter[name] = true
+		}
+		loaded, unloaded := c.needed(filter)
+		var newest time.Time
+		for _, p := range slices.Concat(loaded, unloaded) {
+			if !p.Start.After(c.now) && p.Start.After(newest) {
+				newest = p.Start
+			}
+		}
+		for _, site := range c.sites {
+			if site.Excused || !site.mayHaveRowsFor(filter) {
+				continue
+			}
+			// Where no site has a period, one that has gone on to later ones had nothing for it.
+			due := slices.DeleteFunc(slices.Clone(unloaded), func(p period.Period) bool { return site.activeIn(p.End, c.now) })
+			for _, p := range slices.Concat(loaded, due) {
+				if !site.has(p) && c.owes(site, p, newest) {
+					missing[site.Name] = append(missing[site.Name], p)
+				}
+			}
+		}
+	}
+	late := map[piece.Site][]string{}
+	for site, periods := range missing {
+		slices.SortFunc(periods, byStart)
+		for _, p := range slices.CompactFunc(periods, func(a, b period.Period) bool { return a.Start.Equal(b.Start) }) {
+			late[site] = append(late[site], p.Name)
+		}
+	}
+	return late
+}
+
+// needed lists the periods that must be there before a scan may run: first those
+// that some site has, then those that none has.
+//
+// A filter with a lower bound names every period that it passes. Without one, it
+// names only the newest: the job is about the table as it stands, and a gap of
+// years ago must not hold it. A filter that is open towards the future asks for
+// whatever has come, so it names no period that is in the future, which may be a
+// mistyped date or only another time zone's morning; and it names one that no
+// site has only if it would otherwise read nothing at all.
+func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
+	open := filter[c.ahead.Name]
+	for _, p := range c.loaded {
+		if filter[p.Name] && !(open && p.Start.After(c.now)) {
+			loaded = append(loaded, p)
+		}
+	}
+	if open && len(loaded) == 0 { // it passes only the future, so it does name that
+		loaded = slices.DeleteFunc(slices.Clone(c.loaded), func(p period.Period) bool { return !filter[p.Name] })
+	}
+	// The table may have no period for each day, or for each hour of a day. So the
+	// next one is due only a usual step, and at least a day, after the newest.
+	var due time.Time
+	for _, p := range loaded {
+		if !p.Start.After(c.now) {
+			due = p.Start.Truncate(day).Add(max(day, min(c.step, 28*day)))
+		}
+	}
+	for _, p := range c.unloaded {
+		if filter[p.Name] && !p.Start.Before(due) {
+			unloaded = append(unloaded, p)
+		}
+	}
+	switch {
+	case !open || len(unloaded) == 0:
+	case !due.IsZero(), filter[c.farOff.Name] && unloaded[0].Start.After(c.now):
+		unloaded = nil
+	default:
+		unloaded = unloaded[:1]
+	}
+	if filter[c.longAgo.Name] && len(loaded) > 0 {
+		loaded = loaded[len(loaded)-1:]
+	}
+	return loaded, unloaded
+}
+
+// owes reports whether a site that lacks a period should be expected to load it.
+// Newest is the start of the newest period that the scan needs and that is not in
+// the future.
+//
+// The site must have been active before the period, or its history merely begins
+// later. And it must still have been active lately, or it has stopped for good
+// and a long range of days would wait for it every night. "Lately" is measured
+// between partitions and not by any clock, so old data behaves as new data does,
+// and a date that is mistyped by years is near to nothing and is owed by no one.
+func (c *Calendar) owes(site history, p period.Period, newest time.Time) bool {
+	if len(site.active) == 0 {
+		return site.Declared && p.Start.Equal(newest) // its first load is late
+	}
+	if p.Start.After(newest) {
+		newest = p.Start
+	}
+	until := c.now
+	if p.End.After(until) {
+		until = p.End
+	}
+	return site.activeIn(p.Start.Add(-max(longestGap, c.window)), p.Start) && site.activeIn(newest.Add(-c.window), until)
+}
+
+// activeIn reports whether the site has loaded or sealed a period that starts between two times.
+func (h history) activeIn(from, to time.Time) bool {
+	i := sort.Search(len(h.active), func(i int) bool { return !h.active[i].Start.Before(from) })
+	return i < len(h.active) && !h.active[i].Start.After(to)
+}
+
+// has reports whether the site has loaded any of a period, or sealed all of it.
+func (h history) has(p period.Period) bool {
+	begun := sort.Search(len(h.starts), func(i int) bool { return !h.starts[i].Before(p.End) })
+	over := sort.Search(len(h.ends), func(i int) bool { return h.ends[i].After(p.Start) })
+	return begun > over || slices.ContainsFunc(h.seals, func(seal period.Period) bool {
+		return seal.Contains(p) || p.Contains(seal) && seal.End.Sub(seal.Start) <= time.Minute // a timestamp stands for its period
+	})
+}
+
+// mayHaveRowsFor is false if the filter rules out all that the site has ever
+// loaded, as region = 'eu' does for a site that has only region=asia.
+func (h history) mayHaveRowsFor(filter filter) bool {
+	return len(h.labels) == 0 || slices.ContainsFunc(h.labels, func(labels string) bool { return labels == "" || filter[labels] })
+}

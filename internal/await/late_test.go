@@ -1,0 +1,220 @@
+package await_test
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"braid/internal/await"
+	"braid/internal/kernel"
+	"braid/internal/piece"
+	"braid/internal/plan"
+)
+
+func TestMain(m *testing.M) {
+	kernel.RunChildIfAsked()
+	os.Exit(m.Run())
+}
+
+// now is the night on which 4 January's logs arrive.
+var now = time.Date(2027, 1, 5, 1, 30, 0, 0, time.UTC)
+
+// days spells days of January 2027 as partitions. Day 0 is 31 December.
+func days(layout string, from, to int) (partitions []string) {
+	for day := from; day <= to; day++ {
+		partitions = append(partitions, time.Date(2027, 1, day, 0, 0, 0, 0, time.UTC).Format(layout))
+	}
+	return partitions
+}
+
+const (
+	date   = "day=2006-01-02"
+	number = "dt=20060102"
+	fields = "year=2006/month=1/d=2"
+	stamp  = "ts=2006-01-02 15:04:05"
+)
+
+func hours(day string, from, to int) (partitions []string) {
+	for hour := from; hour <= to; hour++ {
+		partitions = append(partitions, fmt.Sprintf("day=%s/hour=%02d", day, hour))
+	}
+	return partitions
+}
+
+func loaded(partitions ...[]string) await.Site {
+	return await.Site{Loaded: slices.Concat(partitions...)}
+}
+
+func only(partitions ...string) []string { return partitions }
+
+var columns = []piece.Column{
+	{Name: "day", Type: "DATE"}, {Name: "hour", Type: "BIGINT"}, {Name: "dt", Type: "BIGINT"}, {Name: "ts", Type: "TIMESTAMP"}, {Name: "ym", Type: "VARCHAR"},
+	{Name: "year", Type: "BIGINT"}, {Name: "month", Type: "BIGINT"}, {Name: "d", Type: "BIGINT"}, {Name: "region", Type: "VARCHAR"}, {Name: "kg", Type: "BIGINT"},
+}
+
+// A story is two sites, a and c, and for each of some filters whom a job waits for.
+type story struct {
+	name  string
+	a, c  await.Site
+	waits map[string]string
+}
+
+var (
+	punctual = loaded(days(date, -40, 4))
+	cLacks4  = "c: day=2027-01-04"
+)
+
+var stories = []story{
+	{"c is a day late", punctual, loaded(days(date, -40, 3)), map[string]string{
+		"true":                                cLacks4,
+		"kg > 5":                              cLacks4,
+		"day = '2027-01-04'":                  cLacks4,
+		"day = current_date - 1":              cLacks4,
+		"day IN ('2027-01-03', '2027-01-04')": cLacks4,
+		"day BETWEEN '2027-01-01' AND '2027-01-04'": cLacks4,
+		"day BETWEEN '2027-01-01' AND '2027-01-31'": cLacks4,
+		"day >= current_date - 7":                   cLacks4,
+		"day <= '2027-01-04'":                       cLacks4,
+		"day::VARCHAR = '2027-01-04'":               cLacks4,
+		"day >= TIMESTAMP '2027-01-03 12:00:00'":    cLacks4,
+		"strftime(day, '%Y-%m') = '2027-01'":        cLacks4,
+		"day = (SELECT max(day) FROM t)":            cLacks4,
+		"day = '2027-01-02' OR kg > 5":              cLacks4,
+		"day = '2027-01-03'":                        "",
+		"day < '2027-01-04'":                        "",
+		"day IN ('2027-01-04', '2072-01-04')":       cLacks4,
+		"day = '2072-01-04'":                        "",
+		"day = '2017-01-04'":                        "",
+		"day = '2027-01-14'":                        "",
+		"day > current_date":                        "",
+		"day IN (SELECT day + 1 FROM t WHERE day = '2027-01-02') AND day < '2027-01-04'": "",
+	}},
+	{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), map[string]string{
+		"day = '2027-01-04'":                        "a: day=2027-01-04; " + cLacks4,
+		"day >= current_date - 1":                   "a: day=2027-01-04; " + cLacks4,
+		"day BETWEEN '2027-01-01' AND '2027-01-04'": "a: day=2027-01-04; " + cLacks4,
+		"day = current_date + 1":                    "a: day=2027-01-06; c: day=2027-01-06",
+		"day >= '2027-01-01'":                       "",
+		"true":                                      "",
+	}},
+	{"a skipped the day that c is late with", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2)), map[string]string{
+		"day = '2027-01-03'": "c: day=2027-01-03",
+	}},
+	{"c has nothing today", punctual, await.Site{Loaded: days(date, -40, 3), Sealed: only("day=2027-01-04", "day=2027-01-05")}, map[string]string{
+		"true": "", "day = '2027-01-04'": "", "day = '2027-01-05'": "a: day=2027-01-05",
+	}},
+	{"c has had nothing for weeks, and said so", punctual, await.Site{Loaded: days(date, -40, -30), Sealed: days(date, -29, 3)}, map[string]string{"true": cLacks4}},
+	{"c's history begins later", punctual, loaded(days(date, 2, 4)), map[string]string{
+		"day >= '2026-12-01'": "", "day = '2027-01-01'": "",
+	}},
+	{"c began later, and mistyped a year", punctual, loaded(only("day=2026-01-03"), days(date, 2, 4)), map[string]string{
+		"day >= '2020-01-01'": "",
+	}},
+	{"c has a gap", punctual, loaded(days(date, -40, -21), days(date, -19, 4)), map[string]string{
+		"day = '2026-12-11'": "c: day=2026-12-11", "day >= '2026-12-01'": "c: day=2026-12-11", "day >= '2026-12-12'": "", "true": "",
+	}},
+	{"c is back after two weeks", punctual, loaded(days(date, -40, -11), days(date, 4, 4)), map[string]string{"day = '2027-01-03'": "c: day=2027-01-03"}},
+	{"c stopped weeks ago", punctual, loaded(days(date, -40, -20)), map[string]string{
+		"true": "", "day = '2027-01-04'": "", "day >= '2026-12-01'": "",
+	}},
+	{"c stopped weeks ago, after a mistyped year", punctual, loaded(days(date, -40, -20), only("day=2072-01-04")), map[string]string{"true": ""}},
+	{"c is retired", punctual, await.Site{Loaded: days(date, -40, 3), Excused: true}, map[string]string{"true": ""}},
+	{"c is declared and has never loaded", punctual, await.Site{Declared: true}, map[string]string{"day >= '2027-01-01'": cLacks4}},
+	{"a mistyped years, and c is late", loaded(punctual.Loaded, only("day=2072-01-04", "day=2017-01-04", "day=NULL")), loaded(days(date, -40, 3)), map[string]string{
+		"true": cLacks4, "day >= '2000-01-01'": cLacks4, "day = '2072-01-04'": "", "day < '2020-01-01'": "",
+	}},
+	{"a is already in tomorrow", loaded(days(date, 1, 6)), loaded(days(date, 1, 5)), map[string]string{
+		"true": "", "day >= '2027-01-01'": "", "day = '2027-01-06'": "c: day=2027-01-06",
+	}},
+	{"the data is years old", loaded(only("day=2020-03-01", "day=2020-03-02")), loaded(only("day=2020-03-01")), map[string]string{
+		"true": "c: day=2020-03-02", "year(day) = 2020": "c: day=2020-03-02", "day = current_date": "",
+	}},
+	{"the clock is years behind", loaded(only("day=2040-03-01", "day=2040-03-02")), loaded(only("day=2040-03-01")), map[string]string{
+		"true": "c: day=2040-03-02", "day = '2040-03-02'": "c: day=2040-03-02",
+	}},
+	{"regions differ", loaded(days(date+"/region=eu", 1, 4)), loaded(days(date+"/region=asia", 1, 4)), map[string]string{"true": "", "region = 'eu'": ""}},
+	{"regions differ, and c is late", loaded(days("region=eu/"+date, 1, 4)), loaded(days("region=asia/"+date, 1, 3)), map[string]string{
+		"true": cLacks4, "region = 'asia'": cLacks4, "region = 'eu' AND day = '2027-01-04'": "",
+	}},
+	{"dates as numbers", loaded(days(number, -5, 4)), loaded(days(number, -5, 3)), map[string]string{
+		"true": "c: dt=20270104", "dt = 20270104": "c: dt=20270104", "dt = 20270103": "", "dt = 20270105": "a: dt=20270105; c: dt=20270105",
+	}},
+	{"dates as fields", loaded(days(fields, -5, 1)), loaded(days(fields, -5, 0)), map[string]string{
+		"year = 2027 AND month = 1 AND d = 1": "c: year=2027/month=1/d=1", "year = 2027": "c: year=2027/month=1/d=1", "year = 2026": "",
+		"make_date(year, month, d) = '2027-01-02'": "a: year=2027/month=1/d=2; c: year=2027/month=1/d=2",
+	}},
+	{"dates as timestamps", loaded(days(stamp, 1, 4)), loaded(days(stamp, 1, 3)), map[string]string{
+		"ts = '2027-01-04'": "c: ts=2027-01-04 00:00:00", "ts::DATE = '2027-01-04'": "c: ts=2027-01-04 00:00:00", "ts < '2027-01-04'": "",
+	}},
+	{"each site stamps its own export", loaded(only("ts=2027-01-03 01:02:03", "ts=2027-01-04 01:07:00")), loaded(only("ts=2027-01-03 04:11:19")), map[string]string{
+		"ts::DATE = '2027-01-03'": "", "true": "c: ts=2027-01-04 01:07:00",
+	}},
+	{"c stopped in the middle of a day", loaded(hours("2027-01-04", 0, 3)), loaded(hours("2027-01-04", 0, 1)), map[string]string{
+		"day = '2027-01-04'": "c: day=2027-01-04/hour=02 day=2027-01-04/hour=03", "day = '2027-01-04' AND hour < 2": "", "true": "c: day=2027-01-04/hour=03",
+		"day = '2027-01-04' AND hour = 4": "a: day=2027-01-04/hour=04; c: day=2027-01-04/hour=04",
+	}},
+	{"a day's seal covers its hours", loaded(hours("2027-01-04", 0, 3)), await.Site{Loaded: hours("2027-01-04", 0, 1), Sealed: only("day=2027-01-04")}, map[string]string{
+		"day = '2027-01-04'": "",
+	}},
+	{"months", loaded(only("ym=2026-10", "ym=2026-11", "ym=2026-12")), loaded(only("ym=2026-10", "ym=2026-11")), map[string]string{
+		"true": "c: ym=2026-12", "ym = '2026-11'": "", "ym = '2027-01'": "a: ym=2027-01; c: ym=2027-01",
+	}},
+	{"weeks", loaded(only("day=2026-12-14", "day=2026-12-21", "day=2026-12-28")), loaded(only("day=2026-12-14", "day=2026-12-21")), map[string]string{
+		"day BETWEEN '2026-12-01' AND '2026-12-31'": "c: day=2026-12-28",
+	}},
+}
+
+// TestLate tries real filters, since what a filter names is half of the decision.
+func TestLate(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	for _, s := range stories {
+		s.a.Name, s.c.Name = "a", "c"
+		calendar, dated := await.NewCalendar([]await.Site{s.a, s.c}, now)
+		if !dated {
+			t.Fatalf("%s: the table is not taken for dated", s.name)
+		}
+		for filter, want := range s.waits {
+			query := plan.Query{SQL: "SELECT count(*) FROM t WHERE " + filter, Now: now, Tables: []plan.Table{{Name: "t", Columns: columns}}}
+			answers, err := plan.Partitions(t.Context(), pool, query, []plan.PartitionQuestion{{Table: "t", Partitions: calendar.Candidates()}})
+			if err != nil {
+				t.Fatal(err)
+			}
+			late, got := calendar.Late(answers[0]), []string{}
+			for _, site := range slices.Sorted(maps.Keys(late)) {
+				got = append(got, fmt.Sprintf("%s: %s", site, strings.Join(late[site], " ")))
+			}
+			if strings.Join(got, "; ") != want {
+				t.Errorf("%s, WHERE %s: it waits for %q, want %q", s.name, filter, got, want)
+			}
+		}
+	}
+}
+
+func TestATableWithoutDatesHasNoCalendar(t *testing.T) {
+	for _, partitions := range [][]string{nil, {""}, {"day=1", "day=2"}, {"region=eu"}, {"id=20110304", "id=20119999", "id=7"}} {
+		if _, dated := await.NewCalendar([]await.Site{{Name: "a", Loaded: partitions}}, now); dated {
+			t.Errorf("%q is taken for dated", partitions)
+		}
+	}
+}
+
+// BenchmarkNinetiethNight judges seven sites' hourly partitions of ninety days.
+func BenchmarkNinetiethNight(b *testing.B) {
+	var sites []await.Site
+	for i := range 7 {
+		site := await.Site{Name: piece.Site(rune('a' + i))}
+		for _, day := range days(time.DateOnly, -85, 4) {
+			site.Loaded = append(site.Loaded, hours(day, 0, 23)...)
+		}
+		sites = append(sites, site)
+	}
+	for b.Loop() {
+		calendar, _ := await.NewCalendar(sites, now)
+		calendar.Late([][]string{calendar.Candidates()[1:]})
+	}
+}

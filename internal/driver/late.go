@@ -1,0 +1,275 @@
+package driver
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"braid/internal/await"
+	"braid/internal/kernel"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/period"
+	"braid/internal/piece"
+	"braid/internal/plan"
+)
+
+// This file finds which sites are behind with a job's input. Package await makes
+// the decision that needs judgement; the rest is what the ledger says outright.
+
+// A lack is one way for a site to be behind, in the words that tell of it.
+type lack string
+
+const (
+	unloaded lack = "has not loaded"
+	unsealed lack = "has not sealed"
+	loading  lack = "is still loading"
+	// A load that was given up is unloaded if the site has no other rows of its
+	// partitions. Otherwise it is abandoned: no missing partition shows for it.
+	abandoned lack = "gave up a load of"
+	unlisted  lack = "cannot be asked to list its files"
+)
+
+// A delay is what one site lacks of one table.
+type delay struct {
+	table      string
+	site       piece.Site
+	lack       lack
+	partitions []string
+}
+
+// namedAtMost is how many delays, and partitions of each, a message spells out.
+const namedAtMost = 5
+
+func (d delay) String() string {
+	what := strings.Join(d.partitions[:min(len(d.partitions), namedAtMost)], ", ")
+	if more := len(d.partitions) - namedAtMost; more > 0 {
+		what += fmt.Sprintf(" and %d more partitions", more)
+	}
+	return fmt.Sprintf("site %s %s of table %s", d.site, strings.TrimSpace(string(d.lack)+" "+what), d.table)
+}
+
+// A Verdict says what a job's input lacks.
+type Verdict struct {
+	delays []delay
+	// open are the loads under way that add to partitions which the job may read.
+	open []ledger.AwaitedLoad
+}
+
+// Why says which sites are behind. It is empty if none is.
+func (v Verdict) Why() string {
+	var sentences []string
+	for _, d := range v.delays[:min(len(v.delays), namedAtMost)] {
+		sentences = append(sentences, d.String())
+	}
+	if more := len(v.delays) - namedAtMost; more > 0 {
+		sentences = append(sentences, fmt.Sprintf("and %d more are behind", more))
+	}
+	return strings.Join(sentences, "; ")
+}
+
+// Remedy says what would let the job go on. Some site must be behind.
+func (v Verdict) Remedy(id ledger.JobID) string {
+	d := v.delays[0]
+	atSite := ""
+	switch d.lack {
+	case unloaded:
+		atSite = fmt.Sprintf("if site %s has nothing to load, run `braid seal %s %s` there; ", d.site, d.table, shellWord(d.partitions[0]))
+	case unsealed:
+		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWord(d.partitions[0]))
+	case abandoned:
+		atSite = fmt.Sprintf("load those files again at site %s; ", d.site)
+	}
+	return fmt.Sprintf("%sto go on without it, run `braid retry %s --allow-partial`, or submit with that flag", atSite, id)
+}
+
+func shellWord(partition string) string {
+	if strings.Contains(partition, " ") {
+		return "'" + partition + "'"
+	}
+	return partition
+}
+
+// An Inspection judges a job's input.
+type Inspection struct {
+	Pool *kernel.Pool
+	Mesh *mesh.Mesh
+	Spec ledger.Spec
+	// Now tells which partitions are in the future.
+	Now time.Time
+}
+
+// Judge finds the sites that are behind, and counts every open load as one to
+// wait for. All the tables must have columns.
+func (in Inspection) Judge(ctx context.Context, tables []ledger.Table) (Verdict, error) {
+	v, err := in.judgePartitions(ctx, tables)
+	return v.withLoads(v.open, tables), err
+}
+
+// judgePartitions finds the partitions that sites have not loaded or sealed.
+func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table) (v Verdict, err error) {
+	var asked []plan.PartitionQuestion
+	var judges []func(plan.PartitionAnswer)
+	for _, table := range tables {
+		if len(table.SealBy) > 0 {
+			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: table.Begun(), Naming: table.SealBy})
+			judges = append(judges, func(passed plan.PartitionAnswer) { v.add(table, unsealed, missingSeals(table, passed)) })
+			continue // a seal comes after its site's loads
+		}
+		if calendar, dated := await.NewCalendar(in.sitesOf(table), in.Now); dated && !table.Irregular {
+			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()})
+			judges = append(judges, func(passed plan.PartitionAnswer) { v.add(table, unloaded, calendar.Late(passed)) })
+		}
+		if partitions := beingLoaded(table); len(partitions) > 0 {
+			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: partitions})
+			judges = append(judges, func(passed plan.PartitionAnswer) { v.open = append(v.open, openLoads(table, passed)...) })
+		}
+	}
+	if len(asked) == 0 {
+		return v, nil
+	}
+	answers, err := plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), asked)
+	for i, answer := range answers {
+		judges[i](answer)
+	}
+	return v, err
+}
+
+func (v *Verdict) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		v.delays = append(v.delays, delay{table.Name, site, lack, bySite[site]})
+	}
+}
+
+// sitesOf tells package await what each site has done with a table.
+func (in Inspection) sitesOf(table ledger.Table) []await.Site {
+	members := in.Mesh.Sites()
+	var sites []await.Site
+	at := func(name piece.Site) *await.Site {
+		i := slices.IndexFunc(sites, func(s await.Site) bool { return s.Name == name })
+		if i < 0 {
+			declared := slices.Contains(table.Sites, name)
+			mayLoad := slices.Contains(members, name) && in.Mesh.SiteStanding(name) == mesh.Serving && (declared || len(table.Sites) == 0)
+			i, sites = len(sites), append(sites, await.Site{Name: name, Declared: declared, Excused: !mayLoad})
+		}
+		return &sites[i]
+	}
+	for _, name := range table.Sites {
+		at(name)
+	}
+	for _, load := range table.Loads {
+		site := at(loadedAt(load))
+		for _, p := range load.Partitions {
+			site.Loaded = append(site.Loaded, p.Name)
+		}
+	}
+	for _, seal := range table.Seals {
+		site := at(seal.Site)
+		site.Sealed = append(site.Sealed, seal.Partition)
+	}
+	return sites
+}
+
+// loadedAt is the site where a load was made. The heir of a retired site holds its
+// rows, but has not taken on its habit of loading.
+func loadedAt(load ledger.Load) piece.Site {
+	if load.Loader == "" {
+		return load.Site
+	}
+	return load.Loader.Site()
+}
+
+func passedByAny(passed plan.PartitionAnswer) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(passed...))))
+}
+
+func missingSeals(table ledger.Table, passed plan.PartitionAnswer) map[piece.Site][]string {
+	missing := map[piece.Site][]string{}
+	for _, seal := range table.Unsealed(passedByAny(passed)) {
+		missing[seal.Site] = append(missing[seal.Site], seal.Partition)
+	}
+	return missing
+}
+
+// beingLoaded lists the dated partitions of a table's open loads.
+func beingLoaded(table ledger.Table) (partitions []string) {
+	for _, load := range table.Loading {
+		for _, p := range load.Partitions {
+			if _, dated := period.Parse(p.Name); dated {
+				partitions = append(partitions, p.Name)
+			}
+		}
+	}
+	return partitions
+}
+
+func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.AwaitedLoad) {
+	reached := passedByAny(passed)
+	for _, load := range table.Loading {
+		awaited := ledger.AwaitedLoad{Table: table.Name, Site: load.Site, ID: load.ID, Files: load.Files}
+		for _, p := range load.Partitions {
+			if _, found := slices.BinarySearch(reached, p.Name); found {
+				whole, _ := period.Parse(p.Name) // so that a thousand depots of one day are one entry in the job's record
+				awaited.Partitions = append(awaited.Partitions, whole.Name)
+			}
+		}
+		if awaited.Partitions = slices.Compact(slices.Sorted(slices.Values(awaited.Partitions))); len(awaited.Partitions) > 0 {
+			open = append(open, awaited)
+		}
+	}
+	return open
+}
+
+// withLoads adds the awaited loads that have not arrived. One has arrived once
+// the site has committed the same files, in that load or in another try at it, or
+// has sealed its partitions. Other files, however much later, prove nothing.
+func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table) Verdict {
+	v.delays = slices.Clone(v.delays)
+	for _, load := range awaited {
+		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
+		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Files == load.Files && loadedAt(l) == load.Site }
+		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Clone(load.Partitions), table.SealedAt(load.Site))}
+		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) {
+			continue
+		}
+		if !slices.ContainsFunc(table.Loading, same) {
+			if d.lack = unloaded; hasAny(table, load.Site, d.partitions) {
+				d.lack = abandoned
+			}
+		}
+		// What the load brings need not be told twice.
+		v.delays = slices.DeleteFunc(v.delays, func(known delay) bool {
+			return known.table == d.table && known.site == d.site && (known.lack == unloaded || known.lack == d.lack) && slices.Equal(known.partitions, d.partitions)
+		})
+		v.delays = append(v.delays, d)
+	}
+	return v
+}
+
+// hasAny reports whether a site has rows of any of the periods.
+func hasAny(table ledger.Table, site piece.Site, periods []string) bool {
+	return slices.ContainsFunc(table.Loads, func(load ledger.Load) bool {
+		return load.Site == site && slices.ContainsFunc(load.Partitions, func(p ledger.Partition) bool {
+			return slices.ContainsFunc(periods, func(name string) bool { return strings.Contains("/"+p.Name+"/", "/"+name+"/") })
+		})
+	})
+}
+
+// shortfalls gives what a job goes without if it runs now. A site that is behind
+// and dark is left out altogether, or the job would wait for its older rows.
+func (v Verdict) shortfalls(reachable func(piece.Site) bool) (all []ledger.Shortfall) {
+	for _, d := range v.delays {
+		if slices.ContainsFunc(all, func(s ledger.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
+			continue
+		}
+		s := ledger.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: !reachable(d.site)}
+		if s.LeftOut {
+			s.Why += ", and was out of reach, so none of its rows were read"
+		}
+		all = append(all, s)
+	}
+	return all
+}

@@ -1,0 +1,70 @@
+package driver
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+func TestEveryWaitForALateSiteEnds(t *testing.T) {
+	began := time.Date(2027, 1, 5, 0, 0, 0, 0, time.UTC)
+	late, queued := wait{why: "site c has not loaded", remedy: "seal it"}, wait{why: "job x has not finished", inTurn: true}
+	for _, c := range []struct {
+		wait            wait
+		deadline, after time.Duration
+		abandoned       bool
+		want            string
+	}{
+		{wait: late, after: 5 * time.Hour},
+		{wait: late, after: 7 * time.Hour, want: "it has waited 6h0m0s, the most without a --deadline, and still site c has not loaded\nseal it"},
+		{wait: late, deadline: 8 * time.Hour, after: 7 * time.Hour},
+		{wait: late, deadline: time.Hour, after: 2 * time.Hour, want: "the deadline passed while site c has not loaded\nseal it"},
+		{wait: late, abandoned: true, after: 30 * time.Second},
+		{wait: late, abandoned: true, deadline: time.Hour, after: 2 * time.Minute, want: "rows that it waited for never came"},
+		{wait: queued, after: 7 * time.Hour},
+	} {
+		g := gate{attempt: new(attempt), lookedAt: began}
+		if c.deadline > 0 {
+			g.record.Deadline = began.Add(c.deadline)
+		}
+		if c.abandoned {
+			g.abandonedAt = began
+		}
+		if err := g.giveUp(c.wait, began.Add(c.after)); (err == nil) != (c.want == "") || err != nil && !strings.HasPrefix(err.Error(), c.want) {
+			t.Errorf("%+v: got %v", c, err)
+		}
+	}
+}
+
+func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
+	const day = "day=2027-01-04"
+	load := func(files byte, partition string) []ledger.Load {
+		l := ledger.Load{ID: "another", Site: "c", Loader: "c/0", Partitions: []ledger.Partition{{Name: partition}}}
+		l.Files[0] = files
+		return []ledger.Load{l}
+	}
+	awaited := ledger.AwaitedLoad{Table: "t", Site: "c", ID: "awaited", Files: load(1, day)[0].Files, Partitions: []string{day}}
+	for name, c := range map[string]struct {
+		table ledger.Table
+		want  lack
+	}{
+		"it is open":                    {ledger.Table{Loading: []ledger.Load{{ID: "awaited"}}}, loading},
+		"it is committed":               {ledger.Table{Loads: []ledger.Load{{ID: "awaited"}}}, ""},
+		"its files are loading again":   {ledger.Table{Loading: load(1, day)}, loading},
+		"its files were loaded again":   {ledger.Table{Loads: load(1, day)}, ""},
+		"the site has other files":      {ledger.Table{Loads: load(2, "region=eu/"+day)}, abandoned},
+		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03")}, unloaded},
+		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},
+	} {
+		c.table.Name = "t"
+		var got lack
+		for _, d := range (Verdict{}).withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}).delays {
+			got = d.lack
+		}
+		if got != c.want {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// This file records what a job waited for, and what it ran without.
+
+// A Shortfall says that a site was behind with a table.
+type Shortfall struct {
+	Table string
+	Site  piece.Site
+	// Why is a sentence, such as "site c has not loaded day=2027-01-05 of table scans".
+	Why string
+	// LeftOut says that the site was dark too, so that this job reads none of its rows.
+	LeftOut bool `cbor:",omitempty"`
+}
+
+// An AwaitedLoad is a load that was open when a job first looked at its input.
+type AwaitedLoad struct {
+	Table string
+	Site  piece.Site
+	ID    piece.Owner
+	Files piece.ID
+	// Partitions are those of its partitions that the job may read.
+	Partitions []string
+}
+
+// digestOf gives Load.Files.
+func digestOf(sources []Source) piece.ID {
+	names := make([]piece.ID, len(sources))
+	for i, s := range sources {
+		names[i] = piece.Name(s.ID, s.Partition)
+	}
+	slices.SortFunc(names, func(a, b piece.ID) int { return bytes.Compare(a[:], b[:]) })
+	return piece.Name(names)
+}
+
+// Await records the loads that a waiting attempt waits for, unless it has some
+// already. A load that is given up leaves no trace in its table, so without this
+// record the job's next driver would run as if the load had never begun.
+func (l *Ledger) Await(ctx context.Context, attempt piece.Owner, epoch int64, loads []AwaitedLoad) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+		err := j.drivenBy(attempt, epoch)
+		if err == nil && j.State == Waiting && len(j.Awaited) == 0 {
+			j.Awaited = loads
+		}
+		return j, err
+	})
+}
+
+// partialOf lists what a job runs without: what it goes without itself, and what
+// the jobs whose outputs it reads went without. It has one entry for a site and a
+// table, or a job that reads its own last run would gain some every night.
+func partialOf(own []Shortfall, tables []Table) []Shortfall {
+	all := slices.Clone(own)
+	for _, table := range tables {
+		for _, s := range table.Partial {
+			if !slices.ContainsFunc(all, func(known Shortfall) bool { return known.Table == s.Table && known.Site == s.Site }) {
+				all = append(all, Shortfall{Table: s.Table, Site: s.Site, Why: s.Why})
+			}
+		}
+	}
+	return all
+}
+
+// OlderThan reports whether the table was read before a waiting job's record was
+// written, or from a voter that had not heard of that yet. If not, it has every
+// load that began before the job's submission or retry.
+func (t Table) OlderThan(j Job) bool { return t.reading == nil && t.readAt < j.revision }
+
+// checkPin guards a table's head, and gives ErrChanged unless a job may pin the
+// table as it was read.
+//
+// A version that is no longer the latest will do, on two conditions. It is no
+// older than the job, so it has all that was loaded before the job. And all its rows are
+// still in the table, so none of its splits can have been judged dead before the
+// pin is there to hold them. Demanding the latest would let loads that never stop
+// overtake a job for as long as it takes to judge its input, again and again.
+func (t *txn) checkPin(j Job, table Table) error {
+	h, err := t.history(tableID(table.Name))
+	if err != nil || h.Version == table.Version {
+		return err
+	}
+	now := h.latest()
+	kept := map[piece.Owner]Load{}
+	for _, load := range now.Loads {
+		kept[load.ID] = load
+	}
+	lost := func(load Load) bool {
+		return slices.ContainsFunc(load.Partitions, func(p Partition) bool { return !kept[load.ID].has(p.Name) })
+	}
+	if table.OlderThan(j) || h.Version < table.Version || len(now.Columns) == 0 || slices.ContainsFunc(table.Loads, lost) {
+		return fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
+	}
+	return nil
+}

@@ -1,0 +1,128 @@
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/period"
+	"braid/internal/piece"
+)
+
+// Declare sets which sites feed a table, and whether its partitions need seals.
+// The table need not have been loaded yet.
+func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error {
+	if len(d.SealBy) > 0 && (len(d.Sites) == 0 || d.Irregular) {
+		return fmt.Errorf("%w: a table that needs seals must name the sites that seal it, and cannot be irregular", ErrInvalid)
+	}
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if err != nil || slices.Equal(h.Sites, d.Sites) && slices.Equal(h.SealBy, d.SealBy) && h.Irregular == d.Irregular {
+			return err
+		}
+		if d.Irregular && len(d.Sites) == 0 && !h.latest().exists() {
+			return fmt.Errorf("table %s: %w; load it first", table, ErrNotFound)
+		}
+		for _, seal := range h.seals {
+			if name, _ := d.sealName(seal.Partition); name != seal.Partition && (len(d.SealBy) > 0 || len(h.SealBy) > 0) {
+				return fmt.Errorf("%w: table %s already has seals such as %s; drop those partitions first", ErrInvalid, table, seal.Partition)
+			}
+		}
+		h.Name, h.Declaration = cmp.Or(h.Name, table), d
+		t.advance(h.head)
+		return nil
+	})
+}
+
+func sealKey(table string, s Seal) string {
+	return sealPrefix + tableID(table) + "/" + string(s.Site) + "/" + s.Partition
+}
+
+// Seal records that a site has loaded all of a partition, which may be nothing.
+// The site can load no more into it, unless the partition is dropped.
+func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		if err != nil {
+			return err
+		}
+		now := h.latest()
+		if !now.exists() {
+			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, ErrNotFound)
+		}
+		if len(h.Sites) > 0 && !slices.Contains(h.Sites, seal.Site) {
+			return fmt.Errorf("%w: table %s is declared for %v, not for %s", ErrInvalid, table, h.Sites, seal.Site)
+		}
+		name, err := now.checkSeal(seal.Partition)
+		if seal := (Seal{seal.Site, name}); err == nil && !slices.Contains(h.seals, seal) {
+			t.put(sealKey(table, seal), seal)
+			t.advance(h.head)
+		}
+		return err
+	})
+}
+
+// checkSeal gives the name under which a partition is sealed. A table is sealed by
+// the columns that were declared or, without a declaration, by its date.
+func (t Table) checkSeal(partition string) (string, error) {
+	if len(t.SealBy) > 0 {
+		name, ok := t.sealName(partition)
+		if !ok || len(name) != len(partition) {
+			return "", fmt.Errorf("%w: table %s is sealed by %v; write the partition as %s=VALUE", ErrInvalid, t.Name, t.SealBy, t.SealBy[0])
+		}
+		return name, nil
+	}
+	var example period.Period
+	for _, load := range t.Loads {
+		if p, ok := period.Parse(load.Partitions[len(load.Partitions)-1].Name); ok {
+			example = p
+		}
+	}
+	if example.Name == "" {
+		return "", fmt.Errorf("%w: table %s is not partitioned by date; to seal it, first declare its sites and partition columns", ErrInvalid, t.Name)
+	}
+	p, ok := period.Parse(partition)
+	for term := range strings.SplitSeq(partition, "/") {
+		column, _, _ := strings.Cut(term, "=")
+		ok = ok && strings.Contains(strings.ToLower("/"+example.Name), strings.ToLower("/"+column+"="))
+	}
+	if !ok || p.Name != partition {
+		return "", fmt.Errorf("%w: table %s is sealed by its date alone; write the partition as in %s", ErrInvalid, t.Name, example.Name)
+	}
+	return partition, nil
+}
+
+// sealed reports whether a site has sealed a partition.
+func (h history) sealed(site piece.Site, partition string) bool {
+	return sealedBy(h.Declaration, h.seals, site)(partition)
+}
+
+// sealedBy gives the test of whether a site has sealed a partition.
+func sealedBy(d Declaration, seals []Seal, site piece.Site) func(partition string) bool {
+	if len(d.SealBy) > 0 {
+		return func(partition string) bool {
+			name, ok := d.sealName(partition)
+			return ok && slices.Contains(seals, Seal{site, name})
+		}
+	}
+	var periods []period.Period
+	for _, seal := range seals {
+		if seal.Site != site {
+			continue
+		}
+		if p, ok := period.Parse(seal.Partition); ok {
+			periods = append(periods, p)
+		}
+	}
+	return func(partition string) bool {
+		p, ok := period.Parse(partition)
+		return ok && slices.ContainsFunc(periods, func(seal period.Period) bool { return seal.Contains(p) })
+	}
+}
+
+// SealedAt gives the test of whether a site has sealed one of the table's partitions.
+func (t Table) SealedAt(site piece.Site) func(partition string) bool {
+	return sealedBy(t.Declaration, t.Seals, site)
+}

@@ -1,0 +1,125 @@
+package node_test
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"braid/api"
+	"braid/client"
+	"braid/internal/lab/labtest"
+	"braid/internal/lab/oracle"
+	"braid/internal/lab/scenario"
+	"braid/internal/piece"
+)
+
+const (
+	yesterday = "day=2024-03-01"
+	today     = "day=2024-03-02"
+	ofToday   = "SELECT count(*) AS n, sum(v) AS total FROM t WHERE day = '2024-03-02'"
+)
+
+func thousandRows(site piece.Site, day string) string {
+	return fmt.Sprintf("SELECT range AS v, '%s %s' AS note FROM range(1000)", site, day)
+}
+
+func TestAJobWaitsForASiteThatIsDarkWhileOthersLoad(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	for _, site := range []piece.Site{"a", "b", "c"} {
+		c.Load(site, "t/"+yesterday, thousandRows(site, yesterday))
+	}
+	back := c.Fault("pause: c")
+	dir := filepath.Join(t.TempDir(), "t")
+	file := filepath.Join(dir, today, "rows.parquet")
+	c.Must(oracle.Write(file, thousandRows("c", today)))
+	ctx, loaded := c.Context(), make(chan error, 1)
+	go func() {
+		_, err := c.Braid(ctx, "c", "load", "t", dir, "--patience", "0")
+		loaded <- err
+	}()
+	c.Load("a", "t/"+today, thousandRows("a", today))
+	c.Load("b", "t/"+today, thousandRows("b", today))
+
+	job, unfiltered := c.Submit("a", ofToday), c.Submit("b", "SELECT count(*) AS n FROM t")
+	awaitHoldUp(t, c, "b", job, "site c has not loaded "+today)
+	awaitHoldUp(t, c, "a", unfiltered, "site c has not loaded "+today)
+
+	// The remedy works while the site is dark, though it holds older rows of the table.
+	labtest.Eventually(t, func() error { // a job that is pinned before the darkness is known waits for the site
+		partial, err := c.At("a").Submit(ctx, &api.SubmitRequest{Sql: "SELECT count(*) AS n FROM t", AllowPartial: true})
+		c.Must(err)
+		status, err := c.At("a").Status(ctx, partial.Id)
+		for c.Must(err); status.Job.State == api.State_WAITING; c.Must(err) {
+			status, err = c.At("a").Status(ctx, partial.Id)
+		}
+		if why := status.Job.Shortfalls(); !strings.Contains(why, "none of its rows were read") {
+			return fmt.Errorf("the job runs without %q", why)
+		}
+		c.Wait(partial)
+		if got := c.Do("b", "get", partial.Id, "-"); got != "n\n4000\n" {
+			t.Fatalf("got %q, want both days of a and b", got)
+		}
+		return nil
+	})
+
+	back()
+	c.Must(<-loaded)
+	c.Data = append(c.Data, scenario.Folder{Site: "c", Table: "t", Dir: dir, Files: []string{file}})
+	for _, job := range []*api.Job{job, unfiltered} {
+		if c.Check(job); len(c.Wait(job).Partial) > 0 {
+			t.Errorf("%s is marked as partial", job.Sql)
+		}
+	}
+}
+
+// beginLoad opens a load of one file without rows, and keeps it open.
+func beginLoad(c *labtest.Cluster, site piece.Site, file, partition string) *client.Load {
+	id := piece.Name(file)
+	load, err := c.At(site).BeginLoad(c.Context(), &api.BeginLoadRequest{Table: "t", Sources: []*api.Source{{Id: id[:], Partition: partition}}})
+	c.Must(err)
+	go load.Hold(c.Context())
+	return load
+}
+
+func TestAJobWaitsForTheLoadsThatBeganBeforeIt(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	for _, day := range []string{yesterday, today} {
+		c.Load("a", "t/"+day, thousandRows("a", day))
+		c.Load("b", "t/"+day, thousandRows("b", day))
+	}
+	first := beginLoad(c, "b", "first", today)
+	job := c.Submit("c", ofToday)
+	awaitHoldUp(t, c, "a", job, "site b is still loading "+today)
+	c.Check(c.Submit("a", "SELECT count(*) FROM t WHERE day = '2024-03-01'"))
+
+	// The load is given up. Other files do not make up for it, and the job's next driver knows of it.
+	c.Must(first.Abort(c.Context()))
+	c.Load("b", "t/"+today, thousandRows("b", "later"))
+	restart := c.Fault("kill: c")
+	awaitHoldUp(t, c, "a", job, "site b gave up a load of "+today)
+	restart()
+
+	// The same files do make up for it. Loads that began after the job do not hold it, however many.
+	again := beginLoad(c, "b", "first", today)
+	beginLoad(c, "a", "never ends", today)
+	loading, stop := context.WithCancel(c.Context())
+	defer stop()
+	for _, site := range []piece.Site{"a", "b"} {
+		go loadWithoutPause(loading, c.At(site))
+	}
+	c.Must(again.Commit(c.Context(), again.Columns, nil))
+	c.Check(job)
+}
+
+func loadWithoutPause(ctx context.Context, at *client.Client) {
+	for i := 0; ctx.Err() == nil; i++ {
+		id := piece.Name(at.Site(), i)
+		if load, err := at.BeginLoad(ctx, &api.BeginLoadRequest{Table: "t", Sources: []*api.Source{{Id: id[:], Partition: today}}}); err == nil {
+			_ = load.Commit(ctx, load.Columns, nil) // it only has to change the table
+		}
+	}
+}
