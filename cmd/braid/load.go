@@ -101,7 +101,9 @@ func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 	case s.json:
 		return printJSON(done)
 	case done.Files+done.HealedFiles == 0 && spec.SkipLoaded:
-		fmt.Printf("nothing to load: %s has these files already\n", spec.Table)
+		fmt.Printf("nothing to load: these files were loaded into %s before\n", spec.Table)
+	case done.Files+done.HealedFiles == 0 && spec.Replace:
+		fmt.Printf("nothing to load: these partitions have just these files at %s already; `braid loads %s` shows what they replaced\n", s.Site(), spec.Table)
 	case done.Files+done.HealedFiles == 0:
 		fmt.Printf("nothing to load: %s has these files at %s already\n", spec.Table, s.Site())
 	default:
@@ -122,7 +124,7 @@ func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Prog
 		fmt.Printf("passed over %s loaded before\n", count(done.Skipped, "file"))
 	}
 	if done.Appended > 0 {
-		fmt.Printf("by --append, took as new %s like one loaded before; to undo this load: `braid drop --table %s --load %s`\n", count(done.Appended, "file"), spec.Table, done.Load)
+		fmt.Printf("by --append, took as new %s that the table may have had (`braid drop --table %s --load %s` takes this load out)\n", count(done.Appended, "file"), spec.Table, done.Load)
 	}
 	if done.ReplacedFiles+done.ReplacedRows > 0 {
 		fmt.Printf("replaced %s from %s; for a day, `braid revert %s %s` brings them back\n", count(done.ReplacedRows, "row"), count(done.ReplacedFiles, "file"), spec.Table, done.Load)

@@ -59,6 +59,11 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	} else if err != nil {
 		return Answer{}, err
 	}
+	if !attached {
+		if err := l.refuseLoaded(ctx, table, listed); err != nil {
+			return Answer{}, err
+		}
+	}
 	records, err := l.records(ctx, table)
 	if err != nil {
 		return Answer{}, err
@@ -90,6 +95,19 @@ func (l *lister) files(ctx context.Context, location string) ([]file, error) {
 		listed[i] = file{f, partitionOf(location, f.Name)}
 	}
 	return listed, err
+}
+
+// refuseLoaded stops the attaching of a folder from which the site has loaded files. They would count twice.
+func (l *lister) refuseLoaded(ctx context.Context, table ledger.Table, listed []file) error {
+	sources := make([]ledger.Source, len(listed))
+	for i, f := range listed {
+		sources[i] = ledger.Source{Partition: f.Partition, Path: f.Name, Fingerprint: ledger.Fingerprint{Paths: []uint64{load.PathHash(f.Name)}}}
+	}
+	loaded, err := l.Ledger.LoadedFrom(ctx, table, l.site, sources)
+	if loaded != nil {
+		return refusal{fmt.Errorf("%s has loaded %s into table %s, and its rows would count twice; first drop that load, or all of the site's with `braid drop --table %[3]s --site %[1]s`", l.site, loaded.Path, table.Name)}
+	}
+	return err
 }
 
 // records reads the last listing, and finds who holds its converted splits.

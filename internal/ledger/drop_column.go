@@ -44,7 +44,7 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 			return fmt.Errorf("%w: %q is the only column of table %s; drop the table instead", ErrInvalid, column, table)
 		case len(h.Attachments) > 0:
 			return fmt.Errorf("%w: the next listing of %s would bring the column back; first `braid detach %s --site %s`", ErrInvalid, h.Attachments[0].Location, table, h.Attachments[0].Site)
-		case now.isPartitionedBy(name):
+		case now.partitionColumns()[name]:
 			return fmt.Errorf("%w: table %s is partitioned by %q; drop those partitions first", ErrInvalid, table, column)
 		}
 		h.DroppedColumns = append(slices.Clone(h.DroppedColumns), droppedColumn{name, h.Version + 1})
@@ -53,10 +53,20 @@ func (l *Ledger) DropColumn(ctx context.Context, table, column string, version i
 	})
 }
 
-func (t Table) isPartitionedBy(column string) bool {
-	return slices.ContainsFunc(slices.Concat(t.Loads, t.Replaced), func(load Load) bool {
-		return slices.ContainsFunc(load.Partitions, func(p Partition) bool { return slices.Contains(strings.Split(layout(p.Name), "/"), column) })
-	})
+// partitionColumns has, in lower case, the columns in the names of partitions that the table has or can have back.
+func (t Table) partitionColumns() map[string]bool {
+	names, columns := map[string]bool{}, map[string]bool{}
+	for _, load := range slices.Concat(t.Loads, t.Replaced) {
+		for _, p := range load.Partitions {
+			names[p.Name] = true
+		}
+	}
+	for name := range names {
+		for column := range strings.SplitSeq(layout(name), "/") {
+			columns[column] = true
+		}
+	}
+	return columns
 }
 
 // hideDropped gives a load as a version of the table reads it.

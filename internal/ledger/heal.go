@@ -21,11 +21,11 @@ import (
 func (c *comparison) findLost(ctx context.Context) (map[LoadPartition]bool, error) {
 	offered, asked := map[identity]bool{}, map[LoadPartition]bool{}
 	for _, s := range c.Sources {
-		offered[identity{partition: s.Partition, id: s.content()}] = !s.Fingerprint.Empty
+		offered[placeOf(s)] = !s.Fingerprint.Empty
 	}
 	var loads []Load
 	for _, f := range c.loaded {
-		if f.load.Site == c.site && !f.Fingerprint.Empty && (f.offered != nil || offered[identity{partition: f.Partition, id: f.content()}]) {
+		if f.load.Site == c.site && !f.Fingerprint.Empty && (f.offered != nil || offered[placeOf(f.Source)]) {
 			if asked[f.unit()] = true; len(loads) == 0 || loads[len(loads)-1].ID != f.load.ID {
 				loads = append(loads, *f.load)
 			}
@@ -137,7 +137,7 @@ func (l *Ledger) healedSources(ctx context.Context, lost []Load, read []Source) 
 	c := compare(Offer{Sources: read, Intent: Intent{Options: lost[0].Options}}, lost[0].Site, files)
 	c.matchMoved(nil)
 	for i, f := range files {
-		if f.offered == nil && !f.Fingerprint.Empty {
+		if f.offered == nil && !f.Fingerprint.Empty && !f.Fingerprint.Tombstone {
 			return nil, fmt.Errorf("%w: a load that heals must have all the lost files of %s", ErrInvalid, partitionWords(f.Partition))
 		} else if c.moved[f.offered] {
 			sources[i].Fingerprint.Paths = slices.Concat(f.Fingerprint.Paths, f.offered.Fingerprint.Paths)
@@ -173,7 +173,7 @@ func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(surplus)) {
 		if surplus[name] != 0 {
-			return load, fmt.Errorf("%w: these files now give %+d rows more for %s than were lost; if that is right, load them with --replace", ErrInvalid, surplus[name], partitionWords(name))
+			return load, fmt.Errorf("%w: these files now give a number of rows that differs by %+d from what %s had; if that is right, load them with --replace", ErrInvalid, surplus[name], partitionWords(name))
 		}
 	}
 	return load, nil

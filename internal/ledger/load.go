@@ -70,8 +70,11 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	begun.ID = loadID(id)
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
 	load.Pending, load.Healed = &pending{c.Intent, h.Version, heals}, begun.Heals
+	if err := now.checkPaths(site, begun.Sources); err != nil && !begun.Heals {
+		return Loading{}, err
+	}
 	if len(c.Replace) > 0 {
-		if err := now.checkReplace(load, c.Replace); err != nil {
+		if err := now.checkReplace(foreseen(load, begun.Sources), c.Replace); err != nil {
 			return Loading{}, err
 		}
 		for _, old := range now.within(site, scopeOf(c.Replace)) {
@@ -143,7 +146,9 @@ func (t *txn) refuseGone(load piece.Owner) error {
 
 func partitionsOf(sources []Source, splits []piece.Split) (partitions []Partition) {
 	for _, s := range sources {
-		partitions = addPartition(partitions, Partition{Name: s.Partition, Files: 1})
+		if !s.Fingerprint.Tombstone {
+			partitions = addPartition(partitions, Partition{Name: s.Partition, Files: 1})
+		}
 	}
 	for _, s := range splits {
 		partitions = addPartition(partitions, Partition{Name: s.Partition, Rows: s.Rows, Bytes: s.Size, Splits: 1})
@@ -168,8 +173,10 @@ func (h history) accepts(load Load) error {
 		return fmt.Errorf("%w: table %s is declared for %v; declare %s too, to load it there", ErrInvalid, h.Name, h.Sites, load.Site)
 	}
 	touched := slices.Clone(load.Partitions)
-	for _, old := range h.latest().within(load.Site, scopeOf(p.Replace)) {
-		touched = append(touched, old.Partitions...)
+	if len(p.Replace) > 0 {
+		for _, old := range h.latest().within(load.Site, scopeOf(p.Replace)) {
+			touched = append(touched, old.Partitions...)
+		}
 	}
 	for i, partition := range touched {
 		switch _, ok := h.sealName(partition.Name); {
@@ -194,24 +201,16 @@ func (h history) needsAdministrator(site piece.Site, partition string) error {
 // Agree with the table's. It gives ErrChanged if another load has meanwhile added one
 // of the sources, or one like it: abandon this one and begin again.
 func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (Load, error) {
-	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(begun.Table)) })
+	recorded := begun
+	var err error
+	if recorded.Sources, err = l.sourcesToRecord(ctx, begun); err != nil {
+		return Load{}, err
+	}
+	staged, last, err := l.stageLoad(ctx, recorded, columns, splits)
 	if err != nil {
 		return Load{}, err
 	}
-	if open, _ := h.load(begun.ID); open.Pending != nil && len(open.Pending.Heals) > 0 {
-		lost, err := h.lostLoads(begun.Site, open.Pending.Heals)
-		if err == nil {
-			begun.Sources, err = l.healedSources(ctx, lost, begun.Sources)
-		}
-		if err != nil {
-			return Load{}, err
-		}
-	}
-	staged, last, err := l.stageLoad(ctx, begun, columns, splits)
-	if err != nil {
-		return Load{}, err
-	}
-	staged.Marks = marksOf(begun.Sources)
+	staged.Marks = marksOf(recorded.Sources)
 	var load Load
 	err = l.update(ctx, func(t *txn) (err error) {
 		if load, err = t.commitLoad(begun, staged, columns); len(t.writes) > 0 {
@@ -220,6 +219,24 @@ func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.
 		return err
 	})
 	return load, err
+}
+
+// sourcesToRecord adds what a load must remember of the files that it heals or replaces.
+func (l *Ledger) sourcesToRecord(ctx context.Context, begun Loading) ([]Source, error) {
+	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(begun.Table)) })
+	switch open, _ := h.load(begun.ID); {
+	case err != nil || open.Pending == nil:
+	case len(open.Pending.Heals) > 0:
+		lost, err := h.lostLoads(begun.Site, open.Pending.Heals)
+		if err != nil {
+			return nil, err
+		}
+		return l.healedSources(ctx, lost, begun.Sources)
+	case len(open.Pending.Replace) > 0:
+		replaced := scopeOf(open.Pending.Replace)
+		return l.withTombstones(ctx, begun.Sources, h.latest().within(begun.Site, replaced), replaced)
+	}
+	return begun.Sources, err
 }
 
 // stageLoad sums up a load and stages its lists. The write that commits it must include last.

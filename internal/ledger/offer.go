@@ -8,6 +8,7 @@ package ledger
 //	its bytes from another path, in a partition that is     read to heal them
 //	  lost at this site
 //	its bytes in any other way                              refused, without Append or SkipLoaded
+//	replaced it, in this partition at this site             refused, without Replace or SkipLoaded
 //	other bytes from its path; or, in this partition        refused, without Append or Replace
 //	  at this site, its name or most of its rows
 //	none of these                                           loaded
@@ -19,7 +20,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/internal/piece"
@@ -121,9 +124,11 @@ type comparison struct {
 	loaded []*loadedFile
 	// The indexes are of loaded.
 	byIdentity map[identity][]*loadedFile
-	byContent  map[piece.ID][]*loadedFile
+	byContent  map[piece.ID]*loadedFile // the newest, anywhere
+	byPlace    map[identity]*loadedFile // the newest with some content, in a partition of this site
 	byPath     map[uint64][]*loadedFile
 	byClue     map[clue][]*loadedFile
+	tombstones map[piece.ID]*loadedFile
 	// same has the loaded file that an offered one is taken to be, and moved marks
 	// those of them that only the bytes speak for.
 	same  map[*Source]*loadedFile
@@ -136,6 +141,9 @@ type identity struct {
 	id        piece.ID
 	path      uint64
 }
+
+// placeOf leaves out the path.
+func placeOf(s Source) identity { return identity{partition: s.Partition, id: s.content()} }
 
 func identitiesOf(s Source) []identity {
 	all := []identity{{partition: s.Partition, id: s.ID}}
@@ -163,8 +171,9 @@ func cluesOf(s Source) (all []clue) {
 // compare finds the offered files that the site has loaded from the same path.
 func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 	c := &comparison{
-		Offer: offer, site: site, loaded: loaded, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{},
-		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID][]*loadedFile{}, byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{},
+		Offer: offer, site: site, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{},
+		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID]*loadedFile{}, byPlace: map[identity]*loadedFile{},
+		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: map[piece.ID]*loadedFile{},
 	}
 	for _, f := range loaded {
 		c.index(f)
@@ -183,12 +192,20 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 }
 
 func (c *comparison) index(f *loadedFile) {
+	if f.Fingerprint.Tombstone {
+		if f.load.Site == c.site {
+			c.tombstones[f.ID] = f
+		}
+		return
+	}
+	c.loaded = append(c.loaded, f)
 	if f.Fingerprint.Content != (piece.ID{}) {
-		c.byContent[f.content()] = append(c.byContent[f.content()], f)
+		c.byContent[f.content()] = cmp.Or(c.byContent[f.content()], f)
 	}
 	if f.load.Site != c.site {
 		return
 	}
+	c.byPlace[placeOf(f.Source)] = cmp.Or(c.byPlace[placeOf(f.Source)], f)
 	for _, id := range identitiesOf(f.Source) {
 		c.byIdentity[id] = append(c.byIdentity[id], f)
 	}
@@ -205,11 +222,6 @@ func (c *comparison) index(f *loadedFile) {
 	}
 }
 
-// beside reports whether a loaded file is in an offered one's partition, at this site.
-func (c *comparison) beside(s *Source, f *loadedFile) bool {
-	return f.load.Site == c.site && f.Partition == s.Partition
-}
-
 // readAlike reports whether a loaded file was read as this offer would read it.
 func (c *comparison) readAlike(f *loadedFile) bool {
 	return f.load.Options == c.Options || f.Fingerprint.Empty || f.Fingerprint.Content == piece.ID{}
@@ -224,13 +236,13 @@ func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
 	for _, wantLost := range []bool{true, false} {
 		unpaired := map[identity][]*loadedFile{}
 		for _, f := range c.loaded {
-			if key := (identity{partition: f.Partition, id: f.content()}); f.offered == nil && f.load.Site == c.site && c.readAlike(f) && lost[f.unit()] == wantLost {
+			if key := placeOf(f.Source); f.offered == nil && f.load.Site == c.site && c.readAlike(f) && lost[f.unit()] == wantLost {
 				unpaired[key] = append(unpaired[key], f)
 			}
 		}
 		for i := range c.Sources {
 			s := &c.Sources[i]
-			if key := (identity{partition: s.Partition, id: s.content()}); c.same[s] == nil && len(unpaired[key]) > 0 {
+			if key := placeOf(*s); c.same[s] == nil && len(unpaired[key]) > 0 {
 				f := unpaired[key][0]
 				c.same[s], c.moved[s], f.offered, unpaired[key] = f, true, s, unpaired[key][1:]
 			}
@@ -265,19 +277,27 @@ func (c *comparison) fresh() (sources []Source, appended int, err error) {
 
 // judge says whether to load a file, and why it may be one that the table has, if it may.
 func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
-	same, equal := c.same[s], c.byContent[s.content()]
-	i := slices.IndexFunc(equal, func(f *loadedFile) bool { return c.beside(s, f) })
+	same, beside, equal := c.same[s], c.byPlace[placeOf(*s)], c.byContent[s.content()]
+	var tombstone *loadedFile
+	if len(c.tombstones) > 0 {
+		tombstone = c.tombstones[tombstoneID(*s)]
+	}
 	switch {
 	case s.Fingerprint.Empty: // equal every night, and harmless
-		return same == nil && i < 0, ""
-	case same != nil && !c.moved[s] && c.readAlike(same), c.SkipLoaded && (same != nil || len(equal) > 0):
+		return same == nil && beside == nil, ""
+	case same != nil && !c.moved[s] && c.readAlike(same), c.SkipLoaded && cmp.Or(same, equal, tombstone) != nil:
 		return false, ""
 	case same != nil && !c.moved[s]:
 		return false, c.otherOptions(s, same)
-	case i >= 0 && !c.readAlike(equal[i]) && !c.Append:
-		return false, c.otherOptions(s, equal[i])
-	case len(equal) > 0:
-		return c.Append, c.equalBytes(s, equal[max(i, 0)])
+	case beside != nil && !c.readAlike(beside) && !c.Append:
+		return false, c.otherOptions(s, beside)
+	case tombstone != nil:
+		theVeryFile := slices.ContainsFunc(s.Fingerprint.Paths, func(path uint64) bool { return slices.Contains(tombstone.Fingerprint.Paths, path) })
+		return c.Append && !theVeryFile, fmt.Sprintf("%s has the bytes of a file whose rows in %s were replaced, by %s.\n"+
+			"  To keep the replacement: load with --skip-loaded, or move the old file away.\n"+
+			"  To have its rows again: load all the files of its partition with --replace.", s.Path, partitionWords(s.Partition), tombstone.load.ID)
+	case equal != nil:
+		return c.Append, c.equalBytes(s, cmp.Or(beside, equal))
 	}
 	if f, how := c.earlierVersion(s); f != nil {
 		return c.Append, fmt.Sprintf("%s %s %s.\n"+
@@ -327,11 +347,46 @@ func (c *comparison) equalBytes(s *Source, f *loadedFile) string {
 	doubt := fmt.Sprintf("%s has the same bytes as %s.\n"+
 		"  If it is that file, moved or copied: load with --skip-loaded.\n"+
 		"  If its rows are new, and only equal: load with --append.", s.Path, f.describe())
-	if !c.beside(s, f) {
-		doubt += fmt.Sprintf("\n  If it belongs in %s at %s and not there: first `braid drop --table %s --load %s`, with --partition to drop only one.",
-			partitionWords(s.Partition), c.site, c.table, f.load.ID)
+	if f.load.Site != c.site || f.Partition != s.Partition {
+		drop := fmt.Sprintf("braid drop --table %s --load %s", c.table, f.load.ID)
+		if f.Partition != "" {
+			drop += " --partition " + f.Partition
+		}
+		doubt += fmt.Sprintf("\n  If that load was the mistake: first `%s`, which drops all the files that it put there.\n"+
+			"  If that load is lost: heal it at its own site, from folders that name its own partition.", drop)
 	}
 	return doubt
+}
+
+// checkPaths refuses new files for where they lie: in a folder that the site has attached, so that jobs read them
+// already, or below the folder of a partition that they would not get, so that filters on it would miss them.
+func (t Table) checkPaths(site piece.Site, sources []Source) error {
+	attachment, attached := t.Attachment(site)
+	partitionedBy := t.partitionColumns()
+	for _, s := range sources {
+		if attached && strings.HasPrefix(s.Path, strings.TrimSuffix(attachment.Location, "/")+"/") {
+			return fmt.Errorf("%w: %s is in %s, which %s has attached to table %s; to load it instead, first `braid detach %[5]s --site %[4]s`", ErrInvalid, s.Path, attachment.Location, site, t.Name)
+		}
+		own := strings.Split(layout(s.Partition), "/")
+		for folder := range strings.SplitSeq(path.Dir(s.Path), "/") {
+			if column := layout(folder); strings.Contains(folder, "=") && partitionedBy[column] && !slices.Contains(own, column) {
+				return fmt.Errorf("%w: table %s is partitioned by %s, but %s would get none, because it was named from further down; name the folder %s, or one above it",
+					ErrInvalid, t.Name, column, s.Path, folder)
+			}
+		}
+	}
+	return nil
+}
+
+// LoadedFrom finds a source from whose path, in any partition, a site has loaded rows that the table still has.
+func (l *Ledger) LoadedFrom(ctx context.Context, table Table, site piece.Site, sources []Source) (found *Source, err error) {
+	c, err := l.compareWith(ctx, table.Loads, site, Offer{Sources: sources})
+	for i := 0; err == nil && i < len(sources); i++ {
+		if slices.ContainsFunc(sources[i].Fingerprint.Paths, func(path uint64) bool { return len(c.byPath[path]) > 0 }) {
+			return &sources[i], nil
+		}
+	}
+	return nil, err
 }
 
 // distinct lists each source once.

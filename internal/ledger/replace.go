@@ -88,7 +88,7 @@ func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *compa
 	differs := func(f *loadedFile) bool {
 		return f.offered == nil || f.load.Options != offer.Options || len(f.load.hidden) > 0
 	}
-	if len(c.same) < len(offer.Sources) || slices.ContainsFunc(going, differs) {
+	if len(c.same) < len(offer.Sources) || slices.ContainsFunc(c.loaded, differs) {
 		return compare(offer, site, staying)
 	}
 	c.Replace = nil
@@ -97,6 +97,9 @@ func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *compa
 
 // checkReplace refuses a replacement that would leave the rows which it was meant to take out.
 func (t Table) checkReplace(load Load, replace []string) error {
+	if len(load.Partitions) == 0 {
+		return fmt.Errorf("%w: a replacement needs files", ErrInvalid)
+	}
 	replaced, above, layouts := scopeOf(replace), scope{}, map[string]string{}
 	for _, p := range load.Partitions {
 		if !replaced.covers(p.Name) {
@@ -124,7 +127,81 @@ func (t Table) checkReplace(load Load, replace []string) error {
 		return fmt.Errorf("%w: nothing would be replaced: these files are in partition %q, and %s has partitions such as %q; put them in folders like those, and name such a folder",
 			ErrInvalid, load.Partitions[0].Name, load.Site, some)
 	}
-	return nil
+	return t.refuseEmpty(load, replaced)
+}
+
+// refuseEmpty refuses a replacement that has no rows, or none for a partition which it names and which has some.
+func (t Table) refuseEmpty(load Load, replaced scope) error {
+	filled := scope{}
+	for _, p := range load.Partitions {
+		for _, name := range lineage(p.Name) {
+			filled[name] = replaced[name] && (filled[name] || p.Rows > 0)
+		}
+	}
+	name, empty := load.Partitions[0].Name, load.Sum().Rows == 0
+	for _, old := range t.within(load.Site, replaced) {
+		if i := slices.IndexFunc(old.Partitions, func(p Partition) bool { return p.Rows > 0 && !filled.covers(p.Name) }); i >= 0 {
+			name, empty = old.Partitions[i].Name, true
+		}
+	}
+	if !empty {
+		return nil
+	}
+	drop := fmt.Sprintf("braid drop --table %s --site %s", t.Name, load.Site)
+	if name != "" {
+		drop += " --partition " + name
+	}
+	return fmt.Errorf("%w: the replacement for %s has no rows; if the old ones are to go, `%s`", ErrInvalid, partitionWords(name), drop)
+}
+
+// foreseen gives a load one row for each file that has any, so that an empty replacement is refused before its files are converted.
+func foreseen(load Load, sources []Source) Load {
+	load.Partitions = slices.Clone(load.Partitions)
+	for _, s := range sources {
+		if !s.Fingerprint.Empty {
+			load.Partitions = addPartition(load.Partitions, Partition{Name: s.Partition, Rows: 1})
+		}
+	}
+	return load
+}
+
+// withTombstones adds to a replacement's sources a note of each file that it takes out, and of those
+// that these had replaced. The old files usually still lie where a nightly load finds them, and need not look like
+// the new ones. The notes last as long as the new rows do, and each goes with the nearest partition that has some.
+func (l *Ledger) withTombstones(ctx context.Context, sources []Source, old []Load, replaced scope) ([]Source, error) {
+	noted, nearest := map[piece.ID]bool{}, map[string]string{}
+	for _, s := range sources {
+		noted[tombstoneID(s)], nearest[s.Partition] = true, s.Partition
+		for _, name := range lineage(s.Partition) {
+			if _, has := nearest[name]; !has && replaced[name] {
+				nearest[name] = s.Partition
+			}
+		}
+	}
+	all := slices.Clone(sources)
+	for _, load := range old {
+		files, err := l.Sources(ctx, load)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range files {
+			id, above := tombstoneID(s), lineage(s.Partition)
+			i := slices.IndexFunc(above, func(name string) bool { _, has := nearest[name]; return has })
+			if i >= 0 && !noted[id] && !s.Fingerprint.Empty {
+				note := Fingerprint{Content: s.Fingerprint.Content, Paths: s.Fingerprint.Paths, Tombstone: true}
+				noted[id], all = true, append(all, Source{ID: id, Partition: nearest[above[i]], Fingerprint: note})
+			}
+		}
+	}
+	return all, nil
+}
+
+// tombstoneID names a file's content in its partition.
+func tombstoneID(s Source) piece.ID {
+	if s.Fingerprint.Tombstone {
+		return s.ID
+	}
+	return piece.Name(s.Partition, s.content())
 }
 
 // swapReplaced takes the rows that a load replaces out of the table's next version.
@@ -133,26 +210,8 @@ func (t *txn) swapReplaced(h history, load Load, replace []string) error {
 	if err := now.checkReplace(load, replace); err != nil {
 		return err
 	}
-	filled := scope{}
-	for _, p := range load.Partitions {
-		for _, name := range lineage(p.Name) {
-			filled[name] = filled[name] || p.Rows > 0
-		}
-	}
-	empty := func(partition string) error {
-		return fmt.Errorf("%w: the replacement for %s has no rows; to remove rows, use `braid drop --table %s --site %s`, with --partition for only one",
-			ErrInvalid, partitionWords(partition), h.Name, load.Site)
-	}
-	if load.Sum().Rows == 0 {
-		return empty(replace[0])
-	}
 	mark := &Replacement{By: load.ID, At: time.Now().UTC()}
 	for _, old := range now.within(load.Site, replaced) {
-		for _, p := range old.Partitions {
-			if p.Rows > 0 && !slices.ContainsFunc(lineage(p.Name), func(name string) bool { return replaced[name] && filled[name] }) {
-				return empty(p.Name)
-			}
-		}
 		record, _ := h.load(old.ID)
 		t.rewrite(record, func(p Partition) Partition {
 			if p.Until == 0 && replaced.covers(p.Name) {

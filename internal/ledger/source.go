@@ -39,6 +39,8 @@ type Fingerprint struct {
 	// hashes of its distinct rows, in rising order (a bottom-k MinHash).
 	FirstRow uint64   `cbor:"5,keyasint,omitempty"`
 	Sample   []uint64 `cbor:"6,keyasint,omitempty"`
+	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.
+	Tombstone bool `cbor:"7,keyasint,omitempty"`
 }
 
 // SampleRows is enough to tell "mostly the same rows" from "mostly others", and
@@ -120,7 +122,7 @@ func marksOf(sources []Source) (marks []uint32) {
 	return slices.Clone(marks[:min(len(marks), mostMarks)])
 }
 
-// Sources lists the input files of a load's partitions.
+// Sources lists the input files of a load's partitions, and their tombstones.
 func (l *Ledger) Sources(ctx context.Context, load Load) (sources []Source, err error) {
 	if err := l.checkLoad(load); err != nil {
 		return nil, err

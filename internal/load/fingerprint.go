@@ -53,7 +53,7 @@ func (s *source) identify(ctx context.Context, header bool) error {
 	rows.endLine()
 	s.id = piece.Name([]byte(s.real), stored.Sum(nil))
 	s.fingerprint = &api.Fingerprint{
-		Content: content.Sum(nil)[:len(piece.ID{})], Path: xxh3.HashString(uncompressedName(s.real)), Name: s.nameInPartition(),
+		Content: content.Sum(nil)[:len(piece.ID{})], Path: PathHash(s.real), Name: s.nameInPartition(),
 		Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest,
 	}
 	if isParquet(plain) {
@@ -61,6 +61,9 @@ func (s *source) identify(ctx context.Context, header bool) error {
 	}
 	return nil
 }
+
+// PathHash is how a fingerprint has a file's real path.
+func PathHash(real string) uint64 { return xxh3.HashString(uncompressedName(real)) }
 
 func uncompressedName(path string) string {
 	if ext := filepath.Ext(path); strings.EqualFold(ext, ".gz") || strings.EqualFold(ext, ".zst") {

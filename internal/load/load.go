@@ -84,6 +84,11 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 	if err != nil {
 		return Progress{}, err
 	}
+	if spec.Replace {
+		if err := refuseHalfReplacement(sources); err != nil {
+			return Progress{}, err
+		}
+	}
 	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.identify(ctx, !spec.Text.Headerless()) }); err != nil {
 		return Progress{}, err
 	}

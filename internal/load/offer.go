@@ -49,3 +49,24 @@ func namedPartitions(paths []string, sources []*source) []string {
 	}
 	return slices.Sorted(maps.Keys(named))
 }
+
+// refuseHalfReplacement stops a replacement that names only some files of a partition's
+// folder, as if it replaced files. The others' rows would go too.
+func refuseHalfReplacement(sources []*source) error {
+	named, folders := map[string]bool{}, map[string]bool{}
+	for _, s := range sources {
+		if named[s.real] = true; IsPartition(filepath.Base(filepath.Dir(s.path))) {
+			folders[filepath.Dir(s.path)] = true
+		}
+	}
+	for _, folder := range slices.Sorted(maps.Keys(folders)) {
+		all, err := find([]string{folder})
+		if err != nil {
+			return err
+		}
+		if i := slices.IndexFunc(all, func(s *source) bool { return !named[s.real] }); i >= 0 {
+			return misfit("--replace swaps whole partitions, and %s is not among these files; name its folder, %s, or move it away if its rows are to go", all[i].path, folder)
+		}
+	}
+	return nil
+}
