@@ -59,6 +59,8 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 	o.write("logs/day=3/x.csv", "n,note\n100,5\n")
 	o.says("load t ./logs", "^loaded 1 row")
 	o.says("load gone ./gone", "^loaded 1 row")
+	o.write("half/day=1/x.csv", "n\n5\n", "half/day=1/y.csv", "n\n6\n", "half/day=2/z.csv", "n,zip\n20,01067\n")
+	o.says("load half ./half --type zip=VARCHAR", "^loaded 3 rows")
 	o.says("declare t --sites a,c --seal-by day", "")
 	for _, day := range []string{"day=1", "day=2", "day=3"} {
 		o.Do("a", "seal", "t", day)
@@ -91,6 +93,12 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 	lost := o.says("loads gone --lost", `load-\S+`)
 	o.says(o.says("doctor", "`braid (drop --table gone --load) LOAD`")+" "+lost, "^dropped")
 	o.answer("SELECT sum(n) FROM gone", "9")
+
+	// Only some are gone. The others heal their own partition, and replace theirs.
+	o.Must(os.Remove(o.dir + "/half/day=1/y.csv"))
+	o.says("load half ./half --type zip=VARCHAR", "(?s)^healed 1 lost row.*load what is left of the partition with --replace")
+	o.says("load half ./half/day=1 --replace", "replaced 2 rows")
+	o.answer("SELECT sum(n), max(zip) FROM half", "25,01067")
 
 	// Nobody knows yet that the files have gone bad. The same path heals them.
 	_, err := o.Nodes("c/0")[0].Corrupt()

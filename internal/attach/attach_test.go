@@ -336,3 +336,23 @@ func flip(res http.ResponseWriter, r *http.Request, pass http.Handler) {
 	res.WriteHeader(answer.Code)
 	res.Write(body)
 }
+
+func TestAFolderIsNotBothLoadedAndAttached(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	folder := filepath.Join(w.shared, "scans")
+	w.Must(oracle.Write(folder+"/day=1/rows.parquet", rows(1)))
+	w.Do("b", "load", "scans", folder)
+	w.refused("b", "would count twice.*`braid drop --table scans --site b`", "attach", "scans", folder)
+	w.Do("b", "drop", "--table", "scans", "--site", "b")
+	w.Do("b", "attach", "scans", folder)
+	w.check("scans", byDay)
+
+	const detach = "`braid detach scans --site b`"
+	w.refused("b", detach, "load", "scans", folder)
+	w.refused("b", detach, "drop", "--table", "scans", "--partition", "day=1")
+	w.refused("b", detach, "drop", "--table", "scans", "--column", "k")
+	w.Do("b", "detach", "scans", "--site", "b")
+	w.Do("b", "load", "scans", folder)
+	w.check("scans", byDay)
+}

@@ -301,7 +301,7 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	}
 	if f, how := c.earlierVersion(s); f != nil {
 		return c.Append, fmt.Sprintf("%s %s %s.\n"+
-			"  If it is that file, corrected or grown: load all the files of its partition with --replace, which swaps this site's rows there.\n"+
+			"  If it is that file, corrected or grown: load all the files of its partition with --replace, which swaps all of this site's rows there for theirs.\n"+
 			"  If all its rows are new: load with --append.", s.Path, how, f.describe())
 	}
 	return true, ""
@@ -330,10 +330,10 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 }
 
 func (f *loadedFile) describe() string {
-	return fmt.Sprintf("a file that %s loaded into %s at %s (%s)", f.load.Site, partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)
+	return fmt.Sprintf("a file that site %s loaded into %s at %s (%s)", f.load.Site, partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)
 }
 
-func partitionWords(name string) string { return cmp.Or(name, "the table, without a partition,") }
+func partitionWords(name string) string { return cmp.Or(name, "the table's top level") }
 
 func (c *comparison) otherOptions(s *Source, f *loadedFile) string {
 	words := func(options string) string { return cmp.Or(options, "no options") }

@@ -23,6 +23,8 @@ const RevertFor = 24 * time.Hour
 type Replacement struct {
 	By piece.Owner
 	At time.Time
+	// Named is the partition that the load was to replace: this one, or one above it.
+	Named string
 }
 
 // A scope is a set of partitions, each with those below it: day=1 covers day=1/hour=5.
@@ -210,12 +212,13 @@ func (t *txn) swapReplaced(h history, load Load, replace []string) error {
 	if err := now.checkReplace(load, replace); err != nil {
 		return err
 	}
-	mark := &Replacement{By: load.ID, At: time.Now().UTC()}
+	at := time.Now().UTC()
 	for _, old := range now.within(load.Site, replaced) {
 		record, _ := h.load(old.ID)
 		t.rewrite(record, func(p Partition) Partition {
-			if p.Until == 0 && replaced.covers(p.Name) {
-				p.Until, p.Replaced = h.Version+1, mark
+			names := lineage(p.Name)
+			if i := slices.IndexFunc(names, replaced.has); p.Until == 0 && i >= 0 {
+				p.Until, p.Replaced = h.Version+1, &Replacement{By: load.ID, At: at, Named: names[i]}
 			}
 			return p
 		})
@@ -277,8 +280,11 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	}
 	replacing, _ := h.load(id)
 	touched, version := scope{}, old[0].Partitions[0].Until
-	for _, load := range append(old, replacing.in(h.Version)) {
+	for _, load := range append(old, replacing) {
 		for _, p := range load.Partitions {
+			if p.isReplaced() {
+				touched[p.Replaced.Named] = true
+			}
 			if touched[p.Name] = true; !administrator && h.sealed(site, p.Name) {
 				return h.needsAdministrator(site, p.Name)
 			}
@@ -293,7 +299,7 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	for _, later := range h.latest().Loads {
 		for _, p := range later.Partitions {
 			if later.Site == site && later.ID != id && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
-				return fmt.Errorf("%w: %s has added to %s since; first revert that load if it was a replacement, or else `braid drop --table %s --load %[2]s`",
+				return fmt.Errorf("%w: %s has loaded or healed %s since; first revert that load if it was a replacement, or else `braid drop --table %s --load %[2]s`",
 					ErrInvalid, later.ID, partitionWords(p.Name), h.Name)
 			}
 		}

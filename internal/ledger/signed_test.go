@@ -46,3 +46,15 @@ func TestAForgedHeadLeadsNoLoadIntoAnotherTable(t *testing.T) {
 	ok(f.commit(begun, numbers))
 	f.same(f.rows("public"), 1)
 }
+
+func TestAForgedLoadStopsNoOtherSiteAndCanBeDroppedAlone(t *testing.T) {
+	f := setUp(t)
+	f.add("b", plainly, at(1, "day=1", "x"))
+	forged := ok(f.CommitLoad(f.ctx, ok(f.offer("b", plainly, at(2, "day=1", "y"))), numbers, nil)) // by a node of a
+	f.add("a", plainly, at(2, "day=1", "y"))
+	_, err := f.offer("b", plainly, at(3, "day=1", "z"))
+	f.same(strings.Contains(err.Error(), "--load "+string(forged.ID)), true)
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Load: forged.ID}, 0))
+	f.add("b", plainly, at(3, "day=1", "z"))
+	f.same(f.rows("t"), 3)
+}

@@ -2,7 +2,11 @@ package ledger
 
 import (
 	"reflect"
+	"slices"
+	"strconv"
 	"testing"
+
+	"github.com/zeebo/xxh3"
 
 	"braid/internal/piece"
 )
@@ -12,5 +16,34 @@ func TestSourcesFromBeforeFingerprintsAreStillRead(t *testing.T) {
 	id := piece.Name("x")
 	if err := decode(encode([][]any{{id, "day=1"}}), &got); err != nil || !reflect.DeepEqual(got, []Source{{ID: id, Partition: "day=1"}}) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+// rowsFrom is the fingerprint of a text file whose rows are some consecutive numbers.
+func rowsFrom(first, count int) Fingerprint {
+	hashes := make([]uint64, count)
+	for i := range hashes {
+		hashes[i] = xxh3.HashString(strconv.Itoa(first + i))
+	}
+	return Fingerprint{FirstRow: hashes[0], Sample: slices.Sorted(slices.Values(hashes))[:min(count, SampleRows)]}
+}
+
+func TestAGrownOrCorrectedFileSharesRowsAndTheNextFileDoesNot(t *testing.T) {
+	for trial := range 50 {
+		first := trial * 1_000_000
+		for _, rows := range []int{1, 5, 100, 2000} {
+			old := rowsFrom(first, rows)
+			for _, grown := range []int{rows + 1, 2 * rows, 30 * rows} {
+				if now := rowsFrom(first, grown); !now.sharesRows(old) || !old.sharesRows(now) {
+					t.Errorf("%d rows from %d, grown to %d, are not recognised", rows, first, grown)
+				}
+				if rowsFrom(first+rows, grown).sharesRows(old) {
+					t.Errorf("the %d rows after %d from %d are taken for those", grown, rows, first)
+				}
+			}
+			if rows > 1 && !rowsFrom(first+1, rows).sharesRows(old) {
+				t.Errorf("%d rows from %d, with the first one changed, are not recognised", rows, first)
+			}
+		}
 	}
 }

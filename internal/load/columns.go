@@ -21,6 +21,8 @@ type Target struct {
 	// Types overrides the types that would be inferred, by column.
 	Types map[string]string
 	Text  textfile.Options
+	// Healing says that the files were accepted before, perhaps among others and with columns that have been dropped since.
+	Healing bool
 }
 
 // Conversion says how to turn some of the files into splits with the chosen columns.
@@ -29,7 +31,7 @@ func (t Target) Conversion(sources []kernel.Source, columns []piece.Column, dir 
 }
 
 func (l *loader) target() Target {
-	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types, Text: l.Text}
+	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types, Text: l.Text, Healing: l.open.Heals}
 }
 
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
@@ -60,12 +62,14 @@ func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []ke
 		return Choice{}, err
 	}
 	l, columns := chooser{target, inferred, pool}, inferred.Columns
-	if err := l.refuseStrangers(); err != nil {
+	if err := l.refuseStrangers(); err != nil && !l.Healing {
 		return Choice{}, err
 	}
 	for _, name := range slices.Sorted(maps.Keys(l.Types)) {
 		i := indexOf(columns, name)
-		if i < 0 {
+		if i < 0 && l.Healing {
+			continue
+		} else if i < 0 {
 			return Choice{}, misfit("--type names the column %q, which these files do not have", name)
 		}
 		if columns[i].Type, err = l.spell(ctx, l.Types[name]); err != nil {

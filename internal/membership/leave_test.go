@@ -11,6 +11,7 @@ import (
 
 	"braid/api"
 	"braid/internal/lab/labtest"
+	"braid/internal/lab/oracle"
 	"braid/internal/piece"
 )
 
@@ -225,4 +226,33 @@ func TestSmallLoadsLeaveWithoutWaitingForEachOther(t *testing.T) {
 	c.Do("a", "drain", "c", "--to", "b")
 	c.Fault("kill: c")
 	c.Check(c.Submit("a", rollup))
+}
+
+// Only a part of the load moves, since its other partition was replaced.
+func TestADrainMovesOrGivesUpOnlyItsOwnSitesRows(t *testing.T) {
+	t.Parallel()
+	c, dir := labtest.Start(t, labtest.Sites(3, 1)), t.TempDir()
+	for path, n := range map[string]int{"old/day=1": 1, "old/day=2": 10, "new/day=1": 100} {
+		c.Must(oracle.Write(filepath.Join(dir, path, "rows.parquet"), fmt.Sprint("SELECT ", n, " AS n")))
+	}
+	c.Do("c", "load", "moved", dir+"/old")
+	c.Do("c", "load", "moved", "--replace", dir+"/new")
+	c.Load("a", "t", rows)
+	c.Load("c", "t", rows)
+	obstacles, err := c.At("a").Drain(c.Context(), "c", "")
+	if c.Must(err); !strings.Contains(fmt.Sprint(obstacles), "`braid drop --table TABLE --site c`") {
+		t.Fatalf("the obstacles are %v", obstacles)
+	}
+	c.Do("a", "drop", "--table", "t", "--site", "c")
+	c.Do("a", "drain", "c", "--to", "b")
+	c.Data = c.Data[:1]
+	c.Check(c.Submit("a", rollup))
+
+	c.Do("b", "load", "moved", dir+"/new")
+	if said, err := c.Braid(c.Context(), "b", "load", "moved", dir+"/old"); err == nil {
+		t.Errorf("the heir took the replaced file again: %s", said)
+	}
+	if got := c.Do("a", "sql", "SELECT sum(n) AS n FROM moved"); got != "n\n110\n" {
+		t.Errorf("the answer is %q", got)
+	}
 }

@@ -52,7 +52,7 @@ func (d *Desk) obstacles(ctx context.Context, name Name) ([]string, error) {
 		return nil, err
 	}
 	if names := tablesAt(name.site(), tables); drained.Heir == "" {
-		found.addIf(len(names) > 0, "it holds rows of %v: drop them, or let them leave the site with `braid drain %s --to SITE`", names, name)
+		found.addIf(len(names) > 0, "it holds rows of %v: let them leave the site with `braid drain %s --to SITE`, or give them up with `braid drop --table TABLE --site %[2]s`", names, name)
 	} else {
 		found.addIf(len(names) > 0, "rows of %v are still to be moved to %s", names, drained.Heir)
 	}

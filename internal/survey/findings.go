@@ -189,7 +189,7 @@ func (p Picture) checkCopies(tell tell) string {
 }
 
 func (p Picture) checkDisks(tell tell) string {
-	const advice = "add disk or nodes, `braid drop` old partitions, or keep outputs for less long with `braid policy`"
+	const advice = "add disk or nodes, free some with `braid drop --table TABLE --partition OLD` (at every site, unless --site names one), or keep outputs for less long with `braid policy`"
 	room := 1.0
 	for _, s := range p.lit() {
 		if len(s.Full) > 0 {

@@ -1,0 +1,72 @@
+package load
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+
+	"braid/api"
+	"braid/internal/lab/oracle"
+)
+
+func fingerprintOf(t *testing.T, path string) *api.Fingerprint {
+	t.Helper()
+	sources, err := find([]string{path})
+	must(t, err)
+	must(t, sources[0].identify(t.Context(), true))
+	return sources[0].fingerprint
+}
+
+func fingerprintOfText(t *testing.T, name, text string) *api.Fingerprint {
+	t.Helper()
+	must(t, os.WriteFile(name, []byte(text), 0o600))
+	return fingerprintOf(t, name)
+}
+
+func TestOnlyFilesWithoutRowsAreEmpty(t *testing.T) {
+	folder(t)
+	for _, c := range []struct {
+		name, text string
+		empty      bool
+	}{
+		{"a.csv", "", true}, {"a.csv", "id,kg", true}, {"a.csv", "id,kg\r\n\r\n", true}, {"a.csv", "\xff\xfek\x00\r\x00\n\x00", true}, {"a.csv.gz", "", true}, {"a.jsonl", "\n", true},
+		{"a.csv", "id,kg\n1,2", false}, {"a.csv", "id,kg\r1,2\r", false}, {"a.jsonl", `{"kg": 1}`, false}, {"a.parquet", "PAR1 and no more", false},
+	} {
+		if got := fingerprintOfText(t, c.name, c.text).Empty; got != c.empty {
+			t.Errorf("%s with %q: empty = %v", c.name, c.text, got)
+		}
+	}
+	for rows := range 2 {
+		path := filepath.Join(t.TempDir(), "rows.parquet")
+		must(t, oracle.Write(path, fmt.Sprintf("SELECT range AS id, {a: [1]} AS nested FROM range(%d)", rows)))
+		if got := fingerprintOf(t, path).Empty; got != (rows == 0) {
+			t.Errorf("Parquet with %d rows: empty = %v", rows, got)
+		}
+	}
+}
+
+func TestAFingerprintDependsNeitherOnCompressionNorOnHowBytesArrive(t *testing.T) {
+	folder(t)
+	var text strings.Builder
+	for i := range 100_000 {
+		fmt.Fprintf(&text, "%d,scan\r\n", i)
+	}
+	plain := fingerprintOfText(t, "a.csv", text.String())
+	encoder, err := zstd.NewWriter(nil)
+	must(t, err)
+	if packed := fingerprintOfText(t, "a.csv.zst", string(encoder.EncodeAll([]byte(text.String()), nil))); !proto.Equal(plain, packed) {
+		t.Errorf("%v became %v", plain, packed)
+	}
+	rows := &rowSampler{skip: true}
+	_, err = io.Copy(rows, iotest.OneByteReader(strings.NewReader(strings.ReplaceAll(text.String(), "\r", ""))))
+	if must(t, err); fmt.Sprint(rows.first, rows.lowest) != fmt.Sprint(plain.FirstRow, plain.Sample) {
+		t.Errorf("with other line ends, a byte at a time, the sample %v became %v", plain.Sample, rows.lowest)
+	}
+}
