@@ -159,7 +159,9 @@ type loader struct {
 }
 
 func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err error) {
-	if l.open, err = c.BeginLoad(ctx, l.offer(all)); err != nil || l.open == nil {
+	if l.open, err = c.BeginLoad(ctx, l.offer(all)); connect.CodeOf(err) == connect.CodeInvalidArgument {
+		return errors.Join(l.malformed(ctx, all), err)
+	} else if err != nil || l.open == nil {
 		return err
 	}
 	holding, release := context.WithCancel(ctx)
@@ -179,6 +181,25 @@ func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err 
 		_ = l.open.Abort(ctx) // the first error is the one to tell
 	}
 	return err
+}
+
+// worthChecking, in bytes, is what can be parsed in a second or two.
+const worthChecking = 64 << 20
+
+// malformed finds a row that does not fit, in a small load that the site has refused. Its user
+// should hear of that before choosing between --append and --replace, since neither would work.
+func (l *loader) malformed(ctx context.Context, sources []*source) error {
+	var size int64
+	for _, s := range sources {
+		size += s.info.Size()
+	}
+	if size > worthChecking || len(sources) > kernel.FilesAtOnce {
+		return nil
+	}
+	if _, err := l.pool.Infer(ctx, forKernel(sources), l.Text); err != nil && kernel.ClassOf(err) == kernel.Input {
+		return err
+	}
+	return nil
 }
 
 func (l *loader) add(ctx context.Context, sources []*source) (err error) {
