@@ -24,7 +24,8 @@ def peers_agree(column):
 
 CLOSE_TOTALS = same("truck") | {
     "wrong sums": """FROM got JOIN want ON got.truck IS NOT DISTINCT FROM want.truck
-        WHERE NOT coalesce(abs(got.total - want.total) <= 1e-9 * abs(want.total), false)"""
+        WHERE NOT coalesce(got.total = want.total
+            OR isfinite(want.total) AND abs(got.total - want.total) <= 1e-9 * abs(want.total), false)"""
 }
 ANY_TRIPS = {
     "rows doubled or invented": "FROM got EXCEPT ALL SELECT id, depot, note FROM trips",
