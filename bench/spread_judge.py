@@ -84,7 +84,8 @@ def check(root, globs):
             wrong = judge.difference(scenario, name, parts)
         else:
             got = digest("", f"FROM read_parquet({parts})", columns)
-            near = all(abs(float(a) - float(b)) <= judge.OF_COLUMN * float(size) for a, b, size in zip(want[2::2], got[2::2], want[3::2]))
+            near = all(a == b or abs(float(a) - float(b)) <= judge.OF_COLUMN * float(size) < float("inf")
+                       for a, b, size in zip(want[2::2], got[2::2], want[3::2]))
             wrong = None if got[:2] == want[:2] and near else f"its digest is {got}, expected {want}"
         return {"job": name, "rows": int(want[0]), "wrong": wrong}
 
