@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var statement = regexp.MustCompile(`(?ms)^([A-Z].*?);( -- \w+)?$`)
+var statement = regexp.MustCompile(`(?ms)^([A-Z(].*?);( -- \w+)?$`)
 
 func TestCasesEqualDuckDB(t *testing.T) {
 	t.Parallel()

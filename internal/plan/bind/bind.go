@@ -1,9 +1,10 @@
 // Package bind turns a syntax tree into the algebra of package rel: it
 // resolves names, finds types, and makes joins of subqueries.
 //
-// It follows only what it is sure to read as DuckDB does. On meeting anything
-// else it gives up on the smallest enclosing query that can stand alone, and
-// makes that one Opaque. The tree must already have been bound by DuckDB, so
+// It follows only what it is sure to read as DuckDB does, beginning with the list
+// of known shapes in shapes.go. On meeting anything else it gives up on the smallest
+// enclosing query that can stand alone, and makes that one Opaque.
+// The tree must already have been bound by DuckDB, so
 // nothing here looks for the user's mistakes.
 package bind
 
@@ -45,7 +46,8 @@ type relation struct {
 type field struct {
 	table, name string // the name is empty if only DuckDB would know it
 	column      *rel.Column
-	hidden      bool // by USING: reached only through the table's name
+	hidden      bool   // by USING: reached only through the table's name
+	using       *merge // if USING has made it of other fields
 }
 
 func (f field) isUnnamed() bool { return f.name == "" }
@@ -131,6 +133,9 @@ func attempt[T any](bind func() T) (result T, err error) {
 
 // query binds a query that reads no column of an enclosing one.
 func (b *binder) query(n syntax.Node, ctes *cte) relation {
+	if unknown := unknownInBlock(n); unknown != "" {
+		return b.newOpaque(n, ctes).finishInOrder("SQL that the planner does not know (" + unknown + ")")
+	}
 	r, err := attempt(func() relation {
 		if collates(n) {
 			giveUp("a collation")

@@ -20,7 +20,11 @@ var comparisons = map[string]string{
 func (k *block) expr(n syntax.Node) *rel.Expr {
 	switch n.Text("class") {
 	case "COLUMN_REF":
-		return k.column(n.Texts("column_names"))
+		e := k.column(n.Texts("column_names"))
+		if k.inHaving && k.groupsByAll() { // DuckDB adds each column that HAVING reads to the keys
+			k.groups = append(k.groups, rel.Refs(rel.Among(k.node.Out, rel.Uses(e)))...)
+		}
+		return e
 	case "CONSTANT":
 		return literal(n.Child("literal"))
 	case "FUNCTION":
@@ -156,10 +160,11 @@ func (k *block) spelling(path []string) string {
 }
 
 // havingColumn resolves a name in HAVING, where an alias hides a column unless
-// that column is grouped by.
+// GROUP BY names that column.
 func (k *block) havingColumn(f field) *rel.Expr {
 	column, alias := rel.Ref(f.column), k.alias(f.name)
 	switch {
+	case alias != nil && k.groupsByAll():
 	case alias == nil, slices.ContainsFunc(k.groups, column.Equal) && !k.hasTwoNames(f.column):
 		return column
 	case slices.Contains(rel.Uses(k.groups...), f.column):
@@ -220,7 +225,7 @@ var keywords = syntax.Set("position overlay trim substring extract left right ro
 
 // arguments reads those of a scalar function.
 func (k *block) arguments(n syntax.Node) (args []*rel.Expr, form string) {
-	if n.Flag("distinct") || n["filter"] != nil || len(n.Child("order_bys").List("orders")) > 0 || n.Flag("export_state") {
+	if n.Flag("distinct") || n["filter"] != nil || len(n.Child("order_bys").List("orders")) > 0 {
 		giveUp("%s() with DISTINCT, FILTER or ORDER BY", n.Text("function_name"))
 	}
 	return k.namedArguments(n)
@@ -232,7 +237,10 @@ func (k *block) namedArguments(n syntax.Node) (args []*rel.Expr, form string) {
 		hole, value := rel.Hole, argument.Child("expression")
 		if name := argument.Text("name"); name != "" {
 			hole = sqltext.Name(name) + " := " + hole
-		} else if path := value.Texts("column_names"); len(path) > 0 && namesFields(n) && (len(holes) > 0 || namesFirst(n)) {
+		} else if path := value.Texts("column_names"); namesFields(n) && (len(holes) > 0 || namesFirst(n)) {
+			if len(path) == 0 {
+				giveUp("a struct's field that is named after an expression")
+			}
 			hole = sqltext.Name(k.spelling(path)) + " := " + hole
 		}
 		args, holes = append(args, k.expr(value)), append(holes, hole)
@@ -292,9 +300,6 @@ func (k *block) cases(n syntax.Node) *rel.Expr {
 	var args []*rel.Expr
 	for _, check := range n.Children("case_checks") {
 		args = append(args, k.expr(check.Child("when_expr")), k.expr(check.Child("then_expr")))
-	}
-	if n["case_expr"] != nil {
-		giveUp("a CASE of this form")
 	}
 	return rel.SQL("CASE"+strings.Repeat(" WHEN ? THEN ?", len(args)/2)+" ELSE ? END", append(args, k.expr(n.Child("else_expr")))...)
 }

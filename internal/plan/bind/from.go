@@ -13,7 +13,7 @@ import (
 const inlineRows = 100
 
 func (b *binder) from(ref syntax.Node, ctes *cte) relation {
-	if ref["sample"] != nil || ref["at_clause"] != nil {
+	if ref["sample"] != nil {
 		giveUp("a sample")
 	}
 	alias, names := ref.Text("alias"), ref.Texts("column_name_alias")
@@ -144,6 +144,7 @@ func using(ref syntax.Node, left, right relation) (conds []*rel.Expr, merged [][
 			}
 		}
 	}
+	names = rel.Merge(rel.Each(names, syntax.Fold)) // USING may name a column twice
 	for i, name := range names {
 		l, r := lookup(left.fields, "", name), lookup(right.fields, "", name)
 		if len(l) != 1 || len(r) != 1 {
@@ -154,23 +155,37 @@ func using(ref syntax.Node, left, right relation) (conds []*rel.Expr, merged [][
 			op = ">="
 		}
 		conds = append(conds, rel.Infix(op, rel.Ref(l[0].column), rel.Ref(r[0].column)))
-		if pair := [2]field{l[0], r[0]}; !slices.Contains(merged, pair) { // USING may name a column twice
-			merged = append(merged, pair)
-		}
+		merged = append(merged, [2]field{l[0], r[0]})
 	}
 	return conds, merged
 }
 
+// A merge is what DuckDB remembers of a chain of joins that are USING one name.
+type merge struct {
+	sources []*rel.Column // of every table in the chain
+	// coalesced says that the name means the first of the sources that is not NULL. Its
+	// type is then common to them all, even to those that only an inner join brought in.
+	coalesced bool
+}
+
+func (f field) merge() merge {
+	if f.using == nil {
+		return merge{sources: []*rel.Column{f.column}}
+	}
+	return *f.using
+}
+
 // mergeUsing hides two fields behind one, which takes the left one's place.
 func (k *block) mergeUsing(pair [2]field, how string) {
-	merged := field{name: pair[0].name, column: pair[0].column}
-	switch joinKinds[how] {
-	case rel.Full:
-		merged.column = k.compute(rel.Call("coalesce", rel.Ref(pair[0].column), rel.Ref(pair[1].column)))[0]
-	case rel.Left:
-		if how == "RIGHT" {
-			merged.name, merged.column = pair[1].name, pair[1].column
-		}
+	leader, full := pair[0], joinKinds[how] == rel.Full
+	if how == "RIGHT" {
+		leader = pair[1]
+	}
+	m := &merge{slices.Concat(pair[0].merge().sources, pair[1].merge().sources), full || leader.merge().coalesced}
+	merged := field{name: leader.name, column: leader.column, using: m}
+	alike := rel.All(m.sources, func(c *rel.Column) bool { return c.Type == leader.column.Type && rel.IsPlain(c.Type) })
+	if full || m.coalesced && !alike { // else the leader has that value already
+		merged.column = k.compute(rel.Call("coalesce", rel.Refs(m.sources)...))[0]
 	}
 	l, r := slices.Index(k.fields, pair[0]), slices.Index(k.fields, pair[1])
 	k.fields[l].hidden, k.fields[r].hidden = true, true

@@ -17,7 +17,7 @@ const maxQuantiles = 6
 
 // readGroups reads GROUP BY, and returns its sets as places in k.groups.
 func (k *block) readGroups() (sets [][]int) {
-	if k.tree.Text("aggregate_handling") == "FORCE_AGGREGATES" {
+	if k.groupsByAll() {
 		k.groupByAll()
 		return nil
 	}
@@ -39,6 +39,8 @@ func (k *block) readGroups() (sets [][]int) {
 	return sets
 }
 
+func (k *block) groupsByAll() bool { return k.tree.Text("aggregate_handling") == "FORCE_AGGREGATES" }
+
 func (k *block) groupByAll() {
 	for _, it := range k.items {
 		switch {
@@ -56,8 +58,8 @@ func (k *block) groupByAll() {
 
 // aggregate reads a call of an aggregate function.
 func (k *block) aggregate(n syntax.Node, name string) *rel.Expr {
-	if n.Flag("export_state") || len(k.params) > 0 {
-		giveUp("an aggregate of this form")
+	if len(k.params) > 0 {
+		giveUp("an aggregate in a lambda")
 	}
 	defer func(was bool) { k.inHaving = was }(k.inHaving)
 	k.inHaving = false
@@ -136,6 +138,9 @@ func (k *block) grouping(args []*rel.Expr) *rel.Expr {
 		k.setID = k.Column("grouping", nil)
 	}
 	return k.postpone(func() *rel.Expr {
+		if len(args) == 0 { // GROUPING() asks about all keys
+			args = k.groups
+		}
 		bits := rel.Constant("0", "0")
 		for _, arg := range args {
 			place := slices.Index(rel.Merge(k.keys), k.resolve(arg).Column)
@@ -167,6 +172,11 @@ func operandsOf(aggregates []*rel.Aggregate) (operands []**rel.Expr) {
 
 // group computes the keys and the aggregates' operands, and groups by them.
 func (k *block) group(sets [][]int) {
+	for _, a := range k.aggregates {
+		if len(a.Order) == 0 && !a.Distinct {
+			a.Order = k.itemOrder(a.Function)
+		}
+	}
 	operands := operandsOf(k.aggregates)
 	columns := k.compute(slices.Concat(k.groups, rel.Each(operands, func(e **rel.Expr) *rel.Expr { return *e }))...)
 	k.keys = columns[:len(k.groups)]

@@ -23,6 +23,9 @@ type opaque struct {
 
 func (b *binder) newOpaque(n syntax.Node, ctes *cte) *opaque {
 	o := &opaque{binder: b, tree: n.Clone(), ctes: ctes, node: &rel.Node{Op: rel.Opaque}, mentions: syntax.Mentions(n)}
+	if unknownInTree(n) != "" { // which might read any column
+		o.mentions = func(string, string) bool { return true }
+	}
 	must(syntax.KeepNames(b.Ask, o.tree))
 	return o
 }
@@ -40,8 +43,22 @@ func (b *binder) opaque(n syntax.Node, ctes *cte, reason string) relation {
 		}
 		o.cutFrom(o.tree.Child("from_table"), conds)
 	}
+	r := o.finishInOrder(reason)
+	o.node.RowByRow = len(o.node.Views) == 1 && unknownInTree(o.tree) == "" && isRowByRow(o.tree)
+	return r
+}
+
+// finishInOrder is finish for a query whose rows may have an order: that of an
+// ORDER BY within it, or of an input. Only DuckDB knows what becomes of that
+// order, so the rows keep the one in which it gives them.
+func (o *opaque) finishInOrder(reason string) relation {
 	r := o.finish(reason)
-	r.node.RowByRow = len(r.node.Views) == 1 && isRowByRow(o.tree)
+	sorts := o.tree.Any(func(n syntax.Node) bool {
+		return slices.ContainsFunc(n.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "ORDER_MODIFIER" })
+	})
+	if sorts || slices.ContainsFunc(o.node.Inputs, func(input *rel.Node) bool { return input.RowOrder() != nil }) {
+		r.node = o.asTheyCome(r.node)
+	}
 	return r
 }
 

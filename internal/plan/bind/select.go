@@ -43,6 +43,9 @@ type item struct {
 // newBlock binds a SELECT as far as its WHERE.
 func (b *binder) newBlock(n syntax.Node, ctes *cte, outer *block) *block {
 	b.step()
+	if unknown := unknownInBlock(n); unknown != "" {
+		giveUp("SQL that the planner does not know (%s)", unknown)
+	}
 	if n["sample"] != nil {
 		giveUp("a sample")
 	}
@@ -223,7 +226,9 @@ func (k *block) itemExprs() []*rel.Expr {
 
 // output computes the select list, and applies the modifiers.
 func (k *block) output(m modifiers) relation {
+	before := k.node
 	all := k.compute(slices.Concat(k.itemExprs(), rel.Terms(m.order), m.distinctOn)...)
+	k.numberItems(before)
 	columns, terms, on := all[:len(k.items)], all[len(k.items):][:len(m.order)], all[len(k.items)+len(m.order):]
 	for i, c := range terms {
 		m.order[i].Expr = rel.Ref(c)

@@ -72,10 +72,7 @@ func overClause(partition []*rel.Expr, order []rel.Order) *rel.Expr {
 var exclusions = map[string]string{"NO_OTHER": "", "CURRENT_ROW": " EXCLUDE CURRENT ROW", "GROUP": " EXCLUDE GROUP", "TIES": " EXCLUDE TIES"}
 
 func (k *block) frame(n syntax.Node) *rel.Expr {
-	exclusion, known := exclusions[n.Text("exclude_clause")]
-	if !known {
-		giveUp("a window frame of this form")
-	}
+	exclusion := exclusions[n.Text("exclude_clause")]
 	if n.Text("start") == "UNBOUNDED_PRECEDING" && n.Text("end") == "CURRENT_ROW_RANGE" && exclusion == "" {
 		return rel.SQL("")
 	}
@@ -97,6 +94,11 @@ func (k *block) frame(n syntax.Node) *rel.Expr {
 // placeWindows adds one Window node for each different partition, the finest
 // first: rows that were exchanged for it often suit a coarser one too.
 func (k *block) placeWindows() {
+	for _, w := range k.windows {
+		if len(w.order) == 0 && !rel.Aggregators[w.name] { // an ORDER BY would change an aggregate's frame
+			w.order = k.itemOrder(w.name)
+		}
+	}
 	k.joinTotals()
 	var partitions []*rel.Expr
 	for _, w := range k.windows {
@@ -130,6 +132,10 @@ func (k *block) placeWindows() {
 		}
 		k.node = newWindow(k.node, key, outs(same)...)
 		k.node.OwnOrder = ownOrder
+	}
+	sorts := func(w *window) bool { return len(keys[w])+len(w.order) > 0 }
+	if order != nil && len(k.windows) > 0 && !slices.ContainsFunc(k.windows, sorts) {
+		k.node = k.asTheyCome(k.node)
 	}
 }
 

@@ -42,8 +42,7 @@ func (b *binder) readCTE(c *cte) relation {
 	}
 	body := c.entry.Child("query_node")
 	if body.Text("type") == "RECURSIVE_CTE_NODE" {
-		r := b.recursive(c)
-		c.reuse = b.share(r)
+		c.reuse = b.shareInOrder(b.recursive(c))
 		return c.reuse()
 	}
 	r := b.query(body, c.before).renamed("", c.entry.Texts("aliases"))
@@ -67,7 +66,9 @@ func (b *binder) recursive(c *cte) relation {
 	n, err := syntax.Parse(b.Ask, fmt.Sprintf("WITH %s AS (SELECT 1) FROM %[1]s", sqltext.Name(c.name)))
 	must(err)
 	n.Child("cte_map").Children("map")[0]["value"] = map[string]any(c.entry)
-	return b.newOpaque(n, c.before).finish("a recursive query")
+	r := b.newOpaque(n, c.before).finish("a recursive query")
+	r.node = b.asTheyCome(r.node) // each step's rows follow those of the step before
+	return r
 }
 
 // share returns a way to read the same rows many times.

@@ -155,8 +155,8 @@ func (e *Expr) Within(columns []*Column) bool {
 	return !e.Any(func(part *Expr) bool { return part.Column != nil && !slices.Contains(columns, part.Column) })
 }
 
-// IsConstant reports whether e reads no column.
-func (e *Expr) IsConstant() bool { return e.Within(nil) }
+// IsConstant reports whether e has one value for all rows. An unnest of a constant list has not.
+func (e *Expr) IsConstant() bool { return e.Within(nil) && !e.Expands() }
 
 var expanders = syntax.Set("unnest unlist generate_subscripts regexp_split_to_table")
 

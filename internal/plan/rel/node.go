@@ -229,6 +229,22 @@ func (n *Node) Cuts() bool { return n.Op == Sort && (n.Limit != NoLimit || n.Off
 // Computed lists the columns that a Project or a Window makes.
 func (n *Node) Computed() []*Column { return Without(n.Out, n.Inputs[0].Out) }
 
+// Position defines a column that numbers a Project's rows, after any unnest in it. The numbers
+// rise in the order in which a task gives its rows. They may have gaps.
+var Position = SQL("row_number() OVER ()")
+
+// Position gives the column by which a node numbers its rows, or nil.
+func (n *Node) Position() *Column {
+	if n.Op == Project {
+		for _, c := range n.Computed() {
+			if c.Def == Position {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
 // CommonKeys lists the keys of a Group that all its sets have.
 func (n *Node) CommonKeys() []*Column {
 	keys := n.Keys

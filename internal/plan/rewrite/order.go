@@ -18,6 +18,9 @@ func settleOrders(q *rel.Query) {
 // that. So the order is handed to whatever depends on it, and else dropped.
 // Kept says that the rows reach the output in their order.
 func settleOrder(n *rel.Node, kept bool) *rel.Node {
+	if kept && restatesOrder(n) {
+		return settleOrder(n.Inputs[0], true)
+	}
 	below := orderedInput(n)
 	switch {
 	case below == nil:
@@ -42,6 +45,15 @@ func settleOrder(n *rel.Node, kept bool) *rel.Node {
 		return n.Inputs[0]
 	}
 	return n
+}
+
+// restatesOrder reports whether a Sort only puts rows in the order in which its input has just numbered them.
+func restatesOrder(n *rel.Node) bool {
+	if n.Op != rel.Sort || n.Cuts() || n.Together {
+		return false
+	}
+	position := n.Inputs[0].Position()
+	return position != nil && position == n.Order[len(n.Order)-1].Expr.Column
 }
 
 func isOrderlyDistinct(a *rel.Aggregate) bool { return a.Distinct && rel.Orderly[a.Function] }

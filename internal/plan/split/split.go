@@ -146,7 +146,7 @@ func (s *splitter) flow(n *rel.Node) flow {
 		}
 		f = inputs[0].query(n.Out, list(n.Out), " WHERE "+rel.And(n.Conds...).String())
 	case rel.Project:
-		f = inputs[0].query(n.Out, computing(n.Out, n.Computed()), "")
+		f = s.project(n, inputs[0])
 	case rel.Group:
 		f = s.group(n, inputs[0])
 	case rel.Window:

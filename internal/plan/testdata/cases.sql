@@ -278,3 +278,33 @@ SELECT * FROM t1 RIGHT JOIN t2 USING (id, id) LEFT JOIN t3 USING (id, id);
 SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (j, j, id);
 SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (id, j, id);
 SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (j, id, id);
+-- A subquery's order, through windows over all rows, unnest, WITH entries that are read twice, and steps that are not split.
+WITH c AS (SELECT id, row_number() OVER () AS place FROM (FROM t1 ORDER BY hash(id))) SELECT id, place, (SELECT count(*) FROM c) FROM c LIMIT 2; -- ordered_whole
+WITH c AS (SELECT k, row_number() OVER () AS place FROM (FROM t1 ORDER BY k)) SELECT k, place, (SELECT count(*) FROM c) FROM c; -- ordered_whole
+SELECT j, list(id), first(before) FROM (SELECT *, lag(id) OVER () AS before FROM (FROM t1 ORDER BY hash(id))) GROUP BY j; -- whole
+SELECT DISTINCT ON (j) j, id FROM (SELECT *, count(*) OVER () FROM (FROM t1 ORDER BY hash(id))); -- whole
+SELECT id, unnest([k, 99, j]) FROM (FROM t1 ORDER BY hash(id)); -- ordered
+SELECT id, unnest([k, 99, j]) FROM (FROM t1 ORDER BY hash(id)) LIMIT 50 OFFSET 2; -- ordered
+SELECT b, list(x) FROM (SELECT b, unnest([3, 1, 2]) AS x FROM (FROM t1 ORDER BY j)) GROUP BY b;
+SELECT id, list(x), first(x), string_agg(x, '/') FROM (SELECT id, unnest([k, 99, j]) AS x FROM t1) WHERE x <> 1 GROUP BY id;
+SELECT j, list(x) FROM (SELECT j, unnest([3, 1, 2]) AS x FROM (SELECT j FROM t1 UNION ALL SELECT j FROM t2 GROUP BY j, k)) GROUP BY j;
+SELECT id, x, row_number() OVER (PARTITION BY id), lag(x) OVER (PARTITION BY id) FROM (SELECT id, unnest([k, 99, j]) AS x FROM t1);
+SELECT to_json(struct_pack(max(k))) FROM t1; -- whole
+SELECT count(*), sum(x) FROM (SELECT unnest([k, j]) AS x FROM (FROM t1 ORDER BY id));
+WITH c AS (SELECT * RENAME (id AS n) FROM t1 ORDER BY hash(id)) SELECT n, (SELECT max(n) FROM c) FROM c LIMIT 5; -- ordered_whole
+WITH c AS (SELECT * RENAME (id AS n) FROM (FROM t1 ORDER BY hash(id))) SELECT (SELECT list(n) FROM c), (SELECT n FROM c LIMIT 1); -- whole
+SELECT id, k IN (SELECT k FROM t2) FROM (FROM t1 ORDER BY hash(id) LIMIT 50%) LIMIT 7; -- ordered_whole
+WITH RECURSIVE c(n) AS (SELECT max(id) FROM t1 UNION ALL SELECT n - 1 FROM c WHERE n > 0) SELECT n % 3, list(n), (SELECT count(*) FROM c) FROM c GROUP BY 1; -- whole
+-- Keys that make several rows of one, GROUPING() of all keys, and HAVING under GROUP BY ALL.
+SELECT unnest(['x', 'y']), count(*) FROM t1 GROUP BY unnest(['x', 'y']);
+SELECT unnest([1, 2]) + 1, generate_subscripts([5, 6], 1), sum(k) FROM t1 GROUP BY unnest([1, 2]), generate_subscripts([5, 6], 1);
+SELECT grouping(), b, j, count(*) FROM t1 GROUP BY CUBE (j, b) HAVING grouping() <> 1;
+SELECT id % 2, sum(k) FROM t1 GROUP BY ALL HAVING id % 2 > 0;
+SELECT id % 2 AS odd, sum(k) AS k FROM t1 GROUP BY ALL HAVING odd IN (SELECT j FROM t2) AND k > 0;
+SELECT j, sum(k) FROM t1 GROUP BY ALL HAVING t1.b AND j > 0 AND max(id) > 3;
+-- The type of a name in a chain of joins USING it.
+SELECT DISTINCT k::VARCHAR FROM t1 JOIN (SELECT m AS k FROM t2) USING (k) FULL JOIN t3 USING (k);
+SELECT DISTINCT k::VARCHAR FROM t1 FULL JOIN t3 USING (k) LEFT JOIN (SELECT m AS k FROM t2) USING (k);
+SELECT DISTINCT k::VARCHAR FROM t3 RIGHT JOIN (t1 NATURAL FULL JOIN (SELECT m AS k FROM t2)) USING (k);
+SELECT id, t3.k FROM t1 FULL JOIN t2 USING (id) JOIN t3 USING (id);
+SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (j, id, ID);
