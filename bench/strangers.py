@@ -19,6 +19,7 @@ CLICKS = """md5(zipf(i, 1, {users})::VARCHAR)::UUID AS visitor, t + to_microseco
 ORDERS = """i AS id, md5(pick(i, 9, {users})::VARCHAR)::UUID AS visitor, zipf(i, 10, 200000) AS item, t + to_microseconds(i % 1000000) AS ordered_at,
     money(i, 11) AS paid, {{'country': chr(65 + zipf(i, 12, 20)::INT), 'floor': pick(i, 13, 9)}} AS address"""
 ITEMS = "i AS item, 'brand ' || zipf(i, 14, 3000) AS brand, md5(i::VARCHAR) || md5((-i)::VARCHAR) AS blurb"
+RETURNS = """range * 7 AS id, ['late, again', 'said "no"', NULL][1 + pick(range, 15, 3)] AS reason"""
 
 # A job's SQL, and what a site must send for it if that is not the same.
 JOBS = {
@@ -62,7 +63,7 @@ class Strangers(make.Scenario):
             for day in range(3 if hi > lo else 0):
                 path = root / f"data/{site}/returns/day=2027-01-0{day + 1}/0.{self.rng.choice(['csv', 'csv.gz', 'jsonl.zst'])}"
                 path.parent.mkdir(parents=True)
-                sql.run(f"""{self.macros} COPY (SELECT range * 7 AS id, ['late, again', 'said "no"', NULL][1 + pick(range, 15, 3)] AS reason
+                sql.run(f"""{self.macros} COPY (SELECT {RETURNS}
                     FROM range({lo + day}, {hi}, 3)) TO '{path.name}' (FORMAT {'json' if 'jsonl' in path.name else 'csv'})""", path.parent)
 
     def faults(self):
@@ -82,6 +83,15 @@ class Strangers(make.Scenario):
             at += 8
 
 
+def tables_and_jobs(s):
+    users = round(2e6 * s.scale)
+    s.table("clicks", 10e6, lambda n: CLICKS.format(users=users))
+    s.table("orders", 2e6, lambda n: ORDERS.format(users=users))
+    s.table("items", 2e5, lambda n: ITEMS)
+    for name, (query, *partials) in JOBS.items():
+        s.job(name, query, *partials, at=s.rng.choice([0, 0, 5]))
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("dir", type=Path)
@@ -90,12 +100,7 @@ if __name__ == "__main__":
     parser.add_argument("--speed", type=float, default=1, help="multiplies the link rates")
     args = parser.parse_args()
     s = Strangers(args.seed, args.scale, args.speed)
-    users = round(2e6 * s.scale)
-    s.table("clicks", 10e6, lambda n: CLICKS.format(users=users))
-    s.table("orders", 2e6, lambda n: ORDERS.format(users=users))
-    s.table("items", 2e5, lambda n: ITEMS)
-    for name, (query, *partials) in JOBS.items():
-        s.job(name, query, *partials, at=s.rng.choice([0, 0, 5]))
+    tables_and_jobs(s)
     if s.rng.random() < .5:
         s.faults()
     s.write(args.dir)

@@ -37,6 +37,7 @@ func testTPC(t *testing.T, generate, list string) {
 			r := w.newRun(t, uint64(i), scale)
 			r.groups, r.steady = 2, *tpcScale > 0
 			r.verify(t, query[1], true)
+			r.checkSplit(t)
 			r.report(t)
 		})
 	}

@@ -1,0 +1,57 @@
+package plan_test
+
+import (
+	"encoding/json"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"braid/internal/piece"
+)
+
+// oneReducer has the only TPC and benchmark queries that may send rows to one reducer, with the
+// reason. Giving up on a query is always right, so nothing else would notice a binder that gave up on all.
+var oneReducer = map[string]string{}
+
+// checkSplit fails if the run's plan sent rows to one reducer without leave, or left any SQL unsplit.
+func (r *run) checkSplit(t *testing.T) {
+	t.Helper()
+	if r.plan == nil {
+		return
+	}
+	for _, warning := range r.plan.Warnings {
+		if _, reason, _ := strings.Cut(warning, "because of "); reason != oneReducer[t.Name()] {
+			t.Errorf("%s", warning)
+		}
+	}
+	if slices.ContainsFunc(r.plan.Stages, func(s piece.Stage) bool { return strings.Contains(s.Title, "cannot be split") }) {
+		t.Errorf("the binder gave up on a part of the query:\n%s", show(r.plan))
+	}
+}
+
+func TestBenchmarkJobsAreSplit(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("the benchmarks are written in Python, which is not installed")
+	}
+	var scenarios []struct {
+		Name, Script string
+		Jobs         map[string]string
+	}
+	check(t, json.Unmarshal(must(exec.Command("python3", "testdata/bench_jobs.py").Output()), &scenarios))
+	for _, scenario := range scenarios {
+		w := newWorld(t, 3, scenario.Script)
+		for _, name := range must(w.rows("SELECT table_name FROM duckdb_tables() ORDER BY ALL")) {
+			w.spread(t, name[0], "hash(rowid) % 3", 1)
+		}
+		for name, query := range scenario.Jobs {
+			t.Run(scenario.Name+"/"+name, func(t *testing.T) {
+				t.Parallel()
+				r := w.newRun(t, 1, 1e4)
+				r.verify(t, query, false)
+				r.checkSplit(t)
+			})
+		}
+	}
+}
