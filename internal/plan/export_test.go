@@ -11,3 +11,6 @@ func Summarize(site piece.Site, splits []piece.Split) SiteStats {
 	sum.Site = site
 	return sum
 }
+
+// Storable is the type that a column has once it is stored.
+var Storable = storable

@@ -43,9 +43,9 @@ func TestRandomQueries(t *testing.T) {
 	}
 }
 
-// randomWorld has three tables with the same columns, full of awkward values.
+// randomTables is a script for three tables with the same columns, full of awkward values.
 // Floats are multiples of a quarter, so their sums are exact in any order.
-func randomWorld(t *testing.T, random *rand.Rand) *world {
+func randomTables(random *rand.Rand) string {
 	var script strings.Builder
 	fmt.Fprintf(&script, "CREATE MACRO draw(i, salt, n) AS (hash(i * 7919 + salt + %d) %% n)::INT;", random.IntN(1<<30))
 	for n, table := range tableNames {
@@ -61,7 +61,12 @@ func randomWorld(t *testing.T, random *rand.Rand) *world {
 			table, hot, []string{"NULL", "1"}[random.IntN(2)], keys, []string{"SMALLINT", "BIGINT"}[random.IntN(2)],
 			n*10, n*10+[]int{0, 3, 12, 40, 40, 90, 90, 90}[random.IntN(8)])
 	}
-	w := newWorld(t, 2+random.IntN(3), script.String())
+	return script.String()
+}
+
+func randomWorld(t *testing.T, random *rand.Rand) *world {
+	script := randomTables(random)
+	w := newWorld(t, 2+random.IntN(3), script)
 	for _, table := range tableNames {
 		site := []string{"draw(id, 9, %d)", "id // 15 %% %d", "coalesce(k, 0) %% %d", "%d - 1"}[random.IntN(4)]
 		w.spread(t, table, fmt.Sprintf(site, w.sites), 1+random.IntN(2))

@@ -26,6 +26,7 @@ var (
 
 func TestMain(m *testing.M) {
 	kernel.RunChildIfAsked()
+	serveOracleIfAsked()
 	dir, err := os.MkdirTemp("", "braid-plan")
 	if err != nil {
 		panic(err)
@@ -39,6 +40,7 @@ func TestMain(m *testing.M) {
 // A world is tables that lie both in one plain DuckDB and, as splits, at several sites.
 type world struct {
 	db     *sql.DB
+	script string // that made the tables
 	dir    string
 	sites  int
 	tables []plan.Table
@@ -51,7 +53,7 @@ func newWorld(t testing.TB, sites int, script string) *world {
 	db, err := sql.Open("duckdb", "?threads=2&async_threads=0")
 	check(t, err)
 	t.Cleanup(func() { db.Close() })
-	w := &world{db: db, dir: t.TempDir(), sites: sites, splits: map[string][][]piece.Split{}, paths: map[piece.Hash]string{}}
+	w := &world{db: db, script: script, dir: t.TempDir(), sites: sites, splits: map[string][][]piece.Split{}, paths: map[piece.Hash]string{}}
 	_, err = db.Exec("SET GLOBAL TimeZone = 'UTC';" + script)
 	check(t, err)
 	return w
@@ -163,7 +165,7 @@ func differ(got, want [][]string, columns []piece.Column, ordered bool) string {
 			x, floatX := number(a, i)
 			y, floatY := number(b, i)
 			switch {
-			case a[i] == b[i], floatX && floatY && (math.Abs(x-y) <= 1e-9*(1+math.Abs(y)) || math.IsNaN(x) && math.IsNaN(y)):
+			case a[i] == b[i], floatX && floatY && near(x, y):
 			case floatX && floatY && x < y:
 				return -1
 			case floatX && floatY && x > y:
@@ -185,6 +187,26 @@ func differ(got, want [][]string, columns []piece.Column, ordered bool) string {
 		}
 	}
 	return ""
+}
+
+// near reports whether a float is the wanted one but for rounding. The tolerance grows with the
+// wanted value, so an infinite one must be matched exactly.
+func near(got, want float64) bool {
+	if math.IsInf(want, 0) || math.IsNaN(want) {
+		return got == want || math.IsNaN(got) && math.IsNaN(want)
+	}
+	return math.Abs(got-want) <= 1e-9*(1+math.Abs(want))
+}
+
+func TestAnswersDifferUnlessFloatsAreNear(t *testing.T) {
+	values := []string{"inf", "-inf", "nan", "1e308", "1", "0", null}
+	for _, got := range values {
+		for _, want := range values {
+			if problem := differ([][]string{{got}}, [][]string{{want}}, []piece.Column{{Type: "DOUBLE"}}, true); (problem == "") != (got == want) {
+				t.Errorf("%s for %s gave %q", got, want, problem)
+			}
+		}
+	}
 }
 
 func rank(float string) string {

@@ -1,0 +1,226 @@
+package plan_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"braid/internal/piece"
+	"braid/internal/plan/syntax"
+)
+
+var onlyQuery = flag.String("query", "", "have TestMutatedQueries check this query in each world, and not its own")
+
+const mutantsPerWorld = 100
+
+// TestMutatedQueries changes hand-written queries at random, and compares braid's answer to each
+// that DuckDB accepts with DuckDB's own: the names, the types, the rows and their order.
+// A difference is excused only if DuckDB itself differs in the same respect when
+// what the query leaves open is varied (see otherAnswers).
+func TestMutatedQueries(t *testing.T) {
+	t.Parallel()
+	tally := &tally{outcomes: map[string]outcome{}}
+	t.Cleanup(func() { t.Log(tally) })
+	for seed := *randomSeed; seed < *randomSeed+*randomWorlds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			f := &fuzzer{T: t, world: randomWorld(t, rand.New(rand.NewPCG(seed, 0))), seed: seed, tally: tally}
+			f.oracle = startOracle(f.world.script)
+			defer func() { f.oracle.stop() }()
+			if *onlyQuery != "" {
+				f.check(0)
+				return
+			}
+			for number := range uint64(mutantsPerWorld) {
+				f.check(number)
+			}
+			if f.compared < mutantsPerWorld/2 {
+				t.Errorf("DuckDB accepted only %d of %d mutated queries", f.compared, mutantsPerWorld)
+			}
+		})
+	}
+}
+
+// An outcome is how an answer compared with DuckDB's.
+type outcome string
+
+const (
+	equal       outcome = "equal"                                                      // and in the same order, as far as the query fixes one
+	undecidable outcome = "with several right answers, and equal in all that is fixed" // such as a LIMIT without ORDER BY
+	alsoFails   outcome = "failed, as DuckDB does on other rows"
+	wrong       outcome = "WRONG"
+)
+
+// A tally counts each text of a query once.
+type tally struct {
+	sync.Mutex
+	outcomes map[string]outcome
+}
+
+func (t *tally) add(query string, o outcome) {
+	t.Lock()
+	defer t.Unlock()
+	if t.outcomes[query] != wrong {
+		t.outcomes[query] = o
+	}
+}
+
+func (t *tally) String() string {
+	counts := map[outcome]int{}
+	for _, o := range t.outcomes {
+		counts[o]++
+	}
+	text := fmt.Sprintf("%d distinct queries", len(t.outcomes))
+	for _, o := range []outcome{equal, undecidable, alsoFails, wrong} {
+		text += fmt.Sprintf("; %d %s", counts[o], o)
+	}
+	return text
+}
+
+// A fuzzer checks the queries of one world.
+type fuzzer struct {
+	*testing.T
+	world    *world
+	oracle   oracle
+	seed     uint64
+	tally    *tally
+	compared int
+}
+
+var corpus = sync.OnceValue(func() (queries []syntax.Node) {
+	o := startOracle("SELECT 1")
+	defer o.stop()
+	for _, file := range []string{"testdata/cases.sql", "testdata/seeds.sql"} {
+		for _, found := range statement.FindAllStringSubmatch(string(must(os.ReadFile(file))), -1) {
+			queries = append(queries, must(syntax.Parse(o.ask, found[1])))
+		}
+	}
+	return queries
+})
+
+// mutate makes one to four changes to a query of the corpus, each of which DuckDB can bind.
+func (f *fuzzer) mutate(o oracle, m *mutator) (sql string) {
+	tree := pick(m, m.corpus)
+	original := must(syntax.Print(o.ask, tree))
+	for changes, tries := 1+m.IntN(4), 40; changes > 0 && tries > 0; tries-- {
+		changed := tree.Clone()
+		pick(m, mutations)(m, changed)
+		text, err := syntax.Print(o.ask, changed)
+		if err != nil || text == sql || text == original {
+			continue
+		}
+		if _, err := o.columns(text); err == nil {
+			tree, sql, changes = must(syntax.Parse(o.ask, text)), text, changes-1
+		}
+	}
+	return sql
+}
+
+// check draws a query and judges braid's answer. Each query has its own seed, so
+// one that DuckDB rejects or dies of does not change those that follow.
+func (f *fuzzer) check(number uint64) {
+	var query, problem string
+	var result outcome
+	m := &mutator{Rand: rand.New(rand.NewPCG(f.seed, number+1)), ask: f.oracle.ask, corpus: corpus()}
+	r := f.world.newRun(f, f.seed<<16+number, pick(m, []int64{1, 1e3, 1e5, 1e6, 1e8}))
+	defer func() {
+		if cause := recover(); cause == (oracleLost{}) {
+			f.oracle.stop()
+			f.oracle = startOracle(f.world.script)
+		} else if cause != nil {
+			panic(fmt.Sprintf("%v\nin %s", cause, query))
+		}
+		if result != "" {
+			f.compared++
+			f.tally.add(query, result)
+		}
+		if result == wrong {
+			f.Errorf("query %d, at scale %d: %s\n%s;\nreplay: go test ./internal/plan -run Mutated -seed %d -plans", number, r.scale, problem, query, f.seed)
+		}
+		if *showPlans && (result == wrong || *onlyQuery != "") {
+			f.Log(show(r.plan))
+		}
+	}()
+	if query = *onlyQuery; query == "" {
+		query = f.mutate(f.oracle, m)
+	}
+	if want, err := f.oracle.rows(query); err == nil && len(want) <= mostRows && canStore(must(f.oracle.columns(query))) {
+		result, problem = wrong, "the answer differs, and DuckDB died while it was asked for others"
+		result, problem = compare(f.oracle, r, query, want)
+	}
+}
+
+var emptyStruct = regexp.MustCompile(`STRUCT($|[^(])`)
+
+// canStore reports whether Parquet can hold an answer, as it must hold a job's.
+func canStore(columns []piece.Column) bool {
+	return !slices.ContainsFunc(columns, func(c piece.Column) bool { return emptyStruct.MatchString(c.Type) })
+}
+
+func compare(o oracle, r *run, query string, want [][]string) (outcome, string) {
+	got, err := r.answerOrPanic(query)
+	if err != nil {
+		if r.plan != nil && failsAlike(o, query, err) {
+			return alsoFails, ""
+		}
+		return wrong, "failed: " + err.Error()
+	}
+	columns := must(o.columns(query))
+	switch {
+	case !slices.Equal(r.plan.Columns, columns):
+		return wrong, fmt.Sprintf("the columns are %v, want %v", r.plan.Columns, columns)
+	case strings.Contains(fmt.Sprint(r.plan.Warnings), "could not take apart"):
+		return wrong, fmt.Sprint("the planner made a plan that DuckDB refused: ", r.plan.Warnings)
+	}
+	broken := slices.DeleteFunc(properties(want, columns), func(p property) bool { return p(got) == "" })
+	if len(broken) > 0 {
+		for other, err := range o.otherAnswers(query) {
+			if broken = slices.DeleteFunc(broken, func(p property) bool { return err == nil && p(other) != "" }); len(broken) == 0 {
+				break
+			}
+		}
+	}
+	switch {
+	case len(broken) > 0:
+		return wrong, broken[0](got)
+	case differ(got, want, columns, false) != "":
+		return undecidable, ""
+	}
+	return equal, ""
+}
+
+// failsAlike reports whether DuckDB can fail a query with the same kind of error. A bad
+// cast fails a query only if it is tried on a row, and DuckDB does not try it where it has
+// found another table to be empty. So it is also asked in a world where no table is.
+func failsAlike(o oracle, query string, err error) bool {
+	alike := func(other error) bool {
+		kind, _, _ := strings.Cut(fmt.Sprint(other), ":")
+		return other != nil && strings.HasPrefix(err.Error(), kind)
+	}
+	full := startOracle(randomTables(rand.New(rand.NewPCG(2, 2))))
+	defer full.stop()
+	if _, other := full.rows(query); alike(other) {
+		return true
+	}
+	for _, other := range o.otherAnswers(query) {
+		if alike(other) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *run) answerOrPanic(query string) (rows [][]string, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v", cause)
+		}
+	}()
+	return r.answer(query)
+}
