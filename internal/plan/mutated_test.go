@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
-	"braid/internal/piece"
 	"braid/internal/plan/syntax"
 )
 
@@ -34,7 +32,9 @@ func TestMutatedQueries(t *testing.T) {
 			f.oracle = startOracle(f.world.script)
 			defer func() { f.oracle.stop() }()
 			if *onlyQuery != "" {
-				f.check(0)
+				for number := range uint64(10) { // for the sizes and places that each draws
+					f.check(number)
+				}
 				return
 			}
 			for number := range uint64(mutantsPerWorld) {
@@ -143,24 +143,17 @@ func (f *fuzzer) check(number uint64) {
 		if result == wrong {
 			f.Errorf("query %d, at scale %d: %s\n%s;\nreplay: go test ./internal/plan -run Mutated -seed %d -plans", number, r.scale, problem, query, f.seed)
 		}
-		if *showPlans && (result == wrong || *onlyQuery != "") {
+		if *showPlans && result == wrong {
 			f.Log(show(r.plan))
 		}
 	}()
 	if query = *onlyQuery; query == "" {
 		query = f.mutate(f.oracle, m)
 	}
-	if want, err := f.oracle.rows(query); err == nil && len(want) <= mostRows && canStore(must(f.oracle.columns(query))) {
+	if want, err := f.oracle.rows(query); err == nil && len(want) <= mostRows {
 		result, problem = wrong, "the answer differs, and DuckDB died while it was asked for others"
 		result, problem = compare(f.oracle, r, query, want)
 	}
-}
-
-var emptyStruct = regexp.MustCompile(`STRUCT($|[^(])`)
-
-// canStore reports whether Parquet can hold an answer, as it must hold a job's.
-func canStore(columns []piece.Column) bool {
-	return !slices.ContainsFunc(columns, func(c piece.Column) bool { return emptyStruct.MatchString(c.Type) })
 }
 
 func compare(o oracle, r *run, query string, want [][]string) (outcome, string) {
@@ -198,6 +191,7 @@ func compare(o oracle, r *run, query string, want [][]string) (outcome, string) 
 // failsAlike reports whether DuckDB can fail a query with the same kind of error. A bad
 // cast fails a query only if it is tried on a row, and DuckDB does not try it where it has
 // found another table to be empty. So it is also asked in a world where no table is.
+// It is asked for Parquet, which is what a job gives and which cannot hold every type.
 func failsAlike(o oracle, query string, err error) bool {
 	alike := func(other error) bool {
 		kind, _, _ := strings.Cut(fmt.Sprint(other), ":")
@@ -205,8 +199,10 @@ func failsAlike(o oracle, query string, err error) bool {
 	}
 	full := startOracle(randomTables(rand.New(rand.NewPCG(2, 2))))
 	defer full.stop()
-	if _, other := full.rows(query); alike(other) {
-		return true
+	for _, o := range []oracle{o, full} {
+		if _, other := o.call(oracleQuestion{SQL: "COPY (" + query + "\n) TO '/dev/null' (FORMAT parquet, USE_TMP_FILE false)", Script: true}); alike(other) {
+			return true
+		}
 	}
 	for _, other := range o.otherAnswers(query) {
 		if alike(other) {

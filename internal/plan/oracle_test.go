@@ -168,9 +168,11 @@ func (o oracle) otherAnswers(query string) func(yield func([][]string, error) bo
 			}
 		}
 		texts := []string{query}
-		if shuffled, err := syntax.Print(o.ask, shuffle(o.ask, must(syntax.Parse(o.ask, query)))); err == nil {
+		for _, deep := range []bool{true, false} {
+			shuffled, _ := syntax.Print(o.ask, shuffle(o.ask, must(syntax.Parse(o.ask, query)), deep))
 			if _, err := o.columns(shuffled); err == nil {
 				texts = []string{shuffled, query}
+				break
 			}
 		}
 		o.exec("SELECT setseed(0)")
@@ -183,6 +185,7 @@ func (o oracle) otherAnswers(query string) func(yield func([][]string, error) bo
 			if i == mostShuffles/2 {
 				o.exec("SET disabled_optimizers = '" + must(o.ask("SELECT string_agg(name, ',') FROM duckdb_optimizers()"))[0][0] + "'")
 			}
+			o.exec(fmt.Sprint("SET VARIABLE salt = ", i))
 			if i > 0 {
 				order("random()")
 			}

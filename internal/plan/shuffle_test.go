@@ -4,6 +4,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"strings"
 
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -13,8 +14,11 @@ import (
 // none. Permuting the tables is not enough for that, because DuckDB's joins, groups and
 // windows give their rows an order of their own. What is promised is left alone, so
 // an order that braid has lost is never excused.
-func shuffle(ask syntax.Ask, query syntax.Node) syntax.Node {
-	s := shuffler{ask: ask, term: must(syntax.Parse(ask, "SELECT 1 ORDER BY random()")).Children("modifiers")[0].List("orders")[0]}
+//
+// DuckDB refuses random() in some subqueries, such as those that GROUP BY repeats. Unless
+// deep is set, only those in FROM and WITH are rewritten.
+func shuffle(ask syntax.Ask, query syntax.Node, deep bool) syntax.Node {
+	s := shuffler{ask: ask, deep: deep, term: must(syntax.Parse(ask, "SELECT 1 ORDER BY random()")).Children("modifiers")[0].List("orders")[0]}
 	if s.query(query, nil) != inOrder {
 		s.shuffleRows(query)
 	}
@@ -23,6 +27,7 @@ func shuffle(ask syntax.Ask, query syntax.Node) syntax.Node {
 
 type shuffler struct {
 	ask  syntax.Ask
+	deep bool
 	term any // of an ORDER BY: random()
 }
 
@@ -36,19 +41,19 @@ const (
 )
 
 var (
-	expanding    = syntax.Set("unnest unlist generate_subscripts regexp_split_to_table")
+	positional   = syntax.Set("row_number ntile lag lead first_value last_value nth_value")
 	readingItems = syntax.Set("list array_agg string_agg group_concat listagg first last row_number lag lead")
 )
 
 // own lists a query's nodes, and apart from them the queries directly within it.
-func own(query syntax.Node) (nodes, nested []syntax.Node) {
+func (s shuffler) own(query syntax.Node) (nodes, nested []syntax.Node) {
 	query.Walk(func(n syntax.Node) bool {
 		if len(nodes) > 0 && n["cte_map"] != nil {
 			nested = append(nested, n)
 			return false
 		}
 		nodes = append(nodes, n)
-		return true
+		return s.deep || n["subquery_type"] == nil
 	})
 	return nodes, nested
 }
@@ -64,7 +69,7 @@ func (s shuffler) query(n syntax.Node, entries map[string]promise) promise {
 		return noOrder
 	}
 	n["cte_map"] = map[string]any{}
-	nodes, nested := own(n)
+	nodes, nested := s.own(n)
 	n["cte_map"] = plain(with)
 	from := n.Child("from_table")
 	rows := entries[from.Text("table_name")]
@@ -84,6 +89,7 @@ func (s shuffler) query(n syntax.Node, entries map[string]promise) promise {
 func (s shuffler) block(n syntax.Node, nodes []syntax.Node, from promise) promise {
 	grouped := len(n.List("group_sets")) > 0 || n["aggregate_handling"] == "FORCE_AGGREGATES"
 	rows, followed := from, false // whether the result, and any function, have the order of the FROM
+	distinct := false
 	follows := func(function string) bool { return from == inOrder || from == itemsInOrder && readingItems[function] }
 	for _, part := range nodes {
 		switch name := part.Text("function_name"); {
@@ -91,12 +97,20 @@ func (s shuffler) block(n syntax.Node, nodes []syntax.Node, from promise) promis
 			s.table(part.Child("left"))
 			s.table(part.Child("right"))
 		case part["type"] == "DISTINCT_MODIFIER":
-			rows, followed = noOrder, followed || from == inOrder && !grouped && len(part.List("distinct_on_targets")) > 0
+			if rows, distinct = noOrder, true; len(part.List("distinct_on_targets")) > 0 {
+				followed = s.distinctOn(n, from == inOrder && !grouped) || followed
+			}
 		case part["class"] == "WINDOW":
-			if followed = followed || !grouped && len(part.List("orders")) == 0 && follows(name); from != inOrder || len(part.List("partitions"))+len(part.List("orders")) > 0 {
+			sorts := len(part.List("orders")) > 0
+			if !sorts && !grouped && follows(name) {
+				followed = true
+			} else if !sorts {
+				s.window(part)
+			}
+			if sorts || from != inOrder || len(part.List("partitions")) > 0 {
 				rows = noOrder
 			}
-		case rel.Orderly[name] && len(part.Child("order_bys").List("orders")) == 0 && follows(name), name == "json_group_array" && from == inOrder:
+		case rel.Orderly[name] && len(part.Child("order_bys").List("orders")) == 0 && follows(name) && !part.Flag("distinct"), name == "json_group_array" && from == inOrder:
 			followed = true
 		case rel.Orderly[name] && !part.Flag("distinct") && name != "mode":
 			s.breakTies(part.Child("order_bys"))
@@ -108,13 +122,43 @@ func (s shuffler) block(n syntax.Node, nodes []syntax.Node, from promise) promis
 	if rows == noOrder && !followed {
 		s.table(n.Child("from_table"))
 	}
-	unnests := slices.ContainsFunc(n.Children("select_list"), func(item syntax.Node) bool {
-		return item.Any(func(part syntax.Node) bool { return expanding[part.Text("function_name")] })
+	// An unnest without an aggregate in it may be a key, and then comes before the grouping.
+	unnests := !distinct && slices.ContainsFunc(n.Children("select_list"), func(item syntax.Node) bool {
+		calls := func(functions map[string]bool) bool {
+			return item.Any(func(part syntax.Node) bool { return functions[part.Text("function_name")] })
+		}
+		return calls(rel.Expanders) && (!grouped || calls(rel.Aggregators))
 	})
 	if rows == noOrder && unnests {
 		return itemsInOrder
 	}
 	return rows
+}
+
+// window makes a window without ORDER BY see its rows in random order. DuckDB allows
+// random() only in the order of its arguments, which does not move a frame.
+func (s shuffler) window(n syntax.Node) {
+	name, arguments := n.Text("function_name"), n.Children("arguments")
+	switch byRows := strings.HasSuffix(n.Text("start"), "ROWS") || strings.HasSuffix(n.Text("end"), "ROWS"); {
+	case byRows && len(arguments) > 0:
+		salted := fill(s.ask, "SELECT 1 ORDER BY hash(getvariable('salt'), x)", map[string]syntax.Node{"x": arguments[0].Child("expression")})
+		n["orders"] = salted.Children("modifiers")[0]["orders"]
+	case (rel.Orderly[name] || positional[name]) && !n.Flag("distinct"):
+		n["arg_orders"] = slices.Concat(n.List("arg_orders"), []any{s.term})
+	}
+}
+
+// distinctOn reports whether a DISTINCT ON follows the order of its rows. If it has no order
+// to follow, it is made to choose at random.
+func (s shuffler) distinctOn(n syntax.Node, ordered bool) bool {
+	modifiers := n.List("modifiers")
+	if len(modifiers) > 1 && n.Children("modifiers")[1]["type"] == "ORDER_MODIFIER" {
+		return false
+	}
+	if !ordered {
+		n["modifiers"] = slices.Insert(modifiers, 1, any(map[string]any{"type": "ORDER_MODIFIER", "orders": []any{s.term}}))
+	}
+	return ordered
 }
 
 // modifiers rewrites a query's ORDER BY and LIMIT.

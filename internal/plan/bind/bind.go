@@ -11,6 +11,7 @@ package bind
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 
 	"braid/internal/plan/rel"
@@ -55,11 +56,6 @@ func (f field) isUnnamed() bool { return f.name == "" }
 // isUnder reports whether the field can be reached through a table's name or, if that is empty, without one.
 func (f field) isUnder(table string) bool {
 	return table == "" && !f.hidden || table != "" && syntax.Fold(f.table) == syntax.Fold(table)
-}
-
-// mayBeMember reports whether the field may be a struct's, and named after it by unnest.
-func (f field) mayBeMember() bool {
-	return f.isUnnamed() && f.column.Def != nil && f.column.Def.Expands()
 }
 
 func (r relation) columns() []*rel.Column {
@@ -134,7 +130,8 @@ func attempt[T any](bind func() T) (result T, err error) {
 // query binds a query that reads no column of an enclosing one.
 func (b *binder) query(n syntax.Node, ctes *cte) relation {
 	if unknown := unknownInBlock(n); unknown != "" {
-		return b.newOpaque(n, ctes).finishInOrder("SQL that the planner does not know (" + unknown + ")")
+		o := b.newOpaque(n, ctes)
+		return o.keepOrder(o.finish("SQL that the planner does not know (" + unknown + ")"))
 	}
 	r, err := attempt(func() relation {
 		if collates(n) {
@@ -162,8 +159,18 @@ func collates(n syntax.Node) bool {
 	})
 }
 
+var repeatSuffix = regexp.MustCompile(`_\d+$`)
+
 // renamed gives a relation a table's name, and its first columns new names.
 func (r relation) renamed(table string, names []string) relation {
+	// DuckDB makes repeated names unique after it has applied the new ones. An Opaque node's
+	// were made unique before, so its id_1 might be what DuckDB still calls id.
+	for i := len(names); i < len(r.fields) && len(names) > 0; i++ {
+		stem := repeatSuffix.ReplaceAllString(r.fields[i].name, "")
+		if stem != r.fields[i].name && len(lookup(r.fields[:len(names)], "", stem)) > 0 {
+			giveUp("new names for columns whose names repeat")
+		}
+	}
 	r.fields = slices.Clone(r.fields)
 	taken := map[string]bool{}
 	for i := range r.fields {

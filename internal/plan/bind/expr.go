@@ -135,7 +135,7 @@ func (k *block) column(path []string) *rel.Expr {
 			return scope.havingColumn(found[0])
 		case len(found) == 1:
 			return member(rel.Ref(found[0].column), rest)
-		case len(found) > 1, isTable && len(path) == 1, slices.ContainsFunc(scope.fields, field.mayBeMember):
+		case len(found) > 1, isTable && len(path) == 1:
 			giveUp("an unclear name, %s", path[0])
 		case len(path) == 1 && scope.alias(path[0]) != nil:
 			return scope.alias(path[0])
@@ -144,9 +144,13 @@ func (k *block) column(path []string) *rel.Expr {
 	panic(unfollowed("a name that only DuckDB can resolve, " + strings.Join(path, ".")))
 }
 
-// spelling gives the last name of a path in the case that its table has it in.
+// spelled gives the last name of a path in the case that its table has it in.
 // DuckDB names the value so, and UNPIVOT and to_json make values of names.
-func (k *block) spelling(path []string) string {
+// It is empty if the path is not a table's column.
+func (k *block) spelled(path []string) string {
+	if len(path) == 0 {
+		return ""
+	}
 	table, name := "", path[len(path)-1]
 	if len(path) > 1 {
 		table = path[len(path)-2]
@@ -156,7 +160,7 @@ func (k *block) spelling(path []string) string {
 			return found[0].name
 		}
 	}
-	return name
+	return ""
 }
 
 // havingColumn resolves a name in HAVING, where an alias hides a column unless
@@ -237,15 +241,24 @@ func (k *block) namedArguments(n syntax.Node) (args []*rel.Expr, form string) {
 		hole, value := rel.Hole, argument.Child("expression")
 		if name := argument.Text("name"); name != "" {
 			hole = sqltext.Name(name) + " := " + hole
-		} else if path := value.Texts("column_names"); namesFields(n) && (len(holes) > 0 || namesFirst(n)) {
-			if len(path) == 0 {
-				giveUp("a struct's field that is named after an expression")
-			}
-			hole = sqltext.Name(k.spelling(path)) + " := " + hole
+		} else if namesFields(n) && (len(holes) > 0 || namesFirst(n)) {
+			hole = sqltext.Name(k.fieldName(value.Texts("column_names"))) + " := " + hole
 		}
 		args, holes = append(args, k.expr(value)), append(holes, hole)
 	}
 	return args, strings.Join(holes, ", ")
+}
+
+// fieldName is the name that a struct's field takes from its value. DuckDB's choice is
+// plain only for a column that is spelled as its table has it, or a lambda's parameter.
+func (k *block) fieldName(path []string) string {
+	if len(path) == 1 && slices.ContainsFunc(k.params, func(p param) bool { return p.name == path[0] }) {
+		return path[0]
+	}
+	if found := k.spelled(path); found == "" || found != path[len(path)-1] {
+		giveUp("a struct's field without a name of its own")
+	}
+	return path[len(path)-1]
 }
 
 // Some functions name a struct's fields after the columns that they are given,

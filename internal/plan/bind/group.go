@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -87,7 +88,8 @@ func (k *block) quantile(a *rel.Aggregate) *rel.Expr {
 	if len(a.Args) == 1 && len(a.Order) == 1 && !a.Order[0].Descending { // WITHIN GROUP
 		a.Args, a.Order = []*rel.Expr{a.Order[0].Expr, a.Args[0]}, nil
 	}
-	if len(a.Args) != 2 || len(a.Order) > 0 || a.Args[1].Op != "list_value" || len(a.Args[1].Args) == 0 || len(a.Args[1].Args) > maxQuantiles {
+	if len(a.Args) != 2 || len(a.Order) > 0 || a.Args[1].Op != "list_value" || len(a.Args[1].Args) == 0 || len(a.Args[1].Args) > maxQuantiles ||
+		!rel.All(a.Args[1].Args, isFromBelow) {
 		return k.register(a)
 	}
 	each := rel.Each(a.Args[1].Args, func(fraction *rel.Expr) *rel.Expr {
@@ -98,7 +100,16 @@ func (k *block) quantile(a *rel.Aggregate) *rel.Expr {
 	return rel.SQL("CASE WHEN ? IS NOT NULL THEN ? END", each[0], rel.Call("list_value", each...))
 }
 
+// isFromBelow reports whether a fraction plainly counts from the least value. A negative one
+// counts from the greatest, and makes the others of its list do so too.
+func isFromBelow(fraction *rel.Expr) bool {
+	return fraction.Op == rel.Literal && !strings.HasPrefix(fraction.Value, "-")
+}
+
 func (k *block) register(a *rel.Aggregate) *rel.Expr {
+	if reads := rel.Uses(a.Call()); k.outer != nil && len(reads) > 0 && len(rel.Among(reads, k.node.Out)) == 0 && !k.waits(a.Call()) {
+		giveUp("an aggregate of the enclosing query's rows")
+	}
 	for _, other := range k.aggregates {
 		if other.Call().Equal(a.Call()) {
 			return rel.Ref(other.Out)

@@ -68,9 +68,7 @@ func (k *block) joinLateral(ref syntax.Node, kind rel.Kind) {
 	}
 	r := relation{fields: unnamed(columns)}
 	for i, it := range sub.items {
-		if r.fields[i].name = it.name; it.expr.Expands() && it.name == "" { // it may be named after a struct's member
-			giveUp("an unnamed unnest in a LATERAL")
-		}
+		r.fields[i].name = it.name
 	}
 	k.addTable(r.renamed(ref.Text("alias"), ref.Texts("column_name_alias")))
 }

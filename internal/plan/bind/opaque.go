@@ -43,23 +43,9 @@ func (b *binder) opaque(n syntax.Node, ctes *cte, reason string) relation {
 		}
 		o.cutFrom(o.tree.Child("from_table"), conds)
 	}
-	r := o.finishInOrder(reason)
-	o.node.RowByRow = len(o.node.Views) == 1 && unknownInTree(o.tree) == "" && isRowByRow(o.tree)
-	return r
-}
-
-// finishInOrder is finish for a query whose rows may have an order: that of an
-// ORDER BY within it, or of an input. Only DuckDB knows what becomes of that
-// order, so the rows keep the one in which it gives them.
-func (o *opaque) finishInOrder(reason string) relation {
 	r := o.finish(reason)
-	sorts := o.tree.Any(func(n syntax.Node) bool {
-		return slices.ContainsFunc(n.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "ORDER_MODIFIER" })
-	})
-	if sorts || slices.ContainsFunc(o.node.Inputs, func(input *rel.Node) bool { return input.RowOrder() != nil }) {
-		r.node = o.asTheyCome(r.node)
-	}
-	return r
+	r.node.RowByRow = len(r.node.Views) == 1 && unknownInTree(o.tree) == "" && isRowByRow(o.tree)
+	return o.keepOrder(r)
 }
 
 // isRowByRow reports whether each row of a query's one table gives its output rows
@@ -103,7 +89,7 @@ func (o *opaque) cutFrom(ref syntax.Node, conds []syntax.Node) {
 		o.cut(ref, o.filtered(o.table(ref), ref, conds))
 	case "SUBQUERY":
 		body := ref.Child("subquery").Child("node")
-		r, err := attempt(func() relation { return o.query(body, o.ctes).renamed("", nil) })
+		r, err := attempt(func() relation { return o.query(body, o.ctes).renamed("", ref.Texts("column_name_alias")) })
 		if err == nil && !collates(body) && !slices.ContainsFunc(r.fields, field.isUnnamed) {
 			o.cut(ref, o.filtered(r, ref, conds))
 		}

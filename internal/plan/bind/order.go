@@ -32,6 +32,9 @@ func (k *block) numberItems(before *rel.Node) {
 	if n := k.node; n == before || n.Op != rel.Project || !slices.ContainsFunc(rel.Defs(n.Computed()), (*rel.Expr).Expands) {
 		return
 	}
+	if slices.ContainsFunc(k.groups, (*rel.Expr).Expands) { // DuckDB may take it for the key, or not
+		giveUp("unnest both in GROUP BY and after it")
+	}
 	position := k.newPosition()
 	k.node.Out = append(k.node.Out, position)
 	if order := k.node.RowOrder(); order != nil {
@@ -46,13 +49,41 @@ var followItems = syntax.Set("list array_agg string_agg group_concat listagg fir
 // itemOrder gives a function without an ORDER BY the order of the items that were unnested
 // below it, if the rows have no other order. Those of one list then stay together and in place.
 func (k *block) itemOrder(function string) []rel.Order {
-	if !followItems[function] || k.node.RowOrder() != nil {
+	if !followItems[function] {
 		return nil
 	}
-	for n := k.node; n.Op == rel.Project || n.Op == rel.Filter; n = n.Inputs[0] {
+	return itemOrder(k.node)
+}
+
+func itemOrder(n *rel.Node) []rel.Order {
+	for ; n.RowOrder() == nil && (n.Op == rel.Project || n.Op == rel.Filter); n = n.Inputs[0] {
 		if position := n.Position(); position != nil {
 			return []rel.Order{{Expr: rel.Ref(position)}}
 		}
 	}
 	return nil
+}
+
+// keepOrder follows a finished Opaque node. Only DuckDB knows what its SQL does to an order, be that
+// of an input, of an ORDER BY within it, or of unnested items. So it is given its inputs in
+// their order, and if any order may be at work, its rows keep the one in which they come.
+func (o *opaque) keepOrder(r relation) relation {
+	sorted := o.tree.Any(func(n syntax.Node) bool {
+		return slices.ContainsFunc(n.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "ORDER_MODIFIER" })
+	})
+	items := o.tree.Any(func(n syntax.Node) bool { return rel.Expanders[syntax.Fold(n.Text("function_name"))] })
+	for i, input := range o.node.Inputs {
+		order := itemOrder(input)
+		sorted, items = sorted || input.RowOrder() != nil, items || order != nil
+		if !o.node.RowByRow { // else the rows do not move
+			o.node.Inputs[i] = rel.InOrder(input, order)
+		}
+	}
+	switch {
+	case sorted:
+		r.node = o.asTheyCome(r.node)
+	case items:
+		r.node = rel.Extend(r.node, o.newPosition())
+	}
+	return r
 }

@@ -74,7 +74,7 @@ func (k *block) selectItem(n syntax.Node) {
 		giveUp("aliases that expand to very long SQL")
 	}
 	if path := n.Texts("column_names"); len(path) > 0 {
-		it.name = cmp.Or(it.name, k.spelling(path))
+		it.name = cmp.Or(it.name, k.spelled(path), path[len(path)-1])
 	}
 	k.items = append(k.items, it)
 }

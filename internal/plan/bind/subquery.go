@@ -104,7 +104,10 @@ func (k *block) compare(test syntax.Node, operand *rel.Expr, s inner) *rel.Expr 
 }
 
 func (k *block) member(op string, operand, value *rel.Expr) *rel.Expr {
-	operand, value = k.AsMembers(operand, value)
+	operand, value, ok := k.AsMembers(operand, value)
+	if !ok {
+		giveUp("IN, ANY or ALL over types that differ in kind")
+	}
 	return rel.Infix(op, operand, value)
 }
 

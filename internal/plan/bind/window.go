@@ -54,6 +54,11 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 	return rel.Ref(w.out)
 }
 
+// ignoresOrder reports whether a window without ORDER BY gives the same whatever the order of its rows.
+func (w *window) ignoresOrder() bool {
+	return rel.Aggregators[w.name] && !rel.Orderly[w.name] && w.frame.String() == ""
+}
+
 func (w *window) over(partition []*rel.Expr) *rel.Expr {
 	return rel.Form(w.name, rel.Hole+" OVER ("+rel.Hole+rel.Hole+")", w.call, overClause(partition, w.order), w.frame)
 }
@@ -121,19 +126,20 @@ func (k *block) placeWindows() {
 	}
 	must(k.Type(outs(k.windows)...))
 	rest, order := slices.Clone(k.windows), k.node.RowOrder()
+	sorts := func(w *window) bool { return len(keys[w])+len(w.order) > 0 }
+	hasOwnOrder := func(w *window) bool { return len(w.order) > 0 || len(keys[w]) > 0 && w.ignoresOrder() }
+	if order != nil && len(rest) > 1 && slices.ContainsFunc(rest, sorts) && !rel.All(rest, hasOwnOrder) {
+		// Which order the others then see depends on the sequence in which DuckDB computes them.
+		giveUp("windows that sort beside windows that follow a subquery's ORDER BY")
+	}
 	slices.SortStableFunc(rest, func(a, b *window) int { return len(keys[b]) - len(keys[a]) })
 	for len(rest) > 0 {
 		var same []*window
 		key := keys[rest[0]]
 		same, rest = rel.Part(rest, func(w *window) bool { return len(keys[w]) == len(key) && len(rel.Without(keys[w], key)) == 0 })
-		ownOrder := rel.All(same, func(w *window) bool { return len(w.order) > 0 })
-		if !ownOrder { // the windows before may have upset that of the rows
-			k.node = rel.InOrder(k.node, order)
-		}
 		k.node = newWindow(k.node, key, outs(same)...)
-		k.node.OwnOrder = ownOrder
+		k.node.OwnOrder = rel.All(same, hasOwnOrder)
 	}
-	sorts := func(w *window) bool { return len(keys[w])+len(w.order) > 0 }
 	if order != nil && len(k.windows) > 0 && !slices.ContainsFunc(k.windows, sorts) {
 		k.node = k.asTheyCome(k.node)
 	}

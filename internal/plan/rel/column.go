@@ -3,6 +3,7 @@ package rel
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"braid/internal/plan/syntax"
@@ -64,12 +65,17 @@ func (t *Typist) Type(columns ...*Column) error {
 		return nil
 	}
 	defs := Each(columns, func(c *Column) *Expr { return c.Def })
-	_, types, err := t.Describe(fmt.Sprintf("SELECT %s FROM (%s)", List(defs), Stub(Uses(defs...))))
+	aliases, items := make([]string, len(defs)), make([]string, len(defs))
+	for i, def := range defs {
+		aliases[i] = fmt.Sprint("value", i)
+		items[i] = def.String() + " AS " + aliases[i]
+	}
+	names, types, err := t.Describe(fmt.Sprintf("SELECT %s FROM (%s)", strings.Join(items, ", "), Stub(Uses(defs...))))
 	if err != nil {
 		return err
 	}
-	if len(types) != len(columns) {
-		return fmt.Errorf("one of %s is several columns", List(defs))
+	if !slices.Equal(names, aliases) { // an unnested struct gives a column for each field, and names it
+		return fmt.Errorf("one of %s is not one column", List(defs))
 	}
 	for i, c := range columns {
 		c.Type = types[i]

@@ -158,10 +158,11 @@ func (e *Expr) Within(columns []*Column) bool {
 // IsConstant reports whether e has one value for all rows. An unnest of a constant list has not.
 func (e *Expr) IsConstant() bool { return e.Within(nil) && !e.Expands() }
 
-var expanders = syntax.Set("unnest unlist generate_subscripts regexp_split_to_table")
+// Expanders are the functions that turn one row into any number.
+var Expanders = syntax.Set("unnest unlist generate_subscripts regexp_split_to_table")
 
 // Expands reports whether e turns one row into any number.
-func (e *Expr) Expands() bool { return e.Any(func(part *Expr) bool { return expanders[part.Op] }) }
+func (e *Expr) Expands() bool { return e.Any(func(part *Expr) bool { return Expanders[part.Op] }) }
 
 // Raises reports whether e fails on purpose for some rows, so that it must see
 // no row that the query would not have shown it.

@@ -37,17 +37,18 @@ func (t *Typist) Keys(left, right *Expr) (l, r *Column, ok bool) {
 }
 
 // AsMembers casts the operands of IN, ANY or ALL with a subquery. There DuckDB compares
-// decimals in the type that coalesce would give, even if that has fewer places.
-func (t *Typist) AsMembers(left, right *Expr) (*Expr, *Expr) {
+// decimals in the type that coalesce would give, even if that has fewer places. It fails
+// for types of different families, which DuckDB may also compare otherwise than = does.
+func (t *Typist) AsMembers(left, right *Expr) (_, _ *Expr, ok bool) {
 	l, r := t.Name(left), t.Name(right)
-	if t.Type(l, r) != nil || !IsDecimal(l.Type) && !IsDecimal(r.Type) {
-		return left, right
+	if t.Type(l, r) != nil || l.Type == r.Type || left.Op == Literal && family(l.Type) == "" {
+		return left, right, true
 	}
 	common := t.Column("key", Call("coalesce", Ref(l), Ref(r)))
-	if t.Type(common) != nil || !losesPlaces(common, l, r) {
-		return left, right
+	if !IsDecimal(l.Type) && !IsDecimal(r.Type) || t.Type(common) != nil || !losesPlaces(common, l, r) {
+		return left, right, family(l.Type) != "" && family(l.Type) == family(r.Type)
 	}
-	return Cast(left, common.Type), Cast(right, common.Type)
+	return Cast(left, common.Type), Cast(right, common.Type), true
 }
 
 // losesPlaces can be true where 38 digits do not hold both l and r.

@@ -78,8 +78,8 @@ type Node struct {
 	// Together keeps a Sort's rows in one place, for an operator above it that
 	// depends on their order.
 	Together bool
-	// OwnOrder says that each function of a Window has an ORDER BY, and so does
-	// not depend on that of the rows.
+	// OwnOrder says that no function of a Window depends on the order of the rows: each
+	// has an ORDER BY, or is a total of its partition.
 	OwnOrder bool
 
 	From   [][]*Column

@@ -247,6 +247,18 @@ SELECT main.t1.id, memory.MAIN.t1.k FROM main.t1 WHERE main.t1.b;
 WITH c AS (SELECT sum(k), max(j) + 1, min(id) AS least FROM t1) UNPIVOT c ON COLUMNS(*);
 WITH c AS (SELECT k, count(*) FROM t1 GROUP BY k) FROM c a NATURAL JOIN c b; -- whole
 UNPIVOT (SELECT ID, t1.K, to_json(struct_pack(J))::VARCHAR = '{"j":1}' AS one FROM t1) ON id, k;
+SELECT to_json(struct_pack(J)), count(*) FROM t1 GROUP BY j; -- whole
+SELECT k AS x, to_json(struct_pack(x)), list_transform([k], lambda e: to_json(struct_pack(e))) FROM t1;
+SELECT unnest({n: id}), n + 1 FROM (SELECT id, 5 AS n FROM t1);
+SELECT to_json(q) FROM (SELECT * AS n FROM (SELECT id, k FROM t1)) q(x); -- whole
+SELECT quantile_disc(j, [0, -1]) FROM t1 GROUP BY b;
+SELECT (SELECT sum(t1.id) WHERE sum(t1.id) IN (SELECT j FROM t3)) FROM t1; -- whole
+SELECT unnest([1, (SELECT 2)]), count(*) FROM t1 GROUP BY unnest([1, (SELECT 2)]); -- whole
+SELECT id, rank() OVER (ORDER BY id), ntile(9) OVER () FROM (FROM t1 ORDER BY hash(id)); -- whole
+SELECT id, sum(k) OVER (PARTITION BY j) FROM (FROM t1 ORDER BY hash(id));
+SELECT n, list(x) FROM (SELECT id AS n, unnest([k, 99, j]) AS x, t1 FROM t1) GROUP BY n;
+SELECT id, json_group_array(x) FROM (SELECT id, unnest([k, 99, j]) AS x FROM t1) GROUP BY id; -- whole
+SELECT id FROM t1 WHERE k <> ANY (SELECT to_json({k: k}) FROM t2); -- whole
 UNPIVOT (SELECT * REPLACE (j + 1 AS J) FROM (SELECT id, j FROM t1) RIGHT JOIN (SELECT id AS "ID" FROM t2) USING (id)) ON COLUMNS(*);
 SELECT count(*) FROM (SELECT DISTINCT * EXCLUDE ("max(id)") FROM (SELECT j % 2, max(id) FROM t1 GROUP BY j)); -- whole
 SELECT * REPLACE (0 AS k) FROM (SELECT id, k FROM t1) a JOIN (SELECT id, k FROM t2) b ON a.id = b.id; -- whole
