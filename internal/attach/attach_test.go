@@ -2,6 +2,7 @@ package attach_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -292,6 +293,23 @@ func TestAJobWaitsForALateDayInAttachedFiles(t *testing.T) {
 	w.put("scans/day=2024-03-02/a.parquet", rows(4))
 	w.expect("scans")
 	w.Check(job)
+
+	// A site that is dark cannot list its files, and one flag goes on without them.
+	w.Fault("kill: a")
+	job = w.Submit("c", "SELECT count(*) AS n FROM scans")
+	labtest.Eventually(t, func() error {
+		if status := w.Do("c", "status", job.Id); !strings.Contains(status, "braid retry "+job.Id+" --allow-partial") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	w.Do("c", "retry", job.Id, "--allow-partial")
+	if why := w.Wait(job).Shortfalls(); !strings.Contains(why, "site a cannot be asked to list") {
+		t.Errorf("the job ran without %q", why)
+	}
+	if got := w.Do("b", "get", job.Id, "-"); got != "n\n200\n" {
+		t.Errorf("got %q, want b's rows", got)
+	}
 }
 
 func TestGetWritesToAStore(t *testing.T) {

@@ -59,6 +59,9 @@ type Calendar struct {
 	longAgo, ahead, farOff period.Period
 	// step is the least time between two periods, and window is lately for this table.
 	step, window time.Duration
+	// stray has the start of each period that comes long after the one before it, and
+	// that none follows soon. It is probably mistyped, even if it is not in the future.
+	stray map[time.Time]bool
 }
 
 // A history is one site's periods.
@@ -98,6 +101,7 @@ func NewCalendar(sites []Site, now time.Time) (*Calendar, bool) {
 	}
 	c.loaded = slices.SortedFunc(maps.Values(periods), byStart)
 	c.loaded = slices.CompactFunc(c.loaded, func(a, b period.Period) bool { return a.Name == b.Name })
+	c.findRhythm()
 	c.addUnloaded(grain)
 	return c, true
 }
@@ -151,25 +155,43 @@ func historyOf(site Site, periods map[string]period.Period) history {
 	return h
 }
 
+// findRhythm sets step, window and stray.
+func (c *Calendar) findRhythm() {
+	var starts []time.Time
+	for _, p := range c.loaded {
+		if !p.Start.After(c.now) {
+			starts = append(starts, p.Start)
+		}
+	}
+	starts = slices.Compact(starts)
+	for i := 1; i < len(starts); i++ {
+		if gap := starts[i].Sub(starts[i-1]); i == 1 || gap < c.step {
+			c.step = gap
+		}
+	}
+	c.window, c.stray = max(lately, 2*c.step, 2*c.loaded[0].End.Sub(c.loaded[0].Start)), map[time.Time]bool{}
+	for i := 1; i < len(starts); i++ {
+		c.stray[starts[i]] = starts[i].Sub(starts[i-1]) > c.window && (i+1 == len(starts) || starts[i+1].Sub(starts[i]) > c.window)
+	}
+}
+
+// current reports whether a period may be taken for the table's present: it is
+// neither in the future nor a stray.
+func (c *Calendar) current(p period.Period) bool { return !p.Start.After(c.now) && !c.stray[p.Start] }
+
 // addUnloaded makes up the periods that a filter may name before any site has them.
 func (c *Calendar) addUnloaded(grain time.Duration) {
 	newest, shortest := c.loaded[0], c.loaded[0]
 	taken := map[time.Time]bool{}
-	for i, p := range c.loaded {
-		taken[p.Start] = true
+	for _, p := range c.loaded {
+		if taken[p.Start] = true; c.current(p) {
+			newest = p
+		}
 		if len(p.Name) <= len(shortest.Name) {
 			shortest = p // it shows whether numbers have leading zeros
 		}
-		if i == 0 || p.Start.After(c.now) {
-			continue
-		}
-		if gap := p.Start.Sub(c.loaded[i-1].Start); gap > 0 && (c.step == 0 || gap < c.step) {
-			c.step = gap
-		}
-		newest = p
 	}
 	length := newest.End.Sub(newest.Start)
-	c.window = max(lately, 2*c.step, 2*length)
 	next := func(start time.Time) time.Time {
 		if length > day { // months and years differ in length
 			return shortest.At(start).End

@@ -34,7 +34,7 @@ func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 		loaded, unloaded := c.needed(filter)
 		var newest time.Time
 		for _, p := range slices.Concat(loaded, unloaded) {
-			if !p.Start.After(c.now) && p.Start.After(newest) {
+			if c.current(p) && p.Start.After(newest) {
 				newest = p.Start
 			}
 		}
@@ -43,7 +43,7 @@ func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 				continue
 			}
 			// Where no site has a period, one that has gone on to later ones had nothing for it.
-			due := slices.DeleteFunc(slices.Clone(unloaded), func(p period.Period) bool { return site.activeIn(p.End, c.now) })
+			due := slices.DeleteFunc(slices.Clone(unloaded), func(p period.Period) bool { return site.activeIn(p.End, p.End.Add(c.window)) && p.End.Before(c.now) })
 			for _, p := range slices.Concat(loaded, due) {
 				if !site.has(p) && c.owes(site, p, newest) {
 					missing[site.Name] = append(missing[site.Name], p)
@@ -67,24 +67,24 @@ func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 // A filter with a lower bound names every period that it passes. Without one, it
 // names only the newest: the job is about the table as it stands, and a gap of
 // years ago must not hold it. A filter that is open towards the future asks for
-// whatever has come, so it names no period that is in the future, which may be a
-// mistyped date or only another time zone's morning; and it names one that no
-// site has only if it would otherwise read nothing at all.
+// whatever has come, so it names no period that is in the future or astray,
+// which may be a mistyped date or only another time zone's morning; and it names
+// one that no site has only if it would otherwise read nothing at all.
 func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
 	open := filter[c.ahead.Name]
 	for _, p := range c.loaded {
-		if filter[p.Name] && !(open && p.Start.After(c.now)) {
+		if filter[p.Name] && (!open || c.current(p)) {
 			loaded = append(loaded, p)
 		}
 	}
-	if open && len(loaded) == 0 { // it passes only the future, so it does name that
+	if open && len(loaded) == 0 { // it passes nothing else, so it does name those
 		loaded = slices.DeleteFunc(slices.Clone(c.loaded), func(p period.Period) bool { return !filter[p.Name] })
 	}
 	// The table may have no period for each day, or for each hour of a day. So the
 	// next one is due only a usual step, and at least a day, after the newest.
 	var due time.Time
 	for _, p := range loaded {
-		if !p.Start.After(c.now) {
+		if c.current(p) {
 			due = p.Start.Truncate(day).Add(max(day, min(c.step, 28*day)))
 		}
 	}
@@ -107,8 +107,7 @@ func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
 }
 
 // owes reports whether a site that lacks a period should be expected to load it.
-// Newest is the start of the newest period that the scan needs and that is not in
-// the future.
+// Newest is the start of the newest period that the scan needs and that is current.
 //
 // The site must have been active before the period, or its history merely begins
 // later. And it must still have been active lately, or it has stopped for good

@@ -133,6 +133,10 @@ var stories = []story{
 	{"the data is years old", loaded(only("day=2020-03-01", "day=2020-03-02")), loaded(only("day=2020-03-01")), map[string]string{
 		"true": "c: day=2020-03-02", "year(day) = 2020": "c: day=2020-03-02", "day = current_date": "",
 	}},
+	{"the data is years old, and a mistyped a later year", loaded(only("day=2020-03-01", "day=2020-03-02", "day=2022-03-02")), loaded(only("day=2020-03-01")), map[string]string{
+		"true": "c: day=2020-03-02", "day >= '2020-03-01'": "c: day=2020-03-02", "day = '2022-03-02'": "",
+		"day = '2020-03-03'": "a: day=2020-03-03; c: day=2020-03-03",
+	}},
 	{"the clock is years behind", loaded(only("day=2040-03-01", "day=2040-03-02")), loaded(only("day=2040-03-01")), map[string]string{
 		"true": "c: day=2040-03-02", "day = '2040-03-02'": "c: day=2040-03-02",
 	}},

@@ -77,20 +77,25 @@ func (v Verdict) Remedy(id ledger.JobID) string {
 	atSite := ""
 	switch d.lack {
 	case unloaded:
-		atSite = fmt.Sprintf("if site %s has nothing to load, run `braid seal %s %s` there; ", d.site, d.table, shellWord(d.partitions[0]))
+		atSite = fmt.Sprintf("if site %s has nothing to load, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case unsealed:
-		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWord(d.partitions[0]))
+		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case abandoned:
 		atSite = fmt.Sprintf("load those files again at site %s; ", d.site)
 	}
 	return fmt.Sprintf("%sto go on without it, run `braid retry %s --allow-partial`, or submit with that flag", atSite, id)
 }
 
-func shellWord(partition string) string {
-	if strings.Contains(partition, " ") {
-		return "'" + partition + "'"
+// shellWords spells the first few partitions for a command line.
+func shellWords(partitions []string) string {
+	var words []string
+	for _, p := range partitions[:min(len(partitions), namedAtMost)] {
+		if strings.Contains(p, " ") {
+			p = "'" + p + "'"
+		}
+		words = append(words, p)
 	}
-	return partition
+	return strings.Join(words, " ")
 }
 
 // An Inspection judges a job's input.

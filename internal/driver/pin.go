@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,14 +37,15 @@ type gate struct {
 
 	// These are set at the first look, once the jobs and listings that it needs are there.
 	inspection Inspection
-	lookedAt   time.Time
+	looked     bool
 	awaited    []ledger.AwaitedLoad
 
 	// partitions is the verdict on the versions that judged names, without the loads.
 	partitions Verdict
 	judged     string
-	// abandonedAt is since when a load has been given up, or zero.
-	abandonedAt time.Time
+	// lateAt is when it first had to wait for a late site, and abandonedAt is since
+	// when a load has been given up. Each is zero otherwise.
+	lateAt, abandonedAt time.Time
 }
 
 // pinned returns the job's input, once all that it waits for is there (rule 1).
@@ -63,6 +65,9 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 		case w.why == "":
 			j = pinned
 		default:
+			if w.remedy != "" && g.lateAt.IsZero() {
+				g.lateAt = time.Now()
+			}
 			if err := g.giveUp(w, time.Now()); err != nil {
 				return nil, err
 			}
@@ -92,7 +97,7 @@ func (g *gate) giveUp(w wait, now time.Time) error {
 		return nil
 	case !g.abandonedAt.IsZero() && now.Sub(g.abandonedAt) > reloadWithin:
 		reason = "rows that it waited for never came: " + w.why
-	case j.Deadline.IsZero() && now.Sub(g.lookedAt) > longestWait:
+	case j.Deadline.IsZero() && now.Sub(g.lateAt) > longestWait:
 		reason = fmt.Sprintf("it has waited %v, the most without a --deadline, and still %s", longestWait, w.why)
 	default:
 		return nil
@@ -109,12 +114,21 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 	if tables, w.why, err = g.readInput(ctx, from); err != nil || w.why != "" {
 		return nil, nil, wait{why: w.why, inTurn: true}, err
 	}
-	toList, dark := g.toList(tables)
-	if w.why, err = g.listed.unlisted(ctx, g.term.Mesh, toList); err != nil || w.why != "" {
+	reachable, dark := g.byReach(tables)
+	if !g.record.AllowPartial {
+		reachable = tables
+	}
+	if w.why, err = g.listed.unlisted(ctx, g.term.Mesh, reachable); err != nil || w.why != "" {
+		if len(dark) > 0 && !g.record.AllowPartial {
+			w.remedy = Verdict{delays: dark}.Remedy(g.record.ID)
+		}
 		return nil, nil, w, err
 	}
+	if !g.record.AllowPartial {
+		dark = nil // they have answered, whatever the mesh thinks
+	}
 	if i := slices.IndexFunc(tables, func(t ledger.Table) bool { return len(t.Columns) == 0 && len(t.SealBy) > 0 }); i >= 0 {
-		return nil, nil, wait{why: fmt.Sprintf("no site has loaded table %s yet", tables[i].Name)}, nil
+		return nil, nil, wait{why: fmt.Sprintf("no site has loaded table %s yet", tables[i].Name), remedy: "load it at one of its sites"}, nil
 	}
 	v, err := g.judge(ctx, tables)
 	if v.delays = append(dark, v.delays...); err != nil || len(v.delays) == 0 || g.record.AllowPartial {
@@ -126,20 +140,20 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 	return nil, nil, wait{why: v.Why(), remedy: v.Remedy(g.record.ID)}, nil
 }
 
-// toList gives the tables with the attachments that must be listed. A job that may
-// be partial does without those of dark sites.
-func (g *gate) toList(tables []ledger.Table) (toList []ledger.Table, dark []delay) {
+// byReach takes the attachments of dark sites out of the tables, and lists them. A
+// job that may be partial does without them.
+func (g *gate) byReach(tables []ledger.Table) (reachable []ledger.Table, dark []delay) {
 	for _, table := range tables {
 		table.Attachments = slices.DeleteFunc(slices.Clone(table.Attachments), func(at ledger.Attachment) bool {
-			skip := g.record.AllowPartial && !g.term.Mesh.Reachable(at.Site)
+			skip := !g.term.Mesh.Reachable(at.Site)
 			if skip {
 				dark = append(dark, delay{table: table.Name, site: at.Site, lack: unlisted})
 			}
 			return skip
 		})
-		toList = append(toList, table)
+		reachable = append(reachable, table)
 	}
-	return toList, dark
+	return reachable, dark
 }
 
 // judge finds the sites that are behind. The first look fixes which loads the job
@@ -149,7 +163,7 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 	if slices.ContainsFunc(tables, func(t ledger.Table) bool { return t.OlderThan(g.record) }) {
 		return Verdict{}, ledger.ErrChanged // it might miss a load that began before the job
 	}
-	first := g.lookedAt.IsZero()
+	first := !g.looked
 	if first {
 		// The later of two clocks, so that one which is behind does not put today in the future.
 		now := slices.MaxFunc([]time.Time{g.record.Now, time.Now().UTC()}, time.Time.Compare)
@@ -166,7 +180,7 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 		if g.awaited, err = g.await(ctx, g.partitions.open); err != nil {
 			return Verdict{}, err
 		}
-		g.lookedAt = time.Now()
+		g.looked = true
 	}
 	return g.partitions.withLoads(g.awaited, tables), nil
 }
@@ -205,7 +219,7 @@ func (g *gate) noteWait(v Verdict, tables []ledger.Table) {
 	if now.Before(g.relistAt) {
 		return
 	}
-	g.relistAt = now.Add(min(max(now.Sub(g.lookedAt)/10, relistSoonest), relistLatest))
+	g.relistAt = now.Add(min(max(now.Sub(cmp.Or(g.lateAt, now))/10, relistSoonest), relistLatest))
 	for _, table := range tables {
 		for _, at := range table.Attachments {
 			if slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == unloaded && d.table == table.Name && d.site == at.Site }) {

@@ -25,7 +25,7 @@ func TestEveryWaitForALateSiteEnds(t *testing.T) {
 		{wait: late, abandoned: true, deadline: time.Hour, after: 2 * time.Minute, want: "rows that it waited for never came"},
 		{wait: queued, after: 7 * time.Hour},
 	} {
-		g := gate{attempt: new(attempt), lookedAt: began}
+		g := gate{attempt: new(attempt), lateAt: began}
 		if c.deadline > 0 {
 			g.record.Deadline = began.Add(c.deadline)
 		}

@@ -51,6 +51,7 @@ var queries = map[string]string{
 	"empty":   "SELECT k FROM t WHERE v < 0;",
 	"invalid": "SELECT no_such_column FROM t",
 	"dropped": "SELECT count(*) AS n FROM t",
+	"days":    "SELECT day, sum(v) AS total FROM days WHERE day BETWEEN '2024-03-01' AND '2024-03-03' GROUP BY day",
 	"resumed": "SELECT count(DISTINCT k) AS keys FROM t",
 }
 
@@ -183,6 +184,18 @@ events:
 	}
 	if ab := report.Links[0]; ab.To != "b" || ab.Bytes == 0 || ab.MbpsBySecond[len(ab.MbpsBySecond)-1] != 5 {
 		t.Errorf("the link from a to b is reported as %+v", ab)
+	}
+}
+
+func TestASiteThatLacksADateIsNotLateInAScenario(t *testing.T) {
+	t.Parallel()
+	s := night(t, smallSites+"jobs: [{name: days, at: 0s}]")
+	for i, folder := range []string{"a/days/day=2024-03-01", "a/days/day=2024-03-02", "b/days/day=2024-03-01"} {
+		must(t, oracle.Write(filepath.Join(s.Dir, "data", folder, "0.parquet"), fmt.Sprintf("SELECT %d AS v", i)))
+	}
+	// The job has its table's name, and names a day that b lacks and one that no site has.
+	if report := play(t, s, "--timeout", "2m"); states(report) != "days:finished" {
+		t.Errorf("the job ended as %+v", report.Jobs)
 	}
 }
 
