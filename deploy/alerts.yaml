@@ -11,6 +11,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Job {{ $labels.name }} waits for a site or its input; see braid status {{ $labels.id }}"
+      - alert: BraidJobStalled
+        expr: max by (id, name) (braid_job_stalled) == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Job {{ $labels.name }} holds slots without progress; see braid status {{ $labels.id }}"
       - alert: BraidJobWillBeLate
         expr: max by (id, name) (braid_job_late_seconds) > 0
         for: 2m

@@ -32,18 +32,22 @@ func (m *meter) hear(site int, r order.Report) {
 	}
 }
 
-// stalled is one sentence on the live site where the job has held slots for
-// longest without progress, or empty if there is none.
-func (m *meter) stalled(sites []*site) (sentence string) {
-	var longest time.Duration
+// worstStall finds the live site where the job has held slots for longest without
+// progress or, failing that, has waited longest behind one that does.
+func (m *meter) worstStall(sites []*site) (worst order.Stall, sentence string) {
+	var at piece.Site
 	for i, stall := range m.stalls {
-		if sites[i].live && stall.Slots > 0 && stall.For > longest {
-			longest = stall.For
-			sentence = fmt.Sprintf("it holds %d of the slots at %s without progress: no task of it has ended there for %v, and the oldest is %s",
-				stall.Slots, sites[i].name, stall.For.Round(time.Second), stall.Task)
+		if sites[i].live && cmp.Or(count(stall.Holds())-count(worst.Holds()), cmp.Compare(stall.For, worst.For)) > 0 {
+			worst, at = stall, sites[i].name
 		}
 	}
-	return sentence
+	if worst.Holds() {
+		sentence = fmt.Sprintf("it holds %d of the slots at %s without progress: no task of it has ended there for %v, and the oldest is %s",
+			worst.Slots, at, worst.For.Round(time.Second), worst.Task)
+	} else if worst.Waits() {
+		sentence = fmt.Sprintf("it waits for slots at %s, where another job holds them without progress; `braid doctor` names that job", at)
+	}
+	return worst, sentence
 }
 
 // outputFailure says why the job must fail, if the parts that it has made so far

@@ -17,8 +17,9 @@ type Outlook struct {
 	Left time.Duration
 	// Pace is one sentence on the slowest thing that is going on.
 	Pace string
-	// Stalled says that the job holds slots without progress. Pace then says where.
-	Stalled bool
+	// Stalled says that the job holds slots without progress, and Blocked that it
+	// waits for the slots of one that does. Pace then says where.
+	Stalled, Blocked bool
 	// Done is the finished share of the plan, from 0 to 1.
 	Done float64
 	// Unsent is the bytes that are planned for each link, by sender and receiver.
@@ -60,8 +61,9 @@ func (d *Driver) Outlook() Outlook {
 	default:
 		o.Pace = reducers
 	}
-	if stall := d.meter.stalled(d.sites); stall != "" {
-		o.Stalled, o.Pace, o.Left = true, stall, 0 // no pace so far says how long that will take
+	if stall, sentence := d.meter.worstStall(d.sites); sentence != "" {
+		o.Stalled, o.Blocked = stall.Holds(), stall.Waits()
+		o.Pace, o.Left = sentence, 0 // no pace so far says how long that will take
 	}
 	return o
 }

@@ -47,7 +47,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Report, error) 
 		return nil, err
 	}
 	report := new(Report)
-	c, err := start(ctx, s, cluster.Config{Sites: s.Sites, Links: s.Links, Program: o.Program, Logs: filepath.Join(o.Out, "logs")}, report)
+	c, err := start(ctx, s, cluster.Config{Sites: s.Sites, Links: s.Links, Program: o.Program, Programs: s.HasPrograms(), Logs: filepath.Join(o.Out, "logs")}, report)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -27,7 +28,8 @@ type night struct {
 	data    []scenario.Folder
 	cluster *cluster.Cluster
 	report  *Report
-	user    *cluster.User
+	user    *cluster.User            // the administrator
+	others  map[string]*cluster.User // that jobs name
 	zero    time.Time
 }
 
@@ -42,6 +44,15 @@ func (n *night) play(ctx context.Context) (err error) {
 		return err
 	}
 	defer n.user.Close()
+	n.others = map[string]*cluster.User{}
+	for _, job := range n.Jobs {
+		if job.User != "" && n.others[job.User] == nil {
+			if n.others[job.User], err = n.cluster.AddAnalyst(ctx, job.User); err != nil {
+				return err
+			}
+			defer n.others[job.User].Close()
+		}
+	}
 	meter, err := startMeter(n.cluster)
 	if err != nil {
 		return err
@@ -66,14 +77,64 @@ func (n *night) play(ctx context.Context) (err error) {
 	return errors.Join(err, faults.endEarly(), meter.usage(n.report))
 }
 
-// followJobs returns when every job has ended, or the context has.
+// followJobs returns when every job has ended, or the context has. A job that may
+// stall is left once all others have ended and the doctor names it.
 func (n *night) followJobs(ctx context.Context) {
 	n.report.Jobs = make([]JobReport, len(n.Jobs))
-	var jobs sync.WaitGroup
-	for i := range n.Jobs {
-		jobs.Go(func() { n.report.Jobs[i] = (&follower{night: n, Job: n.Jobs[i], turn: i}).follow(ctx) })
+	var awaited, stalling sync.WaitGroup
+	open, leave := context.WithCancel(ctx)
+	defer leave()
+	var suspects []*follower
+	for i, job := range n.Jobs {
+		f := &follower{night: n, Job: job, turn: i, submitter: cmp.Or(n.others[job.User], n.user)}
+		group := &awaited
+		if job.MayStall {
+			group, suspects = &stalling, append(suspects, f)
+		}
+		group.Go(func() {
+			n.report.Jobs[i] = f.follow(open)
+			f.over.Store(true)
+		})
 	}
-	jobs.Wait()
+	awaited.Wait()
+	named := n.awaitDoctor(ctx, suspects)
+	leave()
+	stalling.Wait()
+	for _, f := range suspects {
+		if seen := &n.report.Jobs[f.turn]; seen.State == unfinished {
+			seen.Doctor = named[f.Name]
+		}
+	}
+}
+
+// awaitDoctor waits until one run of the doctor names all of the jobs that are still
+// open, and returns its finding for each.
+func (n *night) awaitDoctor(ctx context.Context, jobs []*follower) (named map[string]string) {
+	unnamed := func(f *follower) bool { return !f.over.Load() && named[f.Name] == "" }
+	for slices.ContainsFunc(jobs, unnamed) && cluster.Sleep(ctx, time.Second) {
+		// If the doctor does not answer, it is asked again.
+		_ = n.user.Do(ctx, 0, func(ctx context.Context, c *client.Client) error {
+			report, err := c.Doctor(ctx)
+			if err == nil {
+				named = namedBy(report.Findings)
+			}
+			return err
+		})
+	}
+	return named
+}
+
+// namedBy gives, for each word of the doctor's warnings about jobs, a warning that has it.
+func namedBy(findings []*api.Finding) map[string]string {
+	named := map[string]string{}
+	for _, f := range findings {
+		if f.Check == "jobs" && f.Level != "ok" {
+			for _, word := range strings.FieldsFunc(f.Text, func(r rune) bool { return strings.ContainsRune(" ,;:", r) }) {
+				named[word] = f.Text
+			}
+		}
+	}
+	return named
 }
 
 // events lists those that keep accepts, in order of time and then as written.
@@ -87,8 +148,10 @@ func (n *night) events(keep func(scenario.Event) bool) []scenario.Event {
 type follower struct {
 	*night
 	scenario.Job
-	turn int
-	seen JobReport
+	submitter *cluster.User
+	turn      int
+	seen      JobReport
+	over      atomic.Bool
 }
 
 func (f *follower) follow(ctx context.Context) JobReport {
@@ -122,6 +185,11 @@ func (f *follower) submit(ctx context.Context) bool {
 	request := &api.SubmitRequest{RequestId: rand.Text(), Name: f.Name, Sql: f.SQL, Priority: int32(f.Priority), Placement: f.Placement}
 	if slices.ContainsFunc(f.data, func(folder scenario.Folder) bool { return strings.EqualFold(folder.Table, f.Name) }) {
 		request.Name = "" // a scenario's job may have a table's name, and the lab knows jobs by their ids
+	}
+	limits, _ := f.Limits.Parse() // the scenario has been checked
+	request.Limits = api.LimitsOf(limits)
+	if p := f.Job.Program; p != nil {
+		request.Program = &api.Program{Table: p.Table, Mapper: p.Mapper, Reducer: p.Reducer}
 	}
 	if f.Deadline > 0 {
 		request.Deadline = durationpb.New(f.Deadline)
@@ -162,7 +230,7 @@ func change(ctx context.Context, c *client.Client, event scenario.Event, job str
 
 // call notes what the cluster answers about the job.
 func (f *follower) call(ctx context.Context, ask func(context.Context, *client.Client) (*api.Job, error)) error {
-	return f.user.Do(ctx, f.turn, func(ctx context.Context, c *client.Client) error {
+	return f.submitter.Do(ctx, f.turn, func(ctx context.Context, c *client.Client) error {
 		job, err := ask(ctx, c)
 		if err != nil {
 			return err

@@ -46,6 +46,8 @@ type JobReport struct {
 	Reason     string  `json:"reason"`
 	SubmittedS float64 `json:"submitted_s"`
 	EndedS     float64 `json:"ended_s"`
+	// Doctor is the finding that named a job which may stall, and was left unfinished for that.
+	Doctor string `json:"doctor,omitempty"`
 }
 
 // A LinkReport is what one link carried during the night.

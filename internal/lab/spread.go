@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"slices"
 	"strconv"
 	"time"
 
@@ -46,6 +47,9 @@ func Spread(s *scenario.Scenario, m Machines, dir string) ([]node.Member, error)
 // Play is the client's part of a night, on a cluster that Spread wrote and that
 // is up and loaded. Faults and links are left to whoever has the machines.
 func Play(ctx context.Context, s *scenario.Scenario, prepared node.Prepared, zero time.Time, o Options) (*Report, error) {
+	if at := slices.IndexFunc(s.Jobs, func(j scenario.Job) bool { return j.User != "" }); at >= 0 {
+		return nil, fmt.Errorf("job %s names a user, which only `braid lab run` can play", s.Jobs[at].Name)
+	}
 	if err := os.MkdirAll(o.Out, 0o755); err != nil {
 		return nil, err
 	}

@@ -42,13 +42,15 @@ type meter struct {
 	allowance piece.Allowance
 	ran       time.Duration // the job's running time
 	ranTold   time.Duration // the most that the driver is known to have
-	// fruitless is for how long its tasks have held slots here since one last succeeded.
-	fruitless time.Duration
-	stallTold order.Stall
-	failed    bool // the present driver has been told of a limit
+	// Since a task of the job last succeeded here, it has held slots for fruitless,
+	// and has held or wanted them for unserved.
+	fruitless, unserved time.Duration
+	stallTold           order.Stall
+	failed              bool // the present driver has been told of a limit
 
 	// These are of the present decision.
 	running int
+	usable  int // slots that it has work for
 	oldest  *run
 	largest int64 // input of a running task, in bytes
 }
@@ -72,10 +74,14 @@ func (l *Lead) enforceLimits(elapsed time.Duration) {
 			r.attempt.meter.count(r)
 		}
 	}
-	slots := l.slots()
+	slots, hogged := l.slots(), false
 	for _, a := range l.attempts {
-		a.meter.advance(min(elapsed, longestStep), min(len(a.wanted)-len(a.sends), slots))
-		if a.meter.tell(&a.report, l.Site, l.catalog.usage[a.owner].Scratch) {
+		a.meter.usable = min(len(a.wanted)-len(a.sends), slots)
+		a.meter.advance(min(elapsed, longestStep))
+		hogged = hogged || a.meter.isStalled()
+	}
+	for _, a := range l.attempts {
+		if a.meter.tell(&a.report, a.meter.stall(hogged), a.meter.exceeded(l.Site, l.catalog.usage[a.owner].Scratch)) {
 			a.dirty = true
 		}
 	}
@@ -88,33 +94,46 @@ func (m *meter) count(r *run) {
 	}
 }
 
-// advance takes how many slots the job could have used.
-func (m *meter) advance(elapsed time.Duration, usable int) {
+func (m *meter) advance(elapsed time.Duration) {
+	if m.running+m.usable > 0 {
+		m.unserved += elapsed
+	}
 	if m.running > 0 {
-		m.ran += elapsed * time.Duration(m.running) / time.Duration(max(usable, m.running))
+		m.ran += elapsed * time.Duration(m.running) / time.Duration(max(m.usable, m.running))
 		m.fruitless += elapsed
 	}
 }
 
 // tell adds to the report whatever is worth a message, and reports whether anything was.
-func (m *meter) tell(r *order.Report, site piece.Site, scratch int64) (news bool) {
+func (m *meter) tell(r *order.Report, stall order.Stall, failure string) (news bool) {
 	if m.ran >= m.ranTold+order.RanStep {
 		r.Ran, m.ranTold, news = m.ran, m.ran, true
 	}
-	if now := m.stall(); (now.Slots == 0) != (m.stallTold.Slots == 0) || now.For >= m.stallTold.For+order.RanStep {
-		r.Stall, m.stallTold, news = &now, now, true
+	if was := m.stallTold; stall.Holds() != was.Holds() || stall.Waits() != was.Waits() || stall.For >= was.For+order.RanStep {
+		r.Stall, m.stallTold, news = new(stall), stall, true
 	}
-	if why := m.exceeded(site, scratch); why != "" && !m.failed {
-		r.Failure, m.failed, news = cmp.Or(r.Failure, why), true, true
+	if failure != "" && !m.failed {
+		r.Failure, m.failed, news = cmp.Or(r.Failure, failure), true, true
 	}
 	return news
 }
 
-func (m *meter) stall() order.Stall {
-	if m.running == 0 || m.fruitless < stallAfter+time.Duration(m.largest/stallRate)*time.Second {
-		return order.Stall{}
+// progressed notes that a task has succeeded.
+func (m *meter) progressed() { m.fruitless, m.unserved = 0, 0 }
+
+func (m *meter) isStalled() bool {
+	return m.running > 0 && m.fruitless >= stallAfter+time.Duration(m.largest/stallRate)*time.Second
+}
+
+// stall takes whether any job has stalled here. Waiting for slots is no trouble otherwise.
+func (m *meter) stall(hogged bool) order.Stall {
+	switch {
+	case m.isStalled():
+		return order.Stall{Slots: m.running, For: m.fruitless, Task: m.oldest.describe()}
+	case hogged && m.running == 0 && m.usable > 0 && m.unserved >= stallAfter:
+		return order.Stall{For: m.unserved}
 	}
-	return order.Stall{Slots: m.running, For: m.fruitless, Task: m.oldest.describe()}
+	return order.Stall{}
 }
 
 // exceeded says which limit the job has gone over, if any. Time is judged only

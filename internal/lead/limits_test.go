@@ -109,6 +109,17 @@ func TestRunningTimeOutlivesADriverAndALead(t *testing.T) {
 	newWatched(1, 22*time.Second).expectFailureAfter(t, 38*time.Second)
 }
 
+func TestAJobBehindOneThatHasStalledSaysSo(t *testing.T) {
+	w := newWatched(100, 0)
+	w.feed("hog", 100, order.Orders{Rank: piece.Rank{Priority: 1, Work: 25, Seq: 1}})
+	if w.pass(14 * time.Second); w.stall != (order.Stall{}) {
+		t.Errorf("too soon: %+v", w.stall)
+	}
+	if w.pass(2 * time.Second); !w.stall.Waits() || w.ran != 0 {
+		t.Errorf("behind a hog, it has the stall %+v and has run for %v", w.stall, w.ran)
+	}
+}
+
 func TestAStallIsReportedUntilATaskSucceeds(t *testing.T) {
 	w := newWatched(100, 0)
 	if w.pass(14 * time.Second); w.stall.Slots != 0 {

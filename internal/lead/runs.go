@@ -111,7 +111,8 @@ func (l *Lead) judge(w work, r *run, o Outcome) {
 		t.notBefore = l.now + resendAfter
 	default:
 		a, took := r.attempt, r.ran(l.now)
-		a.meter.fruitless, a.longestTask = 0, max(a.longestTask, took)
+		a.meter.progressed()
+		a.longestTask = max(a.longestTask, took)
 		w.stage.took[r.op].add(took)
 		if r.op == Reduce {
 			a.noteEffort(w, took)

@@ -33,13 +33,19 @@ type Report struct {
 // sends nothing for it, and a takeover forgets no more than a step or two.
 const RanStep = 5 * time.Second
 
-// A Stall is a job's holding slots at a site while none of its tasks there ends.
+// A Stall is a time in which none of a job's tasks at a site has ended. The zero Stall is none.
 type Stall struct {
 	_     struct{} `cbor:",toarray"`
-	Slots int      // 0 once it is over
+	Slots int      // that the job holds
 	For   time.Duration
 	Task  string // describes the oldest
 }
+
+// Holds reports whether the job holds slots without progress.
+func (s Stall) Holds() bool { return s.Slots > 0 }
+
+// Waits reports whether the job gets no slot, while another holds some without progress.
+func (s Stall) Waits() bool { return s.Slots == 0 && s.For > 0 }
 
 // Usage is the disk space that one owner's files take at one site, in bytes. Every
 // node's copy counts. What a running task has written so far does not.

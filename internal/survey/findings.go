@@ -231,7 +231,7 @@ func (p Picture) checkCertificates(tell tell) string {
 }
 
 func (p Picture) checkJobs(tell tell) string {
-	var held, late []string
+	var held, blocked, late []string
 	var stalled []Job
 	open, why := 0, ""
 	for _, j := range p.Jobs {
@@ -243,6 +243,8 @@ func (p Picture) checkJobs(tell tell) string {
 			stalled = append(stalled, j)
 		case j.Held:
 			held, why = append(held, name), cmp.Or(why, j.Note)
+		case j.Blocked:
+			blocked = append(blocked, name)
 		case j.Late > 0:
 			late = append(late, name)
 		}
@@ -252,29 +254,35 @@ func (p Picture) checkJobs(tell tell) string {
 		tell(Warning, "provide what is missing, or `braid cancel JOB`", "%s held up: %s; for %s, %s", some(len(held), "job is", "jobs are"), few(held), held[0], why)
 	}
 	tellStalled(tell, stalled)
+	if len(blocked) > 0 {
+		tell(Warning, "cancel the stalled job, or submit these again with a higher priority", "%s for slots that a stalled job holds: %s", some(len(blocked), "job waits", "jobs wait"), firstOf(blocked, jobsNamed))
+	}
 	if len(late) > 0 {
 		tell(Warning, "`braid status JOB` names what is slowest; cancelling other jobs frees links", "%s: %s", some(len(late), "job is expected to miss its deadline", "jobs are expected to miss their deadlines"), few(late))
 	}
 	return some(open, "job is", "jobs are") + " open, and none is held up, stalled or late"
 }
 
+// jobsNamed is how many jobs with one kind of trouble the doctor names. The dashboard has all.
+const jobsNamed = 10
+
 // tellStalled gives each job a finding of its own, as each is for another user to look into.
 func tellStalled(tell tell, jobs []Job) {
-	const shown = 10
-	for _, j := range jobs[:min(shown, len(jobs))] {
+	for _, j := range jobs[:min(jobsNamed, len(jobs))] {
 		advice := fmt.Sprintf("look for a join without a condition, a recursion without an end or a command that hangs; `braid cancel %s` ends it now, and its time limit will later", j.ID)
 		tell(Warning, advice, "job %s of user %s has stalled; %s", cmp.Or(j.Name, string(j.ID)), j.User, j.Note)
 	}
-	if len(jobs) > shown {
-		tell(Warning, "if so many stall at once, look for a slow disk or an overloaded machine at the sites above", "%s stalled", some(len(jobs)-shown, "more job has", "more jobs have"))
+	if len(jobs) > jobsNamed {
+		tell(Warning, "if so many stall at once, look for a slow disk or an overloaded machine at the sites above", "%s stalled", some(len(jobs)-jobsNamed, "more job has", "more jobs have"))
 	}
 }
 
 func some(n int, one, many string) string { return english.Plural(n, one, many) }
 
 // few keeps a list to one line.
-func few[T ~string](all []T) string {
-	const shown = 4
+func few[T ~string](all []T) string { return firstOf(all, 4) }
+
+func firstOf[T ~string](all []T, shown int) string {
 	var words []string
 	for _, one := range all[:min(shown, len(all))] {
 		words = append(words, string(one))

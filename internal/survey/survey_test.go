@@ -61,11 +61,15 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"disks warning: under 5%": func(_ *Picture, b *Site) {
 			b.Checkup.add("b/1", Vitals{Node: "b/1", Free: 4, Size: 100, Expires: b.Checkup.Expires})
 		},
-		"clocks warning: the clock of b/0 is 1m0s behind": func(_ *Picture, b *Site) { b.Checkup.Ahead = -time.Minute },
-		"clocks warning: clocks differ from that of b/0":  func(_ *Picture, b *Site) { b.Checkup.Clocks = map[piece.Node]time.Duration{"b/1": time.Hour} },
-		"certificates warning: the certificate of b/0":    func(p *Picture, b *Site) { b.Checkup.Expires = p.Now.AddDate(0, 0, 9) },
-		"jobs warning: 1 job is held up: rollup":          func(p *Picture, _ *Site) { p.Jobs[0].Held = true },
-		"jobs warning: 1 job is expected to miss":         func(p *Picture, _ *Site) { p.Jobs[0].Late = 60 },
+		"jobs warning: job rollup of user ann has stalled; it holds": func(p *Picture, _ *Site) {
+			p.Jobs[0].User, p.Jobs[0].Stalled, p.Jobs[0].Note = "ann", true, "it holds"
+		},
+		"jobs warning: 1 job waits for slots that a stalled job holds: rollup": func(p *Picture, _ *Site) { p.Jobs[0].Blocked = true },
+		"clocks warning: the clock of b/0 is 1m0s behind":                      func(_ *Picture, b *Site) { b.Checkup.Ahead = -time.Minute },
+		"clocks warning: clocks differ from that of b/0":                       func(_ *Picture, b *Site) { b.Checkup.Clocks = map[piece.Node]time.Duration{"b/1": time.Hour} },
+		"certificates warning: the certificate of b/0":                         func(p *Picture, b *Site) { b.Checkup.Expires = p.Now.AddDate(0, 0, 9) },
+		"jobs warning: 1 job is held up: rollup":                               func(p *Picture, _ *Site) { p.Jobs[0].Held = true },
+		"jobs warning: 1 job is expected to miss":                              func(p *Picture, _ *Site) { p.Jobs[0].Late = 60 },
 	} {
 		p := sound()
 		harm(&p, &p.Sites[1])

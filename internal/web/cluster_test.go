@@ -150,7 +150,7 @@ func (n darkNight) checkMetrics(t *testing.T) {
 	alerts, err := os.ReadFile("../../deploy/alerts.yaml")
 	n.Must(err)
 	for _, name := range regexp.MustCompile(`braid_\w+`).FindAllString(string(alerts), -1) {
-		if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "braid_job_late_seconds" { // only a late job has that
+		if !strings.Contains(metrics, "# TYPE "+name+" ") && name != "braid_job_late_seconds" && name != "braid_job_stalled" { // only such jobs have those
 			t.Errorf("an alert uses %s, which is not served", name)
 		}
 	}

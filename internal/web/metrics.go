@@ -123,6 +123,9 @@ func (s *sheet) addJobs(jobs []survey.Job) {
 		if counts[j.State]++; j.Held {
 			s.add("job_held", "The job cannot go on without a site, a seal or a split.", 1, "id", string(j.ID), "name", j.Name)
 		}
+		if j.Stalled {
+			s.add("job_stalled", "The job holds slots without progress.", 1, "id", string(j.ID), "name", j.Name)
+		}
 		if j.Late > 0 {
 			s.add("job_late_seconds", "By how much the job is expected to miss its deadline.", j.Late, "id", string(j.ID), "name", j.Name)
 		}

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"braid/api"
 	"braid/client"
 	"braid/internal/ledger"
 	"braid/internal/piece"
@@ -67,6 +69,33 @@ func (c *Cluster) NewUser(sites ...piece.Site) (*User, error) {
 			continue
 		}
 		own, err := c.Client(site.Name)
+		if err != nil {
+			return nil, err
+		}
+		clients = append(clients, own)
+	}
+	return UserOf(clients), nil
+}
+
+// AddAnalyst adds a user who may read and submit, and gives that user a client at every site.
+func (c *Cluster) AddAnalyst(ctx context.Context, name string) (*User, error) {
+	admin, err := c.Client(c.Sites[0].Name)
+	if err != nil {
+		return nil, err
+	}
+	defer admin.Close()
+	token, err := admin.SetUser(ctx, &api.User{Name: name, Roles: []string{"read", "submit"}})
+	if err != nil {
+		return nil, fmt.Errorf("add the user %s: %w", name, err)
+	}
+	var clients []*client.Client
+	for _, site := range c.Sites {
+		profile, err := client.ReadProfile(c.Profile(site.Name))
+		if err != nil {
+			return nil, err
+		}
+		profile.Token = token
+		own, err := client.New(profile, client.Options{Dial: c.Dialer(site.Name)})
 		if err != nil {
 			return nil, err
 		}

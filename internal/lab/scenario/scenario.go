@@ -73,7 +73,47 @@ type Job struct {
 	// Deadline counts from the submission; zero means none.
 	Deadline time.Duration `yaml:"deadline,omitempty"`
 	MayFail  bool          `yaml:"may_fail,omitempty"`
-	SQL      string        `yaml:"-"`
+	// MayStall says that the night need not wait for the job once the doctor has named it.
+	MayStall bool `yaml:"may_stall,omitempty"`
+	// User submits it, in place of the administrator.
+	User   string `yaml:"user,omitempty"`
+	Limits Limits `yaml:"limits,omitempty"`
+	// Program takes the place of SQL.
+	Program *Program `yaml:"program,omitempty"`
+	SQL     string   `yaml:"-"`
+}
+
+// A Program is shell commands over a table, as `braid submit --mapper` takes them.
+type Program struct {
+	Table   string `yaml:"table"`
+	Mapper  string `yaml:"mapper"`
+	Reducer string `yaml:"reducer"`
+}
+
+// Limits are a job's own, written as for its flags: "1GB" or "30s".
+type Limits struct {
+	Scratch string `yaml:"scratch,omitempty"`
+	Spill   string `yaml:"spill,omitempty"`
+	Output  string `yaml:"output,omitempty"`
+	Time    string `yaml:"time,omitempty"`
+}
+
+// Parse gives the amounts.
+func (l Limits) Parse() (limits piece.Limits, err error) {
+	for r, text := range [...]string{piece.Scratch: l.Scratch, piece.Spill: l.Spill, piece.Output: l.Output, piece.Time: l.Time} {
+		if text == "" {
+			continue
+		}
+		if limits[r], err = piece.Resource(r).Parse(text); err != nil {
+			return limits, fmt.Errorf("the limit on %v: %w", piece.Resource(r), err)
+		}
+	}
+	return limits, nil
+}
+
+// HasPrograms reports whether any job is a program.
+func (s *Scenario) HasPrograms() bool {
+	return slices.ContainsFunc(s.Jobs, func(j Job) bool { return j.Program != nil })
 }
 
 // Read reads and checks the scenario in dir.
@@ -121,6 +161,9 @@ func (s *Scenario) readJobs() error {
 		}
 	}
 	for i, job := range s.Jobs {
+		if job.Program != nil {
+			continue
+		}
 		text, err := os.ReadFile(filepath.Join(s.Dir, "jobs", job.Name+".sql"))
 		if err != nil {
 			return fmt.Errorf("read job %s: %w", job.Name, err)
@@ -229,6 +272,9 @@ func (s *Scenario) Check() error {
 			return fmt.Errorf("job %s is listed twice", job.Name)
 		}
 		named[job.Name] = true
+		if _, err := job.Limits.Parse(); err != nil {
+			return fmt.Errorf("job %s: %w", job.Name, err)
+		}
 	}
 	for i, event := range s.Events {
 		if err := s.CheckEvent(event); err != nil {

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"braid/internal/piece"
 )
 
 func folder(t *testing.T, files map[string]string) string {
@@ -29,13 +31,16 @@ func TestTheDocumentedExampleReadsAndWrites(t *testing.T) {
 	_, example, _ := strings.Cut(string(doc), "```yaml")
 	example, _, _ = strings.Cut(example, "```")
 	s, err := Read(folder(t, map[string]string{
-		"scenario.yaml": example, "jobs/route-rollup.sql": "SELECT 1", "jobs/fraud.sql": "SELECT 2", "jobs/late.sql": "SELECT 3",
+		"scenario.yaml": example, "jobs/route-rollup.sql": "SELECT 1", "jobs/fraud.sql": "SELECT 2", "jobs/late.sql": "SELECT 3", "jobs/slip.sql": "SELECT 4",
 	}))
 	if err != nil {
 		t.Fatal(err)
 	}
 	if want := (Job{Name: "late", At: 5 * time.Second, Deadline: 2 * time.Minute, MayFail: true, SQL: "SELECT 3"}); s.Jobs[2] != want {
-		t.Errorf("the last job is %+v", s.Jobs[2])
+		t.Errorf("the third job is %+v", s.Jobs[2])
+	}
+	if limits, _ := s.Jobs[3].Limits.Parse(); limits != (piece.Limits{piece.Spill: 1e9, piece.Time: 30e9}) || s.Jobs[4].Program.Mapper != "sleep 9999" {
+		t.Errorf("the last jobs are %+v", s.Jobs[3:])
 	}
 	var kinds []Kind
 	for _, event := range s.Events {

@@ -3,7 +3,7 @@
 import {h, legend, svg} from './dom.js';
 import {clock, count, percent, roughly, sentence, span, when} from './words.js';
 
-export const troubled = job => job.held || job.late > 0;
+export const troubled = job => job.held || job.stalled || job.late > 0;
 
 export const nameOf = job => job.name || job.id;
 
@@ -28,6 +28,7 @@ export function standing(job, now) {
     return over > 0 ? ['tardy', `${took}, ${span(over)} late`] : ['finished', took];
   }
   if (ended) return [job.state, job.state];
+  if (job.stalled) return ['held', 'stalled'];
   if (job.held) return [job.late > 0 ? 'late' : 'held', job.late > 0 ? 'held up, overdue' : 'held up'];
   if (job.late > 0) return ['late', `will be ${roughly(job.late)} late`];
   if (job.expected) return ['running', `about ${roughly(when(job.expected) - now)} left`];
