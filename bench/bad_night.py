@@ -34,6 +34,7 @@ def mistakes(scale, all_disks):
             " UNION ALL SELECT hash(sku, depot, moved_at) FROM stock")
     return {
         "planner-killer": "SELECT count(*) AS n FROM routes x JOIN routes y USING (route, route)",
+        "planner-hog": f"SELECT {'nullif(' * 40}km{', 1)' * 40} AS km FROM routes",
         "ship-place-join": "SELECT count(*) AS n FROM ship JOIN place a ON src = a.id JOIN place b ON dst = b.id WHERE a.country = b.country",
         "cross-join": "SELECT max(hash(s.grams, a.km, b.corridor)) AS h FROM shipments s, routes a, routes b",
         "exploding-join": "SELECT a.card, b.shipment, hash(a.card, b.card) AS pair FROM payments a JOIN payments b USING (region) WHERE a.disputed",
@@ -46,10 +47,22 @@ def mistakes(scale, all_disks):
     }
 
 
+def shrink(s, most):
+    """Leaves each site so many nodes at most, and aims the faults at those."""
+    for site in s.sites:
+        site["nodes"] = min(site["nodes"], most)
+    for _, event in s.events:
+        for kind in {"kill", "pause", "wipe"} & set(event):
+            site, node = event[kind].split("/")
+            event[kind] = f"{site}/{int(node) % most}"
+
+
 def write(args):
     s = make.Scenario(args.seed, args.scale, args.speed)
     make.night(s)
-    # Twice what the plain night needs at its fullest node, and room for a voter of the ledger.
+    if args.most_nodes:
+        shrink(s, args.most_nodes)
+    # The fixed part is for a voter of the ledger.
     disk_mb = args.disk_mb or round(300 + 900 * args.scale)
     for site in s.sites:
         site["disk_mb"] = disk_mb
@@ -109,6 +122,7 @@ if __name__ == "__main__":
     maker.add_argument("--speed", type=float, default=1, help="multiplies the link rates")
     maker.add_argument("--bad", default="all", help="all, none, or kinds of mistake with commas between")
     maker.add_argument("--disk-mb", type=int, help="each node's disk; by default it follows the scale")
+    maker.add_argument("--most-nodes", type=int, help="at each site, for a rehearsal on few cores; at least 2")
     checker.set_defaults(verb=check)
     checker.add_argument("dir", type=Path)
     checker.add_argument("out", type=Path)

@@ -42,8 +42,8 @@ func (m *meter) worstStall(sites []*site) (worst order.Stall, sentence string) {
 		}
 	}
 	if worst.Holds() {
-		sentence = fmt.Sprintf("it holds %d of the slots at %s without progress: no task of it has ended there for %v, and the oldest is %s",
-			worst.Slots, at, worst.For.Round(time.Second), worst.Task)
+		sentence = fmt.Sprintf("it holds slots at %s without progress: its tasks there have run for %v and none has ended; it has %d under way, the oldest %s",
+			at, worst.For.Round(time.Second), worst.Tasks, worst.Task)
 	} else if worst.Waits() {
 		sentence = fmt.Sprintf("it waits for slots at %s, where another job holds them without progress; `braid doctor` names that job", at)
 	}

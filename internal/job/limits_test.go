@@ -58,11 +58,11 @@ func TestTheDriverPassesOnRunningTimeAndNamesAStall(t *testing.T) {
 		}
 	}
 	d.Reported("s0", order.Report{Ran: 20 * time.Second})
-	d.Reported("s1", order.Report{Ran: 15 * time.Second, Stall: &order.Stall{Slots: 3, For: 15 * time.Second, Task: "a map"}})
+	d.Reported("s1", order.Report{Ran: 15 * time.Second, Stall: &order.Stall{Tasks: 3, For: 15 * time.Second, Task: "a map"}})
 	expectTold(20*time.Second, 20*time.Second)
 	d.Reported("s1", order.Report{Ran: 21 * time.Second})
 	expectTold()
-	if o := d.Outlook(); !o.Stalled || !strings.Contains(o.Pace, "3 of the slots at s1") || d.Waiting() != "" {
+	if o := d.Outlook(); !o.Stalled || !strings.Contains(o.Pace, "holds slots at s1") || d.Waiting() != "" {
 		t.Errorf("the outlook is %+v, and it waits for %q", o, d.Waiting())
 	}
 	atlas.Connected("s1") // a new lead

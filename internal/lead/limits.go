@@ -49,10 +49,11 @@ type meter struct {
 	failed              bool // the present driver has been told of a limit
 
 	// These are of the present decision.
-	running int
+	tasks   int // under way, paused or not
+	running int // those of them that the job is charged for
 	usable  int // slots that it has work for
 	oldest  *run
-	largest int64 // input of a running task, in bytes
+	largest int64 // input of one of them, in bytes
 }
 
 // ordered takes the limits and the running time that come with all orders.
@@ -67,18 +68,18 @@ func (m *meter) ordered(o order.Orders) {
 // adds to its report what its driver should know.
 func (l *Lead) enforceLimits(elapsed time.Duration) {
 	for _, a := range l.attempts {
-		a.meter.running, a.meter.oldest, a.meter.largest = 0, nil, 0
+		a.meter.tasks, a.meter.running, a.meter.oldest, a.meter.largest = 0, 0, nil, 0
 	}
 	for _, r := range l.runs {
-		if r.attempt != nil && r.op.Computes() && !r.cancelled && !r.paused && !r.isCatchingUp(l.now) {
-			r.attempt.meter.count(r)
+		if r.attempt != nil && r.op.Computes() && !r.cancelled {
+			r.attempt.meter.count(r, !r.paused && !r.isCatchingUp(l.now))
 		}
 	}
 	slots, hogged := l.slots(), false
 	for _, a := range l.attempts {
 		a.meter.usable = min(len(a.wanted)-len(a.sends), slots)
 		a.meter.advance(min(elapsed, longestStep))
-		hogged = hogged || a.meter.isStalled()
+		hogged = hogged || a.meter.isStalled() && a.meter.running > 0
 	}
 	for _, a := range l.attempts {
 		if a.meter.tell(&a.report, a.meter.stall(hogged), a.meter.exceeded(l.Site, l.catalog.usage[a.owner].Scratch)) {
@@ -87,8 +88,10 @@ func (l *Lead) enforceLimits(elapsed time.Duration) {
 	}
 }
 
-func (m *meter) count(r *run) {
-	m.running, m.largest = m.running+1, max(m.largest, r.bytes)
+func (m *meter) count(r *run, charged bool) {
+	if m.tasks, m.largest = m.tasks+1, max(m.largest, r.bytes); charged {
+		m.running++
+	}
 	if m.oldest == nil || r.id < m.oldest.id {
 		m.oldest = r
 	}
@@ -121,15 +124,16 @@ func (m *meter) tell(r *order.Report, stall order.Stall, failure string) (news b
 // progressed notes that a task has succeeded.
 func (m *meter) progressed() { m.fruitless, m.unserved = 0, 0 }
 
+// isStalled stays true while the job's tasks are paused, so that the doctor names it all along.
 func (m *meter) isStalled() bool {
-	return m.running > 0 && m.fruitless >= stallAfter+time.Duration(m.largest/stallRate)*time.Second
+	return m.tasks > 0 && m.fruitless >= stallAfter+time.Duration(m.largest/stallRate)*time.Second
 }
 
-// stall takes whether any job has stalled here. Waiting for slots is no trouble otherwise.
+// stall takes whether a stalled job holds slots here. Waiting for slots is no trouble otherwise.
 func (m *meter) stall(hogged bool) order.Stall {
 	switch {
 	case m.isStalled():
-		return order.Stall{Slots: m.running, For: m.fruitless, Task: m.oldest.describe()}
+		return order.Stall{Tasks: m.tasks, For: m.fruitless, Task: m.oldest.describe()}
 	case hogged && m.running == 0 && m.usable > 0 && m.unserved >= stallAfter:
 		return order.Stall{For: m.unserved}
 	}

@@ -120,20 +120,31 @@ func TestAJobBehindOneThatHasStalledSaysSo(t *testing.T) {
 	}
 }
 
+func TestAPausedHogIsStillNamedButNotCharged(t *testing.T) {
+	w := newWatched(4, 0)
+	w.pass(20 * time.Second)
+	w.feed("urgent", 100, order.Orders{Rank: piece.Rank{Priority: 1, Work: 25, Seq: 1}})
+	for range 200 {
+		if w.pass(time.Second); !w.stall.Holds() || w.failure != "" {
+			t.Fatalf("at %v it has the stall %+v and the failure %q", w.now, w.stall, w.failure)
+		}
+	}
+}
+
 func TestAStallIsReportedUntilATaskSucceeds(t *testing.T) {
 	w := newWatched(100, 0)
-	if w.pass(14 * time.Second); w.stall.Slots != 0 {
+	if w.pass(14 * time.Second); w.stall.Tasks != 0 {
 		t.Errorf("too soon: %+v", w.stall)
 	}
-	if w.pass(7 * time.Second); w.stall.Slots != 4 || w.stall.For.Round(time.Second) != 20*time.Second || w.stall.Task != `a map of "rollup" on a/0` {
+	if w.pass(7 * time.Second); w.stall.Tasks != 4 || w.stall.For.Round(time.Second) != 20*time.Second || w.stall.Task != `a map of "rollup" on a/0` {
 		t.Errorf("after 21 s: %+v", w.stall)
 	}
 	w.Heard("a/0", lead.News{Outcomes: []lead.Outcome{{Task: w.tasks[0], Fault: lead.Lost}}})
-	if w.pass(time.Second); w.stall.Slots == 0 {
+	if w.pass(time.Second); w.stall.Tasks == 0 {
 		t.Error("a task that failed was taken for progress")
 	}
 	w.Heard("a/0", lead.News{Outcomes: []lead.Outcome{{Task: w.tasks[1]}}})
-	if w.pass(time.Second); w.stall.Slots != 0 {
+	if w.pass(time.Second); w.stall.Tasks != 0 {
 		t.Errorf("after a task has succeeded: %+v", w.stall)
 	}
 }

@@ -36,16 +36,16 @@ const RanStep = 5 * time.Second
 // A Stall is a time in which none of a job's tasks at a site has ended. The zero Stall is none.
 type Stall struct {
 	_     struct{} `cbor:",toarray"`
-	Slots int      // that the job holds
+	Tasks int      // that the job has under way
 	For   time.Duration
 	Task  string // describes the oldest
 }
 
 // Holds reports whether the job holds slots without progress.
-func (s Stall) Holds() bool { return s.Slots > 0 }
+func (s Stall) Holds() bool { return s.Tasks > 0 }
 
 // Waits reports whether the job gets no slot, while another holds some without progress.
-func (s Stall) Waits() bool { return s.Slots == 0 && s.For > 0 }
+func (s Stall) Waits() bool { return s.Tasks == 0 && s.For > 0 }
 
 // Usage is the disk space that one owner's files take at one site, in bytes. Every
 // node's copy counts. What a running task has written so far does not.

@@ -60,7 +60,9 @@ func (w *watch) start(control *os.File, asNobody bool) (cmd *exec.Cmd, stdout, s
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWNET | unix.CLONE_NEWPID |
 			unix.CLONE_NEWIPC | unix.CLONE_NEWUTS | unix.CLONE_NEWCGROUP,
 		UidMappings: users, GidMappings: groups, GidMappingsEnableSetgroups: asNobody,
-		Setsid: true, // no terminal
+		// A group of its own keeps signals apart, and it has no way to open a terminal. It gets no session
+		// of its own, since Linux may share processors by session: each command would weigh as much as its whole node.
+		Setpgid: true,
 	}
 	if stdout, err = cmd.StdoutPipe(); err != nil {
 		return nil, nil, nil, err
