@@ -30,7 +30,9 @@ func (d *Driver) commit(st *stage) {
 	// A few groups are committed before their pieces exist, to save a round trip.
 	few, ending := st.layout.HasFewGroups(), st.ending()
 	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
-	stalled := st.rested && !slices.ContainsFunc(st.groups, st.reducing)
+	// A driver that has taken over may never have seen this stage final, and knows only that the later one is fed.
+	awaited := st.rested || slices.ContainsFunc(d.stages, func(later *stage) bool { return later.feed != nil && later.follows(st) })
+	stalled := awaited && !slices.ContainsFunc(st.groups, st.reducing)
 	m.queue = slices.DeleteFunc(m.queue, func(g *group) bool {
 		switch {
 		case !g.uncommitted():
