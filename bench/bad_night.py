@@ -36,7 +36,7 @@ def mistakes(scale, all_disks):
         "planner-killer": "SELECT count(*) AS n FROM routes x JOIN routes y USING (route, route)",
         "planner-hog": f"SELECT {'nullif(' * 40}km{', 1)' * 40} AS km FROM routes",
         "ship-place-join": "SELECT count(*) AS n FROM ship JOIN place a ON src = a.id JOIN place b ON dst = b.id WHERE a.country = b.country",
-        "cross-join": "SELECT max(hash(s.grams, a.km, b.corridor)) AS h FROM shipments s, routes a, routes b",
+        "cross-join": "SELECT max(md5(concat(shipment, repeat(corridor, 100)))) AS h FROM shipments, routes",
         "exploding-join": "SELECT a.card, b.shipment, hash(a.card, b.card) AS pair FROM payments a JOIN payments b USING (region) WHERE a.disputed",
         "endless-recursion": "WITH RECURSIVE r(n) AS (SELECT max(km) FROM routes UNION ALL SELECT n + 1 FROM r) SELECT max(n) AS n FROM r",
         "too-large": f"SELECT hash(h, i) AS a, hash(h, i, 1) AS b, hash(h, i, 2) AS c, hash(h, i, 3) AS d, hash(h, i, 4) AS e"

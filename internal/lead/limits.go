@@ -61,7 +61,7 @@ func (m *meter) ordered(o order.Orders) {
 	if o.Fresh {
 		m.ranTold, m.stallTold, m.failed = 0, order.Stall{}, false
 	}
-	m.allowance, m.ran, m.ranTold = o.Allowance, max(m.ran, o.Ran), max(m.ranTold, o.Ran)
+	m.allowance, m.ranTold = o.Allowance, max(m.ranTold, o.Ran)
 }
 
 // enforceLimits charges each attempt for the time since the last decision, and
@@ -105,6 +105,8 @@ func (m *meter) advance(elapsed time.Duration) {
 		m.ran += elapsed * time.Duration(m.running) / time.Duration(max(m.usable, m.running))
 		m.fruitless += elapsed
 	}
+	// The driver's count came during the time just added, and may include some of it.
+	m.ran = max(m.ran, m.ranTold)
 }
 
 // tell adds to the report whatever is worth a message, and reports whether anything was.
