@@ -69,6 +69,7 @@ func (w *world) record(q *query, j ledger.Job) {
 	w.checkRecord(q.Job, j)
 	w.say("ledger: %s is %s, as %s at %s in epoch %d %s", j.Name, j.State, j.Attempt, j.Driver, j.Epoch, j.Reason)
 	q.Job, q.ended, w.log = j, w.now, append(w.log, j)
+	w.logged = append(w.logged, w.now)
 	for _, s := range w.sites {
 		w.after(w.ledgerDelay(s), func() { w.catchUp(s) })
 	}

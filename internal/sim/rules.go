@@ -87,10 +87,23 @@ func (w *world) checkFailure(a *attempt, reason string) {
 		cause = "its deadline"
 	case w.namesLostSplit(reason):
 		cause = "a lost split"
+	case w.namesOwnLimit(a, reason):
+		cause = "a limit"
 	default:
 		w.violate("%s failed without cause: %s", q.Name, reason)
 	}
 	w.reach("a job failed for " + cause)
+}
+
+// namesOwnLimit reports whether the reason is a limit that the job set. However many sites
+// and drivers have counted its running time, that cannot be more than the attempt's age.
+func (w *world) namesOwnLimit(a *attempt, reason string) bool {
+	began := slices.IndexFunc(w.log, func(j ledger.Job) bool { return j.Attempt == a.record.Attempt })
+	return slices.ContainsFunc(piece.Resources, func(r piece.Resource) bool {
+		limit := a.record.Limits[r]
+		tooSoon := r == piece.Time && w.now-w.logged[began] < time.Duration(limit)
+		return limit > 0 && !tooSoon && strings.HasPrefix(reason, fmt.Sprintf("it went over its %v limit of %s", r, r.Format(limit)))
+	})
 }
 
 func (w *world) namesLostSplit(reason string) bool {

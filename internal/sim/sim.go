@@ -44,8 +44,9 @@ type world struct {
 	tables  map[string]*table
 	queries []*query
 	byID    map[ledger.JobID]*query
-	log     []ledger.Job // every version of every record
-	lots    uint64       // drawn so far, one for each driver
+	log     []ledger.Job    // every version of every record
+	logged  []time.Duration // when each was written
+	lots    uint64          // drawn so far, one for each driver
 
 	// violation is the first rule that was broken, or empty.
 	violation string
