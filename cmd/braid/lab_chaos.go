@@ -17,6 +17,7 @@ func labChaosVerb() *cobra.Command {
 		Short: "Run jobs, loads and drops under random faults, and check every promise",
 		Long: `Run jobs, loads, cancels and drops on a small cluster while nodes, disks, links
 and sites fail, and check what the clients are told against single-machine DuckDB.
+One more client submits runaway jobs, each of which must fail by its limit.
 It prints the faults that landed, as JSON. The exit code is 0 if no promise was
 broken and every fault landed.
 

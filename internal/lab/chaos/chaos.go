@@ -3,7 +3,8 @@
 //
 // The seed draws the cluster, the data, the clients' choices and the faults; the
 // timing is the machine's. The faults come in rounds, and stay within what braid
-// promises to survive, so no job may fail. Each fault must show that it landed.
+// promises to survive, so no job may fail, but for the mistakes that one more client
+// keeps making, which must. Each fault must show that it landed.
 // After the last round every job must end, every output must survive the loss of
 // a site, and the disks must return to holding just the input.
 package chaos
@@ -97,7 +98,7 @@ func (r *run) start(ctx context.Context, draw *rand.Rand) (err error) {
 	}
 	r.note(Entry{Who: "lab", What: "start", Sent: map[string]any{"seed": r.Seed, "sites": r.sites, "links": links}})
 	r.cluster, err = cluster.Start(ctx, cluster.Config{
-		Sites: r.sites, Links: links, Program: r.Program, Logs: filepath.Join(r.Out, "logs"), MemoryDisks: true,
+		Sites: r.sites, Links: links, Program: r.Program, Logs: filepath.Join(r.Out, "logs"), MemoryDisks: true, Programs: true,
 	})
 	return err
 }
@@ -144,6 +145,12 @@ func (r *run) storm(ctx context.Context, rounds [][]fault) {
 	clients.Go(func() {
 		for batch := 1; !calm.Load() && working.Err() == nil; batch++ {
 			r.broke(r.turnOver(working, batch))
+		}
+	})
+	intern := &analyst{run: r, name: "intern", draw: rand.New(rand.NewPCG(r.Seed, mistakeStream))}
+	clients.Go(func() {
+		for !calm.Load() && working.Err() == nil {
+			r.broke(intern.blunder(working))
 		}
 	})
 	for _, round := range rounds {

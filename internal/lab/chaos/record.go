@@ -31,6 +31,8 @@ type Entry struct {
 type Summary struct {
 	Faults  map[string]int `json:"faults"`
 	Outputs int            `json:"outputs_checked"`
+	// Mistakes counts, by kind, the bad jobs that failed as they should.
+	Mistakes map[string]int `json:"mistakes"`
 }
 
 // A record is the history of a run, and its verdict.
@@ -51,7 +53,7 @@ func newRecord(dir string) (*record, error) {
 		return nil, err
 	}
 	file, err := os.Create(filepath.Join(dir, "history.jsonl"))
-	return &record{began: time.Now(), file: file, summary: Summary{Faults: map[string]int{}}}, err
+	return &record{began: time.Now(), file: file, summary: Summary{Faults: map[string]int{}, Mistakes: map[string]int{}}}, err
 }
 
 func (r *record) close() { r.file.Close() }
@@ -81,6 +83,12 @@ func (r *record) count(fault string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.summary.Faults[fault]++
+}
+
+func (r *record) countMistake(kind string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.summary.Mistakes[kind]++
 }
 
 func (r *record) countOutput() {
