@@ -206,10 +206,7 @@ func (p *Pool) shed() (goOn bool) {
 	p.shedIdle(p.config.Memory - total)
 	largestFirst := func(a, b *tenant) int { return cmp.Compare(paused[b], paused[a]) }
 	for _, t := range slices.SortedFunc(maps.Keys(paused), largestFirst) {
-		if total > p.config.Memory {
-			t.evict()
-			total -= paused[t]
-		}
+		t.evict()
 	}
 	return true
 }
