@@ -206,7 +206,10 @@ func (p *Pool) shed() (goOn bool) {
 	p.shedIdle(p.config.Memory - total)
 	largestFirst := func(a, b *tenant) int { return cmp.Compare(paused[b], paused[a]) }
 	for _, t := range slices.SortedFunc(maps.Keys(paused), largestFirst) {
-		t.evict()
+		if total > p.config.Memory {
+			t.evict()
+			total -= paused[t]
+		}
 	}
 	return true
 }

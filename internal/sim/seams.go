@@ -54,7 +54,7 @@ type nobody struct{}
 func (nobody) overhear(any)                                 {}
 func (nobody) lag() time.Duration                           { return 0 }
 func (nobody) crashes() bool                                { return false }
-func (nobody) evicts() bool                                 { return true }
+func (nobody) evicts() bool                                 { return false }
 func (nobody) ordered(*attempt, job.Orders)                 {}
 func (nobody) reported(*attempt, piece.Site, *order.Report) {}
 func (nobody) began(*run)                                   {}

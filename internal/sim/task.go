@@ -74,7 +74,6 @@ func (r *run) suspend() {
 		r.process.after(100*time.Millisecond, func() {
 			if r.suspended {
 				r.reach("a paused task was evicted")
-				r.worked -= r.due
 				r.finish(lead.Evicted)
 			}
 		})
