@@ -16,6 +16,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"braid/internal/crash"
+	"braid/internal/fair"
 	"braid/internal/piece"
 )
 
@@ -25,7 +26,7 @@ import (
 //
 // A call is first tried in one of a few warm children, with little CPU time and
 // memory. If it breaks down there, it is tried again in a new child with the full
-// limits, one call at a time. That has two effects. Costly calls queue behind each
+// limits, one call at a time (or two, of different users). That has two effects. Costly calls queue behind each
 // other and hardly delay the cheap ones. And only a breakdown in a new process is
 // held against a call, so nothing that an earlier call left behind can fail it.
 //
@@ -128,11 +129,13 @@ type caller struct {
 
 func newCaller(config Config) *caller {
 	slot := config.Memory / int64(config.Slots)
-	return &caller{
+	c := &caller{
 		firstTry: emptyPool(Config{Slots: 1, Memory: min(firstTryMemory, slot), Dir: config.Dir}),
 		lastTry:  emptyPool(Config{Slots: 1, Memory: min(lastTryMemory, slot), Dir: config.Dir}),
 		cpu:      config.CallCPU,
 	}
+	c.lastTry.sessions = fair.NewSemaphore(1)
+	return c
 }
 
 func (c *caller) close() {
@@ -145,12 +148,12 @@ func (c *caller) call(ctx context.Context, name string, argument []byte) (result
 	if result, known := c.cached(key); known {
 		return result, nil
 	}
-	err = c.firstTry.with(ctx, c.firstTry.sessions, func(warm *child) (err error) {
+	err = c.firstTry.inTurn(ctx, func(warm *child) (err error) {
 		result, err = warm.try(ctx, &call{name, argument, min(firstTryCPU, c.cpu)})
 		return err
 	})
 	if errors.As(err, new(*Breakdown)) {
-		err = c.lastTry.with(ctx, c.lastTry.slots, func(fresh *child) (err error) {
+		err = c.lastTry.inTurn(ctx, func(fresh *child) (err error) {
 			defer fresh.kill()
 			result, err = fresh.try(ctx, &call{name, argument, c.cpu})
 			return err

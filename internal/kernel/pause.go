@@ -148,6 +148,12 @@ func (ts *tenants) add(t *tenant) {
 	ts.all[t] = true
 }
 
+func (ts *tenants) any() bool {
+	ts.mu.Lock()
+	defer ts.mu.Unlock()
+	return len(ts.all) > 0
+}
+
 func (ts *tenants) remove(t *tenant) {
 	ts.mu.Lock()
 	defer ts.mu.Unlock()

@@ -16,6 +16,7 @@ import (
 	"braid/internal/kernel/confine"
 	"braid/internal/kernel/proctree"
 	"braid/internal/piece"
+	"braid/internal/textfile"
 )
 
 // states has a letter for a process and for each of its descendants: T if it is stopped.
@@ -82,6 +83,19 @@ func TestAPausedTaskLendsItsSlot(t *testing.T) {
 	hog.cancel()
 	equal(t, <-hog.ended, context.Canceled)
 	equal(t, []any{states(hog.pid), len(r.pool.slots)}, []any{"", 0})
+}
+
+// An attached table is listed with such requests, before its job has any task that could claim a slot.
+func TestARequestDoesNotWaitForATaskThatNeverEnds(t *testing.T) {
+	r := newRig(t, Config{})
+	hog := r.startPausable(r.withMap(endless))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	found, err := r.pool.Infer(ctx, []Source{r.source("rows.csv", "a,b\n1,x\n")}, textfile.Options{})
+	check(t, err)
+	equal(t, len(found.Columns), 2)
+	hog.cancel()
+	equal(t, <-hog.ended, context.Canceled)
 }
 
 func TestAPauseStopsAllOfACommandAndIsNotItsSilence(t *testing.T) {

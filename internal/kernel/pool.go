@@ -25,6 +25,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"braid/internal/fair"
 )
 
 const (
@@ -63,7 +65,7 @@ type Config struct {
 type Pool struct {
 	config   Config
 	slots    chan struct{}
-	sessions chan struct{}
+	sessions *fair.Semaphore
 	life     context.Context
 	close    context.CancelFunc
 	children sync.WaitGroup
@@ -94,7 +96,7 @@ func NewPool(config Config) *Pool {
 }
 
 func emptyPool(config Config) *Pool {
-	p := &Pool{config: config, slots: make(chan struct{}, config.Slots), sessions: make(chan struct{}, maxSessions)}
+	p := &Pool{config: config, slots: make(chan struct{}, config.Slots), sessions: fair.NewSemaphore(maxSessions)}
 	p.life, p.close = context.WithCancel(context.Background())
 	return p
 }
@@ -115,23 +117,45 @@ func (p *Pool) Close() {
 	}
 }
 
-// ask has a child answer one request, once a slot is free.
+// ask has a child answer one request, once a slot is free. Tasks may hold all the slots for
+// ever, and nobody pauses them for a request. So while there are any, the slot beside them
+// will do too, unless the request proves to need more memory than that has.
 func (p *Pool) ask(ctx context.Context, req request, each func(*reply) error) (rep *reply, err error) {
-	err = p.with(ctx, p.slots, func(c *child) error {
-		rep, err = c.call(ctx, req, each)
-		return err
-	})
-	return rep, err
+	var beside chan struct{}
+	if p.tenants.any() && len(p.slots) == cap(p.slots) {
+		beside = p.aside.slots
+	}
+	for {
+		from := p
+		select {
+		case p.slots <- struct{}{}:
+		case beside <- struct{}{}:
+			from = p.aside
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		err = from.lend(func(c *child) (err error) {
+			rep, err = c.call(ctx, req, each)
+			return err
+		})
+		if <-from.slots; from == p || ClassOf(err) != Memory {
+			return rep, err
+		}
+		beside = nil
+	}
 }
 
-// with lends a child to use, once there is room in the queue.
-func (p *Pool) with(ctx context.Context, queue chan struct{}, use func(*child) error) error {
-	select {
-	case queue <- struct{}{}:
-		defer func() { <-queue }()
-	case <-ctx.Done():
-		return ctx.Err()
+// inTurn lends a child that takes no slot, once it is the turn of the context's user.
+func (p *Pool) inTurn(ctx context.Context, use func(*child) error) error {
+	leave, err := p.sessions.Acquire(ctx)
+	if err != nil {
+		return err
 	}
+	defer leave()
+	return p.lend(use)
+}
+
+func (p *Pool) lend(use func(*child) error) error {
 	c, err := p.take()
 	if err != nil {
 		return err

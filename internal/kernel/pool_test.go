@@ -5,7 +5,12 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"braid/internal/fair"
 )
 
 func TestMain(m *testing.M) {
@@ -61,4 +66,21 @@ func TestSessionReachesNoFileOrSetting(t *testing.T) {
 			t.Errorf("%s: got %v, want a refusal", sql, err)
 		}
 	}
+}
+
+func TestOneUsersSessionsLeaveRoomForAnothers(t *testing.T) {
+	p := newPool(t, Config{})
+	ann, cancel := context.WithCancel(fair.For(t.Context(), "ann", 0))
+	var sessions sync.WaitGroup
+	defer sessions.Wait()
+	defer cancel()
+	var open atomic.Int32
+	for range 100 {
+		sessions.Go(func() { _ = p.Session(ann, func(*Session) error { open.Add(1); <-ann.Done(); return nil }) })
+	}
+	eventually(t, "ann has every session", func() bool { return open.Load() == maxSessions })
+	bob, cancel := context.WithTimeout(fair.For(t.Context(), "bob", 0), time.Minute)
+	defer cancel()
+	_, err := query(bob, p, "SELECT 1", "SELECT 1")
+	check(t, err)
 }

@@ -23,7 +23,7 @@ type statement struct {
 // Session lends a new session to use. It never waits behind tasks. Sessions
 // are few, so use must not open another.
 func (p *Pool) Session(ctx context.Context, use func(*Session) error) error {
-	return p.with(ctx, p.sessions, func(c *child) error {
+	return p.inTurn(ctx, func(c *child) error {
 		defer func() {
 			if _, err := c.call(ctx, request{EndSession: true}, nil); err != nil {
 				c.kill()
