@@ -27,6 +27,7 @@ func (l *Lead) dispatch(elapsed time.Duration) {
 	}
 	l.shares.advance(l.attempts, slots, elapsed)
 	l.tidyPreemption()
+	l.shelter()
 	for _, a := range l.attempts {
 		l.startSends(a)
 	}
@@ -110,9 +111,7 @@ func (l *Lead) offer(to *turn, choose func(work) *node) bool {
 			}
 			r = l.startWork(a, w, n, l.task(a, w))
 		}
-		if r.quota = to.quota; r.quota != nil {
-			r.quota.running++
-		}
+		l.charge(r, to.quota)
 		return true
 	}
 	return false

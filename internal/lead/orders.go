@@ -71,7 +71,7 @@ type exchange struct {
 func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	a := l.byOwner[o.Attempt]
 	if a == nil && o.Fresh {
-		a = &attempt{owner: o.Attempt, agenda: agenda{tries: map[workKey]*tries{}}}
+		a = &attempt{owner: o.Attempt, agenda: agenda{tries: map[workKey]*tries{}}, tenancy: tenancy{fedAt: l.now}}
 		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
 	}
 	if a == nil || o.Epoch < a.epoch {

@@ -105,11 +105,12 @@ func (c claim) yields(r *run) bool {
 	if r.cancelled || r.ran(c.now) < timeSlice || c.spared(r.node) {
 		return false
 	}
-	hadTurn := r.hadTurn(c.now)
-	if q := &c.shares.forStarving; r.quota == q && (!hadTurn || float64(q.running) <= q.slots) {
+	if q := &c.shares.forStarving; r.quota == q && (!r.hadTurn(c.now) || float64(q.running) <= q.slots) {
 		return false
 	}
-	return c.mayTakeFrom(r.attempt, hadTurn)
+	// Off that quota a long slice holds only against a job that needs long slices itself.
+	// Otherwise a task that never ends would make another user wait longer at every turn.
+	return c.mayTakeFrom(r.attempt, c.now-r.since >= min(r.tries.slice(), max(c.turn.longestSlice, timeSlice)))
 }
 
 // firstToYield finds the least entitled job's latest task, which has the least to lose.
@@ -201,6 +202,22 @@ func (l *Lead) otherNode(w work, free []*node) *node {
 func (l *Lead) abandon(r *run) {
 	l.cancel(r)
 	r.tries.runs, r.tries.lost = r.tries.runs[1:], max(r.tries.lost, r.ranBefore)
+}
+
+// shelter spends the starving jobs' quota on a task that has been evicted before and is
+// running again, if its job is next in line. Between urgent jobs that come and go, such
+// a task always finds a free slot, and so would never be started on the quota.
+func (l *Lead) shelter() {
+	q, starving := &l.shares.forStarving, starvingAmong(waitingAmong(l.attempts))
+	if len(starving) == 0 || starving[0].longestSlice == 0 {
+		return
+	}
+	for _, r := range starving[0].slotted {
+		if !q.spent() && r.quota != q && r.tries.evictions > 0 && !r.hadTurn(l.now) {
+			r.leaveQuota()
+			l.charge(r, q)
+		}
+	}
 }
 
 // tidyPreemption ends what would otherwise last as long as a task that never ends.

@@ -97,3 +97,22 @@ func (c *contest) summary(over time.Duration) string {
 	}
 	return strings.Join(append(lines, slices.DeleteFunc(c.events, func(event string) bool { return !strings.Contains(event, " fails: ") })...), "\n")
 }
+
+// Between the urgent jobs the long one is alone, and has the slot without needing any quota.
+func TestALongTaskFinishesThoughBriefUrgentJobsKeepEvictingIt(t *testing.T) {
+	r := newRace(1)
+	r.evicting = true
+	r.enterWith("long", piece.Rank{Work: 30, Seq: 1}, 30*time.Second, 1)
+	for i := range int64(200) {
+		if r.run(5 * time.Second); r.finished["long"] > 0 {
+			return
+		}
+		urgent := piece.Owner(fmt.Sprint("urgent", i))
+		r.enterWith(urgent, piece.Rank{Priority: 1, Work: 30, Seq: 2 + i}, time.Second, 1)
+		if r.run(500 * time.Millisecond); r.finished["long"] > 0 {
+			return
+		}
+		r.Ended(urgent)
+	}
+	t.Error("it never finished")
+}

@@ -104,6 +104,7 @@ func (l *Lead) judge(w work, r *run, o Outcome) {
 	case o.Fault == Evicted:
 		if t.notBefore, t.lost = l.now, max(t.lost, r.ran(l.now)); r.ran(l.now) >= t.slice() {
 			t.evictions++
+			r.attempt.longestSlice = max(r.attempt.longestSlice, t.slice())
 		}
 	case o.Fault != None:
 		w.failed(r, o)
@@ -185,6 +186,16 @@ func (r *run) vacate() {
 		n.long--
 	}
 	r.leaveQuota()
+}
+
+// charge counts a task's slot against a quota, if there is one.
+func (l *Lead) charge(r *run, q *quota) {
+	if r.quota = q; q != nil {
+		q.running++
+	}
+	if q == &l.shares.forStarving {
+		r.attempt.fedAt = l.now
+	}
 }
 
 func (r *run) leaveQuota() {

@@ -111,6 +111,10 @@ type tenancy struct {
 
 	// longestTask is the longest that one of its tasks took, or must take for its size.
 	longestTask time.Duration
+	// longestSlice is the longest that evictions have earned one of its tasks, or else 0.
+	longestSlice time.Duration
+	// fedAt is when it arrived, or last had a slot from the starving jobs' quota.
+	fedAt time.Duration
 }
 
 // isStalled reports whether the job holds slots without finishing tasks, as a cross

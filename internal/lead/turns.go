@@ -94,15 +94,27 @@ func (l *Lead) starvingTurns() (turns []turn) {
 	if len(waiting) < 2 {
 		return nil
 	}
-	slices.SortStableFunc(waiting, func(a, b *attempt) int { return cmp.Compare(a.rank.Seq, b.rank.Seq) })
-	oldest := slices.IndexFunc(waiting, func(a *attempt) bool { return !a.isStalled() })
-	for i, a := range waiting {
-		if i == oldest || a.isStalled() {
-			turns = append(turns, turn{attempt: a, quota: &l.shares.forStarving})
+	for _, a := range starvingAmong(waiting) {
+		turns = append(turns, turn{attempt: a, quota: &l.shares.forStarving})
+	}
+	return turns
+}
+
+// starvingAmong lists the stalled jobs and the oldest other one, beginning with the one that has waited longest for their quota.
+func starvingAmong(waiting []*attempt) (starving []*attempt) {
+	var oldest *attempt
+	for _, a := range waiting {
+		if a.isStalled() {
+			starving = append(starving, a)
+		} else if oldest == nil || a.rank.Seq < oldest.rank.Seq {
+			oldest = a
 		}
 	}
-	slices.SortStableFunc(turns, func(a, b turn) int { return a.compare(b.usage) })
-	return turns
+	if oldest != nil {
+		starving = append(starving, oldest)
+	}
+	slices.SortStableFunc(starving, func(a, b *attempt) int { return cmp.Compare(a.fedAt, b.fedAt) })
+	return starving
 }
 
 func waitingAmong(jobs []*attempt) []*attempt {
