@@ -33,7 +33,7 @@ type jobFlags struct {
 func addJobFlags(cmd *cobra.Command) *jobFlags {
 	f, flags := new(jobFlags), cmd.Flags()
 	flags.StringVar(&f.name, "name", "", "the name of the job and of its output")
-	flags.Int32Var(&f.priority, "priority", 0, "higher goes first")
+	flags.Int32Var(&f.priority, "priority", 0, "higher goes first, and pauses lower jobs' tasks; users of one priority share equally")
 	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for late sites then, in place of after 6h")
 	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
 	flags.StringVar(&f.requestID, "request-id", "", "a submission that repeats this id gives the first one's job")
