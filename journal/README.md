@@ -48,6 +48,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [What a job costs the ledger](ledger-writes.md): read locally and swap, so submit and publish are one round each; lists live in the ledger; compress connections, not records
 - [Voters with old disks](old-disks.md): a count that rises while a voter runs, remembered by the others, tells an old disk before etcd starts
 - [Keeping outputs](keeping.md): holders push repairs and a manifest only grows; timers only propose, and a ledger write decides
+- [Late sites](late-sites.md): a site is late by its own partitions and not by a clock; loads that never stopped starved the pin
 - [A full ledger](full-ledger.md): the quota is braid's own and refuses only new work, since etcd's also refuses the writes that would make room
 - [Checking a copy](checking-a-copy.md): a wrong answer under faults, and why verifying after the read was not enough
 - [Reading after a drop](reading-after-a-drop.md): wait for the ledger, and only then read without it, by id and with a warning

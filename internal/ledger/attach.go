@@ -113,7 +113,11 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op) (At
 	}
 	after.Signature = t.self.Sign(after.statement(table))
 	h.Attachments = append(h.without(func(a Attachment) bool { return a.Site == after.Site }).Attachments, after)
-	t.advance(h.head)
+	if len(listing.Retired) > 0 || listing.Since == 0 {
+		t.advance(h.head)
+	} else {
+		t.extend(h.head)
+	}
 	return after, nil
 }
 

@@ -17,23 +17,25 @@ import (
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     written by each pin of a job's output
 //	table/<table>                  a table's head; every change to the table writes it
+//	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
 //	seal/<table>/<site>/<part>     a seal
 //	blob/<owner>/<hash>/<chunk>    a split list, a manifest or a story
 //	gone/<job or load>             proof that a record was deleted on purpose
 //	shelf/<kind>/<key>             other packages' records
 const (
-	jobPrefix   = "job/"
-	openPrefix  = "job/open/"
-	overPrefix  = "job/over/"
-	namePrefix  = "name/"
-	readPrefix  = "read/"
-	tablePrefix = "table/"
-	loadPrefix  = "load/"
-	sealPrefix  = "seal/"
-	blobPrefix  = "blob/"
-	gonePrefix  = "gone/"
-	shelfPrefix = "shelf/"
+	jobPrefix     = "job/"
+	openPrefix    = "job/open/"
+	overPrefix    = "job/over/"
+	namePrefix    = "name/"
+	readPrefix    = "read/"
+	tablePrefix   = "table/"
+	revisedPrefix = "revised/"
+	loadPrefix    = "load/"
+	sealPrefix    = "seal/"
+	blobPrefix    = "blob/"
+	gonePrefix    = "gone/"
+	shelfPrefix   = "shelf/"
 )
 
 // tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.

@@ -74,29 +74,30 @@ func partialOf(own []Shortfall, tables []Table) []Shortfall {
 // load that began before the job's submission or retry.
 func (t Table) OlderThan(j Job) bool { return t.reading == nil && t.readAt < j.revision }
 
-// checkPin guards a table's head, and gives ErrChanged unless a job may pin the
-// table as it was read.
+// checkPin gives ErrChanged unless a job may pin the table as it was read, and
+// guards what shows that.
 //
 // A version that is no longer the latest will do, on two conditions. It is no
-// older than the job, so it has all that was loaded before the job. And all its rows are
-// still in the table, so none of its splits can have been judged dead before the
-// pin is there to hold them. Demanding the latest would let loads that never stop
-// overtake a job for as long as it takes to judge its input, again and again.
+// older than the job, so it has all that was loaded before the job. And the table
+// has only been added to since, so none of the version's splits can have been
+// judged dead before the pin is there to hold them. Demanding the latest would let
+// loads that never stop overtake the pin again and again.
 func (t *txn) checkPin(j Job, table Table) error {
-	h, err := t.history(tableID(table.Name))
-	if err != nil || h.Version == table.Version {
+	id, changed := tableID(table.Name), fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
+	if table.OlderThan(j) {
+		var now head
+		if _, err := t.get(tablePrefix+id, &now); err != nil || now.Version == table.Version {
+			return err
+		}
+		return changed
+	}
+	kvs, err := t.peek(revisedPrefix + id)
+	if err != nil {
 		return err
 	}
-	now := h.latest()
-	kept := map[piece.Owner]Load{}
-	for _, load := range now.Loads {
-		kept[load.ID] = load
-	}
-	lost := func(load Load) bool {
-		return slices.ContainsFunc(load.Partitions, func(p Partition) bool { return !kept[load.ID].has(p.Name) })
-	}
-	if table.OlderThan(j) || h.Version < table.Version || len(now.Columns) == 0 || slices.ContainsFunc(table.Loads, lost) {
-		return fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
+	revised := kvs[0].GetModRevision()
+	if t.guard(revisedPrefix+id, revised); revised > table.readAt {
+		return changed
 	}
 	return nil
 }

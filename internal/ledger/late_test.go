@@ -11,7 +11,7 @@ func (f fixture) waiting(request string) ledger.Job {
 	return ok(f.Submit(f.ctx, ledger.Spec{RequestID: request}, "a", nil, false))
 }
 
-func TestLoadsDoNotOvertakeAPinButDropsDo(t *testing.T) {
+func TestLoadsDoNotOvertakeAPinButDropsAndReplacementsDo(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{"x", "day=1"})
 	first, second := f.waiting("first"), f.waiting("second")
@@ -21,6 +21,11 @@ func TestLoadsDoNotOvertakeAPinButDropsDo(t *testing.T) {
 	f.same(rowsOf(ok(f.Pinned(f.ctx, first.Pin...))[0]), 1)
 
 	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
+	f.is(errOf(f.Pin(f.ctx, second.Attempt, second.Epoch, read)), ledger.ErrChanged)
+
+	read = []ledger.Table{ok(f.Local().Table(f.ctx, "t"))}
+	offer := ledger.Offer{Sources: []ledger.Source{{ID: piece.Name("z"), Partition: "day=2"}}, Intent: ledger.Intent{Replace: []string{"day=2"}}}
+	ok(f.commit(ok(f.BeginLoad(f.ctx, "t", "b/0", offer)), numbers))
 	f.is(errOf(f.Pin(f.ctx, second.Attempt, second.Epoch, read)), ledger.ErrChanged)
 }
 

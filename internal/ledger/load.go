@@ -118,7 +118,7 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 		}
 		h.Name = cmp.Or(h.Name, table)
 		t.put(loadKey(id, load.ID), load)
-		t.advance(h.head)
+		t.extend(h.head)
 		return nil
 	})
 }
@@ -304,7 +304,11 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	}
 	load.Since, load.Pending = h.Version+1, nil
 	load = t.putCommitted(tableID(begun.Table), load) // not by the head's name, which nobody has signed
-	t.advance(h.head)
+	if len(p.Heals)+len(p.Replace) > 0 {
+		t.advance(h.head)
+	} else {
+		t.extend(h.head)
+	}
 	return load, nil
 }
 
@@ -342,7 +346,7 @@ func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
 		h, err := t.history(table)
 		if load, found := h.load(id); err == nil && found && load.Since == 0 {
 			t.bury(h, id)
-			t.advance(h.head)
+			t.extend(h.head)
 		}
 		return err
 	})

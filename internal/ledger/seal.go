@@ -58,7 +58,7 @@ func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
 		name, err := now.checkSeal(seal.Partition)
 		if seal := (Seal{seal.Site, name}); err == nil && !slices.Contains(h.seals, seal) {
 			t.put(sealKey(table, seal), seal)
-			t.advance(h.head)
+			t.extend(h.head)
 		}
 		return err
 	})

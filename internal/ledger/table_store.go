@@ -62,6 +62,13 @@ func listOf[T any](t *txn, prefix string) ([]T, error) {
 
 // advance writes the head of the table's next version.
 func (t *txn) advance(h head) {
+	t.put(revisedPrefix+tableID(h.Name), true)
+	t.extend(h)
+}
+
+// extend is advance for a change that takes no row, column or seal away. It does
+// not stop a job from pinning the version before it (see checkPin).
+func (t *txn) extend(h head) {
 	h.Version++
 	t.put(tablePrefix+tableID(h.Name), h)
 }

@@ -1,0 +1,66 @@
+# Waiting for a late site with no set-up
+
+**Conclusion.** On a table whose partitions have dates, a site is late if it had the dates before and lacks one that the job needs.
+All distances are measured between partitions, not by a clock. The planner tries the job's filter on made-up partitions, so braid
+parses no date filters itself. A pin is refused only by a change that takes something away, since loads that never stop starved it.
+[docs/sql.md](../docs/sql.md#what-a-job-waits-for) has the rules.
+
+## The problem
+
+Sites a, b and c had loaded yesterday. Site c was dark while a and b loaded today. A job on today waited for c, because c held rows of the
+table, and finished with 2,000 of 3,000 rows when c came back. Its input had been pinned at submission. Only `declare --seal-by` prevented that.
+
+## Who is late
+
+| Option | Why not, or why |
+|---|---|
+| Wait for every site that has the table | It waits for ever for a site that began later, or has stopped |
+| "Lately" is a load in the last days, by the clock | A backfill makes every site recent, and a wrong clock changes the answer |
+| "Lately" is a partition in the ten days before the one that is needed | Chosen. Old data behaves as new data does, and a mistyped year is near to nothing |
+
+Ten days, ninety days, six hours and one minute are judgements, not measurements; each constant says why. A gap in a site's past holds a job that names it,
+because braid cannot tell a holiday from a lost night, and the wait is loud where the short answer is silent.
+
+The code for declared seals reads `=`, IN and pairs of bounds out of the filter, and knows only DATE columns. It would have missed
+`year=/month=/day=`, `dt=20270104` and every cast. So `await` makes up the periods around the newest, and three probes (1900, the next period, 2199).
+The planner's test for pruning splits says which pass, and the probes tell a bounded filter from an open one. Building the calendar and judging it takes 18 ms for
+seven sites with ninety days of hourly partitions (`go test ./internal/await -bench .`, on a shared machine), without the planner's part. A waiting job
+does that again only when a table changes.
+
+**A wrong guess.** I took "not in the future" to be enough against mistyped dates. In a backfill of 2020, a folder mistyped as 2022 is in the past. It became the newest date,
+no site owed it, and so it hid the site that really was late. A date that stands alone is now never the newest (3518bb6).
+
+## Loads under way
+
+A job waits for the loads that are open at its first look. They are written into its record, since a load that is given up leaves no trace and the next driver
+would not know of it. Only the same files make up for such a load: where loads never stop, some later load always comes, and proves nothing.
+I did not keep a record of every failed load. A refused file would then hold all later jobs, though the table is unchanged.
+
+## The pin
+
+A pin was a compare-and-swap on the table's head, which every load writes twice. Judging the input widens that window. Three sites of one node, 100 ms apart,
+each began and committed empty loads without pause, and nine jobs asked for another day. These are the seconds from submission to the pin, in one run each on a shared machine,
+with a throwaway test. With no loads, every variant took 0.1 to 0.3 s.
+
+| The pin demands | Median | Longest |
+|---|---|---|
+| the latest version, as before | 5.1 | three of nine were still waiting at 15 |
+| that the version's rows are all still there, checked under a guard on the head (ef7a554) | 2.5 | 10.9 |
+| that a second key is unchanged, which only removals write | 0.65 | 0.67 |
+
+I had expected the second to be enough. It was not, because the guard still raced with every load. The third is also the shortest. Writing that key is the
+default (`advance`), and the five changes that only add opt out (`extend`), so a new kind of change is safe until someone thinks about it.
+
+## Going on without a site
+
+`--allow-partial` first seemed to need only a mark. But a late site is often dark, and a job waits for every site that holds rows of its tables, so the
+remedy would have hung in the very case that it is for. A site that is both behind and dark is therefore left out altogether, and the mark says so.
+
+The lab could have sealed what its sites lack. That is a write for each site and day, including days that no site has. It declares the table `--irregular` instead,
+which operators need anyway for tables that are dated by something other than the day of loading.
+
+## Names
+
+`get NAME` now means the newest job, as SQL always did, and so does `drop NAME`: it would have destroyed the last good output just after a failure.
+A job and a table cannot share a name. Refusing only the ambiguous query would have let any user stop all queries on a table, by naming a job after it. So the second to come is
+refused, and the query is refused only if the two raced.
