@@ -22,6 +22,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 ## Fewer bytes
 
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
+- [Containing the planner](containing-the-planner.md): it runs in a child with limits on CPU time and memory; a driver's crashes count only on the runtime's own evidence
+- [Join order within a task](join-order.md): DuckDB reordered braid's joins without statistics; it now may only where unsplit SQL has commas
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
 - [What each saving costs](cost-of-savings.md): bytes against CPU time, and the link rate at which they break even; bars and late columns now go by the rate
 - [Savings at 60 TB](savings-at-size.md): a copy too large for a task is read by ranges; and the planner had counted one split's keys for a whole site's

@@ -137,8 +137,8 @@ But common shapes sent whole tables to one reducer. These are now split, and kep
 **Left.** `bitstring_agg` without bounds fails, as DuckDB takes them from statistics that exchanged rows lack. `rowid`, SUMMARIZE, `FROM histogram(...)` and a PIVOT without IN
 are refused. Still at one reducer: PIVOT, `json_each` or a subquery over `unnest` under an aggregate, and a few buckets or days LEFT JOINed to a large table by a range alone.
 
-## Open: TPC-DS 64 fills the disk
+## TPC-DS 64 filled the disk
 
 At `7ac5cb8`, `go test ./internal/plan -run 'TPC' -tpc 0.1` passed all but `TestTPCDS/q64`. One of its tasks spilled for three minutes, until about 40 GB of disk were full. It gave
 an error and no wrong row. At `a7dfca9`, before the tidying, the same query at that scale had not ended after 50 s, and had spilled nothing yet; so it may be old.
-Nobody has read the task's plan. Try it only on a disk of its own: it made other tests on that disk fail.
+The task's DuckDB was reordering the joins without statistics, and [no longer does](join-order.md).
