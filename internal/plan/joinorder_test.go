@@ -13,13 +13,13 @@ import (
 )
 
 // Joined in a good order, these queries never have more rows than the 300,000 shipments.
-// A bad order first pairs every place with every other in its country (1,000 million
+// A bad order first pairs every place with every other in its country (5,000 million
 // rows) or anywhere (10,000 million). If DuckDB builds a hash table of those pairs it
-// spills, and if it streams them it does about fifty times the work.
+// spills, and if it streams them it does hundreds of times the work.
 func TestJoinOrderKeepsIntermediateResultsSmall(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 3, `
-		CREATE TABLE place AS SELECT range AS id, range % 10 AS country FROM range(100000);
+		CREATE TABLE place AS SELECT range AS id, range % 2 AS country FROM range(100000);
 		CREATE TABLE ship AS SELECT range AS id, (hash(range) % 100000)::BIGINT AS src, (hash(-range) % 100000)::BIGINT AS dst FROM range(300000)`)
 	w.spread(t, "place", "id % 3", 1)
 	w.spread(t, "ship", "0", 1)
