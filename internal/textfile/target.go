@@ -196,9 +196,17 @@ func (r *jsonReader) fields(t *target, each func(i int) error) error {
 // value consumes a value, and appends it to out: as JSON if it is or lies within a nested type, and otherwise as text.
 func (r *jsonReader) value(t *target, within bool) error {
 	switch next := r.decoder.PeekKind(); {
+	case within && t.family == jsonFamily && next == '{':
+		return r.collection(t, '{', '}')
+	case within && t.family == jsonFamily && next == '[':
+		return r.collection(t, '[', ']')
 	case next == 'n', t.family == jsonFamily:
 		raw, err := r.decoder.ReadValue()
 		r.out = append(r.out, raw...)
+		// DuckDB keeps a JSON column's text, but parses and prints the JSON within a nested type.
+		if n, ok := parseNumber(raw); ok && within && n.isReal && !t.column.Declared && !n.fitsDouble() {
+			return t.misfit(raw, "it would be rounded; allow that with "+t.declare())
+		}
 		return err
 	case next == '{' && t.family == structFamily:
 		return r.structure(t)
