@@ -210,7 +210,7 @@ func (r reader) canStay(ctx context.Context, local string, columns []piece.Colum
 	if !strings.EqualFold(path.Ext(local), ".parquet") {
 		return false, nil
 	}
-	own, err := r.Pool.Infer(ctx, []kernel.Source{{Path: local}}, r.Text)
+	own, err := r.Pool.Infer(ctx, []kernel.Source{{Path: local}}, r.Text, textfile.Whole)
 	agreed, differ := ledger.Agree(columns, own.Columns)
 	return err == nil && differ == nil && slices.Equal(agreed, columns), err
 }

@@ -39,6 +39,7 @@ type Schema struct {
 type inspection struct {
 	Sources []Source
 	Text    textfile.Options
+	Extent  textfile.Extent
 }
 
 type findings struct {
@@ -52,9 +53,9 @@ type inference struct {
 	Found   [][]piece.Column
 }
 
-// Infer reads every line of the text files, and the schema of each Parquet file. Errors name the file, the line and the remedy.
-func (p *Pool) Infer(ctx context.Context, sources []Source, text textfile.Options) (Inference, error) {
-	lots := inspections(sources, text)
+// Infer reads the text files to the given extent, and the schema of each Parquet file. Errors name the file, the line and the remedy.
+func (p *Pool) Infer(ctx context.Context, sources []Source, text textfile.Options, extent textfile.Extent) (Inference, error) {
+	lots := inspections(sources, inspection{Text: text, Extent: extent})
 	found := make([]*findings, len(lots))
 	group, each := errgroup.WithContext(ctx)
 	for i, lot := range lots {
@@ -84,11 +85,11 @@ func (p *Pool) Infer(ctx context.Context, sources []Source, text textfile.Option
 	return *rep.Inferred, nil
 }
 
-func inspections(sources []Source, text textfile.Options) (lots []*inspection) {
+func inspections(sources []Source, empty inspection) (lots []*inspection) {
 	var bytes int64
 	for i, source := range sources {
 		if i == 0 || bytes >= inspectBytes || len(lots[len(lots)-1].Sources) == FilesAtOnce {
-			lots, bytes = append(lots, &inspection{Text: text}), 0
+			lots, bytes = append(lots, new(empty)), 0
 		}
 		last := lots[len(lots)-1]
 		last.Sources = append(last.Sources, source)
@@ -144,7 +145,7 @@ func (c clerk) inspect(lot *inspection) (*findings, error) {
 			found.add(&findings{Schemas: []Schema{{path, columns}}})
 			continue
 		}
-		shape, err := textfile.Infer(path, lot.Text)
+		shape, err := textfile.Infer(path, lot.Text, lot.Extent)
 		if err != nil {
 			return nil, errorf(Input, "%v", err)
 		}

@@ -31,7 +31,7 @@ func (r *rig) load(batches ...[]Source) (columns []piece.Column, splits []Conver
 	for _, batch := range batches {
 		all = append(all, batch...)
 	}
-	inferred, err := r.pool.Infer(r.Context(), all, textfile.Options{})
+	inferred, err := r.pool.Infer(r.Context(), all, textfile.Options{}, textfile.Whole)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -1,14 +1,10 @@
 package kernel
 
 import (
-	"fmt"
 	"os"
-	"path/filepath"
-	"strings"
 	"testing"
 
 	"braid/internal/piece"
-	"braid/internal/sqltext"
 	"braid/internal/textfile"
 )
 
@@ -24,40 +20,17 @@ func BenchmarkText(b *testing.B) {
 		info, err := os.Stat(source.Path)
 		check(b, err)
 		c, format := clerk{db: r.db, dir: r.folder()}, textfile.FormatOf(name)
-		reader := map[textfile.Format]string{textfile.CSV: "read_csv", textfile.JSON: "read_json"}[format]
-		infer := func() []piece.Column {
-			shape, err := textfile.Infer(source.Path, textfile.Options{})
+		infer := func(extent textfile.Extent) []piece.Column {
+			shape, err := textfile.Infer(source.Path, textfile.Options{}, extent)
 			check(b, err)
 			return shape.Columns(format)
 		}
-		byDuckDB := func(columns []piece.Column, options string) {
-			dir := filepath.Join(r.folder(), "splits")
-			check(b, r.db.Exec(fmt.Sprintf("COPY (FROM %s('%s'%s)) TO '%s' (%s, ROW_GROUPS_PER_FILE 8)", reader, source.Path, options, dir, splitOptions)))
-			_, err := c.measureAll(dir, columns)
-			check(b, err)
-		}
-		sniffed := r.columns(fmt.Sprintf("FROM %s('%s')", reader, source.Path))
-		for way, read := range map[string]func(){
-			"sniff": func() { byDuckDB(sniffed, "") },
-			"infer": func() { infer() },
-			"check+duckdb": func() {
-				columns := infer()
-				typed := join(columns, func(_ int, c piece.Column) string { return sqltext.Quote(c.Name) + ": " + sqltext.Quote(c.Type) })
-				options := ", auto_detect = false, columns = {" + typed + "}"
-				if strings.Contains(name, ".csv") {
-					options += `, header = true, delim = ',', quote = '"', escape = '"'`
-				}
-				byDuckDB(columns, options)
-			},
-			"go": func() {
-				_, err := c.convert(&Conversion{Sources: []Source{source}, Columns: infer(), Dir: r.folder()})
-				check(b, err)
-			},
-		} {
+		for way, extent := range map[string]textfile.Extent{"sample": textfile.Sample, "whole": textfile.Whole} {
 			b.Run(name+"/"+way, func(b *testing.B) {
 				before := cpuTime()
 				for b.Loop() {
-					read()
+					_, err := c.convert(&Conversion{Sources: []Source{source}, Columns: infer(extent), Dir: r.folder()})
+					check(b, err)
 				}
 				b.ReportMetric(float64(info.Size())*float64(b.N)/1e6/(cpuTime()-before).Seconds(), "MB/cpu-s")
 			})

@@ -23,6 +23,8 @@ type Target struct {
 	Text  textfile.Options
 	// Healing says that the files were accepted before, perhaps among others and with columns that have been dropped since.
 	Healing bool
+	// Extent is how much of each text file its types are inferred from.
+	Extent textfile.Extent
 }
 
 // Conversion says how to turn some of the files into splits with the chosen columns.
@@ -31,7 +33,7 @@ func (t Target) Conversion(sources []kernel.Source, columns []piece.Column, dir 
 }
 
 func (l *loader) target() Target {
-	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types, Text: l.Text, Healing: l.open.Heals}
+	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types, Text: l.Text, Extent: l.extent, Healing: l.open.Heals}
 }
 
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
@@ -57,7 +59,7 @@ type chooser struct {
 
 // Columns gives the sources' columns the types that the table will have. It refuses files that seem meant for another table.
 func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []kernel.Source) (Choice, error) {
-	inferred, err := pool.Infer(ctx, sources, target.Text)
+	inferred, err := pool.Infer(ctx, sources, target.Text, target.Extent)
 	if err != nil || len(inferred.Columns) == 0 {
 		return Choice{}, err
 	}

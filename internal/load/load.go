@@ -96,9 +96,13 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 		return Progress{}, err
 	}
 	sofar := Progress{Skipped: len(sources)}
-	for lost := 0; len(sources) > 0; {
-		l := &loader{Spec: spec, pool: pool, progress: sofar}
+	for lost, extent := 0, textfile.Sample; len(sources) > 0; {
+		l := &loader{Spec: spec, pool: pool, extent: extent, progress: sofar}
 		switch err := l.run(ctx, c, sources); {
+		// Most nights, the first rows and the table show all the types, and each file is read once. If a later row needs a
+		// wider type or has a new key, the load begins again with every row seen. A file that is wrong then fails again.
+		case kernel.ClassOf(err) == kernel.Input && extent == textfile.Sample:
+			extent = textfile.Whole
 		case errors.As(err, new(overtaken)) && lost+1 < maxRounds:
 			lost++
 		case err != nil:
@@ -151,6 +155,7 @@ type loader struct {
 	Spec
 	pool    *kernel.Pool
 	open    *client.Load
+	extent  textfile.Extent
 	columns []piece.Column
 	dealt   atomic.Int32 // splits that have been given a number
 
@@ -196,7 +201,7 @@ func (l *loader) malformed(ctx context.Context, sources []*source) error {
 	if size > worthChecking || len(sources) > kernel.FilesAtOnce {
 		return nil
 	}
-	if _, err := l.pool.Infer(ctx, forKernel(sources), l.Text); err != nil && kernel.ClassOf(err) == kernel.Input {
+	if _, err := l.pool.Infer(ctx, forKernel(sources), l.Text, textfile.Whole); err != nil && kernel.ClassOf(err) == kernel.Input {
 		return err
 	}
 	return nil

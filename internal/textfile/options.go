@@ -4,10 +4,10 @@
 // lines at the very end. And every value that it passes on can be cast to its column's type without being rounded or cut.
 // All else is an Error with the file's name and the line's number.
 //
-// A load reads each file twice. Infer finds the Shape of all its values, from which the columns' types are chosen. Then
-// Open gives the rows as text for DuckDB to cast, and checks each value against the type that was chosen, which may be
-// the table's and not the file's. Both go through the same parser, and DuckDB never sees the file, so no two parsers
-// can disagree. See journal/strict-reading.md.
+// Infer finds the Shape of a file's values, from which the columns' types are chosen. Then Open gives the rows as text for
+// DuckDB to cast, and checks each value against the type that was chosen, which may be the table's and not the file's. So
+// the promises rest on Open alone. DuckDB never sees the file, and so no two parsers can disagree about it. See
+// journal/strict-reading.md.
 package textfile
 
 import (

@@ -35,8 +35,19 @@ type Shape struct {
 	byName map[string]*Shape // in lower case
 }
 
-// Infer reads all of a file, and gives the shape of its rows.
-func Infer(path string, options Options) (*Shape, error) {
+// An Extent is how many of a file's rows are read to find its shape.
+type Extent int64
+
+// A Sample may give types that later rows do not fit, or miss a key. Rows then refuses the file, so it is safe to try first.
+const (
+	Whole  Extent = 0
+	Sample Extent = settledAfter
+)
+
+func (e Extent) covers(rows int64) bool { return e == Whole || rows < int64(e) }
+
+// Infer gives the shape of a file's rows.
+func Infer(path string, options Options, extent Extent) (*Shape, error) {
 	l, err := openLines(path, options)
 	if err != nil {
 		return nil, err
@@ -44,17 +55,17 @@ func Infer(path string, options Options) (*Shape, error) {
 	defer l.close()
 	rows := new(Shape)
 	if FormatOf(path) == CSV {
-		err = rows.inferCSV(l, options)
+		err = rows.inferCSV(l, options, extent)
 	} else {
-		err = rows.inferJSON(l, options)
+		err = rows.inferJSON(l, options, extent)
 	}
-	if err != io.EOF {
+	if err != nil && err != io.EOF {
 		return nil, err
 	}
 	return rows, nil
 }
 
-func (s *Shape) inferCSV(l *lines, options Options) error {
+func (s *Shape) inferCSV(l *lines, options Options, extent Extent) error {
 	f, err := openCSV(l, options)
 	if err != nil {
 		return err
@@ -62,7 +73,7 @@ func (s *Shape) inferCSV(l *lines, options Options) error {
 	for _, name := range f.names {
 		s.field(name)
 	}
-	for {
+	for rows := int64(0); extent.covers(rows); rows++ {
 		if err := f.read(); err != nil {
 			return err
 		}
@@ -72,6 +83,7 @@ func (s *Shape) inferCSV(l *lines, options Options) error {
 			}
 		}
 	}
+	return nil
 }
 
 // refine gives text that is in one of the formats the kind of its date.
@@ -84,10 +96,10 @@ func (formats dateFormats) refine(k kind, b []byte) kind {
 	return k
 }
 
-func (s *Shape) inferJSON(l *lines, options Options) error {
+func (s *Shape) inferJSON(l *lines, options Options, extent Extent) error {
 	f := jsonShaper{jsonFile: &jsonFile{lines: l}, formats: options.DateFormats}
 	row := func() error { return f.object(s, 0) }
-	for {
+	for extent.covers(l.number) || len(s.Fields) == 0 { // without columns, the file would be taken for empty
 		err := f.read(row)
 		if err == io.EOF && s.Kinds != 0 && len(s.Fields) == 0 {
 			return l.errorAt(1, "no object in the file has a key, so its rows have no columns; leave it out")
@@ -96,6 +108,7 @@ func (s *Shape) inferJSON(l *lines, options Options) error {
 		}
 		s.Kinds = object
 	}
+	return nil
 }
 
 type jsonShaper struct {
