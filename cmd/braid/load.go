@@ -109,6 +109,9 @@ func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 	default:
 		s.tellLoaded(ctx, spec, done)
 	}
+	for _, note := range done.Notes {
+		fmt.Println(note)
+	}
 	return nil
 }
 
@@ -116,9 +119,6 @@ func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Prog
 	if done.Files > 0 {
 		fmt.Printf("loaded %s from %s into %s at %s (%s, %s)\n", count(done.Rows, "row"), count(done.Files, "file"),
 			spec.Table, s.Site(), count(done.Splits, "split"), size(done.Bytes))
-	}
-	for _, note := range done.Notes {
-		fmt.Println(note)
 	}
 	if done.Skipped > 0 {
 		fmt.Printf("passed over %s loaded before\n", count(done.Skipped, "file"))

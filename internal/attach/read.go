@@ -181,9 +181,9 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	err = r.each(ctx, func(ctx context.Context, i int) error {
 		stays, err := r.canStay(ctx, r.sources[i].Path, y.Columns)
 		if stays {
-			splits[i], err = r.survey(ctx, i, y.Columns)
+			splits[i], err = r.survey(ctx, i, y.Choice)
 		} else if err == nil {
-			splits[i], err = r.convert(ctx, i, y.Columns)
+			splits[i], err = r.convert(ctx, i, y.Choice)
 		}
 		return err
 	})
@@ -215,8 +215,8 @@ func (r reader) canStay(ctx context.Context, local string, columns []piece.Colum
 	return err == nil && differ == nil && slices.Equal(agreed, columns), err
 }
 
-func (r reader) survey(ctx context.Context, i int, columns []piece.Column) ([]piece.Split, error) {
-	found, err := r.Pool.Survey(ctx, r.target().Conversion(r.sources[i:i+1], columns, ""))
+func (r reader) survey(ctx context.Context, i int, chosen load.Choice) ([]piece.Split, error) {
+	found, err := r.Pool.Survey(ctx, r.target().Conversion(r.sources[i:i+1], chosen, ""))
 	if err != nil || found.Rows == 0 {
 		return nil, err
 	}
@@ -231,13 +231,13 @@ func (r reader) split(i int, stored piece.File, c kernel.Converted) piece.Split 
 }
 
 // convert gives each file splits of its own, so that a change to one touches no other.
-func (r reader) convert(ctx context.Context, i int, columns []piece.Column) (splits []piece.Split, err error) {
+func (r reader) convert(ctx context.Context, i int, chosen load.Choice) (splits []piece.Split, err error) {
 	dir, err := r.Store.TempDir()
 	if err != nil {
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	converted, err := r.Pool.Convert(ctx, r.target().Conversion(r.sources[i:i+1], columns, dir))
+	converted, err := r.Pool.Convert(ctx, r.target().Conversion(r.sources[i:i+1], chosen, dir))
 	for n, c := range converted {
 		stored, err := r.keep(ctx, c.Path, r.First+i+n)
 		if err != nil {

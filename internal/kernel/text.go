@@ -118,7 +118,7 @@ func (v converter) castText(format textfile.Format, kept []piece.Column, scan st
 		case c.Type == "VARCHAR":
 			return value
 		case !textfile.IsNested(c.Type):
-			return fmt.Sprintf("coalesce(TRY_CAST(%s AS %s), CASE WHEN %[1]s IS NOT NULL THEN %[3]s END)", value, c.Type, refuse("does not fit "+c.Type))
+			return fmt.Sprintf("coalesce(TRY_CAST(%s AS %s), CASE WHEN %[1]s IS NOT NULL THEN %[3]s END)", value, c.Type, refuse("does not fit "+c.Type+", for which --type can name another"))
 		case format == textfile.JSON:
 			value = cast(value, "JSON")
 		case parseChanges(value, c.Type) != "": // a CSV field has DuckDB's own notation, which textfile does not look into

@@ -128,28 +128,40 @@ func widenNested(a, b string) (string, bool) {
 }
 
 // CheckWidening refuses to make a DOUBLE of a column of exact numbers, if the statistics show one that would be rounded.
-// Otherwise one stray 1.5 among 64-bit ids would change ids that were loaded long ago.
+// Otherwise one stray 1.5 among 64-bit ids would change ids that were loaded long ago. Likewise it refuses nanoseconds for
+// a column with a date such as 9999-12-31, which could then no longer be read.
 func CheckWidening(before, after []piece.Column, stats []piece.Stats) error {
-	const doubleBits, doubleDigits = 53, 15
 	for _, s := range stats {
 		named := func(c piece.Column) bool { return strings.EqualFold(c.Name, s.Column) }
 		i, j := slices.IndexFunc(before, named), slices.IndexFunc(after, named)
-		if i < 0 || j < 0 || after[j].Type != "DOUBLE" {
+		if i < 0 || j < 0 || before[i].Type == after[j].Type {
 			continue
 		}
-		_, scale, exact := digitsOf(before[i].Type)
-		limit := math.Ldexp(1, doubleBits)
-		if scale > 0 {
-			limit = math.Pow10(doubleDigits - scale)
-		}
 		for _, bound := range []string{s.Min, s.Max} {
-			if value, err := strconv.ParseFloat(bound, 64); exact && err == nil && math.Abs(value) >= limit {
-				return fmt.Errorf("%w: column %q would change from %s to DOUBLE, which could round numbers that it has, such as %s; add --type '%[2]s=%[3]s' to find the value that needs the change",
-					ErrInvalid, s.Column, before[i].Type, bound)
+			if bound != "" && !keeps(before[i].Type, after[j].Type, bound) {
+				return fmt.Errorf("%w: column %q would change from %s to %s, which cannot hold all its values, such as %s; add --type '%[2]s=%[3]s' to keep its type",
+					ErrInvalid, s.Column, before[i].Type, after[j].Type, bound)
 			}
 		}
 	}
 	return nil
+}
+
+// keeps reports whether every value of one type, up to the bound, is the same in a wider type.
+func keeps(narrow, wide, bound string) bool {
+	const doubleBits, doubleDigits = 53, 15
+	const firstNanoYear, endNanoYear = "1678", "2262"
+	_, scale, exact := digitsOf(narrow)
+	value, _ := strconv.ParseFloat(bound, 64)
+	switch {
+	case wide == "TIMESTAMP_NS":
+		return firstNanoYear <= bound && bound < endNanoYear || strings.HasSuffix(bound, "infinity")
+	case wide != "DOUBLE" || !exact:
+		return true
+	case scale > 0:
+		return math.Abs(value) < math.Pow10(doubleDigits-scale)
+	}
+	return math.Abs(value) < 1<<doubleBits
 }
 
 func integerOf(name string) *integer {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -28,8 +29,8 @@ type Target struct {
 }
 
 // Conversion says how to turn some of the files into splits with the chosen columns.
-func (t Target) Conversion(sources []kernel.Source, columns []piece.Column, dir string) kernel.Conversion {
-	return kernel.Conversion{Sources: sources, Columns: columns, Declared: slices.Sorted(maps.Keys(t.Types)), Text: t.Text, Dir: dir}
+func (t Target) Conversion(sources []kernel.Source, chosen Choice, dir string) kernel.Conversion {
+	return kernel.Conversion{Sources: sources, Columns: chosen.Columns, Declared: chosen.Declared, Text: t.Text, Dir: dir}
 }
 
 func (l *loader) target() Target {
@@ -39,14 +40,35 @@ func (l *loader) target() Target {
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
 	target := l.target()
 	chosen, err := Columns(ctx, l.pool, target, forKernel(sources))
-	l.columns = chosen.Columns
-	l.note(func(p *Progress) { p.Notes = append(Changes(target.Has, chosen.Columns), chosen.Gaps...) })
-	return err
+	if err != nil {
+		return err
+	}
+	l.chosen = chosen
+	l.note(func(p *Progress) { p.Notes = slices.Concat(p.Notes, Changes(target.Has, chosen.Columns), chosen.Gaps) })
+	if target.Healing {
+		return nil
+	}
+	return refuseLostPartitions(target.Has, chosen.Columns, sources)
+}
+
+// refuseLostPartitions finds files that were named by a folder within their partition's, as day=4/dock is. Only folders
+// that lead straight to a path count as partitions, so the table's day would be NULL and a job on that day would miss them.
+func refuseLostPartitions(table, files []piece.Column, sources []*source) error {
+	for _, s := range sources {
+		for dir := filepath.Dir(s.path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
+			if column, _, ok := strings.Cut(filepath.Base(dir), "="); ok && indexOf(table, column) >= 0 && indexOf(files, column) < 0 {
+				return misfit("%s lies below the folder %s, but another folder is between them, so its rows would have no %s; load %s instead", s.path, filepath.Base(dir), column, dir)
+			}
+		}
+	}
+	return nil
 }
 
 // A Choice is the columns for some files.
 type Choice struct {
 	Columns []piece.Column
+	// Declared names those that have the type that the user gave, or one as exact.
+	Declared []string
 	// Gaps has a sentence for each column that some CSV or Parquet file lacks.
 	Gaps []string
 }
@@ -67,7 +89,8 @@ func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []ke
 	if err := l.refuseStrangers(); err != nil && !l.Healing {
 		return Choice{}, err
 	}
-	for _, name := range slices.Sorted(maps.Keys(l.Types)) {
+	declared := slices.Sorted(maps.Keys(l.Types))
+	for _, name := range declared {
 		i := indexOf(columns, name)
 		if i < 0 && l.Healing {
 			continue
@@ -80,12 +103,16 @@ func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []ke
 	}
 	for _, has := range l.Has {
 		if i := indexOf(columns, has.Name); i >= 0 {
+			asked := columns[i].Type
 			if columns[i], err = l.agree(has, columns[i]); err != nil {
 				return Choice{}, err
 			}
+			if columns[i].Type == "DOUBLE" && asked != "DOUBLE" && asked != "FLOAT" { // whoever asks for BIGINT has not allowed rounding
+				declared = slices.DeleteFunc(declared, func(name string) bool { return strings.EqualFold(name, has.Name) })
+			}
 		}
 	}
-	return Choice{columns, l.gaps()}, nil
+	return Choice{columns, declared, l.gaps()}, nil
 }
 
 // refuseStrangers finds a file that shares no column with the table or, if that is new, with the files that make it.

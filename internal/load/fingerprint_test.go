@@ -18,7 +18,7 @@ import (
 
 func fingerprintOf(t *testing.T, path string) *api.Fingerprint {
 	t.Helper()
-	sources, err := find([]string{path})
+	sources, err := new(finder).find([]string{path})
 	must(t, err)
 	must(t, sources[0].identify(t.Context(), true))
 	return sources[0].fingerprint

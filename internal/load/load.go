@@ -25,7 +25,6 @@ import (
 	"braid/api"
 	"braid/client"
 	"braid/internal/kernel"
-	"braid/internal/piece"
 	"braid/internal/textfile"
 )
 
@@ -73,14 +72,15 @@ type Progress struct {
 	// ReplacedFiles and ReplacedRows were in the replaced partitions when the load began.
 	ReplacedFiles int64 `json:"replaced_files,omitempty"`
 	ReplacedRows  int64 `json:"replaced_rows,omitempty"`
-	// Notes tell of columns that the table gains or widens, and of those that a file lacks.
+	// Notes tell of columns that the table gains or widens, of those that a file lacks, and of hidden files.
 	Notes []string `json:"notes,omitempty"`
 }
 
 // Files loads files at the client's site: all that are new, or none. It converts
 // as many at once as the pool has slots. What it has healed is in the result even with an error.
 func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
-	sources, err := find(spec.Paths)
+	var found finder
+	sources, err := found.find(spec.Paths)
 	if err != nil {
 		return Progress{}, err
 	}
@@ -95,7 +95,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 	if err := refuseTwins(sources); err != nil {
 		return Progress{}, err
 	}
-	sofar := Progress{Skipped: len(sources)}
+	sofar := Progress{Skipped: len(sources), Notes: found.notes()}
 	for lost, extent := 0, textfile.Sample; len(sources) > 0; {
 		l := &loader{Spec: spec, pool: pool, extent: extent, progress: sofar}
 		switch err := l.run(ctx, c, sources); {
@@ -110,7 +110,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 		case l.open == nil || !l.open.Heals:
 			return l.progress, nil
 		default:
-			sofar = Progress{Skipped: l.progress.Skipped, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
+			sofar = Progress{Notes: sofar.Notes, Skipped: l.progress.Skipped, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
 			sources = pick(sources, l.open.Later)
 			spec.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
 		}
@@ -153,11 +153,11 @@ func inParallel[T any](ctx context.Context, items []T, do func(context.Context, 
 // A loader is one try at a load.
 type loader struct {
 	Spec
-	pool    *kernel.Pool
-	open    *client.Load
-	extent  textfile.Extent
-	columns []piece.Column
-	dealt   atomic.Int32 // splits that have been given a number
+	pool   *kernel.Pool
+	open   *client.Load
+	extent textfile.Extent
+	chosen Choice
+	dealt  atomic.Int32 // splits that have been given a number
 
 	mu       sync.Mutex
 	progress Progress
@@ -221,7 +221,7 @@ func (l *loader) add(ctx context.Context, sources []*source) (err error) {
 		}
 	}
 	var columns []*api.Column
-	for _, c := range l.columns {
+	for _, c := range l.chosen.Columns {
 		columns = append(columns, &api.Column{Name: c.Name, Type: c.Type})
 	}
 	var splits []*api.Split
@@ -286,7 +286,7 @@ func (l *loader) store(ctx context.Context, b *batch) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	converted, err := l.pool.Convert(ctx, l.target().Conversion(forKernel(b.sources), l.columns, dir))
+	converted, err := l.pool.Convert(ctx, l.target().Conversion(forKernel(b.sources), l.chosen, dir))
 	if err != nil {
 		return err
 	}

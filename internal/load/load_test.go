@@ -40,7 +40,7 @@ func TestEachFileIsFoundOnceWithTheFoldersThatLeadStraightToIt(t *testing.T) {
 		"run=7/logs/day=1/_zone=eu/a.csv": {"a.csv": "day=1/_zone=eu"},
 		"run=7/logs run=7/logs/day=1":     {"a.csv": "run=7/day=1/_zone=eu", "b.csv": "run=7/day=2", "c.csv": "run=7"},
 	} {
-		sources, err := find(strings.Fields(paths))
+		sources, err := new(finder).find(strings.Fields(paths))
 		must(t, err)
 		got := map[string]string{}
 		for _, s := range sources {
@@ -56,7 +56,7 @@ func TestNoFileIsPassedOverInSilence(t *testing.T) {
 	folder(t, "odd/a.csv", "odd/b.csv.1", "bare/_SUCCESS", "broken/a.csv")
 	must(t, os.Symlink("unmounted", "broken/b.csv"))
 	for path, want := range map[string]string{"odd": "b.csv.1: its name", "bare": "no files in bare", "broken": "broken/b.csv", "typo": "no file or folder"} {
-		if _, err := find([]string{path}); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := new(finder).find([]string{path}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", path, err, want)
 		}
 	}
@@ -64,7 +64,7 @@ func TestNoFileIsPassedOverInSilence(t *testing.T) {
 
 func TestAFileThatGrowsWhileItIsLoadedIsRefused(t *testing.T) {
 	folder(t, "a.csv")
-	sources, err := find([]string{"a.csv"})
+	sources, err := new(finder).find([]string{"a.csv"})
 	must(t, err)
 	must(t, sources[0].unchanged())
 	must(t, os.WriteFile("a.csv", []byte("kg\n1\n2\n"), 0o600))

@@ -60,7 +60,7 @@ func refuseHalfReplacement(sources []*source) error {
 		}
 	}
 	for _, folder := range slices.Sorted(maps.Keys(folders)) {
-		all, err := find([]string{folder})
+		all, err := new(finder).find([]string{folder})
 		if err != nil {
 			return err
 		}

@@ -48,12 +48,13 @@ func forKernel(sources []*source) (list []kernel.Source) {
 type finder struct {
 	seen    map[string]bool
 	tables  origin.TableGuard
+	hidden  []string // files of a known format that were passed over
 	sources []*source
 }
 
 // find lists the files that the paths name or hold.
-func find(paths []string) ([]*source, error) {
-	f := finder{seen: map[string]bool{}}
+func (f *finder) find(paths []string) ([]*source, error) {
+	f.seen = map[string]bool{}
 	for _, path := range paths {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -143,9 +144,27 @@ func (f *finder) addFolder(path string, partitions []string) error {
 			if err := f.add(filepath.Join(path, entry.Name()), partitions); err != nil {
 				return err
 			}
+		} else if kernel.Loadable(entry.Name()) {
+			f.hidden = append(f.hidden, filepath.Join(path, entry.Name()))
 		}
 	}
 	return nil
+}
+
+// notes tells of hidden files. Most are still being written, but a user may not know that a name can hide one.
+func (f *finder) notes() []string {
+	f.hidden = slices.DeleteFunc(f.hidden, func(path string) bool { // one may have been named by itself
+		real, _ := filepath.EvalSymlinks(path)
+		return f.seen[real]
+	})
+	if len(f.hidden) == 0 {
+		return nil
+	}
+	note := "passed over " + f.hidden[0] + ", whose name begins with . or _"
+	if more := len(f.hidden) - 1; more > 0 {
+		note += fmt.Sprintf(", and %d more such", more)
+	}
+	return []string{note}
 }
 
 // unchanged checks that the rows which were converted are those that the id names.

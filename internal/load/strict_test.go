@@ -42,7 +42,7 @@ func newBench(t testing.TB) bench {
 
 // read gives the columns of the files in a folder, and a query for their rows.
 func (b bench) read(t *testing.T, dir string, target Target) ([]piece.Column, string, error) {
-	sources, err := find([]string{dir})
+	sources, err := new(finder).find([]string{dir})
 	if err != nil {
 		return nil, "", err
 	}
@@ -52,7 +52,7 @@ func (b bench) read(t *testing.T, dir string, target Target) ([]piece.Column, st
 	}
 	var reads []string
 	for _, batch := range pack(sources, 1) {
-		splits, err := b.pool.Convert(t.Context(), target.Conversion(forKernel(batch.sources), chosen.Columns, t.TempDir()))
+		splits, err := b.pool.Convert(t.Context(), target.Conversion(forKernel(batch.sources), chosen, t.TempDir()))
 		if err != nil {
 			return nil, "", err
 		}
@@ -181,6 +181,7 @@ func TestEveryLineOfACSVFileIsARowOrTheFileIsRefused(t *testing.T) {
 		"half of UTF-16":      {files: csvFile("\xff\xfea\x00\n\x00\xf6"), want: "a.csv: line 2: it is not valid utf-16"},
 		"Latin-1":             {files: csvFile("a\nK\xf6ln\n"), want: "a.csv: line 2: it is not UTF-8"},
 		"named encoding":      {files: csvFile("a\nK\xf6ln\n"), text: o{Encoding: "Latin-1"}, want: "a VARCHAR / Köln"},
+		"mixed encodings":     {files: []string{"a.csv", "a\nK\xf6ln\n", "b.csv", "a\nKöln\n"}, text: o{Encoding: "cp1252"}, want: "b.csv: line 2: it is UTF-8 and not windows-1252"},
 		"compressed":          {files: []string{"a.CSV.GZ", gz, "b.csv.zst", zst}, want: two + " / 1|x / 2|y"},
 		"cut gzip":            {files: []string{"a.csv.gz", gz[:len(gz)-3]}, want: "a.csv.gz: line 4: the file is cut short"},
 		"cut zstd":            {files: []string{"a.csv.zst", zst[:len(zst)-6]}, want: "a.csv.zst: line 1: the file is cut short"},
@@ -252,26 +253,27 @@ func TestNoValueIsRoundedOrCut(t *testing.T) {
 		"times": {files: csvFile("a,b,c,d,e\n2027-1-4,2027-01-04T03:00:00+02:00,2027-01-04 03:00:00.123456789,03:04,2027-01-04T03:00+0100\n2027-01-04 03:00,2027-01-04T03:00Z,,,\n"),
 			want: "a TIMESTAMP, b TIMESTAMP WITH TIME ZONE, c TIMESTAMP_NS, d TIME, e TIMESTAMP WITH TIME ZONE / 2027-01-04 00:00:00|2027-01-04 01:00:00+00|2027-01-04 03:00:00.123456789|03:04:00|2027-01-04 02:00:00+00" +
 				" / 2027-01-04 03:00:00|2027-01-04 03:00:00+00|∅|∅|∅"},
-		"no such day":        {files: csvFile("a\n2027-02-30\n"), has: "a DATE", want: `a.csv: line 2: "2027-02-30" in column "a" does not fit DATE`},
-		"named date formats": {files: csvFile("a,b\n01/02/2027,13/02/2027 00:00\n"), text: european, want: "a DATE, b TIMESTAMP / 2027-02-01|2027-02-13 00:00:00"},
-		"a day first":        {files: csvFile("a\n01-02-27\n"), has: "a DATE", want: `a.csv: line 2: "01-02-27" in column "a" does not fit DATE`},
-		"a time in a date":   {files: csvFile("a\n2027-01-04 03:00:00\nx\n"), has: "a DATE", want: `a.csv: line 2: "2027-01-04 03:00:00" in column "a" does not fit DATE: its time of day`},
-		"a zone":             {files: csvFile("a\n2027-01-04 03:00:00Z\n2027-01-04 03:00:00+02\n"), has: "a TIMESTAMP", want: `a.csv: line 3: "2027-01-04 03:00:00+02" in column "a" does not fit TIMESTAMP: its time zone`},
-		"nanoseconds":        {files: csvFile("a\n2027-01-04 03:00:00.123456789Z\n"), has: "a TIMESTAMP WITH TIME ZONE", want: `a.csv: line 2: "2027-01-04 03:00:00.123456789Z" in column "a" does not fit`},
-		"a late code":        {files: csvFile(many + "007\n"), want: `a.csv: line 30002: "007" in column "a" does not fit BIGINT: its leading zero`},
-		"a later code":       {files: csvFile("a\n01067\n"), has: "a BIGINT", want: `a.csv: line 2: "01067" in column "a" does not fit BIGINT: its leading zero`},
-		"zeros allowed":      {files: csvFile("a\n01067\n"), has: "a BIGINT", types: as("BIGINT"), want: "a BIGINT / 1067"},
-		"a fraction":         {files: csvFile("a\n2.0\n1.5\n"), types: as("INT"), want: `a.csv: line 3: "1.5" in column "a" does not fit INTEGER: it would be rounded`},
-		"out of range":       {files: []string{"a.csv", "a\n1\n", "b.csv", "a\n1\n300\n"}, types: as("TINYINT"), want: `b.csv: line 3: "300" in column "a" does not fit TINYINT`},
-		"money stays exact":  {files: csvFile("a\n1.50\n"), has: "a DECIMAL(10,2)", want: "a DECIMAL(10,2) / 1.50"},
-		"a third decimal":    {files: csvFile("a\n1.505\n"), has: "a DECIMAL(10,2)", want: `a.csv: line 2: "1.505" in column "a" does not fit DECIMAL(10,2)`},
-		"printed doubles":    {files: csvFile("a\n0.30000000000000004\n1.000000000000000056e-01\nNaN\n"), want: "a DOUBLE / 0.30000000000000004 / 0.1 / nan"},
-		"a long decimal":     {files: csvFile("a\n12345678901234567.89\n"), want: `a.csv: line 2: "12345678901234567.89" in column "a" does not fit DOUBLE`},
-		"rounding allowed":   {files: csvFile("a\n12345678901234567.89\n"), types: as("DOUBLE"), want: "a DOUBLE / 1.2345678901234568e+16"},
-		"beyond a double":    {files: csvFile("a\n1e999\n"), want: `a.csv: line 2: "1e999" in column "a" does not fit DOUBLE`},
-		"ids among doubles":  {files: csvFile("a\n9007199254740993\n"), has: "a DOUBLE", want: `a.csv: line 2: "9007199254740993" in column "a" does not fit DOUBLE`},
-		"a list's element":   {files: csvFile("a\n[1]\n[1.5]\n"), has: "a BIGINT[]", want: `a.csv: line 3: "[1.5]" in column "a" does not fit BIGINT[]`},
-		"a list":             {files: csvFile("a\n\"[x, y]\"\n"), has: "a VARCHAR[]", want: "a VARCHAR[] / [x, y]"},
+		"no such day":         {files: csvFile("a\n2027-02-30\n"), has: "a DATE", want: `a.csv: line 2: "2027-02-30" in column "a" does not fit DATE`},
+		"named date formats":  {files: csvFile("a,b\n01/02/2027,13/02/2027 00:00\n"), text: european, want: "a DATE, b TIMESTAMP / 2027-02-01|2027-02-13 00:00:00"},
+		"a day first":         {files: csvFile("a\n01-02-27\n"), has: "a DATE", want: `a.csv: line 2: "01-02-27" in column "a" does not fit DATE`},
+		"a time in a date":    {files: csvFile("a\n2027-01-04 03:00:00\nx\n"), has: "a DATE", want: `a.csv: line 2: "2027-01-04 03:00:00" in column "a" does not fit DATE: its time of day`},
+		"a zone":              {files: csvFile("a\n2027-01-04 03:00:00Z\n2027-01-04 03:00:00+02\n"), has: "a TIMESTAMP", want: `a.csv: line 3: "2027-01-04 03:00:00+02" in column "a" does not fit TIMESTAMP: its time zone`},
+		"nanoseconds":         {files: csvFile("a\n2027-01-04 03:00:00.123456789Z\n"), has: "a TIMESTAMP WITH TIME ZONE", want: `a.csv: line 2: "2027-01-04 03:00:00.123456789Z" in column "a" does not fit`},
+		"a late code":         {files: csvFile(many + "007\n"), want: `a.csv: line 30002: "007" in column "a" does not fit BIGINT: its leading zero`},
+		"a later code":        {files: csvFile("a\n01067\n"), has: "a BIGINT", want: `a.csv: line 2: "01067" in column "a" does not fit BIGINT: its leading zero`},
+		"zeros allowed":       {files: csvFile("a\n01067\n"), has: "a BIGINT", types: as("BIGINT"), want: "a BIGINT / 1067"},
+		"a fraction":          {files: csvFile("a\n2.0\n1.5\n"), types: as("INT"), want: `a.csv: line 3: "1.5" in column "a" does not fit INTEGER: it would be rounded`},
+		"out of range":        {files: []string{"a.csv", "a\n1\n", "b.csv", "a\n1\n300\n"}, types: as("TINYINT"), want: `b.csv: line 3: "300" in column "a" does not fit TINYINT`},
+		"money stays exact":   {files: csvFile("a\n1.50\n"), has: "a DECIMAL(10,2)", want: "a DECIMAL(10,2) / 1.50"},
+		"a third decimal":     {files: csvFile("a\n1.505\n"), has: "a DECIMAL(10,2)", want: `a.csv: line 2: "1.505" in column "a" does not fit DECIMAL(10,2)`},
+		"printed doubles":     {files: csvFile("a\n0.30000000000000004\n1.000000000000000056e-01\nNaN\n"), want: "a DOUBLE / 0.30000000000000004 / 0.1 / nan"},
+		"a long decimal":      {files: csvFile("a\n12345678901234567.89\n"), want: `a.csv: line 2: "12345678901234567.89" in column "a" does not fit DOUBLE`},
+		"rounding allowed":    {files: csvFile("a\n12345678901234567.89\n"), types: as("DOUBLE"), want: "a DOUBLE / 1.2345678901234568e+16"},
+		"beyond a double":     {files: csvFile("a\n1e999\n"), want: `a.csv: line 2: "1e999" in column "a" does not fit DOUBLE`},
+		"ids among doubles":   {files: csvFile("a\n9007199254740993\n"), has: "a DOUBLE", want: `a.csv: line 2: "9007199254740993" in column "a" does not fit DOUBLE`},
+		"declared, but wider": {files: csvFile("a\n9007199254740993\n"), has: "a DOUBLE", types: as("BIGINT"), want: `a.csv: line 2: "9007199254740993" in column "a" does not fit DOUBLE`},
+		"a list's element":    {files: csvFile("a\n[1]\n[1.5]\n"), has: "a BIGINT[]", want: `a.csv: line 3: "[1.5]" in column "a" does not fit BIGINT[]`},
+		"a list":              {files: csvFile("a\n\"[x, y]\"\n"), has: "a VARCHAR[]", want: "a VARCHAR[] / [x, y]"},
 
 		"Parquet rounded":      {files: parquet("unnest([1.0, 1.5])::DOUBLE"), types: as("BIGINT"), want: `a.parquet: row 2: "1.5" in column "a" would change as BIGINT`},
 		"Parquet text rounded": {files: parquet("unnest(['01', '1.5'])"), types: as("BIGINT"), want: `a.parquet: row 2: "1.5" in column "a" would change as BIGINT`},
@@ -306,7 +308,7 @@ func TestFilesOfATableWithALogAreRefused(t *testing.T) {
 		"delta": "delta is a Delta", "delta/day=1/a.csv": "delta is a Delta", "delta/_delta_log": "delta is a Delta", "links": "delta is a Delta", "delta/out": "delta is a Delta",
 		"lake": "hudi is a Hudi", "ice": "ice is an Iceberg", "data/day=1": "ice is an Iceberg", "plain": "<nil>",
 	} {
-		if _, err := find([]string{path}); !strings.Contains(fmt.Sprint(err), want) {
+		if _, err := new(finder).find([]string{path}); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("%s: got %v, want %q", path, err, want)
 		}
 	}

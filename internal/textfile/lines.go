@@ -8,11 +8,13 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
+	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -71,6 +73,11 @@ type lines struct {
 	long    []byte // holds a line that is longer than the buffer
 	decoded string // the name of the encoding, unless it is UTF-8
 	close   func()
+	// single decodes an encoding of one byte a character, in which any file would seem valid. So the first line that is not
+	// ASCII must also not be UTF-8, which such text almost never is by chance. Then isProven is set.
+	single   *charmap.Charmap
+	isProven bool
+	wide     []byte // the line, decoded by single
 }
 
 func openLines(path string, options Options) (*lines, error) {
@@ -108,7 +115,9 @@ func (l *lines) start(file *os.File, options Options) error {
 	case bytes.HasPrefix(start, []byte("\xff\xfe")), bytes.HasPrefix(start, []byte("\xfe\xff")):
 		name, charset = "utf-16", unicode.UTF16(unicode.LittleEndian, unicode.ExpectBOM)
 	}
-	if charset != nil {
+	if single, ok := charset.(*charmap.Charmap); ok {
+		l.single, l.decoded = single, name
+	} else if charset != nil {
 		l.from, l.decoded = bufio.NewReaderSize(charset.NewDecoder().Reader(l.from), bufferBytes), name
 	}
 	return nil
@@ -159,7 +168,17 @@ func (l *lines) next() ([]byte, error) {
 	case len(line) == 0:
 		return nil, io.EOF
 	}
-	switch l.number++; {
+	if l.number++; l.single != nil && slices.ContainsFunc(line, func(c byte) bool { return c >= utf8.RuneSelf }) {
+		if !l.isProven && utf8.Valid(line) {
+			return nil, l.errorAt(l.number, "it is UTF-8 and not %s; load this file apart from the others, without --encoding", l.decoded)
+		}
+		l.isProven, l.wide = true, l.wide[:0]
+		for _, c := range line {
+			l.wide = utf8.AppendRune(l.wide, l.single.DecodeByte(c))
+		}
+		line = l.wide
+	}
+	switch {
 	case bytes.IndexByte(line, 0) >= 0:
 		return nil, l.errorAt(l.number, "it has a zero byte, so the file is damaged or is not UTF-8; if it is UTF-16, add --encoding utf-16le")
 	case !utf8.Valid(line):

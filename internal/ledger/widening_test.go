@@ -1,0 +1,45 @@
+package ledger
+
+import (
+	"testing"
+
+	"braid/internal/piece"
+)
+
+func TestNestedTypesWidenPartByPart(t *testing.T) {
+	for _, c := range []struct{ table, load, want string }{
+		{`"NULL"[]`, "DATE[]", "DATE[]"},
+		{`STRUCT(a INTEGER, "b, ""c"" (" STRUCT(x "NULL")[])`, `STRUCT("B, ""c"" (" STRUCT(y DECIMAL(4,1), x DATE)[], d JSON, A BIGINT)`,
+			`STRUCT(a BIGINT, "b, ""c"" (" STRUCT(x DATE, y DECIMAL(4,1))[], d JSON)`},
+		{"MAP(VARCHAR, DOUBLE)", "MAP(VARCHAR, BIGINT)", "MAP(VARCHAR, DOUBLE)"},
+		{"STRUCT(a BIGINT)", "STRUCT(a DOUBLE)", ""},
+		{"STRUCT(a BIGINT)", "STRUCT(a BIGINT)[]", ""},
+		{"STRUCT(a BIGINT)[2]", "STRUCT(b BIGINT)[2]", ""},
+		{"MAP(VARCHAR, DATE)", "MAP(DATE, DATE)", ""},
+	} {
+		if got, ok := widen(c.table, c.load); ok != (c.want != "") || ok && got != c.want {
+			t.Errorf("%s and %s give %s (%v), want %q", c.table, c.load, got, ok, c.want)
+		}
+	}
+}
+
+func TestWideningChangesNoStoredValue(t *testing.T) {
+	for _, c := range []struct {
+		from, to, min, max string
+		ok                 bool
+	}{
+		{"BIGINT", "DOUBLE", "-5", "9007199254740991", true},
+		{"BIGINT", "DOUBLE", "-9007199254740993", "5", false},
+		{"BIGINT", "HUGEINT", "0", "9007199254740993", true},
+		{"DECIMAL(18,2)", "DOUBLE", "0.01", "9999999999999.99", true},
+		{"DECIMAL(18,2)", "DOUBLE", "0.01", "1234567890123456.78", false},
+		{"DATE", "TIMESTAMP_NS", "1970-01-01", "2027-01-04", true},
+		{"DATE", "TIMESTAMP_NS", "1970-01-01", "9999-12-31", false},
+		{"DATE", "TIMESTAMP_NS", "", "", true},
+	} {
+		err := CheckWidening([]piece.Column{{Name: "a", Type: c.from}}, []piece.Column{{Name: "a", Type: c.to}}, []piece.Stats{{Column: "A", Min: c.min, Max: c.max}})
+		if (err == nil) != c.ok {
+			t.Errorf("%+v gives %v", c, err)
+		}
+	}
+}
