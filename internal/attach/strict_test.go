@@ -45,6 +45,16 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 	w.put("days/day=1/a.parquet", "SELECT 1 AS kg, 2 AS day")
 	w.refused("a", "a.parquet: row 1: .* differs from the folder's", "attach", "days", "s3://logs/days")
 
+	// These stay where they lie, each with its own fields in its own order.
+	w.put("fields/0.parquet", "SELECT 0 AS n, {x: 1, y: 2} AS s, [{x: 1, y: 2}] AS l")
+	w.put("fields/1.parquet", "SELECT 1 AS n, {y: 20, x: 10} AS s, [{y: 20, x: 10}] AS l")
+	w.put("fields/2.parquet", "SELECT 2 AS n, {y: 200} AS s, [{y: 200}] AS l")
+	w.put("fields/3.parquet", "SELECT 3 AS n")
+	w.Do("a", "attach", "fields", "s3://logs/fields")
+	if got := w.Do("c", "sql", "SELECT sum(s.x) AS x, sum(l[1].y) AS y FROM fields WHERE s.y IS DISTINCT FROM 2"); got != "x,y\n10,220\n" {
+		t.Errorf("the fields' sums are %q", got)
+	}
+
 	for format, log := range map[string]string{"Delta": "_delta_log/0.json", "Iceberg": "metadata/v1.metadata.json", "Hudi": ".hoodie/hoodie.properties"} {
 		root := "lake-" + format + "/t"
 		w.write(root+"/data/day=1/a.csv", "kg\n1\n")

@@ -68,12 +68,12 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 	for _, column := range t.Hidden {
 		nulls[column] = "NULL"
 	}
-	if len(t.Plain) == 0 || err != nil {
-		return readFixed(splits, columns, nulls), err
+	if err != nil {
+		return "", err
 	}
 	var reads, alike []string
-	if len(splits) > 0 {
-		reads = append(reads, readFixed(splits, columns, nulls))
+	if len(splits) > 0 || len(t.Plain) == 0 {
+		reads = append(reads, e.readFields(splits, columns, nulls))
 	}
 	for i, file := range t.Plain {
 		if alike = append(alike, file.Path); i+1 < len(t.Plain) && maps.Equal(file.Fixed, t.Plain[i+1].Fixed) {
@@ -83,7 +83,34 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		reads, alike = append(reads, readFixed(cells, columns, file.Fixed)), nil
+		reads, alike = append(reads, e.readFields(cells, columns, file.Fixed)), nil
 	}
 	return strings.Join(reads, " UNION ALL "), nil
+}
+
+// readFields is readFixed for a query that may pick fields of a STRUCT.
+//
+// DuckDB 2.0 then reads only those fields, but finds them by their position in the table's type and not by name. In a file
+// that lacks the column, or was written before the STRUCT gained a field, or has the fields in another order, it fails or
+// gives another field's values. Such a column is put into a list and taken out again, which makes DuckDB read it whole,
+// by name. Where every file has the table's very type, the quick way is right, and stays.
+func (e *engine) readFields(paths []string, columns []piece.Column, fixed map[string]string) string {
+	rows := readFixed(paths, columns, fixed)
+	alike := slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return !strings.Contains(c.Type, "STRUCT(") })
+	var whole []string
+	for i := 0; i < len(paths) && len(alike) > 0; i++ {
+		own, _ := described(e.db.Script("DESCRIBE " + ownRows(paths[i]))) // if that fails, so will the query
+		alike = slices.DeleteFunc(alike, func(c piece.Column) bool {
+			j := find(own, c.Name)
+			differs := j < 0 || own[j].Type != c.Type
+			if differs {
+				whole = append(whole, fmt.Sprintf("[%s][1] AS %[1]s", sqltext.Name(c.Name)))
+			}
+			return differs
+		})
+	}
+	if len(whole) == 0 {
+		return rows
+	}
+	return fmt.Sprintf("FROM (SELECT * REPLACE (%s) %s)", strings.Join(whole, ", "), rows)
 }
