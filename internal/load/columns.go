@@ -51,7 +51,7 @@ func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
 	return refuseLostPartitions(target.Has, chosen.Columns, sources)
 }
 
-// refuseLostPartitions finds files that were named by a folder within their partition's, as day=4/dock is. Only folders
+// refuseLostPartitions finds files that were named by a path such as day=4/dock/0.csv. Only folders
 // that lead straight to a path count as partitions, so the table's day would be NULL and a job on that day would miss them.
 func refuseLostPartitions(table, files []piece.Column, sources []*source) error {
 	for _, s := range sources {
