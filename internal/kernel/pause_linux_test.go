@@ -91,7 +91,7 @@ func TestARequestDoesNotWaitForATaskThatNeverEnds(t *testing.T) {
 	hog := r.startPausable(r.withMap(endless))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	found, err := r.pool.Infer(ctx, []Source{r.source("rows.csv", "a,b\n1,x\n")}, textfile.Options{})
+	found, err := r.pool.Infer(ctx, []Source{r.source("rows.csv", "a,b\n1,x\n")}, textfile.Options{}, textfile.Whole)
 	check(t, err)
 	equal(t, len(found.Columns), 2)
 	hog.cancel()

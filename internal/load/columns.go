@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -45,22 +44,6 @@ func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
 	}
 	l.chosen = chosen
 	l.note(func(p *Progress) { p.Notes = slices.Concat(p.Notes, Changes(target.Has, chosen.Columns), chosen.Gaps) })
-	if target.Healing {
-		return nil
-	}
-	return refuseLostPartitions(target.Has, chosen.Columns, sources)
-}
-
-// refuseLostPartitions finds files that were named by a path such as day=4/dock/0.csv. Only folders
-// that lead straight to a path count as partitions, so the table's day would be NULL and a job on that day would miss them.
-func refuseLostPartitions(table, files []piece.Column, sources []*source) error {
-	for _, s := range sources {
-		for dir := filepath.Dir(s.path); dir != filepath.Dir(dir); dir = filepath.Dir(dir) {
-			if column, _, ok := strings.Cut(filepath.Base(dir), "="); ok && indexOf(table, column) >= 0 && indexOf(files, column) < 0 {
-				return misfit("%s lies below the folder %s, but another folder is between them, so its rows would have no %s; load %s instead", s.path, filepath.Base(dir), column, dir)
-			}
-		}
-	}
 	return nil
 }
 
