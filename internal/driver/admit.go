@@ -3,60 +3,113 @@ package driver
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"braid/internal/job"
-	"braid/internal/plan"
 )
 
-// The places bound the memory and the messages that a burst of jobs can take.
+// This file says which of a site's planned jobs are driven now, and which stay queued. That only
+// bounds the memory and the messages that a burst can take. Whether the disks have space for a
+// job is for each site's lead to say (lead/admission.go), in an order that is fixed here.
+
 const (
-	places = 32
-	// So many more are for jobs that look small, so that they overtake in the queue too.
-	smallPlaces = 16
-	smallBytes  = 16 << 20
+	// places is how many jobs run when all are alike. So many more are for jobs that look small,
+	// so that they overtake in the queue too.
+	places, smallPlaces = 32, 16
+	// A job that is more urgent than some that run, or another user's, does not wait for one of them
+	// to end. Beyond mostRunning, that holds only for each user's first job of each priority.
+	mostRunning = 4 * places
+	// turnGap is how much later a job's turn for disk space is for each job of its user's that goes
+	// before it. It should be longer than jobs take on average, so that a user with few jobs goes before
+	// one with many. But no job is overtaken for longer than places times this, under three hours.
+	turnGap = 5 * time.Minute
 )
 
-func looksSmall(p *plan.Plan) bool {
-	var bytes float64 // a wild guess must not overflow
-	for _, stage := range p.Stages {
-		bytes += float64(stage.Bytes)
-	}
-	return bytes <= smallBytes
+// An entrant is a planned job, running or not.
+type entrant struct {
+	*attempt
+	// nth counts its user's jobs of its priority that go before it.
+	nth int
 }
 
-// admit lets planned jobs run while there is room: by priority, deadline and age,
-// so none starves. Jobs that wait for a dark site take no place, or they could
-// hold up all others.
+type tenant struct {
+	user     string
+	priority int
+}
+
+func tenantOf(a *attempt) tenant { return tenant{a.config.Rank.User, a.config.Rank.Priority} }
+
+// admit starts the queued jobs that have a place. Jobs that wait for a dark site take
+// none, or they could hold up all others. Those that wait for disk space keep theirs.
 func (t *term) admit() {
-	var queued []*attempt
-	room, smallRoom := places, smallPlaces
+	var entrants []entrant
+	running, queued, smallRoom := 0, 0, smallPlaces
 	for _, a := range t.running {
 		switch {
-		case a.driver == nil && a.config != nil:
-			queued = append(queued, a)
-		case a.driver == nil, a.heldUp:
+		case a.config == nil, a.heldUp:
+			continue
 		case a.overtook:
 			smallRoom--
+			continue
+		case a.driver == nil:
+			queued++
 		default:
-			room--
+			running++
 		}
+		entrants = append(entrants, entrant{attempt: a})
 	}
-	if room <= 0 && smallRoom <= 0 {
+	if queued == 0 {
 		return
 	}
-	slices.SortFunc(queued, func(a, b *attempt) int {
-		return cmp.Or(a.config.Rank.Compare(b.config.Rank), cmp.Compare(a.record.ID, b.record.ID))
-	})
-	for _, a := range queued {
+	sortFairly(entrants)
+	for i, e := range entrants {
 		switch {
-		case room > 0:
-			room--
-		case smallRoom > 0 && a.small:
-			smallRoom, a.overtook = smallRoom-1, true
+		case e.driver != nil:
+			continue
+		case i < places && (running < mostRunning || e.nth == 0):
+			running++
+		case smallRoom > 0 && e.small:
+			smallRoom, e.overtook = smallRoom-1, true
 		default:
 			continue
 		}
-		a.query.Rate = t.atlas.UsualRate()
-		a.driver, a.stirred = job.New(*a.config, t.now()), true
+		e.config.Rank.Turn = t.turn(e.attempt, time.Now())
+		e.query.Rate = t.atlas.UsualRate()
+		e.driver, e.stirred = job.New(*e.config, t.now()), true
 	}
+}
+
+// sortFairly puts higher priorities first, and within one takes each user's next job in turn.
+// A user's own jobs go by deadline, and then those that run before those that do not.
+func sortFairly(entrants []entrant) {
+	waits := func(e entrant) int {
+		if e.driver == nil {
+			return 1
+		}
+		return 0
+	}
+	slices.SortFunc(entrants, func(a, b entrant) int {
+		r, s := a.config.Rank, b.config.Rank
+		return cmp.Or(r.CompareDeadlines(s), cmp.Compare(waits(a), waits(b)), cmp.Compare(r.Seq, s.Seq), cmp.Compare(a.record.ID, b.record.ID))
+	})
+	seen := map[tenant]int{}
+	for i, e := range entrants {
+		entrants[i].nth = seen[tenantOf(e.attempt)]
+		seen[tenantOf(e.attempt)]++
+	}
+	slices.SortStableFunc(entrants, func(a, b entrant) int {
+		return cmp.Or(cmp.Compare(b.config.Rank.Priority, a.config.Rank.Priority), cmp.Compare(a.nth, b.nth))
+	})
+}
+
+// turn gives a job its place in the order for disk space. It is a time, so that the
+// turns that different sites give can be compared. A wrong clock only makes them unfair.
+func (t *term) turn(a *attempt, now time.Time) int64 {
+	var last int64
+	for _, b := range t.running {
+		if b.driver != nil && !b.heldUp && tenantOf(b) == tenantOf(a) && b.config.Rank.CompareDeadlines(a.config.Rank) <= 0 {
+			now, last = now.Add(turnGap), max(last, b.config.Rank.Turn)
+		}
+	}
+	return max(now.UnixMilli(), last+1)
 }

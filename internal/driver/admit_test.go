@@ -2,6 +2,7 @@ package driver
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"braid/internal/job"
@@ -29,4 +30,38 @@ func TestABurstIsAdmittedByRankAndSmallJobsOvertake(t *testing.T) {
 	delete(office.running, "0")
 	delete(office.running, "1000")
 	expect(func(i int) bool { return i == 500 || i < places || i >= 1000 && i <= 1000+smallPlaces })
+}
+
+func TestOneUsersThousandsOfJobsDelayNobodyElse(t *testing.T) {
+	office, seq := &term{atlas: job.NewAtlas(), running: map[piece.Owner]*attempt{}}, int64(0)
+	submit := func(count int, rank piece.Rank) (jobs []*attempt) {
+		for range count {
+			seq++
+			rank.Seq = seq
+			a := &attempt{config: &job.Config{Atlas: job.NewAtlas(), Rank: rank}}
+			office.running[piece.Owner(fmt.Sprint(seq))], jobs = a, append(jobs, a)
+		}
+		office.admit()
+		return jobs
+	}
+	running := func(jobs []*attempt) []*attempt {
+		return slices.DeleteFunc(slices.Clone(jobs), func(a *attempt) bool { return a.driver == nil })
+	}
+	forDisk := func(a, b *attempt) int { return a.config.Rank.CompareForDisk(b.config.Rank) }
+
+	// Their deadlines put them before the same user's other jobs, but not before another user's.
+	flood := submit(2000, piece.Rank{User: "ann", Deadline: 99})
+	if ann := running(flood); len(ann) != places || !slices.IsSortedFunc(ann, forDisk) {
+		t.Fatalf("%d of one user's jobs run, want %d with their turns for disk in order", len(ann), places)
+	}
+	one := submit(1, piece.Rank{User: "bob"})[0]
+	if one.driver == nil || forDisk(one, flood[1]) > 0 {
+		t.Errorf("another user's only job has turn %d, want it running, and before turn %d", one.config.Rank.Turn, flood[1].config.Rank.Turn)
+	}
+	if cat := running(submit(2000, piece.Rank{User: "cat"})); len(cat) != places/2-1 {
+		t.Errorf("%d of a third user's jobs run, want half of the places but for the second user's", len(cat))
+	}
+	if urgent := submit(1, piece.Rank{User: "ann", Priority: 1})[0]; urgent.driver == nil || forDisk(urgent, flood[0]) > 0 {
+		t.Error("a job of higher priority waits for a place, or for disk")
+	}
 }

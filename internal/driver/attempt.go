@@ -46,7 +46,7 @@ type attempt struct {
 	overtook  bool // it has one of the small jobs' places
 	stirred   bool // something has happened since it last decided
 	checkedAt time.Duration
-	heldUp    bool // the last check found it waiting
+	heldUp    bool // the last check found it waiting for something other than disk space
 	late      int  // checks in a row that expected it to miss its deadline
 }
 
@@ -91,7 +91,7 @@ func (a *attempt) prepare(recall bool) {
 		return
 	}
 	a.term.with(func() {
-		a.query, a.config, a.small = query, config, looksSmall(first)
+		a.query, a.config, a.small = query, config, a.term.atlas.LooksSmall(first.Stages)
 		a.waiting = wait{why: "it is queued behind other jobs", inTurn: true}
 	})
 }
@@ -159,7 +159,7 @@ func (a *attempt) decide() {
 
 // check looks at what is too costly to look at for every decision.
 func (a *attempt) check() {
-	a.checkedAt, a.heldUp = a.term.now(), a.driver.Waiting() != ""
+	a.checkedAt, a.heldUp = a.term.now(), a.driver.Stalled()
 	a.watchDeadline()
 }
 

@@ -53,7 +53,7 @@ func (d *Driver) inputSites(st *stage, sources []*stage) (sites []piece.Site) {
 	for _, earlier := range sources {
 		if asSide, _ := reads(st.spec, earlier.spec.ID); asSide {
 			for _, g := range earlier.groups {
-				sites = append(sites, d.sites[g.home()].name)
+				sites = append(sites, d.mapsAt(g))
 			}
 		}
 	}
@@ -69,7 +69,7 @@ func (d *Driver) source(st, earlier *stage, sites []piece.Site) order.Source {
 		source.Rows += g.part.Rows
 		source.Sums = append(source.Sums, g.part.Sum)
 		if asSide {
-			source.Homes = append(source.Homes, slices.Index(sites, d.sites[g.home()].name))
+			source.Homes = append(source.Homes, slices.Index(sites, d.mapsAt(g)))
 		}
 	}
 	return source

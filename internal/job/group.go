@@ -99,7 +99,7 @@ func (g *group) covers(site int) []piece.Cover {
 	return covers
 }
 
-// home is the site where the next stage maps a final group.
+// home is the site that reduced a final group, or else another that has its part.
 func (g *group) home() int {
 	if g.reducer >= 0 && g.holders.has(g.reducer) {
 		return g.reducer

@@ -93,12 +93,14 @@ type Driver struct {
 	opened     int    // layouts so far that left a run open
 	reviewAt   time.Duration
 	publishing publishing
+	disks      diskWatch
+	stalled    bool // as of the last review
 	out        Decisions
 }
 
 // New returns a driver that has ordered nothing yet.
 func New(c Config, now time.Duration) *Driver {
-	d := &Driver{Config: c, now: now, began: now, observed: map[piece.ID]piece.Observed{}, replan: true}
+	d := &Driver{Config: c, now: now, began: now, rank: c.Rank, observed: map[piece.ID]piece.Observed{}, replan: true}
 	names := append(c.Atlas.staying(), c.Self)
 	for _, holders := range c.Holders {
 		names = append(names, holders...)
@@ -147,14 +149,13 @@ func (d *Driver) Reported(from piece.Site, r order.Report) {
 	if r.Failure != "" {
 		d.out.Fail = r.Failure
 	}
-	if r.Usage != nil {
-		d.sites[s].usage = *r.Usage
-	} else if r.Fresh {
-		d.sites[s].usage = order.Usage{}
-	}
+	d.disks.hear(d.sites[s], r, d.now)
 	d.meter.hear(s, r)
 	if r.Recalled != nil && d.recall != nil {
 		d.recall.hear(from, r.Recalled)
+		if turn := r.Recalled.Turn; turn != 0 {
+			d.Rank.Turn = min(d.Rank.Turn, turn)
+		}
 	}
 	for _, st := range d.stages {
 		st.hear(s, r, d.now)

@@ -37,7 +37,7 @@ func (d *Driver) newNetwork() *network {
 		b := d.Atlas.bulletin(from.name)
 		site := place.Site{Up: from.live, Leaving: d.Atlas.draining(from.name)}
 		site.Out, site.In = d.Atlas.Uplink(from.name, d.now)
-		if !b.Full {
+		if d.hasRoom(from) && !from.shunned {
 			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate, max(0, b.Queue-usualQueue)
 		}
 		links := make([]place.Link, len(d.sites))
@@ -70,7 +70,7 @@ func (d *Driver) newNetwork() *network {
 }
 
 func (d *Driver) canSend(from, to *site) bool {
-	return from != to && from.live && to.live && !d.Atlas.bulletin(from.name).Links[to.name].Down && !d.Atlas.bulletin(to.name).Full
+	return from != to && from.live && to.live && !d.Atlas.bulletin(from.name).Links[to.name].Down && d.hasRoom(to)
 }
 
 // median sorts the rates. It is 0 if there are none.

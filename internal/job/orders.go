@@ -20,6 +20,11 @@ type site struct {
 	allowance piece.Allowance // likewise
 	ran       time.Duration   // likewise
 	usage     order.Usage     // of its disks by this attempt, as last reported
+	// shortage is its lack of disk space for this attempt, likewise.
+	shortage order.Shortage
+	// shunned says that the job has filled its disks once, so it is given no groups to reduce.
+	shunned bool
+	toldAt  time.Duration // when it was last sent orders
 }
 
 // orderChanged tells sites of any change to their steps for a stage's groups.
@@ -110,12 +115,13 @@ func (d *Driver) send() {
 			continue
 		case connection != s.told:
 			o, s.told = d.allOrders(i), connection
-		case o.Empty() && s.rank == d.rank && s.allowance == d.Allowance && s.ran == d.meter.shared:
+		case o.Empty() && s.rank == d.rank && s.allowance == d.Allowance && s.ran == d.meter.shared && d.now < s.toldAt+order.RepeatEvery:
 			continue
 		}
 		o.Attempt, o.Epoch, o.Rank, s.rank = d.Attempt, d.Epoch, d.rank, d.rank
 		s.allowance, s.ran = d.Allowance, d.meter.shared
 		o.Allowance, o.Ran = s.allowance, s.ran
+		o.Shunned, s.toldAt = s.shunned, d.now
 		d.out.Orders = append(d.out.Orders, Orders{s.name, o})
 	}
 }

@@ -48,7 +48,11 @@ func (d *Driver) Outlook() Outlook {
 			reducers = fmt.Sprintf("it waits for sites to combine and reduce: %d of %d groups are done", st.done, len(st.groups))
 		}
 	}
-	switch o.Left = max(mapping, carrying, placed) + d.toCome(net); {
+	// A site without room has no links to reckon with, and nobody knows how long other jobs will keep its disks.
+	if len(d.stages) == 0 || !d.lacksRoom() && d.waitsForDisk() == "" {
+		o.Left = max(mapping, carrying, placed) + d.toCome(net)
+	}
+	switch {
 	case len(d.stages) == 0:
 		o.Pace = "it is being planned"
 	case d.publishing.manifest != nil:

@@ -26,9 +26,13 @@ func (d *Driver) giveUp() {
 	if d.publishing.manifest == nil {
 		d.out.Fail = cmp.Or(d.out.Fail, outputFailure(d.output(), d.Allowance, d.Atlas.defaultOutput()))
 	}
-	why, hopeless := d.holdUp(d.output())
-	switch {
-	case why == "" || d.out.Fail != "" || d.publishing.manifest != nil:
+	tooLarge := d.cannotFit()
+	why, hopeless := d.stall()
+	switch d.stalled = why != ""; {
+	case d.out.Fail != "" || d.publishing.manifest != nil:
+	case tooLarge != "":
+		d.out.Fail = tooLarge
+	case why == "":
 	case hopeless:
 		d.out.Fail = why + "; load its files again at that site, from any folder, then `braid retry` the job (`braid loads TABLE --lost` lists what is lost)"
 	case d.Deadline != 0 && d.now >= max(d.Deadline, d.began+darkAfter): // a new driver has yet to hear of the pieces
@@ -38,10 +42,20 @@ func (d *Driver) giveUp() {
 
 // Waiting says in one sentence what holds the job up, if anything does.
 func (d *Driver) Waiting() (why string) {
-	if len(d.stages) > 0 {
-		why, _ = d.holdUp(d.output())
+	if len(d.stages) == 0 {
+		return ""
 	}
-	return why
+	why, _ = d.stall()
+	return cmp.Or(why, d.waitsForDisk())
+}
+
+// Stalled reports whether the job waits for something that no other job's end will bring.
+func (d *Driver) Stalled() bool { return d.stalled }
+
+// stall says what that is. Waiting for other jobs' scratch is not, and fails no job at its deadline.
+func (d *Driver) stall() (why string, hopeless bool) {
+	why, hopeless = d.holdUp(d.output())
+	return cmp.Or(why, d.blockedSite()), hopeless
 }
 
 // holdUp says what a stage cannot go on without, if anything.
@@ -49,7 +63,7 @@ func (d *Driver) holdUp(st *stage) (why string, hopeless bool) {
 	if why, hopeless := d.missingSplit(st); why != "" {
 		return why, hopeless
 	}
-	if why := cmp.Or(d.fullSite(st), d.darkSite(st), d.noSecondSite(st)); why != "" || st.isFinal() {
+	if why := cmp.Or(d.darkSite(st), d.noSecondSite(st)); why != "" || st.isFinal() {
 		return why, false
 	}
 	for _, earlier := range d.before(st) {
@@ -80,22 +94,8 @@ func (d *Driver) missingSplit(st *stage) (why string, hopeless bool) {
 	return "", false
 }
 
-func (d *Driver) fullSite(st *stage) (why string) {
-	for _, sh := range st.shares {
-		s := d.sites[sh.site]
-		if !s.live || !d.Atlas.bulletin(s.name).Full || st.isFinal() {
-			continue
-		}
-		if st.layout == nil && !sh.mapped() || d.lacksPieces(st) {
-			return fmt.Sprintf("every disk at site %s is full; drop outputs or partitions there, or add space", s.name)
-		}
-	}
-	return ""
-}
-
 func (d *Driver) noSecondSite(st *stage) (why string) {
-	stranded := func(g *group) bool { return !g.done && g.holders.count() < d.copies() && len(g.spread) == 0 }
-	if st.last && st.isFinal() && slices.ContainsFunc(st.groups, stranded) {
+	if st.last && d.isStranded() && !d.lacksRoom() {
 		return "no second site can be reached to keep a copy of the output"
 	}
 	return ""

@@ -16,7 +16,9 @@ type catalog struct {
 	owners map[piece.Owner]map[piece.Hash]int // how many nodes hold each file
 	usage  map[piece.Owner]order.Usage        // the bytes of those copies
 	labels map[piece.Owner]*labels
-	era    int // changes whenever a synced copy goes
+	// scratch adds up all owners'. Synced does too, but counts a node's file once, whoever holds it.
+	scratch, synced int64
+	era             int // changes whenever a synced copy goes
 }
 
 type file struct {
@@ -48,16 +50,23 @@ func newCatalog() catalog {
 	}
 }
 
-// count adds one copy of a file to its owner's usage, or takes it away if size is negative.
-func (c *catalog) count(owner piece.Owner, size int64, durable bool) {
-	u := c.usage[owner]
-	if durable {
-		u.Synced += size
+// count adds a hold to the totals if sign is 1, or takes it away if sign is -1. The
+// hold must not be among the file's holders.
+func (c *catalog) count(f *file, h holder, sign int64) {
+	u, size := c.usage[h.owner], sign*f.size
+	if n := h.node; !h.durable {
+		u.Scratch, c.scratch, n.scratch = u.Scratch+size, c.scratch+size, n.scratch+size
 	} else {
-		u.Scratch += size
+		u.Synced += size
+		if n.synced[h.owner] += size; n.synced[h.owner] == 0 {
+			delete(n.synced, h.owner)
+		}
+		if !slices.ContainsFunc(f.holders, func(o holder) bool { return o.node == n && o.durable }) {
+			c.synced += size
+		}
 	}
-	if c.usage[owner] = u; u == (order.Usage{}) {
-		delete(c.usage, owner)
+	if c.usage[h.owner] = u; u == (order.Usage{}) {
+		delete(c.usage, h.owner)
 	}
 }
 
@@ -69,13 +78,13 @@ func (l *Lead) gain(n *node, h Hold) {
 		f = &file{size: h.File.Size}
 		l.catalog.files[key.hash] = f
 	}
+	l.catalog.count(f, holder{n, h.Owner, h.Durable}, 1)
 	f.holders = append(f.holders, holder{n, h.Owner, h.Durable})
 	n.holds[key] = true
 	if l.catalog.owners[h.Owner] == nil {
 		l.catalog.owners[h.Owner] = map[piece.Hash]int{}
 	}
 	l.catalog.owners[h.Owner][key.hash]++
-	l.catalog.count(h.Owner, f.size, h.Durable)
 	l.changed(key, h.Durable)
 }
 
@@ -90,10 +99,10 @@ func (l *Lead) drop(n *node, key holdKey) {
 	if durable {
 		l.catalog.era++
 	}
-	l.catalog.count(key.owner, -f.size, durable)
 	if f.holders = slices.Delete(f.holders, at, at+1); len(f.holders) == 0 {
 		delete(l.catalog.files, key.hash)
 	}
+	l.catalog.count(f, holder{n, key.owner, durable}, -1)
 	owned := l.catalog.owners[key.owner]
 	if owned[key.hash]--; owned[key.hash] == 0 {
 		delete(owned, key.hash)
@@ -132,6 +141,9 @@ func (l *Lead) label(p Product) {
 	known.byPlace[place] = append(known.byPlace[place], &p)
 	known.byFile[p.File.Hash] = append(known.byFile[p.File.Hash], place)
 	l.touch(place, false)
+	if a := l.byOwner[p.Label.Attempt]; a != nil {
+		a.disk.progressed(l.now)
+	}
 }
 
 // forget ends the labels of a file that has no other place.

@@ -31,7 +31,6 @@ func (l *Lead) dispatch(elapsed time.Duration) {
 	for _, a := range l.attempts {
 		l.startSends(a)
 	}
-	l.holdBack()
 	if len(free) > 0 {
 		free = l.fill(free)
 	}
@@ -88,7 +87,7 @@ func (l *Lead) offer(to *turn, choose func(work) *node) bool {
 		w := a.wanted[to.next]
 		to.next++
 		t, paused := w.tries, w.tries.pausedRun()
-		if !w.key.op.Computes() || paused == nil && a.heldBack && w.key.op == Map {
+		if !w.key.op.Computes() {
 			continue
 		}
 		if !t.offered {

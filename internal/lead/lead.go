@@ -5,6 +5,7 @@
 // that nodes and drivers cannot tell it again, so any node can take its place.
 // Each decision goes this way:
 //
+//	admission.go say which jobs the disks have room for, and evict others if they run short
 //	plan.go      list afresh the work that each job wants: the steps for groups
 //	             under way (steps.go), then combines, cuts (bands.go) and maps (share.go)
 //	limits.go    count each job's running time, and fail one that is over a limit
@@ -75,6 +76,8 @@ type Lead struct {
 	shelf   shelf
 	hints   hints
 
+	nextEviction time.Duration // no job is evicted from the disks before this
+
 	attempts []*attempt // by rank, as of the last decision
 	byOwner  map[piece.Owner]*attempt
 	runs     map[uint64]*run
@@ -101,6 +104,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	l.chooseCarriers()
 	l.enforceLimits(elapsed)
 	slices.SortStableFunc(l.attempts, func(a, b *attempt) int { return a.rank.Compare(b.rank) })
+	l.admit()
 	for _, a := range l.attempts {
 		if (a.dirty || now >= a.wake) && now >= a.standsUntil {
 			l.plan(a)

@@ -25,11 +25,13 @@ type node struct {
 	copying  int    // repairs
 	lastRun  uint64 // the latest to take a slot
 
-	holds        map[holdKey]bool
-	labelled     map[piece.Owner]bool // whose labels it remembers
-	fullUntil    time.Duration
-	crowdedUntil time.Duration
-	draining     bool
+	holds     map[holdKey]bool
+	labelled  map[piece.Owner]bool // whose labels it remembers
+	fullUntil time.Duration
+	disk      *Disk                 // as it last said
+	scratch   int64                 // bytes of its unsynced holds
+	synced    map[piece.Owner]int64 // and of the others
+	draining  bool
 }
 
 func (n *node) idle() int { return n.slots - len(n.slotted) }
@@ -56,6 +58,11 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	for _, h := range news.Gained {
 		l.gain(n, h)
 	}
+	for _, owner := range news.Refused {
+		if a := l.byOwner[owner]; a != nil {
+			a.disk.refuse(l.now, nil)
+		}
+	}
 	for _, p := range news.Products {
 		n.labelled[p.Label.Attempt] = true
 		l.label(p)
@@ -68,9 +75,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	for _, recipe := range news.Recipes {
 		l.hints.add(recipe, name)
 	}
-	if news.Crowded {
-		n.crowdedUntil = l.now + crowdedFor
-	}
+	n.disk = cmp.Or(news.Disk, n.disk)
 	if news.Full {
 		l.spare(n)
 	}
@@ -80,7 +85,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 func (l *Lead) join(name piece.Node, slots int) {
 	l.Left(name)
 	at, _ := l.find(name)
-	l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: slots, holds: map[holdKey]bool{}, labelled: map[piece.Owner]bool{}})
+	l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: slots, holds: map[holdKey]bool{}, synced: map[piece.Owner]int64{}, labelled: map[piece.Owner]bool{}})
 	l.markDraining()
 	l.touchAll()
 }

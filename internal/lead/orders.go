@@ -3,7 +3,6 @@ package lead
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -26,8 +25,7 @@ type attempt struct {
 	tenancy
 	meter meter
 
-	wantedAt time.Duration // when it last had anything to do here
-	heldBack bool          // from mapping, for want of disk
+	disk tenure
 }
 
 // A stage is one feed and, later, its layout.
@@ -83,7 +81,11 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	if from != a.driver || o.Epoch != a.epoch {
 		return
 	}
-	a.rank, a.dirty = o.Rank, true
+	a.rank, a.dirty, a.disk.heardAt = o.Rank, true, l.now
+	if o.Shunned && !a.disk.shunned {
+		a.disk.shunned, a.disk.starvation = true, starvation{}
+		survey{Lead: l}.discardScratch(a.owner)
+	}
 	a.meter.ordered(o)
 	if o.Fresh || len(o.Feeds)+len(o.Layouts) > 0 {
 		a.standsUntil = 0
@@ -115,6 +117,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 // restart begins a new conversation with a driver.
 func (a *attempt) restart(from piece.Site, o order.Orders) {
 	a.driver, a.epoch, a.confirm, a.usageTold = from, o.Epoch, nil, order.Usage{}
+	a.disk.told = order.Enough
 	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
 	if o.Recall {
 		a.report.Recalled = a.memo()
@@ -133,7 +136,7 @@ func (a *attempt) restart(from piece.Site, o order.Orders) {
 }
 
 func (a *attempt) memo() *order.Memo {
-	memo := &order.Memo{Observed: a.observed}
+	memo := &order.Memo{Observed: a.observed, Turn: a.rank.Turn}
 	for _, st := range a.stages {
 		memo.Feeds = append(memo.Feeds, st.feed)
 		if st.layout != nil {

@@ -89,6 +89,7 @@ func (l *Lead) plan(a *attempt) {
 			planner{&l.catalog, a, st}.plan()
 		}
 	}
+	a.trimForDisk()
 	a.feedLinks(ceil(l.slots(), 3))
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands

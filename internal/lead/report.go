@@ -30,6 +30,9 @@ func (l *Lead) report(a *attempt) {
 			l.reportHoldings(a, st)
 		}
 	}
+	if shortage := a.disk.shortage; shortage.State != a.disk.told {
+		a.report.Shortage, a.disk.told = &shortage, shortage.State
+	}
 	a.reportUsage(l.catalog.usage[a.owner])
 	r := a.report
 	if !r.Empty() {
@@ -94,6 +97,7 @@ func (l *Lead) progressOf(a *attempt, st *stage) order.Progress {
 		Rivals: slices.ContainsFunc(l.attempts, func(b *attempt) bool { return b != a && b.wantsLinks() }),
 	}
 	now.Run, _ = st.run()
+	now.Took = st.took[Map].median
 	if st.headBatches() > 0 && st.head.unmapped == 0 {
 		now.Head = new(st.head.run)
 	}

@@ -95,6 +95,11 @@ func (l *Lead) startWork(a *attempt, w work, n *node, task Task) *run {
 func (l *Lead) judge(w work, r *run, o Outcome) {
 	t := w.tries
 	t.notBefore = l.now + retryAfter
+	if o.Fault == Full {
+		r.attempt.disk.refuse(l.now, t)
+	} else if o.Fault == None && r.op != Send {
+		r.attempt.disk.progressed(l.now)
+	}
 	switch {
 	case r.op == Reuse, r.aside && o.Fault == Crashed: // a short cut, whose failure is not the work's
 		if o.Fault != None {

@@ -48,8 +48,11 @@ type mapping struct {
 	meets    []map[piece.Hash]uint64 // by side and split, as Split.Meets
 	stored   int64                   // the bytes of the splits
 	widest   int64                   // the largest output, as a piece
-	all      sheaf                   // of every batch
-	head     sheaf                   // of the first few
+	written  int64                   // the bytes of the outputs' files
+	// measuring says that the outputs look too large for the disks, and tooLarge that they are (oversize.go).
+	measuring, tooLarge bool
+	all                 sheaf // of every batch
+	head                sheaf // of the first few
 }
 
 // A sheaf sums up some batches that follow each other.
@@ -171,6 +174,10 @@ func (st *stage) run() (sum piece.Fingerprint, known bool) {
 func (p planner) planShare(needed []bool) {
 	st := p.stage
 	p.adoptOutputs()
+	if st.measuring {
+		p.measure()
+		return
+	}
 	if st.layout == nil || st.strays() {
 		p.mapAll() // the driver is waiting for a sample of one whole run
 		return
@@ -233,6 +240,9 @@ func (st *stage) adopt(i int, output *Product) {
 	}
 	for _, pl := range st.piles {
 		pl.replace(i, b.output, output)
+	}
+	if st.written += output.File.Size; b.output != nil {
+		st.written -= b.output.File.Size
 	}
 	b.output, st.widest = output, max(st.widest, output.Tight)
 }

@@ -160,7 +160,8 @@ type News struct {
 	DiskSize int64                     `cbor:",omitempty"` // in bytes; only in the first
 	Full     bool                      `cbor:",omitempty"` // its disk is, just now
 	Recipes  []piece.ID                `cbor:",omitempty"` // that it can Reuse; only in the first
-	Crowded  bool                      `cbor:",omitempty"` // its scratch files are more than the space that is left
+	Disk     *Disk                     `cbor:",omitempty"`
+	Refused  []piece.Owner             `cbor:",omitempty"` // it had no space for a parcel of theirs
 	Gained   []Hold                    `cbor:",omitempty"`
 	Dropped  []Hold                    `cbor:",omitempty"`
 	Products []Product                 `cbor:",omitempty"`
@@ -168,9 +169,18 @@ type News struct {
 	Links    map[piece.Site]order.Link `cbor:",omitempty"` // that it carries
 }
 
+// A Disk is the space of a node's store, in bytes.
+type Disk struct {
+	_    struct{} `cbor:",toarray"`
+	Free int64
+	// Size is the most that its files and its free space have added up to since it started.
+	// So it leaves out what others always use of the disk, but not what they take for a while.
+	Size int64
+}
+
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return !n.Full && !n.Crowded && n.Slots+len(n.Gained)+len(n.Dropped)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
+	return !n.Full && n.Disk == nil && n.Slots+len(n.Refused)+len(n.Gained)+len(n.Dropped)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
 }
 
 // A Release ends an owner: the node forgets its labels, and drops these holds.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+
+	"braid/internal/piece"
 )
 
 // This file says who is offered slots, in what order. It follows shares.go, and then rank.
@@ -18,14 +20,11 @@ const (
 	starvingShare = 1.0 / 16
 )
 
-// isSmall reports whether the job, with under 16 MiB, is over in a moment.
-func (a *attempt) isSmall() bool { return a.rank.Work <= 24 }
+// isSmall reports whether the job is over in a moment.
+func (a *attempt) isSmall() bool { return a.rank.Work <= piece.SmallWork }
 
-// wantsLinks reports whether the job, with 32 MiB or more, can keep links busy.
-func (a *attempt) wantsLinks() bool { return a.rank.Work >= 26 }
-
-// isLarge reports whether the job, with 64 MiB or more, takes much room on the disks.
-func (a *attempt) isLarge() bool { return a.rank.Work >= 27 }
+// wantsLinks reports whether the job can keep links busy.
+func (a *attempt) wantsLinks() bool { return a.rank.Work >= piece.LongWork }
 
 // length counts a job as four times as large for each stage to come. Left to the
 // end, its stages would run one after another with nothing else to fill the gaps.

@@ -15,11 +15,10 @@ import (
 // A race is jobs with no end of maps. It plays the nodes, whose tasks take a set time.
 type race struct {
 	*lead.Lead
-	now     time.Duration
-	took    map[piece.Owner]time.Duration
-	tasks   []*racing
-	crowded bool
-	aside   []lead.Task
+	now   time.Duration
+	took  map[piece.Owner]time.Duration
+	tasks []*racing
+	aside []lead.Task
 
 	evicting bool // nodes have no memory for paused tasks
 	used     map[piece.Owner]time.Duration
@@ -57,7 +56,6 @@ func (r *race) enterWith(job piece.Owner, rank piece.Rank, eachTask time.Duratio
 func (r *race) run(d time.Duration) {
 	r.used, r.finished, r.events = map[piece.Owner]time.Duration{}, map[piece.Owner]int{}, nil
 	for end := r.now + d; r.now < end; r.now += lead.Tick {
-		r.Heard("a/0", lead.News{Crowded: r.crowded})
 		r.tasks = slices.DeleteFunc(r.tasks, r.ends)
 		decisions := r.Decide(r.now)
 		for _, d := range decisions.Directives {
@@ -196,16 +194,6 @@ func TestPriorityAndDeadlineComeFirstButStarveNobody(t *testing.T) {
 		r.enter("small", piece.Rank{Work: 22, Seq: 3}, lead.Tick)
 		r.expect(t, map[piece.Owner]float64{"urgent": 15.0 / 16, "oldest": 1.0 / 16})
 	}
-}
-
-func TestOnCrowdedDisksOneLargeJobMaps(t *testing.T) {
-	r := newRace(4)
-	r.crowded = true
-	r.enter("first", piece.Rank{Work: 30, Seq: 1}, lead.Tick)
-	r.enter("larger", piece.Rank{Work: 31, Seq: 2}, lead.Tick)
-	r.enter("smaller", piece.Rank{Work: 28, Seq: 3}, lead.Tick)
-	r.enter("small", piece.Rank{Work: 22}, lead.Tick)
-	r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "first": 2.0 / 3})
 }
 
 func TestASmallJobDoesNotWaitForALongTask(t *testing.T) {

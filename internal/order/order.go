@@ -30,6 +30,9 @@ type Orders struct {
 	// Recall comes from a driver that has taken over. It keeps the feeds and
 	// layouts of the driver before, and asks for them.
 	Recall bool `cbor:",omitempty"`
+	// Shunned says that the attempt has exhausted the site's disks, and will reduce elsewhere.
+	// When a lead first hears so it deletes the attempt's scratch, most of which is of no more use.
+	Shunned bool `cbor:",omitempty"`
 
 	Memo
 	Steps []Steps `cbor:",omitempty"`
@@ -42,6 +45,9 @@ type Orders struct {
 func (o Orders) Empty() bool {
 	return !o.Fresh && len(o.Feeds)+len(o.Layouts)+len(o.Observed)+len(o.Steps)+len(o.Rest) == 0 && o.Confirm == nil
 }
+
+// RepeatEvery is the longest that a driver leaves a site without orders, if only empty ones.
+const RepeatEvery = 10 * time.Second
 
 // Service names the stream that a site's drivers keep to each lead. Orders go
 // one way, and Updates the other.
@@ -59,6 +65,8 @@ type Memo struct {
 	Feeds    []*Feed       `cbor:",omitempty"`
 	Layouts  []*Layout     `cbor:",omitempty"`
 	Observed []Observation `cbor:",omitempty"`
+	// Turn is that of the job's rank. Only a lead sets it, so that the job keeps its place under a new driver.
+	Turn int64 `cbor:",omitempty"`
 }
 
 // An Observation is something that the plan was made with.

@@ -23,6 +23,8 @@ type Report struct {
 	Confirmed *Confirmed `cbor:",omitempty"`
 	// Usage is set when it has changed. A fresh report without it means none.
 	Usage *Usage `cbor:",omitempty"`
+	// Shortage is set when its state has changed. A fresh report without it means that there is none.
+	Shortage *Shortage `cbor:",omitempty"`
 	// Ran is the job's running time, whenever that is RanStep more than the driver has.
 	Ran time.Duration `cbor:",omitempty"`
 	// Stall is set when one begins, goes on or ends. A fresh report without it means none.
@@ -47,6 +49,28 @@ func (s Stall) Holds() bool { return s.Tasks > 0 }
 // Waits reports whether the job gets no slot, while another holds some without progress.
 func (s Stall) Waits() bool { return s.Tasks == 0 && s.For > 0 }
 
+// A Shortage is a site's lack of disk space for one attempt. Sizes are in bytes.
+type Shortage struct {
+	_     struct{} `cbor:",toarray"`
+	State ShortageState
+	// Need is an estimate of the attempt's peak. Least, if it is set, has been measured.
+	Need, Least int64
+	// Room is what all running jobs can have together, and Kept what loads and finished jobs hold.
+	Room, Kept int64
+}
+
+// A ShortageState says what a lack of disk space means for an attempt.
+type ShortageState uint8
+
+const (
+	Enough    ShortageState = iota
+	HeldBack                // it may start no map, until more urgent jobs need less
+	Evicted                 // likewise, but it has lost its scratch too, and must be sent nothing
+	Blocked                 // nodes are down, or the disks are full whatever jobs do
+	Exhausted               // it has the disks to itself, and still finds no space
+	TooLarge                // what it has mapped so far is larger than the disks
+)
+
 // Usage is the disk space that one owner's files take at one site, in bytes. Every
 // node's copy counts. What a running task has written so far does not.
 type Usage struct {
@@ -62,7 +86,7 @@ func (u Usage) Total() int64 { return u.Scratch + u.Synced }
 
 // Empty reports whether the report is not worth sending. Efforts wait for other news.
 func (r Report) Empty() bool {
-	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && r.Usage == nil && r.Ran == 0 && r.Stall == nil && len(r.Progress)+len(r.Holdings) == 0
+	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && r.Usage == nil && r.Shortage == nil && r.Ran == 0 && r.Stall == nil && len(r.Progress)+len(r.Holdings) == 0
 }
 
 // Progress is how far the map of the site's share has come.
@@ -70,6 +94,8 @@ type Progress struct {
 	Feed            piece.ID
 	Mapped, Batches int
 	Bytes           int64 // written so far
+	// Took is how long the middle batch has taken to map, or 0 if that is not known.
+	Took time.Duration `cbor:",omitempty"`
 	// Rivals says that other large jobs are under way at the site, and will use its links.
 	Rivals bool `cbor:",omitempty"`
 	// Run and Sample are set once all batches are mapped.

@@ -1,12 +1,15 @@
 package piece
 
-import "cmp"
+import (
+	"cmp"
+	"math"
+)
 
 // A Rank orders work wherever it queues: for task slots and for links.
 type Rank struct {
 	Priority int   // higher goes first
 	Deadline int64 // then earlier, in Unix seconds; 0 is none
-	Work     int   // then less work left: the bits in its number of bytes
+	Work     int   // then less work left: see WorkOf
 	Seq      int64 // then older
 	// Later counts the stages that wait for those under way. It is not compared,
 	// but leads begin sooner on a large job that has some.
@@ -14,6 +17,38 @@ type Rank struct {
 	// User submitted the job. It is not compared either: users of one priority
 	// get equal shares of a queue, and Compare orders the jobs within a share.
 	User string `cbor:",omitempty"`
+	// Turn orders jobs for disk space: the lower goes first. It is a time in Unix
+	// milliseconds, fixed when the job is admitted (driver/admit.go).
+	Turn int64 `cbor:",omitempty"`
+	// Stalled says that the job waits for something that no other job can give it, such as a dark site.
+	Stalled bool `cbor:",omitempty"`
+}
+
+// WorkOf measures a job's work, given the seconds that it would keep the whole cluster busy. So the
+// same bytes are much work for slow links and few slots, and little for fast and many. The scale is
+// logarithmic, so that a rank seldom changes: each step doubles the time, and one second is 27.
+func WorkOf(seconds float64) int {
+	_, exponent := math.Frexp(max(seconds, 1e-6))
+	return exponent + 26
+}
+
+const (
+	// SmallWork is the most of a job that is over in a moment: under a quarter of a second.
+	SmallWork = 24
+	// LongWork is the least of a job that can keep the links busy: half a second.
+	LongWork = 26
+)
+
+// CompareForDisk is negative if r has the better claim to disk space. Unlike Compare it does
+// not change as jobs advance, or two of them could take each other's space for ever.
+func (r Rank) CompareForDisk(s Rank) int {
+	if r.Stalled != s.Stalled {
+		if r.Stalled {
+			return 1
+		}
+		return -1
+	}
+	return cmp.Or(cmp.Compare(s.Priority, r.Priority), cmp.Compare(r.Turn, s.Turn), cmp.Compare(r.Seq, s.Seq))
 }
 
 // Compare is negative if r goes before s.

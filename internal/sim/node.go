@@ -198,7 +198,6 @@ func (p *process) tell() {
 	p.telling = true
 	p.after(0, func() {
 		news, s := p.news, p.shift
-		news.Crowded = p.crowded
 		for _, h := range p.changed {
 			if file := p.disk[h.File.Hash]; file != nil && file.find(h.Owner) >= 0 {
 				news.Gained = append(news.Gained, file.holds[file.find(h.Owner)])

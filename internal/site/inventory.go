@@ -100,13 +100,6 @@ func (v *inventory) noteOutcome(o lead.Outcome) {
 	wake(v.kick)
 }
 
-// noteRoom takes the bytes that the store has free.
-func (v *inventory) noteRoom(free int64) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.news.Full, v.news.Crowded = free <= 0, v.scratch > free
-}
-
 func (v *inventory) scratchBytes() int64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -40,18 +40,3 @@ func TestALeadHearsEachChangeOnceAndANewLeadHearsAll(t *testing.T) {
 	v.startOver(lead.News{})
 	expect("after the job's end", 1, 0, 0)
 }
-
-func TestOnlyScratchCrowdsADisk(t *testing.T) {
-	v, h := newInventory(), scratchFile("job", 1)
-	crowded := func() bool {
-		v.noteRoom(h.Size - 1)
-		return v.takeNews().Crowded
-	}
-	if v.holdChanged(h, true); !crowded() {
-		t.Error("scratch is more than the room that is left, but the disk is not crowded")
-	}
-	h.Durable = true
-	if v.holdChanged(h, true); crowded() {
-		t.Error("a file still crowds the disk after it has been synced")
-	}
-}

@@ -117,15 +117,22 @@ func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.
 func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Directive]) {
 	defer stream.Close()
 	// A node that only receives has no task to fail, and so to show that it is full.
-	disk := time.NewTicker(2 * time.Second)
+	disk := time.NewTicker(time.Second)
 	defer disk.Stop()
+	var told lead.Disk
 	for {
 		changed := s.mesh.Changed()
 		if to, _ := s.mesh.Lead(s.mesh.Self().Site()); to != stream.Peer() {
 			return
 		}
 		news := s.inventory.takeNews()
-		news.Links = s.links.changes()
+		news.Links, news.Refused = s.links.changes(), s.carrier.TakeRefused()
+		var now lead.Disk
+		now.Free, now.Size = s.store.Space()
+		// The lead adds free space to what it knows the node to hold, so the two are told together.
+		if news.Full = now.Free <= 0; !news.Empty() || max(now.Free-told.Free, told.Free-now.Free) > now.Size/256 {
+			news.Disk, told = &now, now
+		}
 		if !news.Empty() {
 			stream.Send(news)
 		}
@@ -137,7 +144,6 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 		case <-s.links.due():
 		case <-disk.C:
 			s.cache.age()
-			s.inventory.noteRoom(s.store.Free())
 		}
 	}
 }

@@ -71,6 +71,8 @@ type Store struct {
 	files    map[piece.Hash]*entry
 	owned    map[piece.Owner]map[piece.Hash]Hold
 	watchers map[*watcher]bool
+	held     int64 // the bytes of files
+	size     int64 // the most that those and the free space have been
 }
 
 // An entry is one copy of a file. A copy fetched to replace it gets a new one.
@@ -102,6 +104,16 @@ func (s *Store) find(hash piece.Hash) *entry {
 
 // Free is the bytes that may still be stored, which leaves out a reserve.
 func (s *Store) Free() int64 { return s.free() }
+
+// Space returns Free, and the size of the store: the most that its files and its free
+// space have added up to at any call. Temporary files and other programs do not lower that.
+func (s *Store) Space() (free, size int64) {
+	free = s.free()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.size = max(s.size, s.held+free)
+	return free, s.size
+}
 
 // Release ends the owner's holds, except those that keep accepts. A nil keep
 // accepts none. A file goes with its last hold.
@@ -152,6 +164,9 @@ func (s *Store) record(e *entry, h Hold) {
 	}
 	s.owned[h.Owner][h.Hash] = h
 	e.owners[h.Owner] = true
+	if s.files[h.Hash] == nil {
+		s.held += e.Size
+	}
 	s.files[h.Hash] = e
 	watchers := slices.Collect(maps.Keys(s.watchers))
 	s.mu.Unlock()
@@ -172,6 +187,7 @@ func (s *Store) end(owner piece.Owner, hash piece.Hash) error {
 	delete(s.files[hash].owners, owner)
 	last := len(s.files[hash].owners) == 0
 	if last {
+		s.held -= s.files[hash].Size
 		delete(s.files, hash)
 	}
 	watchers := slices.Collect(maps.Keys(s.watchers))

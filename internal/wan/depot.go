@@ -31,6 +31,7 @@ type depot struct {
 	mu       sync.Mutex
 	parked   map[piece.File]parkedDraft
 	settling map[piece.Hash]chan struct{} // the latest for each file
+	refused  map[piece.Owner]bool         // for want of space, since anyone asked
 }
 
 type parkedDraft struct {
@@ -41,7 +42,7 @@ type parkedDraft struct {
 func newDepot(site piece.Site, s *store.Store, arrived func(Parcel), find func(store.Hold)) *depot {
 	return &depot{
 		site: site, store: s, arrived: arrived, find: find, slots: make(chan struct{}, maxSettling),
-		parked: map[piece.File]parkedDraft{}, settling: map[piece.Hash]chan struct{}{},
+		parked: map[piece.File]parkedDraft{}, settling: map[piece.Hash]chan struct{}{}, refused: map[piece.Owner]bool{},
 	}
 }
 
@@ -49,11 +50,24 @@ func (d *depot) close() {
 	d.wg.Wait()
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.discardParked()
+}
+
+// discardParked is called with the lock held.
+func (d *depot) discardParked() {
 	for file, p := range d.parked {
 		p.expiry.Stop()
 		p.Discard()
 		delete(d.parked, file)
 	}
+}
+
+// refuse notes that there was no space for a parcel. Unfinished files give way to the next try.
+func (d *depot) refuse(owner piece.Owner) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.refused[owner] = true
+	d.discardParked()
 }
 
 // park keeps an unfinished file, unless another try at it got here first.
@@ -222,6 +236,7 @@ func (u *unpacker) conclude(id uint64, p Parcel, err error) {
 		a.Verdict = spoiled
 	case errors.Is(err, store.ErrFull):
 		a.Verdict = full
+		u.refuse(p.Owner)
 	default:
 		a.Verdict, a.Reason = failed, fmt.Sprintf("%.300s", err)
 	}

@@ -19,6 +19,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -69,6 +71,7 @@ type LinkStats struct {
 
 // A Carrier is one node's end of the wide-area links. It is safe for concurrent use.
 type Carrier struct {
+	depot  *depot
 	mesh   *mesh.Mesh
 	store  *store.Store
 	ctx    context.Context
@@ -88,9 +91,18 @@ func New(m *mesh.Mesh, s *store.Store, arrived func(Parcel), find func(context.C
 	c := &Carrier{mesh: m, store: s, links: map[piece.Site]*link{}, caps: map[piece.Site]float64{}}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	d := newDepot(m.Self().Site(), s, arrived, func(h store.Hold) { find(c.ctx, h) })
+	c.depot = d
 	r, listener := newReceiver(d), m.Listen(service)
 	c.wg.Go(func() { r.serve(c.ctx, listener) })
 	return c
+}
+
+// TakeRefused lists the owners whose parcels this node has had no space for, since it was last asked.
+func (c *Carrier) TakeRefused() []piece.Owner {
+	c.depot.mu.Lock()
+	defer c.depot.mu.Unlock()
+	defer clear(c.depot.refused)
+	return slices.Collect(maps.Keys(c.depot.refused))
 }
 
 // Close fails what is being sent, and returns once nothing more can arrive.

@@ -315,12 +315,15 @@ func TestAFileThatIsNotWhatItClaimsIsNeverHeld(t *testing.T) {
 }
 
 func TestAFileTooLargeForTheReceiverIsRefused(t *testing.T) {
-	_, from, _ := pair(t)
+	_, from, to := pair(t)
 	p := from.parcel(8 << 20)
 	p.Size = 1 << 60
 	from.Cap("b", 20_000)
 	if err := from.Send(t.Context(), p); !errors.Is(err, store.ErrFull) {
 		t.Errorf("got %v", err)
+	}
+	if refused, again := to.TakeRefused(), to.TakeRefused(); len(refused) != 1 || refused[0] != p.Owner || len(again) > 0 {
+		t.Errorf("the receiver has refused %v and then %v, want %s once", refused, again, p.Owner)
 	}
 }
 

@@ -129,6 +129,13 @@ func ReviewLogs(t testing.TB, dir string) {
 	}
 }
 
+// For returns the same cluster for a subtest, so that several can share one.
+func (c *Cluster) For(t testing.TB) *Cluster {
+	sub := *c
+	sub.t = t
+	return &sub
+}
+
 // Must fails the test if there is an error.
 func (c *Cluster) Must(err error) {
 	c.t.Helper()
