@@ -27,7 +27,7 @@ func TestChaos(t *testing.T) {
 		return
 	}
 	var all []uint64
-	for i, from := range []uint64{0, firstCramped, firstHasty, firstCrowded} {
+	for i, from := range []uint64{0, firstCramped, firstHasty, firstCrowded, firstTight} {
 		for n := range *seeds >> i {
 			all = append(all, from+*first+n)
 		}
@@ -80,6 +80,7 @@ func mustReach() []string {
 		"a share arrived before another was mapped", "an early layout missed a hot range", "a rerun differed under an early layout", "aimed at: head",
 		"a cut read several batches", "rows were cut a second time", "rows were cut a third time", "a spent file was discarded",
 		"for good: a cut link", "for good: a dead node", "for good: a full disk",
+		"short of disk: held back", "short of disk: evicted", "short of disk: blocked", "short of disk: exhausted", "short of disk: too large", "a job failed for its size",
 	}
 	for _, f := range new(trial).faults() {
 		all = append(all, "fault: "+f.name)

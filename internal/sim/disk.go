@@ -22,6 +22,13 @@ func (d disk) sorted() []*stored {
 	return slices.SortedFunc(maps.Values(d), func(a, b *stored) int { return slices.Compare(a.Hash[:], b.Hash[:]) })
 }
 
+func (d disk) used() (bytes int64) {
+	for _, s := range d {
+		bytes += s.Size
+	}
+	return bytes
+}
+
 func (s *stored) find(owner piece.Owner) int {
 	return slices.IndexFunc(s.holds, func(h lead.Hold) bool { return h.Owner == owner })
 }

@@ -114,7 +114,7 @@ func (l *link) enqueue(r *run) {
 	hasIt := func(n *node) bool { return n.inTouch() && n.verify(r.Product.File.Hash) }
 	if r.Again && l.open() && slices.ContainsFunc(l.to.nodes, hasIt) {
 		l.witness.found(r, l.to)
-		l.deliver(r, l.receiver())
+		l.deliver(r, l.receiver(r.Product.File))
 		return
 	}
 	for _, earlier := range l.queue {
@@ -180,16 +180,16 @@ func (l *link) setPace(pace float64) {
 			l.queue = slices.DeleteFunc(l.queue, func(other *run) bool { return other == r })
 			l.serve()
 			delete(l.sent, r.Product.File.Hash)
-			l.deliver(r, l.receiver())
+			l.deliver(r, l.receiver(r.Product.File))
 		}
 	})
 }
 
 // receiver is the far gateway: the first with room, or else the last in touch.
-func (l *link) receiver() (to *node) {
+func (l *link) receiver(file piece.File) (to *node) {
 	for i := range l.to.nodes {
 		if n := l.to.nodes[(i+l.from.number)%len(l.to.nodes)]; n.inTouch() {
-			if to = n; n.full == 0 {
+			if to = n; n.hasRoom(file) {
 				break
 			}
 		}
@@ -200,7 +200,10 @@ func (l *link) receiver() (to *node) {
 func (l *link) deliver(r *run, to *node) {
 	l.after(l.rtt/2, func() {
 		fault := lead.Lost
-		if to.running() && to.full == 0 {
+		if to.running() && !to.hasRoom(r.Product.File) {
+			to.process.news.Refused = append(to.process.news.Refused, r.Owner)
+			to.process.tell()
+		} else if to.running() {
 			product := *r.Product
 			to.hold(r.Owner, product.File, r.Durable)
 			to.process.announce(product)

@@ -20,6 +20,7 @@ type node struct {
 	machine *machine
 	worked  time.Duration
 	disk    disk
+	size    int64    // of the disk, in bytes; 0 for no limit
 	process *process // nil while it is down
 
 	// These count the faults that are on it.
@@ -39,6 +40,26 @@ func (s *site) keepers(owner piece.Owner, hash piece.Hash) (count int) {
 		}
 	}
 	return count
+}
+
+// space is what the node says of its disk.
+func (n *node) space() *lead.Disk {
+	const boundless = 1 << 50
+	d := &lead.Disk{Free: boundless, Size: boundless}
+	switch {
+	case n.full > 0:
+		d.Free = 0
+	case n.crowded:
+		d.Free = 1 << 20
+	case n.size > 0:
+		d.Free, d.Size = max(0, n.size-n.disk.used()), n.size
+	}
+	return d
+}
+
+// hasRoom reports whether the node can store a file.
+func (n *node) hasRoom(file piece.File) bool {
+	return n.full == 0 && (n.size == 0 || n.disk[file.Hash] != nil || n.disk.used()+file.Size <= n.size)
 }
 
 func (n *node) running() bool { return n.process != nil && n.paused == 0 }
@@ -79,11 +100,12 @@ type process struct {
 	dead   bool
 	parked []func() // what came due while it was paused
 
-	memo    map[piece.ID]piece.File // by recipe
-	labels  labels
-	changed []lead.Hold
-	news    lead.News
-	telling bool
+	memo     map[piece.ID]piece.File // by recipe
+	labels   labels
+	changed  []lead.Hold
+	news     lead.News
+	telling  bool
+	toldDisk lead.Disk
 
 	shift *shift
 	term  *term
@@ -150,6 +172,9 @@ func (p *process) keepUp() {
 	if p.shift == nil && to.running() && to.process.term != nil && joined(p.node, to) {
 		p.serve(to.process.term)
 	}
+	if p.shift != nil && *p.space() != p.toldDisk {
+		p.tell()
+	}
 	if p.term != nil {
 		p.term.keepUp()
 	}
@@ -198,6 +223,8 @@ func (p *process) tell() {
 	p.telling = true
 	p.after(0, func() {
 		news, s := p.news, p.shift
+		p.toldDisk = *p.space()
+		news.Disk = new(p.toldDisk)
 		for _, h := range p.changed {
 			if file := p.disk[h.File.Hash]; file != nil && file.find(h.Owner) >= 0 {
 				news.Gained = append(news.Gained, file.holds[file.find(h.Owner)])

@@ -239,7 +239,7 @@ func (a *attempt) start(pins []ledger.Pin, recall bool) {
 	c := job.Config{
 		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Options: job.Options{Limits: a.limits}, Lot: a.lots,
 		Allowance: piece.Allowance{Own: j.Limits},
-		Holders:   map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User},
+		Holders:   map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User, Turn: epoch.Add(a.now).UnixMilli()},
 	}
 	if !j.Deadline.IsZero() {
 		c.Rank.Deadline, c.Deadline = j.Deadline.Unix(), max(1, j.Deadline.Sub(epoch)-a.began)

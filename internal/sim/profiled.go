@@ -76,6 +76,8 @@ func (k profiled) reuse(r *run) {
 
 func (profiled) refuses(*query) bool { return false }
 
+func (profiled) mayNotFit(*query) bool { return false }
+
 // checkOutput can only count. Each group's rows are rounded down.
 func (k profiled) checkOutput(q *query, _ []ledger.Pin, m piece.Manifest) {
 	var rows float64

@@ -16,6 +16,8 @@ type program struct {
 	rethink int
 	// scale is the real rows that a toy row stands for.
 	scale int64
+	// guess is the bytes that its plan expects of each stage.
+	guess int64
 	coins map[[3]uint64]int
 }
 
@@ -89,7 +91,7 @@ func (w *trial) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 	for i, s := range w.programs[q].steps {
 		stage := piece.Stage{
 			ID: piece.Name(q.ID, i, i >= renamedFrom), Title: fmt.Sprintf("%s step %d", q.Name, i),
-			Wholes: ids(s.wholes), Single: s.single, Yield: s.partBytes / s.rowBytes,
+			Wholes: ids(s.wholes), Single: s.single, Yield: s.partBytes / s.rowBytes, Bytes: w.programs[q].guess,
 		}
 		for _, from := range s.sides {
 			side := piece.Side{Wholes: ids(from.wholes), Combine: "sum"}

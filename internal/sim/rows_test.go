@@ -8,6 +8,9 @@ import (
 	"braid/internal/piece"
 )
 
+// header is the bytes of a file without rows.
+const header = 300
+
 // A row is a toy. Its value is a hash of all that went into it, or a sum of such
 // hashes, so any row lost, doubled or taken from another run shows in the answer.
 type row struct {
@@ -80,7 +83,6 @@ type content struct {
 // write makes a file. As with real ones, equal rows give equal hashes, so all
 // empty files are one; but the same rows with another salt are another file.
 func (w *trial) write(rows []row, rowBytes float64, salt uint64) *content {
-	const header = 300
 	file := piece.File{Size: header + int64(float64(len(rows))*rowBytes)}
 	sum := mix(salt, uint64(file.Size))
 	for _, r := range rows {

@@ -85,6 +85,8 @@ func (w *world) checkFailure(a *attempt, reason string) {
 		cause = "a bad row"
 	case strings.HasPrefix(reason, "the deadline passed") && !a.record.Deadline.IsZero() && !epoch.Add(w.now).Before(a.record.Deadline):
 		cause = "its deadline"
+	case strings.HasPrefix(reason, "it does not fit") && w.kernel.mayNotFit(q):
+		cause = "its size"
 	case w.namesLostSplit(reason):
 		cause = "a lost split"
 	case w.namesOwnLimit(a, reason):

@@ -22,6 +22,8 @@ type kernel interface {
 	reuse(r *run)
 	// refuses reports whether the job's own rows may make it fail.
 	refuses(q *query) bool
+	// mayNotFit reports whether the job may be too large for the disks.
+	mayNotFit(q *query) bool
 	checkOutput(q *query, pins []ledger.Pin, m piece.Manifest)
 }
 

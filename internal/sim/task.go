@@ -151,7 +151,7 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 		})
 		if !found {
 			return wait, lead.Lost
-		} else if r.full > 0 {
+		} else if !r.hasRoom(in.File) {
 			return wait, lead.Full
 		}
 		if r.Op == lead.Copy || i >= len(r.Inputs) {

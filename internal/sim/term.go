@@ -142,7 +142,7 @@ func (t *term) post() {
 	}
 	now, was := t.decider.Bulletin(), t.posted
 	now.Loads = t.office.loads
-	if now.Slots == was.Slots && now.Queue == was.Queue && maps.Equal(now.Links, was.Links) && (len(now.Loads)+len(was.Loads) == 0 || t.now-t.postedAt < time.Second) {
+	if now.Slots == was.Slots && now.Full == was.Full && now.Queue == was.Queue && maps.Equal(now.Links, was.Links) && (len(now.Loads)+len(was.Loads) == 0 || t.now-t.postedAt < time.Second) {
 		return
 	}
 	t.posted, t.postedAt = now, t.now

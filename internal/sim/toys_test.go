@@ -34,13 +34,15 @@ func (w *trial) run(r *run) lead.Fault {
 	case r.Op == lead.Pack, r.Op == lead.Unpack:
 		return w.repack(r)
 	default:
-		w.compute(r, s)
+		if !w.compute(r, s) {
+			return lead.Full
+		}
 		return lead.None
 	}
 }
 
-// compute stands for the kernel. It sees files and bounds, and no labels.
-func (w *trial) compute(r *run, s *step) {
+// compute stands for the kernel. It sees files and bounds, and no labels. It reports whether its files fitted.
+func (w *trial) compute(r *run, s *step) bool {
 	var wholes, rows []row
 	for _, whole := range r.Wholes {
 		for _, part := range whole.Parts {
@@ -60,28 +62,36 @@ func (w *trial) compute(r *run, s *step) {
 	switch r.Op {
 	case lead.Map:
 		w.checkMapped(r, rows)
-		w.keep(r, s, r.Outputs[0], rows, s.rowBytes)
+		return w.keep(r, s, r.Outputs[0], rows, s.rowBytes)
 	case lead.Reduce:
 		w.checkReduce(r, rows)
-		w.keep(r, s, r.Outputs[0], s.reduceRows(rows, digest(wholes), toss), s.partBytes)
+		return w.keep(r, s, r.Outputs[0], s.reduceRows(rows, digest(wholes), toss), s.partBytes)
 	default:
 		if len(r.Outputs) != len(r.Bounds)+1 {
 			r.violate("%s has %d labels for %d files", describeTask(r.Task), len(r.Outputs), len(r.Bounds)+1)
-			return
+			return true
+		}
+		// A task keeps all its files or none.
+		if !r.hasRoom(piece.File{Size: int64(float64(len(rows))*s.rowBytes) + header*int64(len(r.Outputs))}) {
+			return false
 		}
 		for i, label := range r.Outputs {
 			w.checkPiece(r, label, within(rows, r.Bounds.Range(i)))
 			w.keep(r, s, label, within(rows, r.Bounds.Range(i)), s.rowBytes)
 		}
+		return true
 	}
 }
 
-func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes float64) {
+func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes float64) (fitted bool) {
 	var salt uint64
 	if s.loose && len(rows) > 0 {
 		salt = r.rng.Uint64N(3)
 	}
 	file := w.write(rows, rowBytes, salt)
+	if w.largestFile = max(w.largestFile, file.Size); !r.hasRoom(file.File) {
+		return false
+	}
 	if r.Recipe != nil {
 		r.process.memo[*r.Recipe] = file.File
 	}
@@ -102,6 +112,7 @@ func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes flo
 	w.tamper(&product)
 	r.hold(r.Owner, file.File, r.Durable)
 	r.announce(product)
+	return true
 }
 
 // reuse stands for the node's cache, which forgets now and then.
@@ -110,7 +121,7 @@ func (w *trial) reuse(r *run) {
 	case !r.remembered() || r.chance(10):
 		r.reach("a map had been forgotten")
 		r.finish(lead.Lost)
-	case r.full > 0:
+	case !r.hasRoom(r.process.memo[*r.Recipe]):
 		r.finish(lead.Full)
 	default:
 		r.reach("a map was reused")
@@ -139,7 +150,9 @@ func (w *trial) repack(r *run) lead.Fault {
 		part := w.files[r.Inputs[0].File.Hash]
 		file = w.write(part.rows, w.packedShare(r)*float64(part.Size)/float64(max(1, len(part.rows))), binary.BigEndian.Uint64(part.Hash[:])+uint64(len(r.Inputs)))
 	}
-	product.File = file.File
+	if product.File = file.File; !r.hasRoom(file.File) {
+		return lead.Full
+	}
 	r.hold(r.Owner, file.File, r.Durable)
 	r.announce(product)
 	return lead.None

@@ -59,6 +59,9 @@ func describeReport(r *order.Report) string {
 			fmt.Fprintf(&b, " part(%.4v sum=%.4x kept=%t)", p.File.Hash, uint16(p.Sum), p.Kept)
 		}
 	}
+	if r.Shortage != nil {
+		fmt.Fprintf(&b, " | short of disk: %+v", *r.Shortage)
+	}
 	if r.Confirmed != nil {
 		fmt.Fprintf(&b, " | confirmed %+v", *r.Confirmed)
 	}

@@ -48,6 +48,8 @@ type trial struct {
 	evictions int
 	// users submit the jobs. Without any, one nameless user does.
 	users []string
+	// largestFile is the most bytes that a task has written to one.
+	largestFile int64
 	// tamper may change what the deciders say, as a bug would.
 	tamper func(decision any)
 }
@@ -66,8 +68,12 @@ func chaos(seed uint64, trace io.Writer) *trial {
 	if seed >= firstCramped {
 		w.limits = order.Limits{Batches: pick(w.rng, []int{2, 5, 100}), Fan: pick(w.rng, []int{2, 2, 3, 4}), Effort: pick(w.rng, []int{1, 4}), Window: pick(w.rng, []int{3, 8}), Early: 1}
 	}
-	w.hasty, w.crowded = seed >= firstHasty && seed < firstCrowded, seed >= firstCrowded
-	w.play(w.chaos)
+	w.hasty, w.crowded = seed >= firstHasty && seed < firstCrowded, seed >= firstCrowded && seed < firstTight
+	if seed >= firstTight {
+		w.play(w.tight)
+	} else {
+		w.play(w.chaos)
+	}
 	return w
 }
 

@@ -49,6 +49,9 @@ func (w *trial) noteLayout(a *attempt, layout *order.Layout) {
 
 func (w *trial) reported(a *attempt, from piece.Site, r *order.Report) {
 	delete(w.audit.glimpsed, a)
+	if r.Shortage != nil && r.Shortage.State != order.Enough {
+		w.reach("short of disk: " + [...]string{"", "held back", "evicted", "blocked", "exhausted", "too large"}[r.Shortage.State])
+	}
 	for _, p := range r.Progress {
 		if feed := w.audit.feeds[p.Feed]; feed != nil {
 			if p.Glimpse != nil {
