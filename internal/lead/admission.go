@@ -70,7 +70,7 @@ const (
 	peakFactor = 3
 	// clogged is the share of its size below which a disk is full whatever jobs do.
 	clogged = 1.0 / 32
-	// A site is impaired once this share of its nodes are down, draining or clogged. Some
+	// A site is impaired once this share of its nodes are down, draining or filled by others. Some
 	// always are at a site of hundreds, and those make no difference to what fits.
 	impairedNodes = 1.0 / 16
 
@@ -371,8 +371,7 @@ func (s survey) computes(match func(*run) bool) bool {
 func (s survey) judge(a *attempt, firstAndStarved bool) order.Shortage {
 	c := &a.disk
 	alone := firstAndStarved && (len(a.wanted) > 0 || s.held(a) > 0) && s.isAlone(a)
-	isClogged := s.jammed && float64(s.room) <= clogged*float64(s.size)
-	if c.blocked || alone || isClogged && len(a.wanted) > 0 {
+	if c.blocked || alone || s.jammed && s.isClogged() && len(a.wanted) > 0 {
 		c.blocked = s.impaired || s.isBehindOutput(a)
 	}
 	if c.aloneSince = cmp.Or(c.aloneSince, s.now); !alone || c.blocked {
@@ -414,17 +413,24 @@ func (s survey) isBehindOutput(a *attempt) bool {
 	})
 }
 
-// isImpaired reports whether so many nodes are of no use that a job might fit once they are back.
+// isImpaired reports whether a job that does not fit now should wait for the site to be mended:
+// its disks are full whatever jobs do, or too many nodes are down, draining, or filled by another program.
 func (s survey) isImpaired() bool {
 	useless := len(s.Absent())
 	for _, n := range s.nodes {
-		forJobs := n.scratch
-		for _, a := range s.attempts {
-			forJobs += n.synced[a.owner]
-		}
-		if n.draining || n.disk != nil && float64(n.disk.Free+forJobs) <= clogged*float64(n.disk.Size) {
+		if n.draining || n.disk != nil && s.isFilledByOthers(n) {
 			useless++
 		}
 	}
-	return useless > 0 && float64(useless) >= impairedNodes*float64(len(s.nodes)+len(s.Absent()))
+	return s.isClogged() || useless > 0 && float64(useless) >= impairedNodes*float64(len(s.nodes)+len(s.Absent()))
+}
+
+func (s survey) isClogged() bool { return float64(s.room) <= clogged*float64(s.size) }
+
+func (s survey) isFilledByOthers(n *node) bool {
+	room, others := n.disk.Free+n.scratch, n.disk.Size-n.disk.Free-n.scratch-n.stored
+	for _, a := range s.attempts {
+		room += n.synced[a.owner]
+	}
+	return float64(room) <= clogged*float64(n.disk.Size) && others > room
 }

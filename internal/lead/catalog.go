@@ -62,7 +62,7 @@ func (c *catalog) count(f *file, h holder, sign int64) {
 			delete(n.synced, h.owner)
 		}
 		if !slices.ContainsFunc(f.holders, func(o holder) bool { return o.node == n && o.durable }) {
-			c.synced += size
+			c.synced, n.stored = c.synced+size, n.stored+size
 		}
 	}
 	if c.usage[h.owner] = u; u == (order.Usage{}) {

@@ -31,6 +31,7 @@ type node struct {
 	disk      *Disk                 // as it last said
 	scratch   int64                 // bytes of its unsynced holds
 	synced    map[piece.Owner]int64 // and of the others
+	stored    int64                 // their sum, with each file counted once
 	draining  bool
 }
 

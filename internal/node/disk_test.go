@@ -25,7 +25,7 @@ var (
 	diskMB      = flag.Int64("disk.mb", 160, "the size of each node's disk in the tests of small disks")
 	diskRollups = flag.Int("disk.rollups", 24, "how many rollups they submit at once")
 	diskRows    = flag.Int("disk.rows", 200_000, "how many rows each site has for them")
-	diskSplits  = flag.Int("disk.splits", 60, "how many splits their cheap scan reads")
+	diskSplits  = flag.Int("disk.splits", 120, "how many splits their cheap scan reads")
 )
 
 // heavyRollup has one row of output, but scratch for each row of the table. No two have the same files.
