@@ -115,7 +115,7 @@ func (w *world) build(s Night, zero time.Duration) {
 	k.load()
 	for i, j := range s.Jobs {
 		w.after(zero+j.At, func() {
-			spec := ledger.Spec{Name: j.Name, Priority: j.Priority, Placement: s.Placement, Tables: s.Profile.Reads(j.Name)}
+			spec := ledger.Spec{Name: j.Name, User: j.User, Priority: j.Priority, Placement: s.Placement, Tables: s.Profile.Reads(j.Name)}
 			if j.Deadline > 0 {
 				spec.Deadline = epoch.Add(w.now + j.Deadline)
 			}

@@ -1,6 +1,6 @@
 // Package proctree stops, continues and weighs a process together with its descendants.
 //
-// A process group would not do, since a user's command has a session of its own and may
+// A process group would not do, since a user's command has a group of its own and may
 // make more. So it follows /proc, and where there is none it sees only the process itself.
 package proctree
 
