@@ -93,19 +93,19 @@ func (l *Lead) plan(a *attempt) {
 	a.feedLinks(ceil(l.slots(), 3))
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
-	for _, r := range a.carryOver() {
+	for _, r := range a.carryOver(l.now) {
 		l.cancel(r)
 	}
 }
 
 // carryOver gives the new plan's work its history, and returns the runs of work
 // that is wanted no more.
-func (a *agenda) carryOver() (unwanted []*run) {
+func (a *agenda) carryOver(now time.Duration) (unwanted []*run) {
 	a.sends, a.load, a.plans = a.sends[:0], 0, a.plans+1
 	for i := range a.wanted {
 		w := &a.wanted[i]
 		if w.tries = a.tries[w.key]; w.tries == nil {
-			w.tries = new(tries)
+			w.tries = &tries{wantedAt: now}
 			a.tries[w.key] = w.tries
 		}
 		w.tries.plan = a.plans

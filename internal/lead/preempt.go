@@ -20,9 +20,9 @@ import (
 // quota (turns.go); a task is not paused during its time slice while it is on that quota;
 // and the slice doubles each time that it proves too short.
 
-// timeSlice is how long a task runs before it may be paused. Most tasks that hold up an
-// urgent job end within it by themselves, and it leaves most of the promised five seconds
-// for the orders to arrive and the urgent task to start.
+// timeSlice is how long a task runs before it may be paused, and how long work waits before
+// it pauses one. The two run at the same time. Most tasks end within it by themselves, and it
+// leaves most of the promised five seconds for orders to arrive and the urgent task to start.
 const timeSlice = 2 * time.Second
 
 // slice is how long the work may keep a slot that it got by taking turns.
@@ -73,7 +73,7 @@ func (l *Lead) preempt(free []*node) {
 			case t.pass == 1 && len(w.tries.runs) == 0 && len(free) == 0 && (!t.stepsOnly || w.isStep() || w.isProbe()):
 				victim = c.victimFor(w, first)
 			}
-			if victim == nil {
+			if victim == nil || !w.tries.hasWaitedFor(victim, l.now) {
 				return nil
 			}
 			l.pause(victim)
@@ -83,6 +83,13 @@ func (l *Lead) preempt(free []*node) {
 			t.endPass(2)
 		}
 	}
+}
+
+// hasWaitedFor reports whether the work has waited long enough to pause a task. At a large site
+// some slot is free within a moment, and a paused task may be what its own job then waits for.
+// But there is no use in waiting for a task that has already shown that it will not end soon.
+func (t *tries) hasWaitedFor(victim *run, now time.Duration) bool {
+	return now-t.wantedAt >= timeSlice || victim.ranBefore > 0 || victim.attempt.isStalled()
 }
 
 // A claim is one job's search for a task to take a slot from.

@@ -109,7 +109,7 @@ func TestALongTaskFinishesThoughBriefUrgentJobsKeepEvictingIt(t *testing.T) {
 		}
 		urgent := piece.Owner(fmt.Sprint("urgent", i))
 		r.enterWith(urgent, piece.Rank{Priority: 1, Work: 30, Seq: 2 + i}, time.Second, 1)
-		if r.run(500 * time.Millisecond); r.finished["long"] > 0 {
+		if r.run(2500 * time.Millisecond); r.finished["long"] > 0 {
 			return
 		}
 		r.Ended(urgent)

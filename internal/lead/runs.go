@@ -40,7 +40,8 @@ type run struct {
 
 // tries is the history of some work, for as long as it is wanted.
 type tries struct {
-	plan      int // the last that wanted it
+	plan      int           // the last that wanted it
+	wantedAt  time.Duration // by the first
 	offered   bool
 	since     time.Duration // it first was
 	notBefore time.Duration
