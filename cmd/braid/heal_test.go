@@ -1,14 +1,18 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"syscall"
 	"testing"
 
 	"braid/api"
+	"braid/internal/crash"
+	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
 
@@ -105,4 +109,44 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 	o.Must(err)
 	o.says("load t ./logs", "^healed 4 lost rows")
 	o.answer(byDay, "1,1002,0 2,10,0 3,100,1")
+}
+
+// A node dies at each step of a replacement, while a job that pinned the old rows is held up by another site.
+func TestAReplacementThatIsInterruptedHappensOnceAndSparesRunningJobs(t *testing.T) {
+	t.Parallel()
+	traps := t.TempDir()
+	o := operator{labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(3, 1), Env: []string{crash.DirEnv + "=" + traps}}), t, t.TempDir()}
+	o.MayCrash = true
+	o.write("b/x.csv", "n,kg\n1000,1\n", "c/x.csv", "n,kg\n1,1\n")
+	o.Do("b", "load", "t", o.dir+"/b")
+	o.says("load t ./c", "^loaded")
+	resume := o.Fault("pause: b/0")
+	job := o.Submit("a", "SELECT sum(n), sum(kg) FROM t")
+	labtest.Eventually(t, func() error {
+		if status := o.Do("a", "status", job.Id); !strings.Contains(status, "is running") {
+			return errors.New(status)
+		}
+		return nil
+	})
+	o.write("c/x.csv", "n\n2\n")
+	o.says("load t ./c --replace", job.Id+", of admin, running")
+	o.says("drop --table t --column kg", "^dropped")
+	o.Must(errors.Join(o.Nodes("c/0")[0].Kill(), o.Nodes("c/0")[0].Restart())) // so that it maps again
+	resume()
+	o.says("wait "+job.Id, "finished")
+	o.says("get "+job.Id+" -", "\n1001,2\n")
+
+	o.write("c/x.csv", "n\n3\n")
+	for _, point := range []crash.Point{crash.LoadBegun, crash.LoadConfirmed, crash.LoadCommitted} {
+		_, err := point.Arm(traps, syscall.SIGKILL)
+		o.Must(err)
+	}
+	load := o.says("load t ./c --replace", "braid revert t (load-[^`]*)")
+	if crashes := o.Nodes("c/0")[0].Crashes(); len(crashes) != 3 {
+		t.Errorf("the node died %d times, not at each step", len(crashes))
+	}
+	o.says("load t ./c --replace", "^nothing to load")
+	o.answer("SELECT sum(n) FROM t", "1003")
+	o.says("revert t "+load, "^reverted")
+	o.answer("SELECT sum(n) FROM t", "1002")
 }

@@ -3,11 +3,15 @@ package ledger_test
 import (
 	"context"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/ledger/ledgertest"
 	"braid/internal/piece"
+	"braid/internal/pki"
 )
 
 // at is a file with some content, at a path.
@@ -162,5 +166,32 @@ func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
 	f.is(errOf(f.offer("a", plainly, renamed...)), ledger.ErrInvalid)
 	for _, s := range night(nights - 50) {
 		f.is(errOf(f.offer("b", plainly, s)), ledger.ErrInvalid)
+	}
+}
+
+// BenchmarkNinetiethNight begins a load of 20,000 text files, at a node that has read nothing yet.
+func BenchmarkNinetiethNight(b *testing.B) {
+	const files, rowsPerFile = 20_000, 1_000_000
+	member, self := ledgertest.Client(b), ok(ok(pki.NewAuthority()).Issue("a/0"))
+	random := rand.New(rand.NewPCG(1, 1))
+	offer := func(night int) (o ledger.Offer) {
+		for i := range files {
+			s := at(random.Uint64(), fmt.Sprint("day=", night), fmt.Sprint(night, " ", i))
+			s.Fingerprint.Name, s.Fingerprint.FirstRow = random.Uint64(), random.Uint64()
+			for row, hash := 0, uint64(0); row < ledger.SampleRows; row++ {
+				hash += random.Uint64N(math.MaxUint64 / rowsPerFile)
+				s.Fingerprint.Sample = append(s.Fingerprint.Sample, hash)
+			}
+			o.Sources = append(o.Sources, s)
+		}
+		return o
+	}
+	for night := 1; night <= 90; night++ {
+		book, o, began := ledgertest.Open(member, self, 1), offer(night), time.Now()
+		begun := ok(book.BeginLoad(b.Context(), "t", "a/0", o))
+		if night == 1 || night == 10 || night == 90 {
+			b.ReportMetric(time.Since(began).Seconds(), fmt.Sprint("s/night-", night))
+		}
+		b.ReportMetric(float64(ok(book.CommitLoad(b.Context(), begun, numbers, nil)).Sources.Size)/files, "B/file")
 	}
 }

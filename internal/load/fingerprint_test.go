@@ -1,6 +1,7 @@
 package load
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -68,5 +69,29 @@ func TestAFingerprintDependsNeitherOnCompressionNorOnHowBytesArrive(t *testing.T
 	_, err = io.Copy(rows, iotest.OneByteReader(strings.NewReader(strings.ReplaceAll(text.String(), "\r", ""))))
 	if must(t, err); fmt.Sprint(rows.first, rows.lowest) != fmt.Sprint(plain.FirstRow, plain.Sample) {
 		t.Errorf("with other line ends, a byte at a time, the sample %v became %v", plain.Sample, rows.lowest)
+	}
+}
+
+// BenchmarkIdentify reads the same bytes as text, whose rows are sampled, and as Parquet, which is only hashed.
+func BenchmarkIdentify(b *testing.B) {
+	var text []byte
+	for i := range 1_000_000 {
+		text = fmt.Appendf(text, "%d,depot-%d,2027-01-04 03:%02d:%02d,%d.5\n", i, i%977, i%60, i%59, i%1013)
+	}
+	for _, name := range []string{"rows.csv", "rows.parquet"} {
+		b.Run(name, func(b *testing.B) {
+			path := filepath.Join(b.TempDir(), name)
+			written := os.WriteFile(path, text, 0o600)
+			sources, err := find([]string{path})
+			if err := errors.Join(written, err); err != nil {
+				b.Fatal(err)
+			}
+			b.SetBytes(int64(len(text)))
+			for b.Loop() {
+				if err := sources[0].identify(b.Context(), true); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
 	}
 }
