@@ -1,5 +1,7 @@
 # Loading
 
+Path and bytes still identify a file, but one that is moved or has grown is now refused, not counted twice: see [loading again](reloading.md).
+
 **Problem.** A load that is repeated must add nothing twice, yet equal bytes can be different data: two sensors with the same
 readings, or one list at two sites.
 

@@ -1,0 +1,72 @@
+# Loading again
+
+**Conclusion.** A file is skipped only if the site has its path and its bytes. If it resembles a loaded file in any other way, the load is refused and the user picks
+the meaning. Healing and replacing are ordinary loads whose one write also ends the old partitions. Replaced files leave tombstones, and dropped columns are masked by version.
+[docs/reloading.md](../docs/reloading.md) has the behaviour. Figures are single runs on four cores of a machine that others were loading heavily (load average 35 to 55 on 32 cores).
+
+**Problem.** [The first design](loading.md) knew a file by path and bytes, and called a moved or grown file's double count "something that the user did and can see".
+It was not seen: the exit code was 0. Worse, braid's own advice caused it. After a site lost its disks, loading from the same path did nothing, loading a restored copy doubled the rows,
+and the doctor's remedy dropped the partition at every site.
+
+## Telling files apart
+
+No identity is right by itself: equal bytes may be two sensors, and one path may be two nights. So the choice was only what counts as a reason for doubt.
+
+| Reason for doubt | Finds | Kept |
+|---|---|---|
+| Equal bytes, after decompression | moved, restored, recompressed, a renamed folder, the wrong site | yes, except in files without rows |
+| The same path | corrected or grown in place | yes |
+| The old file is a prefix of the new | rotated and grown | no. It needs a second pass with each candidate's length, and misses corrections and a copy that is shorter |
+| Half of the rows in common, by a bottom-8 MinHash of lines and the first row | those, and corrected, sorted or given other line ends | yes, within a partition. Across partitions it would refuse every daily snapshot |
+| The same name | a corrected Parquet file in another folder | yes, within a partition. Without partitions it would refuse every `2027-01-05/scans.csv` |
+| The time of modification | a reused name with equal bytes | no. A restore changes it |
+
+These were argued, not raced. Sampling halves the speed of the first pass, from 1,557 to 753 MB/s a core (`go test ./internal/load -bench Identify`), and compressed files must now be decoded in it.
+A text file costs the ledger 117 bytes where it cost a 12-byte id. That is of the order of its split's entry, and must leave the ledger when those do.
+
+## What a load is compared with
+
+`go test ./internal/ledger -bench Ninetieth -benchtime 1x` begins a load of 20,000 files, after as many on each earlier night, at a node with cold caches.
+
+| Compared with | Night 10 | Night 90 | Misses |
+|---|---|---|---|
+| its own partitions at its site, as before | 0.07 s | not run | any renamed folder or wrong site |
+| every load (the last row with no limit on `budget`) | not run | 43 s | nothing |
+| **its own partitions, loads whose 32 lowest hashes match, and the newest 100,000 files** | 1.9 s | 2.0 s | a few files out of a large, old load, in another partition |
+
+A key in the ledger for each file would be exact and quick, but is 150 million keys after 90 nights. A Bloom filter in each load's record fails differently: every job reads those records, and with
+250,000 files offered, even one false hit in 100,000 has nearly every load read. The commit compares only with loads that were committed since the beginning.
+A table without partitions is still compared with all of its site's history, since a repeat of any old file must be recognised.
+
+## Healing
+
+| Option | Why not, or why |
+|---|---|
+| Convert again, and put the splits back under their hashes | Batches depend on the number of nodes, types on the table's at the time, and bytes on DuckDB's version |
+| Rewrite the old load's list of splits | A running job's pin would change under it |
+| **A new load, swapped for the lost partitions in one write** | Pins, signatures and rule 6 need nothing new. A node that was only down costs a conversion and no more |
+
+The unit is one partition of one load, because splits do not say which files they came from. The commit checks that the number of rows is the same. A load that both heals and adds is two writes, the healing
+first: it changes no row, so the load is still all or nothing, and each load's rows keep one age, which masking a column needs.
+
+The lead's list of holders is not enough to find a loss, since files that were deleted or corrupted under a running node stay on it until something reads them. So nodes read the
+splits in question, for up to 5 s.
+
+## Replacing, and the way back
+
+Old rows stay because their partition has a mark, and a write removes the mark after a day. Comparing a time in `Fate` would have been less code, but two clocks could then call the same
+rows dead and revertible. A revert lists the partition a second time in the old load's record, so no split changes its owner and nothing is signed again.
+
+**A wrong guess:** that a replaced file needs no memory, because it would resemble its replacement. It need not: the replacement may lack it altogether, and the old file still lies where the
+nightly load looks. It would have been loaded again, in silence, on the next night. So a replacement now keeps a tombstone for each file that it took out.
+
+**Another:** that `--replace day=1/a.csv` is clear enough, if it prints how many files went. It reads as replacing one file, and removes `b.csv`'s rows. It is now refused while `b.csv` lies beside it.
+
+## Dropping a column
+
+Rewriting the splits would copy the table. Refusing the name for ever would stop the nightly load whose files still have it. Giving each column a stored name of its own would not work for attached Parquet.
+So the table records the drop's version, and a map reads the column as NULL from older loads. The mask is part of a shared map's recipe, and the column's statistics are withheld, or a filter would be settled by the old values.
+
+## Found on the way
+
+Reading the drain showed that the heir asked for all of a load's splits, while only those of its remaining partitions were sent. A site with a partly dropped load could not have handed it over.
