@@ -3835,7 +3835,7 @@ type Fingerprint struct {
 	Name uint64 `protobuf:"fixed64,3,opt,name=name,proto3" json:"name,omitempty"`
 	// It has no rows.
 	Empty bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
-	// For text: a hash of its first row, and the 8 lowest hashes of its rows, rising.
+	// A hash of its first row, and the 8 lowest hashes of its rows, rising.
 	FirstRow      uint64   `protobuf:"fixed64,5,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
 	Sample        []uint64 `protobuf:"fixed64,6,rep,packed,name=sample,proto3" json:"sample,omitempty"`
 	unknownFields protoimpl.UnknownFields

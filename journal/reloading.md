@@ -2,7 +2,7 @@
 
 **Conclusion.** A file is skipped only if the site has its path and its bytes. If it resembles a loaded file in any other way, the load is refused and the user picks
 the meaning. Healing and replacing are ordinary loads whose one write also ends the old partitions. Replaced files leave tombstones, and dropped columns are masked by version.
-[docs/reloading.md](../docs/reloading.md) has the behaviour. Figures are single runs on four cores of a machine that others were loading heavily (load average 35 to 55 on 32 cores).
+[docs/reloading.md](../docs/reloading.md) has the behaviour. Figures are single runs on four cores of a machine that others were loading heavily (load average 35 to 90 on 32 cores).
 
 **Problem.** [The first design](loading.md) knew a file by path and bytes, and called a moved or grown file's double count "something that the user did and can see".
 It was not seen: the exit code was 0. Worse, braid's own advice caused it. After a site lost its disks, loading from the same path did nothing, loading a restored copy doubled the rows,
@@ -18,11 +18,15 @@ No identity is right by itself: equal bytes may be two sensors, and one path may
 | The same path | corrected or grown in place | yes |
 | The old file is a prefix of the new | rotated and grown | no. It needs a second pass with each candidate's length, and misses corrections and a copy that is shorter |
 | Half of the rows in common, by a bottom-8 MinHash of lines and the first row | those, and corrected, sorted or given other line ends | yes, within a partition. Across partitions it would refuse every daily snapshot |
-| The same name | a corrected Parquet file in another folder | yes, within a partition. Without partitions it would refuse every `2027-01-05/scans.csv` |
+| The same name | a file in another folder with every row corrected | yes, within a partition. Without partitions it would refuse every `2027-01-05/scans.csv` |
 | The time of modification | a reused name with equal bytes | no. A restore changes it |
 
-These were argued, not raced. Sampling halves the speed of the first pass, from 1,557 to 753 MB/s a core (`go test ./internal/load -bench Identify`), and compressed files must now be decoded in it.
-A text file costs the ledger 117 bytes where it cost a 12-byte id. That is of the order of its split's entry, and must leave the ledger when those do.
+These were argued, not raced. Sampling lines halved the speed of the first pass, from 1,557 to 753 MB/s a core, and compressed files must now be decoded in it.
+
+At first (d39908f) Parquet was not sampled, and its footer was parsed only to see whether it was empty. But Spark names each run's files anew, so a day that was written again with one
+row corrected counted twice. Hashes of column chunks would be nearly free, but are equal for any two files with a few constant columns. So DuckDB now gives the first 2,048 rows, and they are
+sampled as lines. A Parquet file of a million rows takes 24 ms in all, and the same rows as CSV 74 ms (`go test ./internal/load -bench Identify`, at a load average of 90).
+A file costs the ledger 117 bytes where it cost a 12-byte id. That is of the order of its split's entry, and must leave the ledger when those do.
 
 ## What a load is compared with
 

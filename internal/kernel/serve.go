@@ -30,6 +30,7 @@ type request struct {
 	Infer        *inference
 	Convert      *Conversion
 	Survey       *Conversion
+	FirstRows    string
 	Export, Read *export
 	EndSession   bool
 }
@@ -137,6 +138,8 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		return w.withClerk(func(c clerk) error { rep.Splits, err = c.convert(req.Convert); return err })
 	case req.Survey != nil:
 		return w.withClerk(func(c clerk) error { rep.Splits, err = c.survey(req.Survey); return err })
+	case req.FirstRows != "":
+		return w.withClerk(func(c clerk) error { rep.Rows, err = c.firstRows(req.FirstRows); return err })
 	case req.Export != nil:
 		return w.withClerk(func(c clerk) error { return c.export(req.Export) })
 	}

@@ -158,6 +158,7 @@ func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, err
 		surplus[p.Name] = p.Rows
 	}
 	load.Healed, load.First, load.Began, load.hidden = true, lost[0].first(), lost[0].Began, lost[0].hidden
+	load.Loader = lost[0].Loader // an heir that heals rows has not begun to load the table
 	for _, old := range lost {
 		for _, p := range old.Partitions {
 			surplus[p.Name] -= p.Rows

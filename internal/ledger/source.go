@@ -35,8 +35,8 @@ type Fingerprint struct {
 	Name uint64 `cbor:"3,keyasint,omitempty"`
 	// Empty says that it has no rows.
 	Empty bool `cbor:"4,keyasint,omitempty"`
-	// FirstRow is a hash of a text file's first row. Sample has the SampleRows lowest
-	// hashes of its distinct rows, in rising order (a bottom-k MinHash).
+	// FirstRow is a hash of its first row. Sample has the SampleRows lowest hashes of its distinct
+	// rows, in rising order (a bottom-k MinHash). For Parquet they are of the first rows only.
 	FirstRow uint64   `cbor:"5,keyasint,omitempty"`
 	Sample   []uint64 `cbor:"6,keyasint,omitempty"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.
@@ -44,7 +44,7 @@ type Fingerprint struct {
 }
 
 // SampleRows is enough to tell "mostly the same rows" from "mostly others", and
-// costs the ledger some 60 bytes for each text file.
+// costs the ledger some 60 bytes for each file.
 const SampleRows = 8
 
 // UnmarshalCBOR also reads the sources that were recorded before there were fingerprints.

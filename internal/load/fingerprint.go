@@ -8,7 +8,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"os"
@@ -16,18 +15,18 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/apache/thrift/lib/go/thrift"
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
 	"braid/api"
+	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/piece"
 )
 
 // identify gives the source its id and its fingerprint. Header says whether a CSV file's first line is no row.
-func (s *source) identify(ctx context.Context, header bool) error {
+func (s *source) identify(ctx context.Context, pool *kernel.Pool, header bool) error {
 	file, err := os.Open(s.path)
 	if err != nil {
 		return err
@@ -57,7 +56,7 @@ func (s *source) identify(ctx context.Context, header bool) error {
 		Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest,
 	}
 	if isParquet(plain) {
-		s.fingerprint.Empty = hasNoRows(ctx, file, s.info.Size())
+		return s.sampleParquet(ctx, pool)
 	}
 	return nil
 }
@@ -147,6 +146,10 @@ func (r *rowSampler) endLine() {
 		r.skip = false
 		return
 	}
+	r.add(row)
+}
+
+func (r *rowSampler) add(row []byte) {
 	hash := xxh3.Hash(row)
 	if len(r.lowest) == 0 {
 		r.first = hash
@@ -159,25 +162,20 @@ func (r *rowSampler) endLine() {
 	}
 }
 
-// hasNoRows reads the count of rows in a Parquet file's footer. If it cannot, conversion will say why.
-func hasNoRows(ctx context.Context, file io.ReaderAt, size int64) bool {
-	const numRows = 3 // the field of FileMetaData
-	var tail [8]byte  // the footer's length, and "PAR1"
-	if _, err := file.ReadAt(tail[:], size-int64(len(tail))); err != nil {
-		return false
+// sampleParquet samples only a file's first rows, since decoding all would cost half as much as loading them.
+// A file that has been written again, corrected or extended, nearly always begins as it did.
+func (s *source) sampleParquet(ctx context.Context, pool *kernel.Pool) error {
+	lines, err := pool.FirstRows(ctx, s.path)
+	if class := kernel.ClassOf(err); err != nil && class != kernel.Query && class != kernel.Input {
+		return err
 	}
-	length := int64(binary.LittleEndian.Uint32(tail[:]))
-	footer := thrift.NewTCompactProtocolConf(thrift.NewStreamTransportR(io.NewSectionReader(file, size-int64(len(tail))-length, length)), nil)
-	for {
-		_, kind, field, err := footer.ReadFieldBegin(ctx)
-		if err == nil && field == numRows && kind == thrift.I64 {
-			rows, err := footer.ReadI64(ctx)
-			return err == nil && rows == 0
-		}
-		if err != nil || kind == thrift.STOP || footer.Skip(ctx, kind) != nil {
-			return false
-		}
+	var rows rowSampler
+	for _, line := range lines {
+		rows.add([]byte(line))
 	}
+	// If the file is at fault, conversion will say how.
+	s.fingerprint.Empty, s.fingerprint.FirstRow, s.fingerprint.Sample = err == nil && len(lines) == 0, rows.first, rows.lowest
+	return nil
 }
 
 // refuseTwins stops a load of both a file and its compressed copy, as `gzip --keep` leaves them.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -14,14 +15,21 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"braid/api"
+	"braid/internal/kernel"
 	"braid/internal/lab/oracle"
 )
+
+func onePool(t testing.TB) *kernel.Pool {
+	pool := kernel.NewPool(kernel.Config{Slots: 1})
+	t.Cleanup(pool.Close)
+	return pool
+}
 
 func fingerprintOf(t *testing.T, path string) *api.Fingerprint {
 	t.Helper()
 	sources, err := new(finder).find([]string{path})
 	must(t, err)
-	must(t, sources[0].identify(t.Context(), true))
+	must(t, sources[0].identify(t.Context(), onePool(t), true))
 	return sources[0].fingerprint
 }
 
@@ -72,23 +80,30 @@ func TestAFingerprintDependsNeitherOnCompressionNorOnHowBytesArrive(t *testing.T
 	}
 }
 
-// BenchmarkIdentify reads the same bytes as text, whose rows are sampled, and as Parquet, which is only hashed.
-func BenchmarkIdentify(b *testing.B) {
-	var text []byte
-	for i := range 1_000_000 {
-		text = fmt.Appendf(text, "%d,depot-%d,2027-01-04 03:%02d:%02d,%d.5\n", i, i%977, i%60, i%59, i%1013)
+func TestParquetIsSampledAsItsCSVWouldBe(t *testing.T) {
+	folder(t)
+	for _, name := range []string{"a.csv", "b.parquet"} {
+		must(t, oracle.Write(name, "SELECT range AS id, nullif(range % 2, 0) AS odd, DATE '2027-01-04' AS day FROM range(1000)"))
 	}
+	if text, parquet := fingerprintOf(t, "a.csv"), fingerprintOf(t, "b.parquet"); !slices.Equal(text.Sample, parquet.Sample) || text.FirstRow != parquet.FirstRow {
+		t.Errorf("%v became %v", text, parquet)
+	}
+}
+
+// BenchmarkIdentify reads a million rows.
+func BenchmarkIdentify(b *testing.B) {
 	for _, name := range []string{"rows.csv", "rows.parquet"} {
 		b.Run(name, func(b *testing.B) {
 			path := filepath.Join(b.TempDir(), name)
-			written := os.WriteFile(path, text, 0o600)
+			written := oracle.Write(path, "SELECT range AS id, 'depot-' || range % 977 AS depot, hash(range) AS tag, range % 1013 + 0.5 AS kg FROM range(1000000)")
 			sources, err := find([]string{path})
 			if err := errors.Join(written, err); err != nil {
 				b.Fatal(err)
 			}
-			b.SetBytes(int64(len(text)))
+			pool := onePool(b)
+			b.SetBytes(sources[0].info.Size())
 			for b.Loop() {
-				if err := sources[0].identify(b.Context(), true); err != nil {
+				if err := sources[0].identify(b.Context(), pool, true); err != nil {
 					b.Fatal(err)
 				}
 			}

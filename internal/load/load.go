@@ -89,7 +89,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 			return Progress{}, err
 		}
 	}
-	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.identify(ctx, !spec.Text.Headerless()) }); err != nil {
+	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.identify(ctx, pool, !spec.Text.Headerless()) }); err != nil {
 		return Progress{}, err
 	}
 	if err := refuseTwins(sources); err != nil {

@@ -14,6 +14,7 @@ import (
 
 	"braid/api"
 	"braid/internal/kernel"
+	"braid/internal/lab/oracle"
 	"braid/internal/load"
 	"braid/internal/piece"
 )
@@ -72,6 +73,19 @@ func TestALoadAddsEachFileOnceAndEqualFilesEach(t *testing.T) {
 	step("a repeat", "a", 2, dir)
 	step("a repeat through a link", "a", 2, link)
 	step("one more file in the folder", "a", 3, write(dir, "north/1.csv", "kg\n2\n"))
+}
+
+// Spark gives the files of each run new names.
+func TestParquetThatWasWrittenAgainUnderAnotherNameIsRefused(t *testing.T) {
+	c, dir := start(t, "a/0"), t.TempDir()
+	for name, rows := range map[string]string{"first": "range AS id, 1 AS kg FROM range(9000)", "next": "range AS id, 1 AS kg FROM range(9000, 18000)",
+		"corrected": "range AS id, 1 + (id = 7)::INT AS kg FROM range(9500)"} {
+		must(0, oracle.Write(filepath.Join(dir, name+".parquet"), "SELECT "+rows))
+	}
+	must(c.load("a", "scans", dir+"/first.parquet"))
+	must(c.load("a", "scans", dir+"/next.parquet"))
+	_, err := c.load("a", "scans", dir+"/corrected.parquet")
+	wantCode(t, "the corrected file", err, connect.CodeInvalidArgument)
 }
 
 func TestTheSameLoadTwiceAtOnceAddsItsRowsOnce(t *testing.T) {
