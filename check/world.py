@@ -112,7 +112,7 @@ class World:
         folder = self.folder / "lots" / table / str(lot) / partition
         kind = "rates" if table == "rates" else "lot"
         for n in range(2):
-            write_rows(folder / f"{n}.parquet", kind, range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, 2))
+            write_rows(folder / f"{lot}-{n}.parquet", kind, range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, 2))
         return folder
 
     def write_file(self, lot, path):
