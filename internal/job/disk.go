@@ -162,7 +162,8 @@ func (d *Driver) blockedSite() (why string) {
 	for _, s := range d.sites {
 		if s.live && s.shortage.State == order.Blocked && d.now >= d.disks.movedAt+d.patience() {
 			return fmt.Sprintf("the disks at site %s are full, or their nodes are down: jobs have %s there, and finished outputs and loaded tables take %s; "+
-				"drop outputs or partitions there, add space, or bring the nodes back", s.name, size(s.shortage.Room), size(s.shortage.Kept))
+				"add space, bring the nodes back, or drop outputs or partitions there (`braid drop --table TABLE --partition OLD --site %[1]s`) "+
+				"and `braid retry` the open jobs on that table, which keep the rows that they pinned", s.name, size(s.shortage.Room), size(s.shortage.Kept))
 		}
 	}
 	return d.disks.excuse

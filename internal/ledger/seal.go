@@ -27,7 +27,7 @@ func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error
 		}
 		for _, seal := range h.seals {
 			if name, _ := d.sealName(seal.Partition); name != seal.Partition && (len(d.SealBy) > 0 || len(h.SealBy) > 0) {
-				return fmt.Errorf("%w: table %s already has seals such as %s; drop those partitions first", ErrInvalid, table, seal.Partition)
+				return fmt.Errorf("%w: table %s already has seals such as %s; drop those partitions first, which takes their rows too, and load them again afterwards", ErrInvalid, table, seal.Partition)
 			}
 		}
 		h.Name, h.Declaration = cmp.Or(h.Name, table), d

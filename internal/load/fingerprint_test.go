@@ -96,7 +96,7 @@ func BenchmarkIdentify(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			path := filepath.Join(b.TempDir(), name)
 			written := oracle.Write(path, "SELECT range AS id, 'depot-' || range % 977 AS depot, hash(range) AS tag, range % 1013 + 0.5 AS kg FROM range(1000000)")
-			sources, err := find([]string{path})
+			sources, err := new(finder).find([]string{path})
 			if err := errors.Join(written, err); err != nil {
 				b.Fatal(err)
 			}

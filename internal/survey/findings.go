@@ -189,7 +189,8 @@ func (p Picture) checkCopies(tell tell) string {
 }
 
 func (p Picture) checkDisks(tell tell) string {
-	const advice = "add disk or nodes, free some with `braid drop --table TABLE --partition OLD` (at every site, unless --site names one), or keep outputs for less long with `braid policy`"
+	const advice = "add disk or nodes; keep outputs for less long with `braid policy`; or `braid drop --table TABLE --partition OLD --site SITE`, " +
+		"and `braid retry` the open jobs on that table, which keep the rows that they pinned"
 	room := 1.0
 	for _, s := range p.lit() {
 		if len(s.Full) > 0 {

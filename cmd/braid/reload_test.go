@@ -16,7 +16,7 @@ import (
 	"braid/internal/lab/labtest"
 )
 
-// An operator runs commands at site c, whose only node loses its splits.
+// An operator has a folder of files, and runs commands at site c.
 type operator struct {
 	*labtest.Cluster
 	t   *testing.T
@@ -149,4 +149,30 @@ func TestAReplacementThatIsInterruptedHappensOnceAndSparesRunningJobs(t *testing
 	o.answer("SELECT sum(n) FROM t", "1003")
 	o.says("revert t "+load, "^reverted")
 	o.answer("SELECT sum(n) FROM t", "1002")
+}
+
+func TestAFullSiteMakesRoomByDroppingOnlyItsOwnOldPartition(t *testing.T) {
+	t.Parallel()
+	sites := labtest.Sites(3, 1)
+	labtest.SmallDisks(t, sites[2:], 1000)
+	o := operator{labtest.StartWith(t, cluster.Config{Sites: sites, MemoryDisks: true}), t, t.TempDir()}
+	o.Load("a", "t/day=1", "SELECT 1 AS n")
+	o.Load("c", "t/day=1", "SELECT 100 AS n, hash(range) AS padding FROM range(8_000_000)")
+	o.Load("c", "t/day=2", "SELECT 10 AS n")
+	o.Must(o.Nodes("c/0")[0].Fill())
+	job := o.Submit("a", "SELECT sum(n) FROM t")
+	labtest.Eventually(t, func() error {
+		status := o.Do("a", "status", job.Id)
+		doctor, _ := o.Braid(o.Context(), "a", "doctor")
+		if !strings.Contains(status, "--partition OLD --site c`) and `braid retry`") || !strings.Contains(doctor, "--partition OLD --site SITE`, and `braid retry`") {
+			return errors.New(status + doctor)
+		}
+		return nil
+	})
+	o.Do("a", "drop", "--table", "t", "--partition", "day=1", "--site", "c")
+	o.Do("a", "retry", job.Id)
+	o.Do("a", "wait", job.Id)
+	if got := o.Do("a", "get", job.Id, "-"); !strings.HasSuffix(got, "\n11\n") {
+		t.Errorf("the answer is %q", got)
+	}
 }
