@@ -3,7 +3,6 @@ package kernel
 import (
 	"context"
 	"os"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -45,6 +44,7 @@ type inspection struct {
 type findings struct {
 	Schemas []Schema
 	Shapes  map[textfile.Format]*textfile.Shape
+	known   map[piece.ID]bool // the schemas
 }
 
 // An inference asks a child to unite the columns that were found, which only DuckDB can do for Parquet's types.
@@ -101,16 +101,13 @@ func inspections(sources []Source, empty inspection) (lots []*inspection) {
 }
 
 func (f *findings) add(more *findings) {
-	for _, schema := range more.Schemas {
-		same := func(s Schema) bool {
-			return slices.Equal(s.Columns, schema.Columns) && formatOf(s.Path) == formatOf(schema.Path)
-		}
-		if len(schema.Columns) > 0 && !slices.ContainsFunc(f.Schemas, same) {
-			f.Schemas = append(f.Schemas, schema)
-		}
-	}
 	if f.Shapes == nil {
-		f.Shapes = map[textfile.Format]*textfile.Shape{textfile.CSV: {}, textfile.JSON: {}}
+		f.Shapes, f.known = map[textfile.Format]*textfile.Shape{textfile.CSV: {}, textfile.JSON: {}}, map[piece.ID]bool{}
+	}
+	for _, schema := range more.Schemas { // each JSON file may have its keys in an order of its own
+		if id := piece.Name(formatOf(schema.Path), schema.Columns); len(schema.Columns) > 0 && !f.known[id] {
+			f.Schemas, f.known[id] = append(f.Schemas, schema), true
+		}
 	}
 	for format, shape := range more.Shapes {
 		f.Shapes[format].Merge(shape)
@@ -153,7 +150,7 @@ func (c clerk) inspect(lot *inspection) (*findings, error) {
 		for _, field := range shape.Fields {
 			schema.Columns = append(schema.Columns, piece.Column{Name: field.Name})
 		}
-		found.add(&findings{[]Schema{schema}, map[textfile.Format]*textfile.Shape{format: shape}})
+		found.add(&findings{Schemas: []Schema{schema}, Shapes: map[textfile.Format]*textfile.Shape{format: shape}})
 	}
 	return found, nil
 }

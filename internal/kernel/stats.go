@@ -53,14 +53,20 @@ const registers = `array_to_string(CAST(approx_count_distinct(%[2]s) EXPORT_STAT
 func (c clerk) measure(path string, columns []piece.Column, fixed map[string]string) (Converted, error) {
 	paths := literally([]string{path})
 	columns = slices.DeleteFunc(slices.Clone(columns), func(c piece.Column) bool { return extremes(c) == "" })
-	query, from := "SELECT count(*)", "FROM read_parquet("+sqltext.List(paths)+")"
-	for _, column := range columns {
-		query += fmt.Sprintf(", %s, count(%s), approx_count_distinct(%[2]s), "+registers, extremes(column), sqltext.Name(column.Name))
-		from = readFixed(paths, columns, fixed)
-	}
-	rows, err := c.db.Texts(query + " " + from)
+	rows, err := c.db.Texts("SELECT count(*) FROM read_parquet(" + sqltext.List(paths) + ")")
 	if err != nil {
 		return Converted{}, err
+	}
+	// DuckDB's time to plan grows with the square of the aggregates: one query for 2,000 columns took 31 s.
+	const columnsAtOnce = 100
+	for some := range slices.Chunk(columns, columnsAtOnce) {
+		found, err := c.db.Texts("SELECT " + join(some, func(_ int, column piece.Column) string {
+			return fmt.Sprintf("%s, count(%s), approx_count_distinct(%[2]s), "+registers, extremes(column), sqltext.Name(column.Name))
+		}) + " " + readFixed(paths, some, fixed))
+		if err != nil {
+			return Converted{}, err
+		}
+		rows[0] = append(rows[0], found[0]...)
 	}
 	sizes, err := c.db.Texts("SELECT path_in_schema, sum(total_compressed_size) FROM parquet_metadata(" + sqltext.List(paths) + ") GROUP BY 1")
 	split := Converted{Path: path, Rows: number(rows[0][0])}
