@@ -32,4 +32,6 @@ in lots of 200, in parallel, and the lots' types are unified as before (c24c3ad)
 | one batch | about 100 | 72 s, 1 split | 0.2 s | 6.5 s |
 | lots of 200 | about 240; 120 | 16 s; 13 s, 25 splits | 0.3 s; 0.2 s | 5.7 s; 7.7 s |
 
+DuckDB no longer guesses at all, which took away most of this cost: see [reading text strictly](strict-reading.md).
+
 One huge file is still converted by one core, and all its splits wait in the temporary folder until it is done.
