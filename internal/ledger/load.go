@@ -73,6 +73,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if err := now.checkPaths(site, begun.Sources); err != nil && !begun.Heals {
 		return Loading{}, err
 	}
+	if err := now.checkSpelling(load); err != nil && !c.Append {
+		return Loading{}, err
+	}
 	if len(c.Replace) > 0 {
 		if err := now.checkReplace(foreseen(load, begun.Sources), c.Replace); err != nil {
 			return Loading{}, err
