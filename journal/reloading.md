@@ -73,4 +73,8 @@ So the table records the drop's version, and a map reads the column as NULL from
 
 ## Found on the way
 
-Reading the drain showed that the heir asked for all of a load's splits, while only those of its remaining partitions were sent. A site with a partly dropped load could not have handed it over.
+Reading the drain showed that the heir asked for all of a load's splits, while only those of its remaining partitions were sent. A site with a partly dropped load could not hand it over:
+without the fix, `TestADrainMovesOrGivesUpOnlyItsOwnSitesRows` had not ended after a minute.
+
+Writing the test for a full disk's remedy showed that "drop partitions" is not enough. The job that waits for room has pinned the whole table, so by rule 6 the dropped splits stay
+until it ends. The advice now includes `braid retry`, which pins again. Keeping only the partitions that a pin's filters select would be better, and belongs with the redesign of split lists.
