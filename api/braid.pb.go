@@ -391,7 +391,8 @@ type SubmitRequest struct {
 	Placement string `protobuf:"bytes,6,opt,name=placement,proto3" json:"placement,omitempty"`
 	// Ids of jobs whose outputs the SQL reads, by the table names that it uses. A
 	// name that is neither here nor a table's means the newest job of that name.
-	// The job waits for those jobs, and fails if one of them does.
+	// The job waits for those jobs, and fails if one of them does. An empty id says
+	// that the other job was refused, and gets this one refused too.
 	Inputs map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// In place of SQL.
 	Program *Program `protobuf:"bytes,8,opt,name=program,proto3" json:"program,omitempty"`

@@ -36,7 +36,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.Int32Var(&f.priority, "priority", 0, "higher goes first, and pauses lower jobs' tasks; users of one priority share equally")
 	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for late sites then, in place of after 6h")
 	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
-	flags.StringVar(&f.requestID, "request-id", "", "a submission that repeats this id gives the first one's job")
+	flags.StringVar(&f.requestID, "request-id", "", "the same submission with the same id gives the first one's job")
 	addLimitFlags(flags, &f.limits)
 	addPartialFlag(flags, &f.allowPartial)
 	f.params.addFlag(cmd)

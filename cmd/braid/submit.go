@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -15,7 +14,8 @@ const aboutSubmit = `Start a job: one SELECT in DuckDB's dialect. It outlives th
 The job's output takes its name, which for a file defaults to the file's. Using
 a name again makes a new job, whose output replaces the old one when it finishes.
 An older job that finishes later does not take the name back.
-A scheduler that may run this command twice should pass --request-id.
+A scheduler that may run this command twice should pass --request-id. An id
+that was first used with other SQL, parameters or another name is refused.
 
 A query may read another job's output as a table, by that job's name. It waits
 for that job, and fails if that one does. A job cannot have a table's name.
@@ -83,9 +83,6 @@ func submitVerb() *cobra.Command {
 // submit gives the new job or, for a request id that has been used, the old one.
 func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry bool) (*api.Job, error) {
 	job, err := s.Submit(ctx, req)
-	if err == nil && req.Program == nil && job.Sql != req.Sql {
-		fmt.Fprintf(os.Stderr, "braid: warning: the request id %s was first used for other SQL or parameters, and %s has those\n", req.RequestId, label(job))
-	}
 	// A job of this request id that still waits has to be started again for the flag to count.
 	release := req.AllowPartial && job.GetState() == api.State_WAITING && !job.AllowPartial
 	if err != nil || !release && (!retry || !job.State.Ended() || job.State == api.State_FINISHED) {

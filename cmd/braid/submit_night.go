@@ -42,6 +42,7 @@ type entry struct {
 	// submitted is closed once id is set, or never will be.
 	submitted chan struct{}
 	id        string
+	refused   bool
 	err       error
 }
 
@@ -169,13 +170,14 @@ func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
 	defer close(e.submitted)
 	e.req.Inputs = map[string]string{}
 	for _, other := range e.reads {
-		if <-other.submitted; other.id == "" {
-			return nil, exitError{exitRefused, fmt.Errorf("it reads %s, which was not submitted", other.req.Name)}
+		// After a refusal the cluster is left to refuse this job too, and so learns that its name's output is out of date.
+		if <-other.submitted; other.id == "" && !other.refused {
+			return nil, exitError{exitUnavailable, fmt.Errorf("it reads %s, which may not have been submitted", other.req.Name)}
 		}
 		e.req.Inputs[other.req.Name] = other.id
 	}
 	job, err := n.submit(ctx, e.req, n.retry)
-	e.id = job.GetId()
+	e.id, e.refused = job.GetId(), err != nil && exitCode(err) == exitRefused
 	return job, err
 }
 

@@ -80,6 +80,8 @@ type Job struct {
 	Pin     []Pin     `cbor:"17,keyasint,omitempty"`
 	Retried time.Time `cbor:"18,keyasint,omitzero"`
 	Ended   time.Time `cbor:"19,keyasint,omitzero"`
+	// Refused marks the record of a submission that was never accepted.
+	Refused bool `cbor:"21,keyasint,omitempty"`
 	// Awaited is set while the attempt waits for loads.
 	Awaited []AwaitedLoad `cbor:"61,keyasint,omitempty"`
 	// Partial is set with the pin, if the job runs without some of its input.
@@ -212,6 +214,9 @@ func (j Job) Cancel(reason string, at time.Time) (Job, error) {
 func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 	if j.State == Finished {
 		return j, fmt.Errorf("job %s has finished, and %w: submit it again for a new run", j.ID, ErrFinished)
+	}
+	if j.Refused {
+		return j, fmt.Errorf("%w: job %s was never accepted, so there is nothing to retry; correct it, and submit it again", ErrInvalid, j.ID)
 	}
 	if j.State.Ended() && !j.Deadline.IsZero() {
 		began := j.Now

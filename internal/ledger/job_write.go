@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"reflect"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -52,6 +53,19 @@ func (l *Ledger) enterWindow(ctx context.Context) (leave func(), err error) {
 		return nil, fmt.Errorf("%w: %w", ErrUnavailable, err)
 	}
 	return leave, nil
+}
+
+// RecordRefusal records a submission that was refused, as a job that has failed and
+// cannot be retried. The job has a request id of its own, so that the submitter's
+// stays free for the corrected query.
+func (l *Ledger) RecordRefusal(ctx context.Context, spec Spec, at piece.Site, reason string) error {
+	spec = Spec{RequestID: "refused-" + nonce(), User: spec.User, Name: spec.Name, SQL: spec.SQL[:min(len(spec.SQL), maxReason)], Now: spec.Now}
+	spec.SQL = strings.ToValidUTF8(spec.SQL, "")
+	job := NewJob(spec, at, nonce())
+	job.State, job.Refused, job.Ended = Failed, true, spec.Now
+	job.Reason = strings.ToValidUTF8("it was refused: "+reason[:min(len(reason), maxReason)], "")
+	_, _, err := l.create(ctx, job, nil)
+	return err
 }
 
 // create writes a job without reading first, since nearly every job is new.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"strings"
 
@@ -30,6 +31,14 @@ func (l *Ledger) PutProgram(ctx context.Context, id JobID, program piece.Program
 		t.writes = append(t.writes, last)
 		return nil
 	})
+}
+
+// Runs reports whether the job was submitted with this program, or for nil with none.
+func (j Job) Runs(program *piece.Program) bool {
+	if program == nil {
+		return j.Program == (Blob{})
+	}
+	return j.Program.Hash == sha256.Sum256(encode(*program))
 }
 
 // Program reads an unfinished job's program. It gives nil for a job of SQL.

@@ -82,10 +82,14 @@ func (*Bytes) Type() string { return "size" }
 
 // UnmarshalJSON takes a number or a string.
 func (b *Bytes) UnmarshalJSON(text []byte) error {
-	if unquoted, err := strconv.Unquote(string(text)); err == nil {
-		return b.Set(unquoted)
+	size, err := strconv.Unquote(string(text))
+	if err != nil {
+		size = string(text)
 	}
-	return b.Set(string(text))
+	if err := b.Set(size); err != nil {
+		return fmt.Errorf("memory: %v", err) // the only size in the file, and the decoder does not name it
+	}
+	return nil
 }
 
 // ReadConfig reads a YAML file, whose folders are relative to its own. Call

@@ -52,6 +52,9 @@ func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepare
 	}
 	query.inputs = map[string]ledger.JobID{}
 	for _, name := range query.names {
+		if id, given := spec.Inputs[name]; given && id == "" {
+			return query, &plan.Refusal{Reason: fmt.Sprintf("it reads %s, which was not submitted", name)}
+		}
 		table, j, err := p.resolve(ctx, name, spec.Inputs[name])
 		if err == nil && j.ID != "" {
 			query.inputs[name] = j.ID

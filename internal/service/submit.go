@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"braid/api"
@@ -37,7 +38,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		return nil, err
 	}
 	j, err := s.submit(ctx, spec, program)
-	if isRefusal(err) || errors.Is(err, auth.ErrForbidden) || errors.Is(err, keep.ErrLedgerFull) {
+	if isFinal(err) {
 		// This may be a repeat of one that was accepted before its table was dropped, or the ledger filled.
 		ctx, cancel := patiently(ctx)
 		defer cancel()
@@ -45,7 +46,66 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 			j, err = first, lookup
 		}
 	}
+	if err == nil {
+		err = checkRepeat(j, spec, program)
+	}
+	if isFinal(err) {
+		if err := s.recordRefusal(ctx, spec, err); err != nil {
+			return nil, err
+		}
+	}
 	return jobOf(j), err
+}
+
+// isFinal reports whether a submission was refused, so that the client will not try it again.
+func isFinal(err error) bool {
+	return err != nil && connect.CodeOf(coded(err)) != connect.CodeUnavailable
+}
+
+// checkRepeat refuses a request id that was first used for something else. Giving the
+// first job would pass off its rows as the answer to this request.
+func checkRepeat(first ledger.Job, spec ledger.Spec, program *piece.Program) error {
+	var other string
+	for name, id := range spec.Inputs {
+		if slices.Contains(first.Tables, name) && first.Inputs[name] != id {
+			other = "another run of " + name
+		}
+	}
+	switch {
+	case first.Name != spec.Name:
+		other = "another name"
+	case !first.Runs(program):
+		other = "another program"
+	case first.SQL != spec.SQL:
+		other = "other SQL or parameters"
+	case other == "":
+		return nil
+	}
+	return invalid("the request id %s was first used for job %s, with %s; give this request an id of its own", spec.RequestID, first.ID, other)
+}
+
+// recordRefusal keeps a name from giving last night's rows after tonight's job was
+// refused. Whoever fetches the output may never see the submitter's exit code, so the
+// refusal becomes the name's newest job, and has failed. A name whose newest job has
+// ended without an output gives no rows as it is, and so costs no write.
+func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, refusal error) error {
+	if spec.Name == "" {
+		return nil
+	}
+	newest, err := s.findWhere(ctx, spec.Name, func(name string) bool { return syntax.Fold(name) == syntax.Fold(spec.Name) })
+	if errors.Is(err, ledger.ErrNotFound) {
+		return nil
+	}
+	mayReplace := newest.User == spec.User || auth.From(ctx).May(auth.Administer)
+	if err != nil || newest.Life(newest.Attempt) == ledger.Dead || !mayReplace {
+		return err
+	}
+	if wire, ok := refusal.(*connect.Error); ok {
+		refusal = wire.Unwrap()
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return s.Ledger.RecordRefusal(ctx, spec, s.site, refusal.Error())
 }
 
 func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
