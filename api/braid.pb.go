@@ -4030,6 +4030,8 @@ type BeginLoadResponse struct {
 	// What the load replaces, as of now.
 	ReplacedRows  int64 `protobuf:"varint,13,opt,name=replaced_rows,json=replacedRows,proto3" json:"replaced_rows,omitempty"`
 	ReplacedFiles int64 `protobuf:"varint,14,opt,name=replaced_files,json=replacedFiles,proto3" json:"replaced_files,omitempty"`
+	// The columns that all the table's partitions have. Each file must have them too, or lie in folders that do.
+	PartitionedBy []string `protobuf:"bytes,5,rep,name=partitioned_by,json=partitionedBy,proto3" json:"partitioned_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4125,6 +4127,13 @@ func (x *BeginLoadResponse) GetReplacedFiles() int64 {
 		return x.ReplacedFiles
 	}
 	return 0
+}
+
+func (x *BeginLoadResponse) GetPartitionedBy() []string {
+	if x != nil {
+		return x.PartitionedBy
+	}
+	return nil
 }
 
 type Load struct {
@@ -5889,7 +5898,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x06append\x18\v \x01(\bR\x06append\x12\x1f\n" +
 	"\vskip_loaded\x18\f \x01(\bR\n" +
 	"skipLoaded\x12\x18\n" +
-	"\areplace\x18\r \x03(\tR\areplace\"\xcb\x02\n" +
+	"\areplace\x18\r \x03(\tR\areplace\"\xf2\x02\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -5900,7 +5909,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05later\x18\v \x03(\v2\x10.braid.v1.SourceR\x05later\x12\x1a\n" +
 	"\bappended\x18\f \x01(\x03R\bappended\x12#\n" +
 	"\rreplaced_rows\x18\r \x01(\x03R\freplacedRows\x12%\n" +
-	"\x0ereplaced_files\x18\x0e \x01(\x03R\rreplacedFiles\"@\n" +
+	"\x0ereplaced_files\x18\x0e \x01(\x03R\rreplacedFiles\x12%\n" +
+	"\x0epartitioned_by\x18\x05 \x03(\tR\rpartitionedBy\"@\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +

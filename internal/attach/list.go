@@ -27,9 +27,10 @@ const hashesAtOnce = 10_000
 // A lister makes one listing.
 type lister struct {
 	*desk
-	tell    func(doing string)
-	holders map[piece.Hash][]piece.Node // of the converted splits
-	notes   []string                    // for the user, about columns
+	tell          func(doing string)
+	holders       map[piece.Hash][]piece.Node // of the converted splits
+	notes         []string                    // for the user, about columns
+	partitionedBy []string
 	ledger.Listing
 }
 
@@ -70,7 +71,7 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	}
 	var unread []file
 	if l.Listing, unread = compare(listed, records, l.holders); !attached || len(l.Retired)+len(unread) > 0 {
-		l.Attachment, l.Columns = at, table.Columns
+		l.Attachment, l.Columns, l.partitionedBy = at, table.Columns, l.partitionColumns(table, listed)
 		at, err = l.record(ctx, q.Table, unread)
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}
@@ -108,6 +109,16 @@ func (l *lister) refuseLoaded(ctx context.Context, table ledger.Table, listed []
 		return refusal{fmt.Errorf("%s has loaded %s into table %s, and its rows would count twice; first drop that load, or all of the site's with `braid drop --table %[3]s --site %[1]s`", l.site, loaded.Path, table.Name)}
 	}
 	return err
+}
+
+// partitionColumns goes by the files as they are now, and not by the last listing, so that a location may be rearranged.
+func (l *lister) partitionColumns(table ledger.Table, listed []file) []string {
+	var names []string
+	for _, f := range listed {
+		names = append(names, f.Partition)
+	}
+	others := slices.DeleteFunc(slices.Clone(table.Loads), func(each ledger.Load) bool { return each.Site == l.site && each.Attached != 0 })
+	return ledger.PartitionedBy(others, names...)
 }
 
 // records reads the last listing, and finds who holds its converted splits.

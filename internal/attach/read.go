@@ -40,9 +40,10 @@ type lot struct {
 	First int // the place of its first file among all that are read
 	Files []file
 	// Columns are the table's so far.
-	Columns []piece.Column
-	Types   map[string]string
-	Text    textfile.Options
+	Columns       []piece.Column
+	PartitionedBy []string
+	Types         map[string]string
+	Text          textfile.Options
 }
 
 // A yield is what came of a lot.
@@ -56,7 +57,7 @@ func (l *lister) lots(table string, files []file) (lots []lot) {
 	var size int64
 	for i, f := range files {
 		if i == 0 || size+f.Size > lotBytes || len(lots[len(lots)-1].Files) == kernel.FilesAtOnce {
-			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, Types: l.Types, Text: l.Text}), 0
+			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, PartitionedBy: l.partitionedBy, Types: l.Types, Text: l.Text}), 0
 		}
 		last := &lots[len(lots)-1]
 		last.Files, size = append(last.Files, f), size+f.Size
@@ -192,7 +193,7 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 }
 
 func (r reader) target() load.Target {
-	return load.Target{Table: r.Table, Has: r.Columns, Types: r.Types, Text: r.Text}
+	return load.Target{Table: r.Table, Has: r.Columns, PartitionedBy: r.PartitionedBy, Types: r.Types, Text: r.Text}
 }
 
 func (r reader) each(ctx context.Context, do func(context.Context, int) error) error {

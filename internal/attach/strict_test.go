@@ -45,6 +45,11 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 	w.put("days/day=1/a.parquet", "SELECT 1 AS kg, 2 AS day")
 	w.refused("a", "a.parquet: row 1: .* differs from the folder's", "attach", "days", "s3://logs/days")
 
+	w.write("dated/day=1/a.csv", "kg\n1\n")
+	w.Do("a", "attach", "dated", "s3://logs/dated")
+	w.write("dated/stray.csv", "kg\n2\n")
+	w.refused("c", "dated/stray.csv: table dated is partitioned by day", "sql", "FROM dated")
+
 	// These stay where they lie, each with its own fields in its own order.
 	w.put("fields/0.parquet", "SELECT 0 AS n, {x: 1, y: 2} AS s, [{x: 1, y: 2}] AS l")
 	w.put("fields/1.parquet", "SELECT 1 AS n, {y: 20, x: 10} AS s, [{y: 20, x: 10}] AS l")

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"math/big"
 	"slices"
@@ -31,6 +32,29 @@ func Agree(table, load []piece.Column) ([]piece.Column, error) {
 		agreed[i].Type = wide
 	}
 	return agreed, nil
+}
+
+// PartitionedBy lists, in lower case, the columns that all the partitions of the loads have, and all the others too.
+// Files that lie in no partition do not count.
+func PartitionedBy(loads []Load, others ...string) (columns []string) {
+	layouts := map[string]bool{}
+	for _, load := range loads {
+		for _, p := range load.Partitions {
+			layouts[layout(p.Name)] = true
+		}
+	}
+	for _, name := range others {
+		layouts[layout(name)] = true
+	}
+	delete(layouts, "")
+	for i, each := range slices.Sorted(maps.Keys(layouts)) {
+		has := strings.Split(each, "/")
+		if i == 0 {
+			columns = slices.Clone(has)
+		}
+		columns = slices.DeleteFunc(columns, func(column string) bool { return !slices.Contains(has, column) })
+	}
+	return columns
 }
 
 type integer struct {

@@ -22,6 +22,8 @@ type Loading struct {
 	Sources []Source
 	// Columns are the table's at present; none if it is new.
 	Columns []piece.Column
+	// PartitionedBy is as the function of that name gives it.
+	PartitionedBy []string
 	// Heals says that the sources are those of lost splits, and add no row. Later
 	// then has the files to offer again once this load has been committed.
 	Heals bool
@@ -61,7 +63,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	c.matchMoved(lost)
 	begun, heals, err := c.heal(lost, now.Columns)
 	if err == nil && !begun.Heals {
-		begun.Columns = now.Columns
+		begun.Columns, begun.PartitionedBy = now.Columns, PartitionedBy(now.Loads)
 		begun.Sources, begun.Appended, err = c.fresh()
 	}
 	if begun.Table, begun.Site = table, site; err != nil || len(begun.Sources) == 0 {

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -18,6 +19,8 @@ import (
 type Target struct {
 	Table string
 	Has   []piece.Column
+	// PartitionedBy names columns that every file must have, in itself or in its folders.
+	PartitionedBy []string
 	// Types overrides the types that would be inferred, by column.
 	Types map[string]string
 	Text  textfile.Options
@@ -33,7 +36,7 @@ func (t Target) Conversion(sources []kernel.Source, chosen Choice, dir string) k
 }
 
 func (l *loader) target() Target {
-	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), Types: l.Types, Text: l.Text, Extent: l.extent, Healing: l.open.Heals}
+	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), PartitionedBy: l.open.PartitionedBy, Types: l.Types, Text: l.Text, Extent: l.extent, Healing: l.open.Heals}
 }
 
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
@@ -69,7 +72,7 @@ func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []ke
 		return Choice{}, err
 	}
 	l, columns := chooser{target, inferred, pool}, inferred.Columns
-	if err := l.refuseStrangers(); err != nil && !l.Healing {
+	if err := cmp.Or(l.refuseStrangers(), l.refuseUnpartitioned()); err != nil && !l.Healing {
 		return Choice{}, err
 	}
 	declared := slices.Sorted(maps.Keys(l.Types))
@@ -125,6 +128,20 @@ func (l chooser) refuseStrangers() error {
 	}
 	return misfit("%s: its columns (%s) have none in common with those of %s (%s); load it into another table or, if it has no header line, name its columns with --columns",
 		strangers[0].Path, listed(strangers[0].Columns, false), whose, listed(known, false))
+}
+
+// refuseUnpartitioned finds a file whose rows would have NULL for a column of the table's partitions, as when it was
+// copied out of its folder. Every job on its day would miss them.
+func (l chooser) refuseUnpartitioned() error {
+	for _, column := range l.PartitionedBy {
+		for _, s := range l.Schemas {
+			if indexOf(l.Partitions, column) < 0 && indexOf(s.Columns, column) < 0 {
+				return misfit("%s: table %s is partitioned by %s, which this file has neither as a column nor as a folder; move it into a folder %[3]s=VALUE, or %[3]s=__HIVE_DEFAULT_PARTITION__ for NULL",
+					s.Path, l.Table, column)
+			}
+		}
+	}
+	return nil
 }
 
 // gaps passes over JSON, where a key is often left out.

@@ -58,7 +58,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	return &api.BeginLoadResponse{
 		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site},
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
-		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended),
+		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files),
 	}, nil
 }
