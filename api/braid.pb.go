@@ -3837,8 +3837,10 @@ type Fingerprint struct {
 	// It has no rows.
 	Empty bool `protobuf:"varint,4,opt,name=empty,proto3" json:"empty,omitempty"`
 	// A hash of its first row, and the 8 lowest hashes of its rows, rising.
-	FirstRow      uint64   `protobuf:"fixed64,5,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
-	Sample        []uint64 `protobuf:"fixed64,6,rep,packed,name=sample,proto3" json:"sample,omitempty"`
+	FirstRow uint64   `protobuf:"fixed64,5,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
+	Sample   []uint64 `protobuf:"fixed64,6,rep,packed,name=sample,proto3" json:"sample,omitempty"`
+	// A hash of its folder's real path, if that is a folder which writers overwrite whole.
+	Folder        uint64 `protobuf:"fixed64,7,opt,name=folder,proto3" json:"folder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3915,6 +3917,13 @@ func (x *Fingerprint) GetSample() []uint64 {
 	return nil
 }
 
+func (x *Fingerprint) GetFolder() uint64 {
+	if x != nil {
+		return x.Folder
+	}
+	return 0
+}
+
 type BeginLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -3928,7 +3937,9 @@ type BeginLoadRequest struct {
 	// Files whose bytes the table has are those very files.
 	SkipLoaded bool `protobuf:"varint,12,opt,name=skip_loaded,json=skipLoaded,proto3" json:"skip_loaded,omitempty"`
 	// The partitions whose rows at this site give way, with those below them.
-	Replace       []string `protobuf:"bytes,13,rep,name=replace,proto3" json:"replace,omitempty"`
+	Replace []string `protobuf:"bytes,13,rep,name=replace,proto3" json:"replace,omitempty"`
+	// The hashed paths of all the files in the sources' fingerprints' folders.
+	Present       []uint64 `protobuf:"fixed64,14,rep,packed,name=present,proto3" json:"present,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4012,6 +4023,13 @@ func (x *BeginLoadRequest) GetReplace() []string {
 	return nil
 }
 
+func (x *BeginLoadRequest) GetPresent() []uint64 {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
 type BeginLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the site has every source already.
@@ -4032,6 +4050,10 @@ type BeginLoadResponse struct {
 	ReplacedFiles int64 `protobuf:"varint,14,opt,name=replaced_files,json=replacedFiles,proto3" json:"replaced_files,omitempty"`
 	// The columns that all the table's partitions have. Each file must have them too, or lie in folders that do.
 	PartitionedBy []string `protobuf:"bytes,5,rep,name=partitioned_by,json=partitionedBy,proto3" json:"partitioned_by,omitempty"`
+	// Those of the replaced files that no source resembles.
+	UnmatchedFiles int64 `protobuf:"varint,15,opt,name=unmatched_files,json=unmatchedFiles,proto3" json:"unmatched_files,omitempty"`
+	// It replaces all of the table's rows, or rows that were read with other options.
+	ReadsAnew     bool `protobuf:"varint,16,opt,name=reads_anew,json=readsAnew,proto3" json:"reads_anew,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4134,6 +4156,20 @@ func (x *BeginLoadResponse) GetPartitionedBy() []string {
 		return x.PartitionedBy
 	}
 	return nil
+}
+
+func (x *BeginLoadResponse) GetUnmatchedFiles() int64 {
+	if x != nil {
+		return x.UnmatchedFiles
+	}
+	return 0
+}
+
+func (x *BeginLoadResponse) GetReadsAnew() bool {
+	if x != nil {
+		return x.ReadsAnew
+	}
+	return false
 }
 
 type Load struct {
@@ -5881,14 +5917,15 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\x9a\x01\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xb2\x01\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\x06R\x04name\x12\x14\n" +
 	"\x05empty\x18\x04 \x01(\bR\x05empty\x12\x1b\n" +
 	"\tfirst_row\x18\x05 \x01(\x06R\bfirstRow\x12\x16\n" +
-	"\x06sample\x18\x06 \x03(\x06R\x06sample\"\xd5\x01\n" +
+	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
+	"\x06folder\x18\a \x01(\x06R\x06folder\"\xef\x01\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -5898,7 +5935,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x06append\x18\v \x01(\bR\x06append\x12\x1f\n" +
 	"\vskip_loaded\x18\f \x01(\bR\n" +
 	"skipLoaded\x12\x18\n" +
-	"\areplace\x18\r \x03(\tR\areplace\"\xf2\x02\n" +
+	"\areplace\x18\r \x03(\tR\areplace\x12\x18\n" +
+	"\apresent\x18\x0e \x03(\x06R\apresent\"\xba\x03\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -5910,7 +5948,10 @@ const file_braid_proto_rawDesc = "" +
 	"\bappended\x18\f \x01(\x03R\bappended\x12#\n" +
 	"\rreplaced_rows\x18\r \x01(\x03R\freplacedRows\x12%\n" +
 	"\x0ereplaced_files\x18\x0e \x01(\x03R\rreplacedFiles\x12%\n" +
-	"\x0epartitioned_by\x18\x05 \x03(\tR\rpartitionedBy\"@\n" +
+	"\x0epartitioned_by\x18\x05 \x03(\tR\rpartitionedBy\x12'\n" +
+	"\x0funmatched_files\x18\x0f \x01(\x03R\x0eunmatchedFiles\x12\x1d\n" +
+	"\n" +
+	"reads_anew\x18\x10 \x01(\bR\treadsAnew\"@\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +

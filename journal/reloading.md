@@ -71,6 +71,21 @@ nightly load looks. It would have been loaded again, in silence, on the next nig
 Rewriting the splits would copy the table. Refusing the name for ever would stop the nightly load whose files still have it. Giving each column a stored name of its own would not work for attached Parquet.
 So the table records the drop's version, and a map reads the column as NULL from older loads. The mask is part of a shared map's recipe, and the column's statistics are withheld, or a filter would be settled by the old values.
 
+## What an independent hunt found
+
+Someone who had not seen the code tried ordinary mistakes on the first version.
+
+| Mistake | Now |
+|---|---|
+| `month=01` replaces `month=1`, so nothing is replaced | a second spelling is refused |
+| A writer overwrites a folder under new names | refused if a loaded file has gone from a partition's folder, or from one of `part-` files. Any other folder may be an inbox, and would be refused every night |
+| The nightly load adds a reverted file again | a revert commits a load without rows, which holds tombstones. Putting them in the table's record would have every job read them |
+| `--null NA --replace` leaves the column as text | refused, with `drop --column` as the remedy. Changing the type in the same write would leave no way to revert |
+| A lookup table is replaced at another site | rows are compared across sites, given the same path or a replacement that finds nothing |
+| `--append`, given for `today.csv`, also adds its rotated copy | that copy is recognised |
+| `--replace` with only the corrected file, from another folder | still replaces the partition, since that is its meaning and cannot be told from a file that is meant to go; it counts the files that nothing resembles. Refused where it would wipe out a whole load of a table without partitions |
+| The same rows with another column, under a new path | not recognised, without partitions |
+
 ## Found on the way
 
 Reading the drain showed that the heir asked for all of a load's splits, while only those of its remaining partitions were sent. A site with a partly dropped load could not hand it over:

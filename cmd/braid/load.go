@@ -128,6 +128,9 @@ func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Prog
 	}
 	if done.ReplacedFiles+done.ReplacedRows > 0 {
 		fmt.Printf("replaced %s from %s; for a day, `braid revert %s %s` brings them back\n", count(done.ReplacedRows, "row"), count(done.ReplacedFiles, "file"), spec.Table, done.Load)
+		if done.UnmatchedFiles > 0 {
+			fmt.Printf("no new file resembles %d of those: if their rows were meant to stay, revert, and replace with all of the partition's files\n", done.UnmatchedFiles)
+		}
 		s.tellReaders(ctx, spec.Table, done.Load)
 	} else if spec.Replace && done.Files > 0 {
 		fmt.Printf("replaced nothing: %s had no rows in these partitions\n", s.Site())

@@ -32,6 +32,10 @@ type Loading struct {
 	Appended int
 	// Replaces sums up the rows that would give way, if the load were committed now.
 	Replaces Partition
+	// Unmatched counts those of their files that no source resembles.
+	Unmatched int
+	// ReadsAnew says that they are all of the table's rows, or were read with other options.
+	ReadsAnew bool
 }
 
 // A pending is what BeginLoad decided, and leaves in the load's record for CommitLoad.
@@ -79,11 +83,8 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		return Loading{}, err
 	}
 	if len(c.Replace) > 0 {
-		if err := now.checkReplace(foreseen(load, begun.Sources), c.Replace); err != nil {
+		if err := now.foreseeReplacement(&begun, load, c); err != nil {
 			return Loading{}, err
-		}
-		for _, old := range now.within(site, scopeOf(c.Replace)) {
-			begun.Replaces = begun.Replaces.plus(old.Sum())
 		}
 	}
 	return begun, l.begin(ctx, table, load, history.accepts)
@@ -239,7 +240,8 @@ func (l *Ledger) sourcesToRecord(ctx context.Context, begun Loading) ([]Source, 
 		return l.healedSources(ctx, lost, begun.Sources)
 	case len(open.Pending.Replace) > 0:
 		replaced := scopeOf(open.Pending.Replace)
-		return l.withTombstones(ctx, begun.Sources, h.latest().within(begun.Site, replaced), replaced)
+		notes, err := l.tombstonesOf(ctx, h.latest().within(begun.Site, replaced), begun.Sources, replaced)
+		return slices.Concat(begun.Sources, notes), err
 	}
 	return begun.Sources, err
 }

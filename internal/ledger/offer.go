@@ -10,7 +10,8 @@ package ledger
 //	its bytes in any other way                              refused, without Append or SkipLoaded
 //	replaced it, in this partition at this site             refused, without Replace or SkipLoaded
 //	other bytes from its path; or, in this partition        refused, without Append or Replace
-//	  at this site, its name or most of its rows
+//	  at this site, its name, most of its rows, or a
+//	  file that has gone from its folder
 //	none of these                                           loaded
 //
 // Offered files are never compared with each other, so equal files within one load all count.
@@ -34,6 +35,9 @@ import (
 type Offer struct {
 	Sources []Source
 	Intent
+	// Present has the hashed paths of all the files, offered or not, in the sources' Folders.
+	// If it is empty, no loaded file is taken to have gone.
+	Present []uint64
 	// Lost says which partitions of some loads have a split that no live node holds.
 	// If it is nil, nothing is healed.
 	Lost func(context.Context, []Load) ([]LoadPartition, error)
@@ -98,9 +102,11 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
 	for _, load := range slices.Backward(loads) {
 		here := load.Site == site
-		related := here && slices.ContainsFunc(load.Partitions, func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) }) ||
-			slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] || here && paths[mark] })
-		if cost := max(load.Sum().Files, filesPerRead); !related && len(load.Marks) == mostMarks && cost <= budget {
+		beside := slices.ContainsFunc(load.Partitions, func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) })
+		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
+		related := here && (beside || samePath) || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
+		mayBe := len(load.Marks) == mostMarks || beside && (samePath || len(replaced) > 0)
+		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
 			related, budget = true, budget-cost
 		}
 		if !related || load.Attached != 0 {
@@ -130,7 +136,11 @@ type comparison struct {
 	byPlace    map[identity]*loadedFile // the newest with some content, in a partition of this site
 	byPath     map[uint64][]*loadedFile
 	byClue     map[clue][]*loadedFile
+	elsewhere  map[clue][]*loadedFile // of other sites
+	gone       map[clue]*loadedFile   // by the Folder that they are no longer in
 	tombstones map[piece.ID]*loadedFile
+	// replacing lists the files that the offer would replace. They are in no index.
+	replacing []*loadedFile
 	// same has the loaded file that an offered one is taken to be, and moved marks
 	// those of them that only the bytes speak for.
 	same  map[*Source]*loadedFile
@@ -176,6 +186,7 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 		Offer: offer, site: site, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{},
 		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID]*loadedFile{}, byPlace: map[identity]*loadedFile{},
 		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: map[piece.ID]*loadedFile{},
+		elsewhere: map[clue][]*loadedFile{},
 	}
 	for _, f := range loaded {
 		c.index(f)
@@ -205,6 +216,7 @@ func (c *comparison) index(f *loadedFile) {
 		c.byContent[f.content()] = cmp.Or(c.byContent[f.content()], f)
 	}
 	if f.load.Site != c.site {
+		addClues(c.elsewhere, f)
 		return
 	}
 	c.byPlace[placeOf(f.Source)] = cmp.Or(c.byPlace[placeOf(f.Source)], f)
@@ -217,9 +229,28 @@ func (c *comparison) index(f *loadedFile) {
 	for _, path := range f.Fingerprint.Paths {
 		c.byPath[path] = append(c.byPath[path], f)
 	}
+	addClues(c.byClue, f)
+}
+
+func addClues(index map[clue][]*loadedFile, f *loadedFile) {
 	for _, clue := range cluesOf(f.Source) {
-		if len(c.byClue[clue]) < mostCandidates {
-			c.byClue[clue] = append(c.byClue[clue], f)
+		if len(index[clue]) < mostCandidates {
+			index[clue] = append(index[clue], f)
+		}
+	}
+}
+
+// findGone notes the loaded files that are neither offered, under any name, nor still in their folder.
+func (c *comparison) findGone() {
+	present := map[uint64]bool{}
+	for _, path := range c.Present {
+		present[path] = true
+	}
+	c.gone = map[clue]*loadedFile{}
+	for _, f := range c.loaded {
+		if print := f.Fingerprint; len(present) > 0 && f.load.Site == c.site && f.offered == nil && print.Folder != 0 && !print.Empty &&
+			!slices.ContainsFunc(print.Paths, func(path uint64) bool { return present[path] }) {
+			c.gone[clue{f.Partition, print.Folder}] = f
 		}
 	}
 }
@@ -231,14 +262,23 @@ func (c *comparison) readAlike(f *loadedFile) bool {
 
 // matchMoved pairs offered files with loaded ones that have their bytes and came from another
 // path, one to one. Those of lost partitions are paired first.
+//
+// Append says that equal bytes are new rows. But if the loaded file's own path is offered too, with
+// other bytes, it has been rotated; and its reused name is just what the flag is given for.
 func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
-	if c.Append && !c.SkipLoaded {
-		return
+	offeredPaths := map[uint64]bool{}
+	for _, s := range c.Sources {
+		for _, path := range s.Fingerprint.Paths {
+			offeredPaths[path] = true
+		}
+	}
+	mayHaveMoved := func(f *loadedFile) bool {
+		return !c.Append || c.SkipLoaded || slices.ContainsFunc(f.Fingerprint.Paths, func(path uint64) bool { return offeredPaths[path] })
 	}
 	for _, wantLost := range []bool{true, false} {
 		unpaired := map[identity][]*loadedFile{}
 		for _, f := range c.loaded {
-			if key := placeOf(f.Source); f.offered == nil && f.load.Site == c.site && c.readAlike(f) && lost[f.unit()] == wantLost {
+			if key := placeOf(f.Source); f.offered == nil && f.load.Site == c.site && c.readAlike(f) && lost[f.unit()] == wantLost && mayHaveMoved(f) {
 				unpaired[key] = append(unpaired[key], f)
 			}
 		}
@@ -256,6 +296,7 @@ func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
 // word. It refuses the offer if it cannot tell for some file.
 func (c *comparison) fresh() (sources []Source, appended int, err error) {
 	var doubts []string
+	c.findGone()
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		isNew, doubt := c.judge(s)
@@ -287,26 +328,53 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	switch {
 	case s.Fingerprint.Empty: // equal every night, and harmless
 		return same == nil && beside == nil, ""
-	case same != nil && !c.moved[s] && c.readAlike(same), c.SkipLoaded && cmp.Or(same, equal, tombstone) != nil:
+	case same != nil && (!c.moved[s] || c.Append) && c.readAlike(same), c.SkipLoaded && cmp.Or(same, equal, tombstone) != nil:
 		return false, ""
 	case same != nil && !c.moved[s]:
 		return false, c.otherOptions(s, same)
 	case beside != nil && !c.readAlike(beside) && !c.Append:
 		return false, c.otherOptions(s, beside)
 	case tombstone != nil:
-		theVeryFile := slices.ContainsFunc(s.Fingerprint.Paths, func(path uint64) bool { return slices.Contains(tombstone.Fingerprint.Paths, path) })
-		return c.Append && !theVeryFile, fmt.Sprintf("%s has the bytes of a file whose rows in %s were replaced, by %s.\n"+
-			"  To keep the replacement: load with --skip-loaded, or move the old file away.\n"+
+		return c.Append && !s.sharesPath(tombstone.Source), fmt.Sprintf("%s has the bytes of a file whose rows in %s were replaced or reverted, by %s.\n"+
+			"  To keep the partition as it is: load with --skip-loaded, or move the old file away.\n"+
 			"  To have its rows again: load all the files of its partition with --replace.", s.Path, partitionWords(s.Partition), tombstone.load.ID)
 	case equal != nil:
 		return c.Append, c.equalBytes(s, cmp.Or(beside, equal))
 	}
 	if f, how := c.earlierVersion(s); f != nil {
-		return c.Append, fmt.Sprintf("%s %s %s.\n"+
-			"  If it is that file, corrected or grown: load all the files of its partition with --replace, which swaps all of this site's rows there for theirs.\n"+
-			"  If all its rows are new: load with --append.", s.Path, how, f.describe())
+		return c.Append, c.changed(s, f, how)
+	}
+	if f := c.versionElsewhere(s); f != nil {
+		return c.Append, fmt.Sprintf("%s has rows in common with %s.\n"+
+			"  If it is that file, corrected or grown: load it with --replace at site %s, since a site replaces only its own rows.\n"+
+			"  If all its rows are new: load with --append.", s.Path, f.describe(), f.load.Site)
 	}
 	return true, ""
+}
+
+func (c *comparison) changed(s *Source, f *loadedFile, how string) string {
+	remedy := "load all the files of its partition with --replace, which swaps all of this site's rows there for theirs"
+	if f.Partition == "" {
+		remedy = fmt.Sprintf("`braid drop --table %s --load %s` and load that load's files again; or load all of this site's files of the table with --replace", c.table, f.load.ID)
+	}
+	return fmt.Sprintf("%s %s %s.\n  If it is that file, corrected, grown or written again: %s.\n  If all its rows are new: load with --append.", s.Path, how, f.describe(), remedy)
+}
+
+// versionElsewhere finds an earlier version of a file at another site. Sites may well have rows in
+// common, so it takes a second sign: the same path, or a replacement that finds nothing to replace here.
+func (c *comparison) versionElsewhere(s *Source) *loadedFile {
+	for _, clue := range cluesOf(*s) {
+		for _, f := range c.elsewhere[clue] {
+			if (s.sharesPath(f.Source) || len(c.Replace) > 0 && len(c.replacing) == 0) && s.Fingerprint.SharesRows(f.Fingerprint) {
+				return f
+			}
+		}
+	}
+	return nil
+}
+
+func (s Source) sharesPath(other Source) bool {
+	return slices.ContainsFunc(s.Fingerprint.Paths, func(path uint64) bool { return slices.Contains(other.Fingerprint.Paths, path) })
 }
 
 // earlierVersion finds a loaded file of which an offered one may be a corrected or a longer version.
@@ -321,12 +389,15 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 	}
 	for _, clue := range cluesOf(*s) {
 		for _, f := range c.byClue[clue] {
-			if s.Fingerprint.sharesRows(f.Fingerprint) {
+			if s.Fingerprint.SharesRows(f.Fingerprint) {
 				return f, "has rows in common with"
 			} else if f.offered == nil && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name {
 				return f, "has the name, but not the bytes, of"
 			}
 		}
+	}
+	if f := c.gone[clue{s.Partition, s.Fingerprint.Folder}]; f != nil {
+		return f, "is in a folder that no longer has"
 	}
 	return nil, ""
 }

@@ -70,7 +70,7 @@ func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
 	fix := ok(f.commit(begun, numbers))
 	during := f.submit("during", "", "t")
 	f.loseNextAnswer(func() {})
-	f.same(ok(f.Revert(f.ctx, "t", fix.ID, "a", false)).Rows, 2)
+	f.same(ok(f.Revert(f.ctx, "t", fix.ID, "a/0", false)).Rows, 2)
 	f.same([]any{rowsOf(ok(f.Pinned(f.ctx, before.Pin...))[0]), rowsOf(ok(f.Pinned(f.ctx, during.Pin...))[0]), f.rows("t")}, []any{3, 2, 3})
 	f.same(f.life(fix.ID), ledger.Kept)
 	ok(f.publish(before))
@@ -84,7 +84,7 @@ func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
 	f.same(keeps(), true)
 	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
 	f.same(keeps(), false)
-	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a", false)), ledger.ErrNotFound)
+	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), ledger.ErrNotFound)
 	f.same(f.rows("t"), 2)
 }
 
@@ -125,7 +125,7 @@ func TestRowsThatMovedToAnHeirAreKnownThereAndKeepTheirColumnDropped(t *testing.
 	f.same(ok(f.offer("b", plainly, at(1, "day=1", "fixed"))).ID, "")
 	f.is(errOf(f.offer("b", plainly, at(2, "day=1", "fixed"))), ledger.ErrInvalid)
 	f.is(errOf(f.offer("a", plainly, at(1, "day=1", "fixed"))), ledger.ErrInvalid)
-	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a", false)), ledger.ErrNotFound)
+	f.is(errOf(f.Revert(f.ctx, "t", fix.ID, "a/0", false)), ledger.ErrNotFound)
 }
 
 func TestALateCopyOfAColumnsDropSparesItsNamesake(t *testing.T) {

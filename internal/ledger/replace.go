@@ -7,11 +7,14 @@ package ledger
 // takes it off after a day, so that what the ledger calls dead depends on no clock (rule 6).
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/piece"
 )
@@ -91,10 +94,64 @@ func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *compa
 		return f.offered == nil || f.load.Options != offer.Options || len(f.load.hidden) > 0
 	}
 	if len(c.same) < len(offer.Sources) || slices.ContainsFunc(c.loaded, differs) {
-		return compare(offer, site, staying)
+		going, c = c.loaded, compare(offer, site, staying)
+		c.replacing = going
+		return c
 	}
 	c.Replace = nil
 	return c
+}
+
+// unmatched counts the files to be replaced that no offered file resembles.
+//
+// That they go is what replacing a partition means. But in a table without partitions the user has named
+// none, and may think of the last night's load alone. So it is refused there to correct one load and wipe out another.
+func (c *comparison) unmatched() (files int, err error) {
+	var old Offer
+	var offered []*loadedFile
+	for _, f := range c.replacing {
+		old.Sources = append(old.Sources, f.Source)
+	}
+	for _, s := range c.Sources {
+		offered = append(offered, &loadedFile{Source: s, load: &Load{Site: c.site}})
+	}
+	reverse, matched := compare(old, c.site, offered), map[piece.Owner]bool{}
+	var wiped []*loadedFile
+	for i, f := range c.replacing {
+		s := &reverse.Sources[i]
+		switch version, _ := reverse.earlierVersion(s); {
+		case s.Fingerprint.Empty:
+		case cmp.Or(version, reverse.same[s], reverse.byPlace[placeOf(*s)]) != nil:
+			matched[f.load.ID] = true
+		default:
+			files, wiped = files+1, append(wiped, f)
+		}
+	}
+	if i := slices.IndexFunc(wiped, func(f *loadedFile) bool { return f.Partition == "" && !matched[f.load.ID] }); i >= 0 && len(matched) > 0 {
+		return 0, fmt.Errorf("%w: table %s has no partitions, so --replace swaps all of this site's rows, and nothing here stands for %s.\n"+
+			"  To correct one load alone: drop that one (`braid loads %[2]s` lists them), and load its files again.\n"+
+			"  To replace them all: give the files of every load, and first drop those loads that are to go, as with `braid drop --table %[2]s --load %[4]s`",
+			ErrInvalid, c.table, wiped[i].describe(), wiped[i].load.ID)
+	}
+	return files, nil
+}
+
+// foreseeReplacement checks a replacement before its files are converted, and says what it will do.
+func (t Table) foreseeReplacement(begun *Loading, load Load, c *comparison) (err error) {
+	if err := t.checkReplace(foreseen(load, begun.Sources), c.Replace); err != nil {
+		return err
+	}
+	var all Partition
+	for _, old := range t.Loads {
+		all = all.plus(old.Sum())
+	}
+	for _, old := range t.within(load.Site, scopeOf(c.Replace)) {
+		begun.Replaces = begun.Replaces.plus(old.Sum())
+		begun.ReadsAnew = begun.ReadsAnew || old.Sum().Rows > 0 && old.Options != c.Options
+	}
+	begun.ReadsAnew = begun.ReadsAnew || all.Rows > 0 && all.Rows == begun.Replaces.Rows
+	begun.Unmatched, err = c.unmatched()
+	return err
 }
 
 // checkReplace refuses a replacement that would leave the rows which it was meant to take out.
@@ -167,10 +224,10 @@ func foreseen(load Load, sources []Source) Load {
 	return load
 }
 
-// withTombstones adds to a replacement's sources a note of each file that it takes out, and of those
+// tombstonesOf gives, for a replacement's sources, a note of each file that it takes out, and of those
 // that these had replaced. The old files usually still lie where a nightly load finds them, and need not look like
 // the new ones. The notes last as long as the new rows do, and each goes with the nearest partition that has some.
-func (l *Ledger) withTombstones(ctx context.Context, sources []Source, old []Load, replaced scope) ([]Source, error) {
+func (l *Ledger) tombstonesOf(ctx context.Context, old []Load, sources []Source, replaced scope) (notes []Source, err error) {
 	noted, nearest := map[piece.ID]bool{}, map[string]string{}
 	for _, s := range sources {
 		noted[tombstoneID(s)], nearest[s.Partition] = true, s.Partition
@@ -180,7 +237,6 @@ func (l *Ledger) withTombstones(ctx context.Context, sources []Source, old []Loa
 			}
 		}
 	}
-	all := slices.Clone(sources)
 	for _, load := range old {
 		files, err := l.Sources(ctx, load)
 		if err != nil {
@@ -191,11 +247,11 @@ func (l *Ledger) withTombstones(ctx context.Context, sources []Source, old []Loa
 			i := slices.IndexFunc(above, func(name string) bool { _, has := nearest[name]; return has })
 			if i >= 0 && !noted[id] && !s.Fingerprint.Empty {
 				note := Fingerprint{Content: s.Fingerprint.Content, Paths: s.Fingerprint.Paths, Tombstone: true}
-				noted[id], all = true, append(all, Source{ID: id, Partition: nearest[above[i]], Fingerprint: note})
+				noted[id], notes = true, append(notes, Source{ID: id, Partition: nearest[above[i]], Fingerprint: note})
 			}
 		}
 	}
-	return all, nil
+	return notes, nil
 }
 
 // tombstoneID names a file's content in its partition.
@@ -236,37 +292,92 @@ func (t Table) ReplacedBy(id piece.Owner) (loads []Load) {
 	return loads
 }
 
-// Revert undoes a replacement at a site, in one write: the load's rows go, and those that it
+// Revert undoes a replacement at a node's site, in one write: the load's rows go, and those that it
 // replaced come back. It returns their sum. A repeat changes nothing.
-func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, site piece.Site, administrator bool) (back Partition, err error) {
-	err = l.update(ctx, func(t *txn) error {
-		h, err := t.history(tableID(table))
-		if err != nil {
-			return err
-		}
-		returned := Load{}
-		for _, load := range h.loads {
-			returned.Partitions = append(returned.Partitions, load.Only(func(p Partition) bool { return p.Reverts == id && p.Until == 0 }).Partitions...)
-		}
-		if back = returned.Sum(); len(returned.Partitions) > 0 {
-			return nil
-		}
-		old := h.latest().ReplacedBy(id)
-		if err := h.checkRevert(id, old, site, administrator); err != nil {
-			return err
-		}
-		for _, load := range old {
-			returned.Partitions = append(returned.Partitions, load.Partitions...)
-			t.bringBack(h, load.ID, id)
-		}
-		if replacing, found := h.load(id); found {
-			t.dropLoad(h, replacing)
-		}
-		back = returned.Sum()
-		t.advance(h.head)
-		return nil
+//
+// The same write commits a load without rows, which holds the tombstones of the reverted files.
+func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node piece.Node, administrator bool) (back Partition, err error) {
+	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(table)) })
+	if back, done := h.revertedBy(id); err != nil || done {
+		return back, err
+	}
+	if err := h.checkRevert(id, h.latest().ReplacedBy(id), node.Site(), administrator); err != nil {
+		return back, err
+	}
+	begun := Loading{Site: node.Site()}
+	if begun.Sources, err = l.revertedFiles(ctx, h.latest(), id); err != nil {
+		return back, err
+	}
+	if begun.ID, err = l.BeginEmpty(ctx, table, node); err != nil {
+		return back, err
+	}
+	notes, last, err := l.stageLoad(ctx, begun, nil, nil)
+	if err != nil {
+		return back, err
+	}
+	notes.Loader, notes.Began, notes.Marks = node, time.Now().UTC(), marksOf(begun.Sources)
+	for _, s := range begun.Sources {
+		notes.Partitions = addPartition(notes.Partitions, Partition{Name: s.Partition})
+	}
+	err = l.update(ctx, func(t *txn) (err error) {
+		back, err = t.revert(tableID(table), id, notes, last[:], administrator)
+		return err
 	})
+	_ = l.AbandonLoad(ctx, begun.ID) // if it was not committed; or else it expires
 	return back, err
+}
+
+// revertedBy sums up the rows that are back in the table because a load was reverted.
+func (h history) revertedBy(id piece.Owner) (back Partition, found bool) {
+	for _, load := range h.loads {
+		load = load.Only(func(p Partition) bool { return p.Reverts == id && p.Until == 0 })
+		back, found = back.plus(load.Sum()), found || len(load.Partitions) > 0
+	}
+	return back, found
+}
+
+// revertedFiles gives the tombstones that a replacement's files need once it is reverted.
+func (l *Ledger) revertedFiles(ctx context.Context, table Table, id piece.Owner) ([]Source, error) {
+	var returning []Source
+	named := scope{}
+	for _, load := range table.ReplacedBy(id) {
+		sources, err := l.Sources(ctx, load)
+		if err != nil {
+			return nil, err
+		}
+		returning = append(returning, sources...)
+		for _, p := range load.Partitions {
+			named[p.Replaced.Named] = true
+		}
+	}
+	return l.tombstonesOf(ctx, Selection{Load: id}.Select(table.Loads), returning, named)
+}
+
+func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.Op, administrator bool) (back Partition, err error) {
+	h, err := t.history(table)
+	if back, done := h.revertedBy(id); err != nil || done {
+		return back, err
+	}
+	old := h.latest().ReplacedBy(id)
+	if err := h.checkRevert(id, old, notes.Site, administrator); err != nil {
+		return back, err
+	}
+	if _, open := h.load(notes.ID); !open {
+		return back, fmt.Errorf("the revert of %s is %w: it took too long; run it again", id, ErrFenced)
+	}
+	for _, load := range old {
+		back = back.plus(load.Sum())
+		t.bringBack(h, load.ID, id)
+	}
+	if replacing, found := h.load(id); found {
+		t.dropLoad(h, replacing)
+	}
+	if notes.Since = h.Version + 1; len(notes.Partitions) > 0 {
+		t.putCommitted(table, notes)
+		t.writes = append(t.writes, blobs...)
+	}
+	t.advance(h.head)
+	return back, nil
 }
 
 // checkRevert refuses if rows have come into the partitions since. They may be the old files again, or
@@ -298,7 +409,7 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	}
 	for _, later := range h.latest().Loads {
 		for _, p := range later.Partitions {
-			if later.Site == site && later.ID != id && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
+			if later.Site == site && later.ID != id && p.Rows > 0 && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
 				return fmt.Errorf("%w: %s has loaded or healed %s since; first revert that load if it was a replacement, or else `braid drop --table %s --load %[2]s`",
 					ErrInvalid, later.ID, partitionWords(p.Name), h.Name)
 			}

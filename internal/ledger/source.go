@@ -39,6 +39,8 @@ type Fingerprint struct {
 	// rows, in rising order (a bottom-k MinHash). For Parquet they are of the first rows only.
 	FirstRow uint64   `cbor:"5,keyasint,omitempty"`
 	Sample   []uint64 `cbor:"6,keyasint,omitempty"`
+	// Folder is a hash of its folder's real path, if that is one which writers overwrite whole.
+	Folder uint64 `cbor:"8,keyasint,omitempty"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.
 	Tombstone bool `cbor:"7,keyasint,omitempty"`
 }
@@ -67,12 +69,12 @@ func (s Source) content() piece.ID {
 	return s.Fingerprint.Content
 }
 
-// sharesRows estimates whether half or more of the smaller file's rows are in the other.
+// SharesRows estimates whether half or more of the smaller file's rows are in the other.
 //
 // Up to the lower of two samples' highest hashes, both list every row of their file, so they
 // can be compared. A file that has grown many times over may leave none of the smaller one's
 // rows in that range; it still begins with the same row.
-func (f Fingerprint) sharesRows(g Fingerprint) bool {
+func (f Fingerprint) SharesRows(g Fingerprint) bool {
 	limit := min(f.sampledUpTo(), g.sampledUpTo())
 	above := func(hash uint64) bool { return hash > limit }
 	few, many := slices.DeleteFunc(slices.Clone(f.Sample), above), slices.DeleteFunc(slices.Clone(g.Sample), above)

@@ -34,14 +34,14 @@ func TestAGrownOrCorrectedFileSharesRowsAndTheNextFileDoesNot(t *testing.T) {
 		for _, rows := range []int{1, 5, 100, 2000} {
 			old := rowsFrom(first, rows)
 			for _, grown := range []int{rows + 1, 2 * rows, 30 * rows} {
-				if now := rowsFrom(first, grown); !now.sharesRows(old) || !old.sharesRows(now) {
+				if now := rowsFrom(first, grown); !now.SharesRows(old) || !old.SharesRows(now) {
 					t.Errorf("%d rows from %d, grown to %d, are not recognised", rows, first, grown)
 				}
-				if rowsFrom(first+rows, grown).sharesRows(old) {
+				if rowsFrom(first+rows, grown).SharesRows(old) {
 					t.Errorf("the %d rows after %d from %d are taken for those", grown, rows, first)
 				}
 			}
-			if rows > 1 && !rowsFrom(first+1, rows).sharesRows(old) {
+			if rows > 1 && !rowsFrom(first+1, rows).SharesRows(old) {
 				t.Errorf("%d rows from %d, with the first one changed, are not recognised", rows, first)
 			}
 		}

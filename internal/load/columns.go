@@ -26,6 +26,8 @@ type Target struct {
 	Text  textfile.Options
 	// Healing says that the files were accepted before, perhaps among others and with columns that have been dropped since.
 	Healing bool
+	// ReadsAnew says that the files replace the very rows that gave the table its types, or may.
+	ReadsAnew bool
 	// Extent is how much of each text file its types are inferred from.
 	Extent textfile.Extent
 }
@@ -36,7 +38,8 @@ func (t Target) Conversion(sources []kernel.Source, chosen Choice, dir string) k
 }
 
 func (l *loader) target() Target {
-	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), PartitionedBy: l.open.PartitionedBy, Types: l.Types, Text: l.Text, Extent: l.extent, Healing: l.open.Heals}
+	return Target{Table: l.Table, Has: api.Columns(l.open.Columns), PartitionedBy: l.open.PartitionedBy, Types: l.Types, Text: l.Text, Extent: l.extent,
+		Healing: l.open.Heals, ReadsAnew: l.open.ReadsAnew}
 }
 
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
@@ -210,6 +213,9 @@ func (l chooser) agree(table, files piece.Column) (piece.Column, error) {
 	agreed, err := ledger.Agree([]piece.Column{table}, []piece.Column{files})
 	declared := slices.ContainsFunc(slices.Collect(maps.Keys(l.Types)), func(name string) bool { return strings.EqualFold(name, table.Name) })
 	switch {
+	case l.ReadsAnew && !declared && err != nil && table.Type == "VARCHAR" && indexOf(l.Partitions, table.Name) < 0:
+		return table, misfit("column %q of table %s is VARCHAR, and would stay text though these files have %s. To keep it so, add --type '%[1]s=VARCHAR'. "+
+			"To change it, empty it with `braid drop --table %[2]s --column %[1]s`, and load every site's files again with --replace; or drop the table", table.Name, l.Table, files.Type)
 	case declared && err != nil:
 		return table, misfit("column %q of table %s is %s, which cannot become %s; to change it, empty it with `braid drop --table %[2]s --column %[1]s`, "+
 			"and load every site's files again with --replace; or drop the table", table.Name, l.Table, table.Type, files.Type)

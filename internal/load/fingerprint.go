@@ -6,6 +6,7 @@ package load
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -52,7 +53,7 @@ func (s *source) identify(ctx context.Context, pool *kernel.Pool, header bool) e
 	rows.endLine()
 	s.id = piece.Name([]byte(s.real), stored.Sum(nil))
 	s.fingerprint = &api.Fingerprint{
-		Content: content.Sum(nil)[:len(piece.ID{})], Path: PathHash(s.real), Name: s.nameInPartition(),
+		Content: content.Sum(nil)[:len(piece.ID{})], Path: PathHash(s.real), Name: s.nameInPartition(), Folder: s.overwrittenFolder(),
 		Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest,
 	}
 	if isParquet(plain) {
@@ -108,6 +109,34 @@ func (s *source) nameInPartition() uint64 {
 	return xxh3.HashString(name)
 }
 
+// overwrittenFolder hashes the file's folder if that is a partition's, or Spark's or Hadoop's output. A job that is
+// run again fills such a folder with files of new names. Any other may be an inbox, which loaded files always leave.
+func (s *source) overwrittenFolder() uint64 {
+	if !IsPartition(filepath.Base(filepath.Dir(s.path))) && !strings.HasPrefix(filepath.Base(s.path), "part-") {
+		return 0
+	}
+	return xxh3.HashString(filepath.Dir(s.real))
+}
+
+// presentBeside hashes the paths of all that is in the sources' overwritten folders.
+func presentBeside(sources []*source) (present []uint64, err error) {
+	listed := map[uint64]bool{0: true}
+	for _, s := range sources {
+		if listed[s.fingerprint.Folder] {
+			continue
+		}
+		listed[s.fingerprint.Folder] = true
+		entries, err := os.ReadDir(filepath.Dir(s.real))
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			present = append(present, PathHash(filepath.Join(filepath.Dir(s.real), entry.Name())))
+		}
+	}
+	return present, nil
+}
+
 // A rowSampler is written a text file, and keeps the hash of its first row and the lowest hashes of
 // all. It takes each line for a row, however lines end, and passes over those that are blank.
 type rowSampler struct {
@@ -149,8 +178,24 @@ func (r *rowSampler) endLine() {
 	r.add(row)
 }
 
+// plainByte spells a row the same way whatever its quotes, spaces and delimiter. A zero is left out.
+var plainByte = func() (table [256]byte) {
+	for b := range table {
+		table[b] = byte(b)
+	}
+	table['"'], table[' '], table[';'], table['\t'], table['|'] = 0, 0, ',', ',', ','
+	return table
+}()
+
+// add overwrites the row.
 func (r *rowSampler) add(row []byte) {
-	hash := xxh3.Hash(row)
+	n := 0
+	for _, b := range row {
+		if row[n] = plainByte[b]; row[n] != 0 {
+			n++
+		}
+	}
+	hash := xxh3.Hash(row[:n])
 	if len(r.lowest) == 0 {
 		r.first = hash
 	} else if len(r.lowest) == ledger.SampleRows && hash > r.lowest[ledger.SampleRows-1] {
@@ -189,4 +234,33 @@ func refuseTwins(sources []*source) error {
 		seen[key] = s
 	}
 	return nil
+}
+
+// likenesses has a sentence if some of a load's files are equal or share rows. They all count, but that may be a backup beside its original.
+func likenesses(sources []*source) []string {
+	type clue struct {
+		partition string
+		row       uint64
+	}
+	first, alike, example := map[clue]*source{}, 0, ""
+	sampleOf := func(s *source) ledger.Fingerprint {
+		return ledger.Fingerprint{FirstRow: s.fingerprint.FirstRow, Sample: s.fingerprint.Sample}
+	}
+	for _, s := range sources {
+		var other *source
+		for _, row := range append([]uint64{s.fingerprint.FirstRow}, s.fingerprint.Sample...) {
+			if earlier := first[clue{s.partition, row}]; earlier == nil {
+				first[clue{s.partition, row}] = s
+			} else if earlier != s && sampleOf(s).SharesRows(sampleOf(earlier)) {
+				other = earlier
+			}
+		}
+		if other != nil {
+			alike, example = alike+1, cmp.Or(example, s.path+" and "+other.path)
+		}
+	}
+	if alike == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("all files of a load count, though %d of these had the rows of another, or most of them, such as %s", alike, example)}
 }

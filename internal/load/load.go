@@ -72,6 +72,8 @@ type Progress struct {
 	// ReplacedFiles and ReplacedRows were in the replaced partitions when the load began.
 	ReplacedFiles int64 `json:"replaced_files,omitempty"`
 	ReplacedRows  int64 `json:"replaced_rows,omitempty"`
+	// UnmatchedFiles counts the replaced files that no new file resembles.
+	UnmatchedFiles int64 `json:"unmatched_files,omitempty"`
 	// Notes tell of columns that the table gains or widens, of those that a file lacks, and of hidden files.
 	Notes []string `json:"notes,omitempty"`
 }
@@ -164,7 +166,11 @@ type loader struct {
 }
 
 func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err error) {
-	if l.open, err = c.BeginLoad(ctx, l.offer(all)); connect.CodeOf(err) == connect.CodeInvalidArgument {
+	offer := l.offer(all)
+	if offer.Present, err = presentBeside(all); err != nil {
+		return err
+	}
+	if l.open, err = c.BeginLoad(ctx, offer); connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)
 	} else if err != nil || l.open == nil {
 		return err
@@ -176,6 +182,7 @@ func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err 
 	l.note(func(p *Progress) {
 		p.Load, p.Files, p.Skipped = l.open.Load.Id, len(fresh), p.Skipped-len(fresh)
 		p.Appended, p.ReplacedFiles, p.ReplacedRows = l.open.Appended, l.open.ReplacedFiles, l.open.ReplacedRows
+		p.UnmatchedFiles, p.Notes = l.open.UnmatchedFiles, slices.Concat(p.Notes, likenesses(fresh))
 		for _, s := range fresh {
 			p.InputBytes += s.info.Size()
 		}

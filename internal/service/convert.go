@@ -113,7 +113,7 @@ func partOf(p piece.Part) *api.Part {
 func sourceOf(s ledger.Source) *api.Source {
 	source := &api.Source{Id: s.ID[:], Partition: s.Partition}
 	if f := s.Fingerprint; len(f.Paths) > 0 {
-		source.Fingerprint = &api.Fingerprint{Content: f.Content[:], Path: f.Paths[0], Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample}
+		source.Fingerprint = &api.Fingerprint{Content: f.Content[:], Path: f.Paths[0], Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder}
 	}
 	return source
 }

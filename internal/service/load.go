@@ -42,7 +42,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	intent.Administrator = auth.From(ctx).May(auth.Administer)
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
-	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), ledger.Offer{Sources: sources, Intent: intent, Lost: s.lostHere})
+	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), ledger.Offer{Sources: sources, Intent: intent, Present: req.Present, Lost: s.lostHere})
 	if err == nil && !begun.Heals { // a site that is leaving can hand over only rows that it has
 		if err = s.checkServing(); err != nil && begun.ID != "" {
 			_ = s.Ledger.AbandonLoad(ctx, begun.ID) // or else it expires
@@ -59,7 +59,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site},
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
-		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files),
+		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
 	}, nil
 }
 
@@ -183,7 +183,7 @@ func parseSource(s *api.Source) (ledger.Source, error) {
 		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > ledger.SampleRows {
 			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), ledger.SampleRows)
 		}
-		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample}
+		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder}
 	}
 	return source, checkPartition(s.Partition)
 }

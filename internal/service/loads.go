@@ -41,7 +41,8 @@ func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsR
 		replaced = append(displaced, replaced...)
 		res.Readers, err = s.readers(ctx, table.Name, replaced)
 	}
-	res.Loads = each(loads, tableLoadOf)
+	onlyTombstones := func(load ledger.Load) bool { return load.Sum() == ledger.Partition{} }
+	res.Loads, replaced = each(slices.DeleteFunc(loads, onlyTombstones), tableLoadOf), slices.DeleteFunc(replaced, onlyTombstones)
 	for _, load := range replaced {
 		for len(load.Partitions) > 0 {
 			by := *load.Partitions[0].Replaced
@@ -176,6 +177,6 @@ func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.Re
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	back, err := s.Ledger.Revert(ctx, req.Table, piece.Owner(req.Load), s.site, auth.From(ctx).May(auth.Administer))
+	back, err := s.Ledger.Revert(ctx, req.Table, piece.Owner(req.Load), s.Mesh.Self(), auth.From(ctx).May(auth.Administer))
 	return &api.RevertResponse{Rows: back.Rows}, err
 }
