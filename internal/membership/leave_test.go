@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -228,15 +229,17 @@ func TestSmallLoadsLeaveWithoutWaitingForEachOther(t *testing.T) {
 	c.Check(c.Submit("a", rollup))
 }
 
-// Only a part of the load moves, since its other partition was replaced.
+// Only a part of the load moves, since its other partition was replaced. A revert leaves a load without splits to move too.
 func TestADrainMovesOrGivesUpOnlyItsOwnSitesRows(t *testing.T) {
 	t.Parallel()
 	c, dir := labtest.Start(t, labtest.Sites(3, 1)), t.TempDir()
-	for path, n := range map[string]int{"old/day=1": 1, "old/day=2": 10, "new/day=1": 100} {
+	for path, n := range map[string]int{"old/day=1": 1, "old/day=2": 10, "new/day=1": 100, "wrong/day=2": 1000} {
 		c.Must(oracle.Write(filepath.Join(dir, path, "rows.parquet"), fmt.Sprint("SELECT ", n, " AS n")))
 	}
 	c.Do("c", "load", "moved", dir+"/old")
 	c.Do("c", "load", "moved", "--replace", dir+"/new")
+	wrong := c.Do("c", "load", "moved", "--replace", dir+"/wrong")
+	c.Do("c", "revert", "moved", regexp.MustCompile(`load-\w+-\w+`).FindString(wrong))
 	c.Load("a", "t", rows)
 	c.Load("c", "t", rows)
 	obstacles, err := c.At("a").Drain(c.Context(), "c", "")
