@@ -145,7 +145,12 @@ type Job struct {
 	IsProgram    bool `protobuf:"varint,17,opt,name=is_program,json=isProgram,proto3" json:"is_program,omitempty"`
 	AllowPartial bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// Set if the job runs without some of its input, or reads an output that did.
-	Partial       []*Shortfall `protobuf:"bytes,31,rep,name=partial,proto3" json:"partial,omitempty"`
+	Partial []*Shortfall `protobuf:"bytes,31,rep,name=partial,proto3" json:"partial,omitempty"`
+	// A table of which the job read rows that have been replaced since, directly or through
+	// another job. Only Status, GetOutput and a repeated Submit say so, and only for a day.
+	ReplacedInput string `protobuf:"bytes,18,opt,name=replaced_input,json=replacedInput,proto3" json:"replaced_input,omitempty"`
+	// The id of a later job that has this one's name now. Only a repeated Submit says so.
+	NameTakenBy   string `protobuf:"bytes,19,opt,name=name_taken_by,json=nameTakenBy,proto3" json:"name_taken_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -311,6 +316,20 @@ func (x *Job) GetPartial() []*Shortfall {
 		return x.Partial
 	}
 	return nil
+}
+
+func (x *Job) GetReplacedInput() string {
+	if x != nil {
+		return x.ReplacedInput
+	}
+	return ""
+}
+
+func (x *Job) GetNameTakenBy() string {
+	if x != nil {
+		return x.NameTakenBy
+	}
+	return ""
 }
 
 // A Shortfall says that a site was behind with a table.
@@ -5612,7 +5631,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xda\x04\n" +
+	"\x04Done\"\xa5\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -5635,7 +5654,9 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"is_program\x18\x11 \x01(\bR\tisProgram\x12#\n" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12-\n" +
-	"\apartial\x18\x1f \x03(\v2\x13.braid.v1.ShortfallR\apartial\"G\n" +
+	"\apartial\x18\x1f \x03(\v2\x13.braid.v1.ShortfallR\apartial\x12%\n" +
+	"\x0ereplaced_input\x18\x12 \x01(\tR\rreplacedInput\x12\"\n" +
+	"\rname_taken_by\x18\x13 \x01(\tR\vnameTakenBy\"G\n" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +

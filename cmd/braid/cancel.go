@@ -74,7 +74,8 @@ func jobNamesIn(path string) (names []string, err error) {
 	files, err := os.ReadDir(path)
 	for _, file := range files {
 		if isJobFile(file.Name()) {
-			names = append(names, strings.TrimSuffix(file.Name(), ".sql"))
+			name, _ := jobNameOf(file.Name())
+			names = append(names, name)
 		}
 	}
 	switch {

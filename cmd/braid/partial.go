@@ -21,6 +21,12 @@ func warnOfLateSites(status *api.JobStatus) {
 	fmt.Fprintf(os.Stderr, "braid: %s is waiting: %s\n%s\n", label(status.Job), status.Waiting, status.Remedy)
 }
 
+func warnIfReplaced(job *api.Job) {
+	if job.ReplacedInput != "" {
+		fmt.Fprintf(os.Stderr, "braid: warning: %s read rows of %s that have been replaced since; submit it again for the new ones\n", label(job), job.ReplacedInput)
+	}
+}
+
 // warnIfPartial goes to standard error, since the rows may be on standard output.
 func warnIfPartial(job *api.Job) {
 	if len(job.Partial) > 0 {

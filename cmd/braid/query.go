@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"time"
 
@@ -88,36 +87,48 @@ func (f *jobFlags) withSettings(sql, name string) (*api.SubmitRequest, error) {
 type params []string
 
 func (p *params) addFlag(cmd *cobra.Command) {
-	cmd.Flags().StringArrayVar((*[]string)(p), "param", nil, "give $NAME in the SQL a value, as NAME=VALUE: a number, or else text")
+	cmd.Flags().StringArrayVar((*[]string)(p), "param", nil, "give $NAME in the SQL a value, as NAME=VALUE: a number, or text if it is not one or is in single quotes")
 }
 
 func (p params) bind(sql string) (string, error) {
-	return sqltext.Bind(sql, func(name string) (string, error) {
-		for _, pair := range slices.Backward(p) {
-			if value, ok := strings.CutPrefix(pair, name+"="); ok {
-				return sqltext.Guess(value), nil
-			}
+	values := map[string]string{}
+	for _, pair := range p {
+		name, value, ok := strings.Cut(pair, "=")
+		if !ok {
+			return "", usageError("--param %s lacks a value; write NAME=VALUE", pair)
 		}
-		return "", usageError("the SQL uses $%s; pass --param %[1]s=VALUE", name)
-	})
+		values[name] = value
+	}
+	sql, err := sqltext.BindText(sql, values)
+	if err != nil {
+		return "", usageError("%v", err)
+	}
+	return sql, nil
+}
+
+// jobNameOf gives the name of the job in a .sql file, and false for any other file.
+func jobNameOf(path string) (name string, ok bool) {
+	extension := filepath.Ext(path)
+	return strings.TrimSuffix(filepath.Base(path), extension), strings.EqualFold(extension, ".sql")
 }
 
 // readQuery reads an argument that is SQL, a file of it, or - for standard
 // input. Only a file has a name.
 func readQuery(arg string) (sql, name string, err error) {
 	var text []byte
+	name, isFile := jobNameOf(arg)
 	switch {
 	case arg == "-":
 		text, err = io.ReadAll(os.Stdin)
-	case strings.HasSuffix(arg, ".sql"):
+	case isFile:
 		text, err = os.ReadFile(arg)
-		name = strings.TrimSuffix(filepath.Base(arg), ".sql")
+		return string(text), name, err
 	case !isQuery(arg):
 		err = usageError("%s is neither a query nor a .sql file; only `braid submit` takes a folder, which must exist", arg)
 	default:
 		text = []byte(arg)
 	}
-	return string(text), name, err
+	return string(text), "", err
 }
 
 // oneWord is a name or a path. SQL has spaces or brackets.
@@ -125,5 +136,6 @@ var oneWord = regexp.MustCompile(`^[\pL\pN_.=+@/~-]+$`)
 
 // isQuery reports whether an argument is one that readQuery takes.
 func isQuery(arg string) bool {
-	return arg == "-" || strings.HasSuffix(arg, ".sql") || !oneWord.MatchString(arg)
+	_, isFile := jobNameOf(arg)
+	return arg == "-" || isFile || !oneWord.MatchString(arg)
 }

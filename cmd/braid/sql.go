@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"braid/api"
 	"braid/internal/kernel"
 )
 
@@ -89,6 +90,9 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	defer warnIfPartial(job) // last, so that it does not scroll away
 	var d *download
 	out, err := q.Output(ctx, job.Id)
+	if err == nil && q.requestID != "" && out.Job.ReplacedInput != "" {
+		return checkFound(out.Job, &api.SubmitRequest{RequestId: q.requestID}, true)
+	}
 	if err == nil {
 		d, err = q.download(ctx, out, "")
 	}

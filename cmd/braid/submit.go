@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -63,7 +64,7 @@ func submitVerb() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		job, err := s.submit(ctx, req, flags.retry)
+		job, err := s.submit(ctx, req, flags.retry, *wait)
 		if err != nil {
 			return err
 		}
@@ -81,8 +82,11 @@ func submitVerb() *cobra.Command {
 }
 
 // submit gives the new job or, for a request id that has been used, the old one.
-func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry bool) (*api.Job, error) {
+func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry, wait bool) (*api.Job, error) {
 	job, err := s.Submit(ctx, req)
+	if err == nil && req.RequestId != "" {
+		err = checkFound(job, req, wait)
+	}
 	// A job of this request id that still waits has to be started again for the flag to count.
 	release := req.AllowPartial && job.GetState() == api.State_WAITING && !job.AllowPartial
 	if err != nil || !release && (!retry || !job.State.Ended() || job.State == api.State_FINISHED) {
@@ -90,4 +94,24 @@ func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry bool
 	}
 	change, err := s.retry(ctx, job.Id, req.AllowPartial)
 	return change.GetJob(), err
+}
+
+// checkFound fails if the job that a request id has found cannot give what the command
+// promises. One that waits promises that the rows are then there under the job's name.
+func checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error {
+	var why string
+	switch {
+	case job.ReplacedInput != "":
+		why = fmt.Sprintf("read rows of %s that have been replaced since", job.ReplacedInput)
+	case len(job.Partial) > 0 && job.State == api.State_FINISHED && !req.AllowPartial:
+		why = "is partial: " + job.Shortfalls()
+	case job.NameTakenBy == "":
+		return nil
+	default:
+		if why = "has lost its name to the later job " + job.NameTakenBy; !wait {
+			fmt.Fprintf(os.Stderr, "braid: warning: %s %s\n", label(job), why)
+			return nil
+		}
+	}
+	return fmt.Errorf("the request id %s belongs to %s, which %s; to run it again, use a new request id", req.RequestId, label(job), why)
 }

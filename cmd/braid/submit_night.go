@@ -24,10 +24,10 @@ const jobsShown = 10
 // A night is a folder of jobs that are submitted together.
 type night struct {
 	*session
-	retry   bool
-	entries []*entry // by name
-	live    display
-	shown   chan struct{}
+	retry, wait bool
+	entries     []*entry // by name
+	live        display
+	shown       chan struct{}
 
 	mu    sync.Mutex
 	ended int
@@ -50,7 +50,7 @@ type entry struct {
 // cluster does the waiting, so the night goes on if this command stops. One bad
 // job holds up only those that read it.
 func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, wait bool) (err error) {
-	n := &night{session: s, retry: flags.retry, shown: make(chan struct{}, jobsShown), lines: map[*entry]string{}}
+	n := &night{session: s, retry: flags.retry, wait: wait, shown: make(chan struct{}, jobsShown), lines: map[*entry]string{}}
 	if n.entries, err = readNight(dir, flags); err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 	}
 	var all sync.WaitGroup
 	for _, e := range n.entries {
-		all.Go(func() { n.run(ctx, e, wait) })
+		all.Go(func() { n.run(ctx, e) })
 	}
 	all.Wait()
 	n.live.show("")
@@ -71,7 +71,8 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 }
 
 func isJobFile(name string) bool {
-	return filepath.Ext(name) == ".sql" && !strings.HasPrefix(name, ".")
+	_, isSQL := jobNameOf(name)
+	return isSQL && !strings.HasPrefix(name, ".")
 }
 
 func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
@@ -89,6 +90,9 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 		req, err := flags.read(filepath.Join(dir, file.Name()))
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", file.Name(), err)
+		}
+		if i := slices.IndexFunc(entries, func(e *entry) bool { return syntax.Fold(e.req.Name) == syntax.Fold(req.Name) }); i >= 0 {
+			return nil, usageError("%s would run under the same name as %s, since names ignore case; remove or rename one", file.Name(), entries[i].req.Name)
 		}
 		if req.RequestId != "" {
 			req.RequestId += "/" + req.Name
@@ -139,9 +143,9 @@ func refuseCircles(entries []*entry, path []string, clear map[*entry]bool) error
 	return nil
 }
 
-func (n *night) run(ctx context.Context, e *entry, wait bool) {
+func (n *night) run(ctx context.Context, e *entry) {
 	job, err := n.start(ctx, e)
-	if err == nil && wait {
+	if err == nil && n.wait {
 		if job, err = n.await(ctx, e); err == nil {
 			e.err = outcome(job)
 		}
@@ -176,7 +180,7 @@ func (n *night) start(ctx context.Context, e *entry) (*api.Job, error) {
 		}
 		e.req.Inputs[other.req.Name] = other.id
 	}
-	job, err := n.submit(ctx, e.req, n.retry)
+	job, err := n.submit(ctx, e.req, n.retry, n.wait)
 	e.id, e.refused = job.GetId(), err != nil && exitCode(err) == exitRefused
 	return job, err
 }

@@ -100,6 +100,27 @@ func (s *Service) readers(ctx context.Context, table string, replaced []ledger.L
 	if err != nil {
 		return nil, err
 	}
+	standIns, err := s.standIns(ctx, replaced)
+	if err != nil {
+		return nil, err
+	}
+	stale := map[ledger.JobID]bool{}
+	for _, j := range jobs { // the oldest first, so an output comes before its readers
+		if j.State != ledger.Finished && j.State != ledger.Running {
+			continue
+		}
+		for _, input := range j.Inputs {
+			stale[j.ID] = stale[j.ID] || stale[input]
+		}
+		if stale[j.ID] = stale[j.ID] || s.readReplaced(ctx, j, table, replaced, standIns); stale[j.ID] {
+			readers = append(readers, jobOf(j))
+		}
+	}
+	return readers, nil
+}
+
+// standIns gives, for each partition of the loads, a split by which to judge a job's filters.
+func (s *Service) standIns(ctx context.Context, replaced []ledger.Load) (map[string]piece.Split, error) {
 	standIns := map[string]piece.Split{}
 	for _, load := range replaced {
 		splits, err := s.Ledger.Splits(ctx, load)
@@ -110,25 +131,18 @@ func (s *Service) readers(ctx context.Context, table string, replaced []ledger.L
 			standIns[split.Partition] = partitionOnly(split)
 		}
 	}
-	stale := map[ledger.JobID]bool{}
-	for _, j := range jobs { // the oldest first, so an output comes before its readers
-		if j.State != ledger.Finished && j.State != ledger.Running {
-			continue
-		}
-		for _, input := range j.Inputs {
-			stale[j.ID] = stale[j.ID] || stale[input]
-		}
-		var seen []piece.Split
-		if i := slices.IndexFunc(j.Pin, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, table) }); i >= 0 {
-			for _, load := range replaced {
-				seen = append(seen, each(load.SeenBy(j.Pin[i]), func(partition string) piece.Split { return standIns[partition] })...)
-			}
-		}
-		if stale[j.ID] = stale[j.ID] || len(seen) > 0 && s.mayHaveRead(ctx, j, table, seen); stale[j.ID] {
-			readers = append(readers, jobOf(j))
+	return standIns, nil
+}
+
+// readReplaced reports whether the job itself may have read any of the replaced rows.
+func (s *Service) readReplaced(ctx context.Context, j ledger.Job, table string, replaced []ledger.Load, standIns map[string]piece.Split) bool {
+	var seen []piece.Split
+	if i := slices.IndexFunc(j.Pin, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, table) }); i >= 0 {
+		for _, load := range replaced {
+			seen = append(seen, each(load.SeenBy(j.Pin[i]), func(partition string) piece.Split { return standIns[partition] })...)
 		}
 	}
-	return readers, nil
+	return len(seen) > 0 && s.mayHaveRead(ctx, j, table, seen)
 }
 
 // partitionOnly leaves a split only the statistics of its partition's columns. A job that found

@@ -39,7 +39,11 @@ func (s *Service) GetOutput(ctx context.Context, req *api.OutputRequest) (*api.O
 		return nil, err
 	}
 	manifest, err := s.Ledger.Manifest(ctx, j)
-	return &api.Output{Job: jobOf(j), Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf), Unconfirmed: req.Unconfirmed}, err
+	job := jobOf(j)
+	if err == nil && !req.Unconfirmed {
+		s.remarkOnInput(ctx, j, job)
+	}
+	return &api.Output{Job: job, Columns: each(manifest.Columns, columnOf), Parts: each(manifest.Parts, partOf), Unconfirmed: req.Unconfirmed}, err
 }
 
 // findOutput reads a finished job by its id or its name. A name means its newest

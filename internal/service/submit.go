@@ -54,6 +54,9 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 			return nil, err
 		}
 	}
+	if err == nil && !j.Now.Equal(spec.Now) {
+		return s.describeRepeat(ctx, j)
+	}
 	return jobOf(j), err
 }
 
@@ -92,7 +95,7 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, refusal e
 	if spec.Name == "" {
 		return nil
 	}
-	newest, err := s.findWhere(ctx, spec.Name, func(name string) bool { return syntax.Fold(name) == syntax.Fold(spec.Name) })
+	newest, err := s.newestOfName(ctx, spec.Name)
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil
 	}

@@ -28,6 +28,7 @@ func (s *Service) Status(ctx context.Context, req *api.JobRequest) (*api.JobStat
 	}
 	status, err := s.status(ctx, j, false)
 	if err == nil {
+		s.remarkOnInput(ctx, j, status.Job)
 		status.Unsealed, err = s.lastLoads(ctx, j)
 	}
 	return status, err

@@ -1,0 +1,70 @@
+package sqltext
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+var (
+	// A parameter stands alone in a test for equality if this comes before it, and that after.
+	equalityBefore = regexp.MustCompile(`(?i)([^<>:]=|<>|\bIN ?\((?: ?(?:'[^']*'|[\d.-]+|\([^()]*\)) ?,)*) ?$`)
+	operatorAfter  = regexp.MustCompile(`^ ?[-+*/%^&|<>:\[.]`)
+	quotedValue    = regexp.MustCompile(`^'((?:[^']|'')*)'$`)
+)
+
+// BindText replaces each $name with a value that a user has typed, and so has no type.
+// A value is text if it is in single quotes or is not written as a number. A whole number
+// that is only compared for equality is left for DuckDB to read as the other side's type:
+// as a number, the zip code 1067 would also match the text 01067.
+func BindText(sql string, values map[string]string) (string, error) {
+	var bound strings.Builder
+	rest := sql
+	for k, token := range tokens(sql) {
+		rest = rest[len(token):]
+		if k == parameter {
+			value, err := typed(token[1:], values)
+			if err != nil {
+				return "", err
+			}
+			whole := number.MatchString(value) && !strings.Contains(value, ".")
+			if whole && equalityBefore.MatchString(OneLine(bound.String())) && !operatorAfter.MatchString(OneLine(rest)) {
+				value = Quote(value)
+			}
+			token = "(" + value + ")" // as in Bind
+		} else if name := namedIn(token, values); k == other && name != "" {
+			return "", fmt.Errorf("the SQL has $%s inside quotes, where it is plain text; write it without them, as in day = $%[1]s or note LIKE '%%' || $%[1]s", name)
+		}
+		bound.WriteString(token)
+	}
+	return bound.String(), nil
+}
+
+// typed is the literal for a parameter's value.
+func typed(name string, values map[string]string) (string, error) {
+	switch value, given := values[name]; {
+	case !given:
+		return "", fmt.Errorf("the SQL uses $%s; pass --param %[1]s=VALUE", name)
+	case value == "":
+		return "", fmt.Errorf(`$%s has no value, as from a shell variable that is not set; for empty text, pass --param "%[1]s=''"`, name)
+	case quotedValue.MatchString(value):
+		return value, nil
+	default:
+		return Guess(value), nil
+	}
+}
+
+var mention = regexp.MustCompile(`\$\{?([\pL\pN_]+)`)
+
+// namedIn finds one of the parameters in a quoted string or name.
+func namedIn(token string, values map[string]string) string {
+	if !quoted.MatchString(token) {
+		return ""
+	}
+	for _, m := range mention.FindAllStringSubmatch(token, -1) {
+		if _, given := values[m[1]]; given {
+			return m[1]
+		}
+	}
+	return ""
+}
