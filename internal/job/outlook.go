@@ -20,6 +20,8 @@ type Outlook struct {
 	// Stalled says that the job holds slots without progress, and Blocked that it
 	// waits for the slots of one that does. Pace then says where.
 	Stalled, Blocked bool
+	// ForDisk says that disk space is what the job is Waiting for.
+	ForDisk bool
 	// Done is the finished share of the plan, from 0 to 1.
 	Done float64
 	// Unsent is the bytes that are planned for each link, by sender and receiver.
@@ -64,6 +66,9 @@ func (d *Driver) Outlook() Outlook {
 		o.Pace = link
 	default:
 		o.Pace = reducers
+	}
+	if why := d.waitsForDisk(); why != "" {
+		o.ForDisk = why == d.Waiting()
 	}
 	if stall, sentence := d.meter.worstStall(d.sites); sentence != "" {
 		o.Stalled, o.Blocked = stall.Holds(), stall.Waits()

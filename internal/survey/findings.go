@@ -232,9 +232,9 @@ func (p Picture) checkCertificates(tell tell) string {
 }
 
 func (p Picture) checkJobs(tell tell) string {
-	var held, blocked, late []string
+	var held, forDisk, blocked, late []string
 	var stalled []Job
-	open, why := 0, ""
+	open, why, whyDisk := 0, "", ""
 	for _, j := range p.Jobs {
 		name := cmp.Or(j.Name, string(j.ID))
 		switch {
@@ -242,6 +242,8 @@ func (p Picture) checkJobs(tell tell) string {
 			continue
 		case j.Stalled && !j.Held:
 			stalled = append(stalled, j)
+		case j.ForDisk:
+			forDisk, whyDisk = append(forDisk, name), cmp.Or(whyDisk, j.Note)
 		case j.Held:
 			held, why = append(held, name), cmp.Or(why, j.Note)
 		case j.Blocked:
@@ -252,7 +254,11 @@ func (p Picture) checkJobs(tell tell) string {
 		open++
 	}
 	if len(held) > 0 {
-		tell(Warning, "provide what is missing, or `braid cancel JOB`", "%s held up: %s; for %s, %s", some(len(held), "job is", "jobs are"), few(held), held[0], why)
+		tell(Warning, "provide what is missing, or `braid cancel JOB`", "%s held up: %s; for %s, %s", some(len(held), "job is", "jobs are"), firstOf(held, jobsNamed), held[0], why)
+	}
+	if len(forDisk) > 0 {
+		tell(Warning, "they go on as other jobs end; to hasten that, cancel a large job, `braid drop` outputs or partitions, or add disk there",
+			"%s for disk: %s; for %s, %s", some(len(forDisk), "job waits", "jobs wait"), firstOf(forDisk, jobsNamed), forDisk[0], whyDisk)
 	}
 	tellStalled(tell, stalled)
 	if len(blocked) > 0 {

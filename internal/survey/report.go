@@ -53,6 +53,7 @@ type brief struct {
 	Held    bool
 	Stalled bool
 	Blocked bool
+	ForDisk bool
 	Note    string
 }
 
@@ -94,7 +95,7 @@ func (s *Surveyor) report(ctx context.Context, _ *struct{}) (*report, error) {
 		if b.Pace == "" && b.Done > 0.9 {
 			b.Pace = "it waits for its output to be confirmed and published"
 		}
-		r.Jobs[id] = brief{Left: b.Left, Percent: int(100 * b.Done), Held: b.Waiting != "", Stalled: b.Stalled, Blocked: b.Blocked, Note: cmp.Or(b.Waiting, b.Pace)}
+		r.Jobs[id] = brief{Left: b.Left, Percent: int(100 * b.Done), Held: b.Waiting != "", Stalled: b.Stalled, Blocked: b.Blocked, ForDisk: b.ForDisk, Note: cmp.Or(b.Waiting, b.Pace)}
 		for link, size := range b.Unsent {
 			planned[link] += size
 		}

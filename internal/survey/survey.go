@@ -126,6 +126,8 @@ type Job struct {
 	Late float64 `json:"late"`
 	// Held says that it cannot go on until what the Note names is back.
 	Held bool `json:"held"`
+	// ForDisk says that it is held for want of disk space.
+	ForDisk bool `json:"for_disk"`
 	// Stalled says that it holds slots without progress, and Blocked that it waits for such slots.
 	Stalled bool `json:"stalled"`
 	Blocked bool `json:"blocked"`
@@ -242,7 +244,7 @@ func (p *Picture) addJobs(past history, reports []report) {
 				b.Note = cmp.Or(b.Note, "it waits for its driver: "+string(r.Driver)+" has yet to take it up, or has just ended it")
 			}
 			j.Done, j.Held, j.Note, j.Late = float64(b.Percent)/100, b.Held, b.Note, r.Late(p.Now, b.Left).Seconds()
-			j.Stalled, j.Blocked = b.Stalled, b.Blocked
+			j.Stalled, j.Blocked, j.ForDisk = b.Stalled, b.Blocked, b.ForDisk
 			if b.Left > 0 && !b.Held {
 				j.Expected = p.Now.Add(b.Left)
 			}

@@ -64,6 +64,9 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"jobs warning: job rollup of user ann has stalled; it holds": func(p *Picture, _ *Site) {
 			p.Jobs[0].User, p.Jobs[0].Stalled, p.Jobs[0].Note = "ann", true, "it holds"
 		},
+		"jobs warning: 1 job waits for disk: rollup; for rollup, it needs": func(p *Picture, _ *Site) {
+			p.Jobs[0].Held, p.Jobs[0].ForDisk, p.Jobs[0].Note = true, true, "it needs"
+		},
 		"jobs warning: 1 job waits for slots that a stalled job holds: rollup": func(p *Picture, _ *Site) { p.Jobs[0].Blocked = true },
 		"clocks warning: the clock of b/0 is 1m0s behind":                      func(_ *Picture, b *Site) { b.Checkup.Ahead = -time.Minute },
 		"clocks warning: clocks differ from that of b/0":                       func(_ *Picture, b *Site) { b.Checkup.Clocks = map[piece.Node]time.Duration{"b/1": time.Hour} },
