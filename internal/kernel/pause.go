@@ -165,7 +165,6 @@ func (ts *tenants) pause(t *tenant) (startWeighing bool) {
 	defer ts.mu.Unlock()
 	t.paused, t.wasPaused = true, true
 	t.whileAlive(proctree.Stop)
-	t.whileAlive(proctree.Yield)
 	startWeighing, ts.weighing = !ts.weighing, true
 	return startWeighing
 }

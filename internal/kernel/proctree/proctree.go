@@ -34,21 +34,6 @@ func Continue(pid int) {
 	_ = syscall.Kill(pid, syscall.SIGCONT) // it fails only for a process that has ended
 }
 
-// Yield has the tree get little processor time while other processes want it, for good.
-// Threads and processes that it starts later inherit that. Call it after Stop, so that none is missed.
-func Yield(pid int) {
-	const nicest = 19
-	threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
-	for _, thread := range threads {
-		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, nicest) // it fails only for a thread that has ended
-		}
-	}
-	for _, child := range Children(pid) {
-		Yield(child)
-	}
-}
-
 // Memory sums the tree's resident memory in bytes, but for mapped files.
 func Memory(pid int) (sum int64) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
