@@ -2817,9 +2817,11 @@ type AttachRequest struct {
 	// Such as "s3://logs/scans" or "/mnt/shared/scans".
 	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
 	// In place of those that would be inferred, by column.
-	Types         map[string]string `protobuf:"bytes,4,rep,name=types,proto3" json:"types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Ticket        int64             `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	Text          *TextOptions      `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
+	Types  map[string]string `protobuf:"bytes,4,rep,name=types,proto3" json:"types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Ticket int64             `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	Text   *TextOptions      `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
+	// Files whose bytes the table has already hold new rows.
+	Append        bool `protobuf:"varint,7,opt,name=append,proto3" json:"append,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2894,6 +2896,13 @@ func (x *AttachRequest) GetText() *TextOptions {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *AttachRequest) GetAppend() bool {
+	if x != nil {
+		return x.Append
+	}
+	return false
 }
 
 // How CSV and JSON lines files are written. Each field is the flag of `braid load` with that name.
@@ -5850,14 +5859,15 @@ const file_braid_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\tR\n" +
 	"partitions\x12\x16\n" +
 	"\x06sealed\x18\x05 \x03(\tR\x06sealed\x12\x1a\n" +
-	"\battached\x18\x06 \x01(\tR\battached\"\x8c\x02\n" +
+	"\battached\x18\x06 \x01(\tR\battached\"\xa4\x02\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\tR\blocation\x128\n" +
 	"\x05types\x18\x04 \x03(\v2\".braid.v1.AttachRequest.TypesEntryR\x05types\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\x03R\x06ticket\x12)\n" +
-	"\x04text\x18\x06 \x01(\v2\x15.braid.v1.TextOptionsR\x04text\x1a8\n" +
+	"\x04text\x18\x06 \x01(\v2\x15.braid.v1.TextOptionsR\x04text\x12\x16\n" +
+	"\x06append\x18\a \x01(\bR\x06append\x1a8\n" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -14,10 +14,10 @@ import (
 )
 
 // Attach makes the files in a store or folder of the client's site part of a
-// table, and returns once they have all been read. Types override those that
-// would be inferred, by column, and text may be nil. Doing, if set, hears how it is going.
-func (c *Client) Attach(ctx context.Context, table, location string, types map[string]string, text *api.TextOptions, doing func(string)) (*api.AttachResponse, error) {
-	req := &api.AttachRequest{Table: table, Site: c.site, Location: location, Types: types, Text: text}
+// table, and returns once they have all been read. It sets the request's site
+// and ticket. Doing, if set, hears how it is going.
+func (c *Client) Attach(ctx context.Context, req *api.AttachRequest, doing func(string)) (*api.AttachResponse, error) {
+	req.Site, req.Ticket = c.site, 0
 	for troubledSince := (time.Time{}); ; {
 		res, err := ask(ctx, c, api.BraidClient.Attach, req)
 		if err != nil || res.Ticket == 0 && res.Trouble == "" {

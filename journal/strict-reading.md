@@ -76,3 +76,11 @@ A plain file that is cut inside its last value, and a first file that has no hea
 quotes that happen to make a valid row join the lines between them, as they do for every reader of RFC 4180. Attached files that were converted
 before this change keep their splits until they change or the table is attached anew. Delta, Iceberg and Hudi tables are known by their logs'
 folders alone, which costs three more requests for each prefix above an attached location at each listing.
+
+## What an independent tester then found
+
+- **A file copied out of its partition's folder** loaded with a NULL day. That was announced, which was thought enough; nobody reads a cron job's output. It is now refused.
+- **Attached files escaped the checks against doubling.** They now have a hash of their content, and are compared at `attach` and at `load`, where a user can answer with a
+  flag. Comparing at every listing was rejected: two sites' equal files would fail every job, with no flag to give.
+- **An attached folder that went empty** took its site out of each job. Jobs now wait, until the files are back or `attach` is repeated.
+- **DuckDB reads a Parquet decimal of over 38 digits as a `DOUBLE`** before any cast of ours. It is now refused by its schema.

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"github.com/spf13/cobra"
+
+	"braid/api"
 )
 
 func attachVerb() *cobra.Command {
@@ -18,12 +20,15 @@ hold for files that come later, too. A job fails while a file would be refused.
 Each job has the site list the files again, and reads them as they were then.
 Parquet stays where it is. A text file is converted once for each version of it.
 
-Repeat the command to list the files now, as when they have gained a column.`,
+Repeat the command to list the files now, as when they have gained a column.
+That is also how to say that a location has been emptied on purpose; until then,
+jobs wait for its files to come back.`,
 		Example: `  braid attach scans s3://logs/scans
   braid attach depots /mnt/shared/depots --type zip=VARCHAR`,
 		Args: cobra.ExactArgs(2),
 	}
 	readTypes, readText := typeFlag(cmd), textFlags(cmd)
+	appending := cmd.Flags().Bool("append", false, "files whose bytes the table has already hold new rows: attach them all the same")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, err := readTypes()
 		if err != nil {
@@ -34,7 +39,7 @@ Repeat the command to list the files now, as when they have gained a column.`,
 			return err
 		}
 		var live display
-		done, err := s.Attach(ctx, args[0], args[1], types, text, live.show)
+		done, err := s.Attach(ctx, &api.AttachRequest{Table: args[0], Location: args[1], Types: types, Text: text, Append: *appending}, live.show)
 		if live.show(""); err != nil {
 			return err
 		}

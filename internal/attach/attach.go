@@ -43,6 +43,8 @@ type Question struct {
 	Table string
 	// New, if set, is attached with the first listing, unless it is already.
 	New *ledger.Attachment
+	// Append says that New's files hold new rows, even if the table has their bytes.
+	Append bool
 	// Ticket is from the last answer, if that was not final.
 	Ticket int64
 }
@@ -135,7 +137,7 @@ func (d *desk) join(question Question) (*queue, int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.queues, func(_ piece.ID, q *queue) bool { return q.served == q.issued && time.Since(q.askedAt) > forgetAfter })
-	key := piece.Name(strings.ToLower(question.Table), question.New)
+	key := piece.Name(strings.ToLower(question.Table), question.New, question.Append)
 	q := d.queues[key]
 	if q == nil {
 		first := rand.Int64N(1 << 62)

@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"fmt"
 	"path"
 	"slices"
 	"strings"
@@ -31,6 +32,42 @@ func partitionOf(location, name string) string {
 	}
 	folders := strings.Split(strings.TrimPrefix(name, location), "/")
 	return strings.Join(slices.DeleteFunc(folders[:len(folders)-1], func(f string) bool { return !load.IsPartition(f) }), "/")
+}
+
+// withContents gives the listing's new sources the fingerprints that were found, and returns a source for every listed file.
+func (l *lister) withContents(listed []file, records []record) (all []ledger.Source) {
+	for i, s := range l.Sources {
+		if found, ok := l.contents[s.ID]; ok {
+			l.Sources[i].Fingerprint = found
+		}
+	}
+	for _, r := range records {
+		for _, s := range r.sources {
+			if _, readAgain := l.contents[s.ID]; !readAgain {
+				l.contents[s.ID] = s.Fingerprint
+			}
+		}
+	}
+	for _, f := range listed {
+		s := f.source()
+		s.Path, s.Fingerprint = f.Name, l.contents[s.ID]
+		all = append(all, s)
+	}
+	return all
+}
+
+// refuseTwins finds both a file and its compressed copy, as `gzip --keep` leaves them.
+func refuseTwins(sources []ledger.Source) error {
+	seen := map[string]string{}
+	for _, s := range sources {
+		content := s.Fingerprint.Content
+		key := load.UncompressedName(s.Path) + "\x00" + string(content[:])
+		if twin := seen[key]; twin != "" && twin != s.Path && content != (piece.ID{}) && !s.Fingerprint.Empty {
+			return refusal{fmt.Errorf("%s and %s are one file, and its rows would count twice; move one of them away, or rename it if both should count", twin, s.Path)}
+		}
+		seen[key] = s.Path
+	}
+	return nil
 }
 
 // A record is what the ledger has of one load of an attachment.

@@ -31,6 +31,7 @@ type lister struct {
 	holders       map[piece.Hash][]piece.Node // of the converted splits
 	notes         []string                    // for the user, about columns
 	partitionedBy []string
+	contents      map[piece.ID]ledger.Fingerprint // of the files that were read, by their sources' IDs
 	ledger.Listing
 }
 
@@ -53,7 +54,7 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types) || q.New.Text.String() != at.Text.String()):
 		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v and the flags [%s]; repeat those, or detach it first", table.Name, d.site, at.Location, at.Types, at.Text)}
 	}
-	l := &lister{desk: d, tell: tell, holders: map[piece.Hash][]piece.Node{}}
+	l := &lister{desk: d, tell: tell, holders: map[piece.Hash][]piece.Node{}, contents: map[piece.ID]ledger.Fingerprint{}}
 	listed, err := l.files(ctx, at.Location)
 	if err != nil && q.New != nil {
 		return Answer{}, refusal{err} // a job would wait, but this is most likely a wrong name
@@ -69,10 +70,21 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	if err != nil {
 		return Answer{}, err
 	}
+	// A share that is not mounted looks empty, and so does a folder that is about to be written anew. The site would then
+	// have no history, and nothing would show that it is late.
+	if len(listed) == 0 && len(records) > 0 && q.New == nil {
+		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, d.site, table.Name)
+	}
 	var unread []file
 	if l.Listing, unread = compare(listed, records, l.holders); !attached || len(l.Retired)+len(unread) > 0 {
 		l.Attachment, l.Columns, l.partitionedBy = at, table.Columns, l.partitionColumns(table, listed)
-		at, err = l.record(ctx, q.Table, unread)
+		at, err = l.record(ctx, q.Table, unread, func() error {
+			sources := l.withContents(listed, records)
+			if err := refuseTwins(sources); err != nil || attached || q.Append {
+				return err
+			}
+			return d.Ledger.CheckFirstListing(ctx, table, d.site, sources)
+		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}
 	if err == nil && len(l.notes) > 0 {
@@ -155,9 +167,10 @@ func (l *lister) records(ctx context.Context, table ledger.Table) (records []rec
 	return records, nil
 }
 
-// record reads the new files, and writes the listing. Until then, all that it has
+// record reads the new files, has them checked, and writes the listing.
+// Until then, all that it has
 // stored is an open load's, and goes when that is given up.
-func (l *lister) record(ctx context.Context, table string, unread []file) (at ledger.Attachment, err error) {
+func (l *lister) record(ctx context.Context, table string, unread []file, check func() error) (at ledger.Attachment, err error) {
 	if l.Load, err = l.Ledger.BeginEmpty(ctx, table, l.Mesh.Self()); err != nil {
 		return at, err
 	}
@@ -166,6 +179,9 @@ func (l *lister) record(ctx context.Context, table string, unread []file) (at le
 	go keep.Hold(renewing, l.Mesh, l.site, l.Load)
 	if err = l.carryOver(ctx); err == nil {
 		err = l.readAll(ctx, table, unread)
+	}
+	if err == nil {
+		err = check()
 	}
 	if err == nil && len(l.Columns) == 0 {
 		err = refusal{fmt.Errorf("there are no files with rows in %s, so the columns of table %s are unknown", l.Location, table)}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
@@ -49,8 +50,10 @@ type lot struct {
 // A yield is what came of a lot.
 type yield struct {
 	load.Choice
-	Splits  []piece.Split
-	Refused string
+	Splits []piece.Split
+	// Contents has a fingerprint for each file, by its source's ID.
+	Contents map[piece.ID]ledger.Fingerprint
+	Refused  string
 }
 
 func (l *lister) lots(table string, files []file) (lots []lot) {
@@ -93,6 +96,7 @@ func (l *lister) readAll(ctx context.Context, table string, files []file) error 
 			if l.Columns, err = ledger.Agree(l.Columns, y.Columns); err != nil {
 				return fmt.Errorf("the files in %s differ: %w", l.Location, err)
 			}
+			maps.Copy(l.contents, y.Contents)
 			if l.Splits, all = append(l.Splits, y.Splits...), append(all, y); len(l.notes) == 0 {
 				l.notes = y.Gaps // one lot's are enough for an example
 			}
@@ -178,7 +182,7 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	if y.Choice, err = load.Columns(ctx, r.Pool, r.target(), r.sources); err != nil || len(y.Columns) == 0 {
 		return y, err
 	}
-	splits := make([][]piece.Split, len(r.Files))
+	splits, contents := make([][]piece.Split, len(r.Files)), make([]piece.ID, len(r.Files))
 	err = r.each(ctx, func(ctx context.Context, i int) error {
 		stays, err := r.canStay(ctx, r.sources[i].Path, y.Columns)
 		if stays {
@@ -186,9 +190,15 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 		} else if err == nil {
 			splits[i], err = r.convert(ctx, i, y.Choice)
 		}
+		if err == nil {
+			contents[i], err = load.Content(r.sources[i].Path, r.fetched[i].Hash)
+		}
 		return err
 	})
-	y.Splits = slices.Concat(splits...)
+	y.Splits, y.Contents = slices.Concat(splits...), map[piece.ID]ledger.Fingerprint{}
+	for i, f := range r.Files {
+		y.Contents[f.source().ID] = ledger.Fingerprint{Content: contents[i], Empty: len(splits[i]) == 0}
+	}
 	return y, err
 }
 

@@ -1,6 +1,8 @@
 package attach_test
 
 import (
+	"bytes"
+	"compress/gzip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -30,7 +32,7 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 	if got := w.Do("a", append([]string{"attach", "odd", "s3://logs/odd"}, flags...)...); !strings.HasSuffix(got, "\nnew columns: city VARCHAR, kg BIGINT\n") {
 		t.Errorf("attach printed %q", got)
 	}
-	w.Do("b", append([]string{"attach", "odd", w.shared + "/odd"}, flags...)...)
+	w.Do("b", append([]string{"attach", "odd", w.shared + "/odd", "--append"}, flags...)...)
 	w.refused("a", "repeat those, or detach it first", "attach", "odd", "s3://logs/odd")
 	w.write("odd/b.csv", "kg:city\nNA:K\xf6ln\n")
 	const sums = "SELECT city, count(*) AS n, sum(kg) AS kg FROM odd GROUP BY city"
@@ -76,4 +78,52 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 	}
 	w.Must(os.Symlink("lake-Delta/t/data", filepath.Join(w.shared, "link")))
 	w.refused("b", "t is a Delta", "attach", "lake", filepath.Join(w.shared, "link"))
+}
+
+func TestAnAttachedFileCountsOnce(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const text = "kg\n1\n2\n"
+	sum := func(want string) {
+		t.Helper()
+		if got := w.Do("c", "sql", "SELECT coalesce(sum(kg), 0) AS kg FROM t"); got != "kg\n"+want+"\n" {
+			t.Fatalf("the sum is %q, want %s", got, want)
+		}
+	}
+	folder := filepath.Join(w.shared, "t")
+	w.write("t/a.csv", text)
+	w.Do("a", "attach", "t", "s3://logs/t")
+	w.refused("b", "(?s)t/a.csv has the same bytes as a file that site a had in s3://logs/t.*`braid detach t --site a`", "attach", "t", folder)
+	w.refused("c", "(?s)same bytes as a file that site a had.*--skip-loaded.*--append", "load", "t", folder)
+	w.Do("c", "load", "t", folder, "--skip-loaded")
+	sum("3")
+
+	var packed bytes.Buffer
+	z := gzip.NewWriter(&packed)
+	z.Write([]byte(text))
+	z.Close()
+	w.write("t/a.csv.gz", packed.String())
+	w.refused("c", "t/a.csv and s3://logs/t/a.csv.gz are one file", "sql", "FROM t")
+	w.s3.Remove(t, "t/a.csv")
+	w.Must(os.Remove(filepath.Join(folder, "a.csv")))
+	sum("3")
+
+	w.Do("c", "load", "t", folder, "--append")
+	w.Do("c", "detach", "t", "--site", "a")
+	w.refused("b", "(?s)same bytes as a file that site c loaded.*attach with --append", "attach", "t", folder)
+	w.Do("b", "attach", "t", folder, "--append")
+	sum("6")
+
+	// A share that is not mounted looks like this.
+	away := filepath.Join(w.shared, "away")
+	w.Must(os.Rename(filepath.Join(folder, "a.csv.gz"), away))
+	job := w.Submit("c", "SELECT sum(kg) FROM t")
+	w.waits(job, "t had files and now has none")
+	w.Must(os.Rename(away, filepath.Join(folder, "a.csv.gz")))
+	if got := w.Do("c", "get", w.Wait(job).Id, "-"); !strings.HasSuffix(got, "\n6\n") {
+		t.Errorf("the job that waited gives %q", got)
+	}
+	w.Must(os.Remove(filepath.Join(folder, "a.csv.gz")))
+	w.Do("b", "attach", "t", folder)
+	sum("3")
 }

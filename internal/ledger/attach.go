@@ -70,6 +70,7 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 	if err != nil {
 		return after, err
 	}
+	load.Marks = marksOf(listing.Sources)
 	err = l.update(ctx, func(t *txn) (err error) {
 		after, err = t.commitListing(listing, load, last[:])
 		return err

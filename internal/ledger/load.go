@@ -68,7 +68,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	begun, heals, err := c.heal(lost, now.Columns)
 	if err == nil && !begun.Heals {
 		begun.Columns, begun.PartitionedBy = now.Columns, PartitionedBy(now.Loads)
-		begun.Sources, begun.Appended, err = c.fresh()
+		if begun.Sources, begun.Appended, err = c.fresh(); err == nil {
+			err = l.apartFromAttached(ctx, now, site, offer.Intent, &begun)
+		}
 	}
 	if begun.Table, begun.Site = table, site; err != nil || len(begun.Sources) == 0 {
 		return begun, err
@@ -91,6 +93,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 }
 
 func (l *Ledger) compareWith(ctx context.Context, loads []Load, site piece.Site, offer Offer) (*comparison, error) {
+	loads = slices.DeleteFunc(slices.Clone(loads), Load.isAttached) // see apartFromAttached
 	loaded, err := l.relatedFiles(ctx, loads, site, offer)
 	switch {
 	case err != nil:

@@ -109,7 +109,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
 			related, budget = true, budget-cost
 		}
-		if !related || load.Attached != 0 {
+		if !related {
 			continue
 		}
 		sources, err := l.Sources(ctx, load)

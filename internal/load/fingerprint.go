@@ -34,7 +34,7 @@ func (s *source) identify(ctx context.Context, pool *kernel.Pool, header bool) e
 	}
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
-	plain := uncompressedName(s.path)
+	plain := UncompressedName(s.path)
 	stored, content := sha256.New(), sha256.New()
 	rows := &rowSampler{skip: header && slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(plain)))}
 	var sink io.Writer = rows
@@ -62,10 +62,26 @@ func (s *source) identify(ctx context.Context, pool *kernel.Pool, header bool) e
 	return nil
 }
 
-// PathHash is how a fingerprint has a file's real path.
-func PathHash(real string) uint64 { return xxh3.HashString(uncompressedName(real)) }
+// Content gives what identify would for Fingerprint.Content, for a file whose hash is known.
+func Content(path string, stored piece.Hash) (content piece.ID, err error) {
+	if UncompressedName(path) == path {
+		return piece.ID(stored[:len(content)]), nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return content, err
+	}
+	defer file.Close()
+	sum := sha256.New()
+	err = decompress(sum, file)
+	return piece.ID(sum.Sum(nil)[:len(content)]), err
+}
 
-func uncompressedName(path string) string {
+// PathHash is how a fingerprint has a file's real path.
+func PathHash(real string) uint64 { return xxh3.HashString(UncompressedName(real)) }
+
+// UncompressedName takes any .gz or .zst off a path.
+func UncompressedName(path string) string {
 	if ext := filepath.Ext(path); strings.EqualFold(ext, ".gz") || strings.EqualFold(ext, ".zst") {
 		return strings.TrimSuffix(path, ext)
 	}
@@ -101,7 +117,7 @@ func (s *source) nameInPartition() uint64 {
 	if s.partition == "" {
 		return 0
 	}
-	folders, name := strings.Split(filepath.Dir(s.path), string(filepath.Separator)), uncompressedName(filepath.Base(s.path))
+	folders, name := strings.Split(filepath.Dir(s.path), string(filepath.Separator)), UncompressedName(filepath.Base(s.path))
 	name = strings.TrimSuffix(name, filepath.Ext(name))
 	for i := len(folders) - 1; i >= 0 && !IsPartition(folders[i]); i-- {
 		name = folders[i] + "/" + name
@@ -227,7 +243,7 @@ func (s *source) sampleParquet(ctx context.Context, pool *kernel.Pool) error {
 func refuseTwins(sources []*source) error {
 	seen := map[string]*source{}
 	for _, s := range sources {
-		key := uncompressedName(s.real) + "\x00" + string(s.fingerprint.Content)
+		key := UncompressedName(s.real) + "\x00" + string(s.fingerprint.Content)
 		if twin := seen[key]; twin != nil && !s.fingerprint.Empty {
 			return misfit("%s and %s are one file, and its rows would count twice; move one of them away, or rename it if both should count", twin.path, s.path)
 		}

@@ -48,7 +48,7 @@ func forKernel(sources []*source) (list []kernel.Source) {
 type finder struct {
 	seen    map[string]bool
 	tables  origin.TableGuard
-	hidden  []string // files of a known format that were passed over
+	hidden  []string // what was passed over, and may hold rows
 	sources []*source
 }
 
@@ -144,7 +144,7 @@ func (f *finder) addFolder(path string, partitions []string) error {
 			if err := f.add(filepath.Join(path, entry.Name()), partitions); err != nil {
 				return err
 			}
-		} else if kernel.Loadable(entry.Name()) {
+		} else if kernel.Loadable(entry.Name()) || entry.Name() == "_temporary" { // which Spark has until it has committed all its files
 			f.hidden = append(f.hidden, filepath.Join(path, entry.Name()))
 		}
 	}

@@ -69,7 +69,7 @@ func (b bench) read(t *testing.T, dir string, target Target) ([]piece.Column, st
 
 // A reading is some files, and what must come of them.
 type reading struct {
-	files []string // a name and its content, and so on; Parquet is given as a query
+	files []string // a name and its content, and so on; Parquet may be given as a query
 	has   string   // the table's columns, as "a BIGINT; b DATE"
 	types map[string]string
 	text  textfile.Options
@@ -84,7 +84,7 @@ func (b bench) check(t *testing.T, cases map[string]reading) {
 			for file := range slices.Chunk(c.files, 2) {
 				path := filepath.Join(dir, file[0])
 				must(t, os.MkdirAll(filepath.Dir(path), 0o700))
-				if isParquet(path) {
+				if strings.HasPrefix(file[1], "SELECT") {
 					must(t, b.db.Exec(fmt.Sprintf("COPY (%s) TO '%s'", file[1], path)))
 				} else {
 					must(t, os.WriteFile(path, []byte(file[1]), 0o600))
@@ -246,8 +246,12 @@ func TestNoValueIsRoundedOrCut(t *testing.T) {
 	parquet := func(value string) []string { return []string{"a.parquet", "SELECT " + value + " AS a"} }
 	many := "a\n" + strings.Repeat("1\n", 30_000)
 	european := textfile.Options{DateFormats: []string{"%d/%m/%Y", "%d/%m/%Y %H:%M"}}
+	long, err := os.ReadFile("testdata/decimal76.parquet") // by pyarrow: n = 1, s = {x: 12345678901234567.891 as DECIMAL(76,38)}
+	must(t, err)
 	b := newBench(t)
 	b.check(t, map[string]reading{
+		"76 digits":         {files: []string{"a.parquet", string(long)}, want: `a.parquet: column "s" has decimals of 76 digits`},
+		"76 digits allowed": {files: []string{"a.parquet", string(long)}, types: map[string]string{"s": "STRUCT(x DOUBLE)"}, want: "n BIGINT, s STRUCT(x DOUBLE) / 1|{'x': 1.2345678901234568e+16}"},
 		"codes": {files: csvFile("a,b,c,d,e,f\n01067,+49,0x1F,no,T,01/02/2027\n20095,7,8,yes,F,13/02/2027\n"),
 			want: "a VARCHAR, b VARCHAR, c VARCHAR, d VARCHAR, e VARCHAR, f VARCHAR / 01067|+49|0x1F|no|T|01/02/2027 / 20095|7|8|yes|F|13/02/2027"},
 		"times": {files: csvFile("a,b,c,d,e\n2027-1-4,2027-01-04T03:00:00+02:00,2027-01-04 03:00:00.123456789,03:04,2027-01-04T03:00+0100\n2027-01-04 03:00,2027-01-04T03:00Z,,,\n"),

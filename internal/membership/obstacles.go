@@ -58,7 +58,7 @@ func (d *Desk) obstacles(ctx context.Context, name Name) ([]string, error) {
 	}
 	for _, table := range tables {
 		_, attached := table.Attachment(name.site())
-		found.addIf(attached, "attached files cannot be moved: attach them elsewhere, then `braid detach %s --site %s`", table.Name, name)
+		found.addIf(attached, "attached files cannot be moved: `braid detach %s --site %s`, and attach them elsewhere before the next job", table.Name, name)
 	}
 	found.addIf(slices.ContainsFunc(tables, func(t ledger.Table) bool {
 		return slices.ContainsFunc(t.Loading, func(l ledger.Load) bool { return l.Site == name.site() })
