@@ -2,7 +2,7 @@
 
 **Conclusion.** Braid parses CSV and JSON lines itself, in `internal/textfile`, checks each value against its column's type, and
 hands DuckDB strings to cast. A file gives all its rows unchanged or is refused with its line. That costs 1.2 times the CPU for
-large CSV files and 1.7 to 2.1 times for JSON, and saves some for gzip and fourteen parts in fifteen for tiny files.
+large CSV files and 1.7 to 2.1 times for JSON, but less than before for gzip, and a fifteenth for tiny files.
 [docs/files.md](../docs/files.md) has the rules.
 
 ## The problem
@@ -57,8 +57,8 @@ drops blank lines, cannot tell `""` from nothing, and has no other quote or esca
 ## The fuzzer
 
 `TestFuzzCSV` and `TestFuzzJSON` in `internal/load` write files with near misses of each type, damage half of them, load them, and compare every
-value with `encoding/csv` or `encoding/json`. A refusal must name a line. `make test` runs 400 seeds of each. One longer run, `-seeds 20000` at b64b15d, loaded 10,795 CSV files and
-refused 9,205, with no difference.
+value with `encoding/csv` or `encoding/json`. A refusal must name a line. `make test` runs 400 seeds of each. A longer run at a3ce3f4 (`-seeds 15000 -first-seed 100000`) loaded 8,113 CSV files
+and 5,453 JSON files, and refused the other 16,434, with no difference. Nor was there one in 20,000 other CSV files at b64b15d.
 
 ## Wrong guesses
 
