@@ -36,6 +36,15 @@ A job waits for the loads that are open at its first look. They are written into
 would not know of it. Only the same files make up for such a load: where loads never stop, some later load always comes, and proves nothing.
 I did not keep a record of every failed load. A refused file would then hold all later jobs, though the table is unchanged.
 
+## What the independent tester found
+
+Five more ways to finish without a site's rows. Three are closed: a site's first file of today hid that it lacked yesterday, from a job without a
+filter; an empty file, as a failed export leaves, counted as the day's load; and dropping all older days made braid forget that a site loads the table.
+
+Two cases are left on purpose. A site that has loaded one file of a day, and whose second file is refused, does not look late: that is the
+half-loaded day, which only a seal can show. And when an administrator drops one site's only day, the job reads the table as it then is.
+`braid load --replace` corrects a day without such a gap.
+
 ## The pin
 
 A pin was a compare-and-swap on the table's head, which every load writes twice. Judging the input widens that window. Three sites of one node, 100 ms apart,
@@ -64,3 +73,12 @@ which operators need anyway for tables that are dated by something other than th
 `get NAME` now means the newest job, as SQL always did, and so does `drop NAME`: it would have destroyed the last good output just after a failure.
 A job and a table cannot share a name. Refusing only the ambiguous query would have let any user stop all queries on a table, by naming a job after it. So the second to come is
 refused, and the query is refused only if the two raced.
+
+The independent tester then found four more ways to get last night's rows with exit code 0.
+
+| Way | Now | Considered |
+|---|---|---|
+| Tonight's query is refused, so it makes no job, and someone else fetches its name | The refusal is recorded as a failed job of the name, and so are the jobs of its folder that read it | Leaving it to the submitter's exit code, which the fetcher never sees |
+| A request id is used again with other parameters, and finds last night's job | Refused | Making the SQL part of the job's identity. That is never wrong either, but an id would no longer mean at most one job |
+| The night is run again after a correction, and its request id finds the old jobs | The command fails, and asks for a new id; `get` and `status` warn | |
+| A rerun finds a job whose name a later job has taken | A command that waits fails; one that does not warns | Letting a retry take the name back, so that an old backfill could displace tonight's rows |

@@ -39,6 +39,9 @@ type Site struct {
 	Name piece.Site
 	// Loaded are the partitions that it has loaded or attached itself.
 	Loaded []string
+	// Empty are partitions of which it has no rows: its files had none, or they were dropped.
+	// They show that it loads the table, but only a seal says that there is nothing to wait for.
+	Empty  []string
 	Sealed []string
 	// Declared says that an administrator has named it as one of the table's sites.
 	Declared bool
@@ -141,6 +144,11 @@ func historyOf(site Site, periods map[string]period.Period) history {
 		if p, ok := periods[name]; ok {
 			h.active, h.labels = append(h.active, p), append(h.labels, p.Labels)
 			h.starts, h.ends = append(h.starts, p.Start), append(h.ends, p.End)
+		}
+	}
+	for _, name := range site.Empty {
+		if p, ok := period.Parse(name); ok {
+			h.active = append(h.active, p)
 		}
 	}
 	for _, name := range site.Sealed {

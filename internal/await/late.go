@@ -66,7 +66,8 @@ func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 //
 // A filter with a lower bound names every period that it passes. Without one, it
 // names only the newest: the job is about the table as it stands, and a gap of
-// years ago must not hold it. A filter that is open towards the future asks for
+// years ago must not hold it. While the newest is not over, it names the one before
+// too, or a site's first file of today would hide that it lacks yesterday. A filter that is open towards the future asks for
 // whatever has come, so it names no period that is in the future or astray,
 // which may be a mistyped date or only another time zone's morning; and it names
 // one that no site has only if it would otherwise read nothing at all.
@@ -101,7 +102,11 @@ func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
 		unloaded = unloaded[:1]
 	}
 	if filter[c.longAgo.Name] && len(loaded) > 0 {
-		loaded = loaded[len(loaded)-1:]
+		newest := len(loaded) - 1
+		if newest > 0 && loaded[newest].End.After(c.now) && loaded[newest-1].End.Equal(loaded[newest].Start) {
+			newest--
+		}
+		loaded = loaded[newest:]
 	}
 	return loaded, unloaded
 }

@@ -93,6 +93,10 @@ var stories = []story{
 		"day > current_date":                        "",
 		"day IN (SELECT day + 1 FROM t WHERE day = '2027-01-02') AND day < '2027-01-04'": "",
 	}},
+	{"c lacks yesterday, and all have begun today", loaded(days(date, -40, 5)), loaded(days(date, -40, 3), days(date, 5, 5)), map[string]string{
+		"true": cLacks4, "day = (SELECT max(day) - 1 FROM t)": cLacks4, "day = current_date": "",
+	}},
+	{"c's older days were dropped", loaded(days(date, 4, 4)), await.Site{Empty: days(date, 3, 3)}, map[string]string{"true": cLacks4}},
 	{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), map[string]string{
 		"day = '2027-01-04'":                        "a: day=2027-01-04; " + cLacks4,
 		"day >= current_date - 1":                   "a: day=2027-01-04; " + cLacks4,

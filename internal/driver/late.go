@@ -168,8 +168,16 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 	for _, load := range table.Loads {
 		site := at(loadedAt(load))
 		for _, p := range load.Partitions {
-			site.Loaded = append(site.Loaded, p.Name)
+			if p.Rows > 0 {
+				site.Loaded = append(site.Loaded, p.Name)
+			} else { // an export that fails often leaves an empty file
+				site.Empty = append(site.Empty, p.Name)
+			}
 		}
+	}
+	for name, partition := range table.LastDropped {
+		site := at(name)
+		site.Empty = append(site.Empty, partition)
 	}
 	for _, seal := range table.Seals {
 		site := at(seal.Site)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"braid/internal/piece"
@@ -100,10 +101,16 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}
+	if s.Site == "" && s.Load == "" {
+		h.LastDropped = maps.Collect(maps.All(h.LastDropped)) // a copy, even of none
+		for site, partitions := range lost {
+			h.LastDropped[site] = slices.Max(partitions)
+		}
+	}
 	whole, attached := s == Selection{}, len(h.Attachments)
 	h.head = h.without(func(a Attachment) bool { return whole && a.Since <= upTo })
 	if whole && current && h.latest().exists() {
-		h.Declaration = Declaration{}
+		h.Declaration, h.LastDropped = Declaration{}, nil
 		t.advance(h.reshaped(nil))
 	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
 		t.advance(h.head)

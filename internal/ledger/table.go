@@ -22,6 +22,9 @@ type Table struct {
 	// Loading are the loads that have begun and not ended.
 	Loading []Load
 	Seals   []Seal
+	// LastDropped has one of the partitions that each site lost when partitions were last dropped
+	// at all sites. It shows that the site loads the table, however few days are kept.
+	LastDropped map[piece.Site]string
 	// Replaced lists the partitions that can be brought back at present, by load. They are in no later version.
 	Replaced []Load
 	// Attachments are the present ones, whatever the version.
@@ -240,8 +243,9 @@ type head struct {
 	Version int64
 	Shapes  []shape // the oldest first
 	Declaration
-	Attachments    []Attachment    `cbor:",omitempty"`
-	DroppedColumns []droppedColumn `cbor:",omitempty"`
+	Attachments    []Attachment          `cbor:",omitempty"`
+	DroppedColumns []droppedColumn       `cbor:",omitempty"`
+	LastDropped    map[piece.Site]string `cbor:",omitempty"`
 }
 
 // A shape is a table's columns from one version on.
@@ -261,7 +265,7 @@ type history struct {
 func (h history) latest() Table { return h.at(h.Version) }
 
 func (h history) at(version int64) Table {
-	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, Attachments: h.Attachments, revision: h.revision}
+	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, LastDropped: h.LastDropped, Attachments: h.Attachments, revision: h.revision}
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns
