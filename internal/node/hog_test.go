@@ -198,6 +198,9 @@ func BenchmarkOneJobBeside2000(b *testing.B) {
 		worst = max(worst, c.timed(bob, smallRollup(0, 5+i)))
 	}
 	b.ReportMetric(worst, "s-worst-of-ten-after")
+	jobs, err := c.At("a").Jobs(c.Context(), &api.JobsRequest{UnfinishedOnly: true})
+	c.Must(err)
+	b.ReportMetric(float64(len(jobs)), "jobs-left")
 }
 
 // Each of the long job's tasks computes for ten seconds or more, and an urgent job comes every four.
