@@ -155,7 +155,7 @@ func (c claim) victimFor(w work, first *run) (victim *run) {
 	if len(w.inputs) > 0 {
 		for _, n := range c.catalog.holders(w.largest().Hash) {
 			for _, r := range n.slotted {
-				if r.attempt == first.attempt && n != t.shunned(c.now) && c.yields(r) {
+				if r.attempt == first.attempt && n != t.shunned(c.now) && c.yields(r) && t.hasWaitedFor(r, c.now) {
 					victim = r
 				}
 			}
