@@ -64,7 +64,7 @@ func (l *Lead) preempt(free []*node) {
 		if t.done = first == nil; t.done {
 			continue
 		}
-		// As in fill, the first pass resumes what the job has begun, and the second begins more.
+		// As in fill, the first pass resumes what the job has begun, the second begins more, and the third races.
 		served := l.offer(t, func(w work) *node {
 			var victim *run
 			switch paused := w.tries.pausedRun(); {
@@ -72,6 +72,8 @@ func (l *Lead) preempt(free []*node) {
 				victim = c.victimOn(paused.node)
 			case t.pass == 1 && len(w.tries.runs) == 0 && len(free) == 0 && (!t.stepsOnly || w.isStep() || w.isProbe()):
 				victim = c.victimFor(w, first)
+			case t.pass == 2 && t.quota == nil && first.attempt.isStalled() && w.straggles(l.now):
+				victim = c.victimAwayFrom(w, first.attempt)
 			}
 			if victim == nil || !w.tries.hasWaitedFor(victim, l.now) {
 				return nil
@@ -80,7 +82,7 @@ func (l *Lead) preempt(free []*node) {
 			return victim.node
 		})
 		if !served {
-			t.endPass(2)
+			t.endPass(3)
 		}
 	}
 }
@@ -162,6 +164,17 @@ func (c claim) victimFor(w work, first *run) (victim *run) {
 		}
 	}
 	return cmp.Or(victim, first)
+}
+
+// victimAwayFrom picks a task of a stalled job, on a node where the work is not running. A race is
+// otherwise run only on idle slots, but beside a hog there are none, and a slow node would hold up every job.
+func (c claim) victimAwayFrom(w work, stalled *attempt) *run {
+	for _, r := range slices.Backward(stalled.slotted) {
+		if !w.tries.runsOn(r.node) && c.yields(r) {
+			return r
+		}
+	}
+	return nil
 }
 
 // pause frees a task's slot at once: a node obeys pauses before it starts anything. A

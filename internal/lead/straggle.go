@@ -14,23 +14,29 @@ const (
 	grace = 1500 * time.Millisecond
 )
 
-// rival picks a node to race a task that has taken far longer than its fellows.
+// rival picks a free node to race a straggler.
 func (l *Lead) rival(w work, free []*node) *node {
+	if !w.straggles(l.now) {
+		return nil
+	}
+	return l.idlest(slices.DeleteFunc(slices.Clone(free), w.tries.runsOn), nil)
+}
+
+// straggles reports whether the work's latest task has taken far longer than its fellows.
+func (w work) straggles(now time.Duration) bool {
 	runs := w.tries.runs
 	if len(runs) == 0 || len(runs) >= mostRuns || runs[0].paused {
-		return nil
+		return false
 	}
 	last, usual := runs[len(runs)-1], w.stage.took[w.key.op].usual()
 	if last.op == Reuse {
 		usual = 0
 	}
-	if last.ran(l.now) < time.Duration(len(runs))*(grace+3*max(usual, w.least())) {
-		return nil
-	}
-	others := slices.DeleteFunc(slices.Clone(free), func(n *node) bool {
-		return slices.ContainsFunc(runs, func(r *run) bool { return r.node == n })
-	})
-	return l.idlest(others, nil)
+	return last.ran(now) >= time.Duration(len(runs))*(grace+3*max(usual, w.least()))
+}
+
+func (t *tries) runsOn(n *node) bool {
+	return slices.ContainsFunc(t.runs, func(r *run) bool { return r.node == n })
 }
 
 // least is the time that a huge task takes whatever its fellows did. Those that
