@@ -20,10 +20,15 @@ import (
 // quota (turns.go); a task is not paused during its time slice while it is on that quota;
 // and the slice doubles each time that it proves too short.
 
-// timeSlice is how long a task runs before it may be paused, and how long work waits before
-// it pauses one. The two run at the same time. Most tasks end within it by themselves, and it
-// leaves most of the promised five seconds for orders to arrive and the urgent task to start.
-const timeSlice = 2 * time.Second
+const (
+	// timeSlice is how long a task runs before it may be paused. Most tasks that hold up an
+	// urgent job end within it by themselves, and it leaves most of the promised five seconds
+	// for orders to arrive and the urgent task to start.
+	timeSlice = 2 * time.Second
+	// pauseAfter is how long work waits for a free slot before it pauses a task. It spares
+	// nine pauses in ten, each of which might have become an eviction, and twice as long spares few more.
+	pauseAfter = time.Second
+)
 
 // slice is how long the work may keep a slot that it got by taking turns.
 func (t *tries) slice() time.Duration { return timeSlice << t.evictions }
@@ -91,7 +96,7 @@ func (l *Lead) preempt(free []*node) {
 // some slot is free within a moment, and a paused task may be what its own job then waits for.
 // But there is no use in waiting for a task that has already shown that it will not end soon.
 func (t *tries) hasWaitedFor(victim *run, now time.Duration) bool {
-	return now-t.wantedAt >= timeSlice || victim.ranBefore > 0 || victim.attempt.isStalled()
+	return now-t.wantedAt >= pauseAfter || victim.ranBefore > 0 || victim.attempt.isStalled()
 }
 
 // A claim is one job's search for a task to take a slot from.
