@@ -186,6 +186,9 @@ func (d *Driver) waitsForDisk() (why string) {
 
 // isStranded reports whether some part of the output has no way to a second site.
 func (d *Driver) isStranded() bool {
+	if len(d.stages) == 0 { // it has yet to be planned
+		return false
+	}
 	st := d.output()
 	return st.isFinal() && slices.ContainsFunc(st.groups, func(g *group) bool { return !g.done && g.holders.count() < d.copies() && len(g.spread) == 0 })
 }
