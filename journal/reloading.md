@@ -84,6 +84,8 @@ Someone who had not seen the code tried ordinary mistakes on the first version.
 | A lookup table is replaced at another site | rows are compared across sites, given the same path or a replacement that finds nothing |
 | `--append`, given for `today.csv`, also adds its rotated copy | that copy is recognised |
 | `--replace` with only the corrected file, from another folder | still replaces the partition, since that is its meaning and cannot be told from a file that is meant to go; it counts the files that nothing resembles. Refused where it would wipe out a whole load of a table without partitions |
+| A script that always passes `--append` adds a restored copy of lost files | refused. Healing instead would skip a new and equal file while some nodes are down |
+| A replacement is healed, and then cannot be reverted | it is healed in a write of its own, by a load that stands for it |
 | The same rows with another column, under a new path | not recognised, without partitions |
 
 ## Found on the way

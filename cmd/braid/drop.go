@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -62,9 +65,33 @@ read them again, even if a later load brings a column of that name.`,
 		if req.Partition != "" && req.Site+req.Load == "" {
 			what += ", at every site"
 		}
-		if err := s.Drop(ctx, &req); err != nil {
+		redeclare, err := s.declarationLost(ctx, &req)
+		if err == nil {
+			err = s.Drop(ctx, &req)
+		}
+		if err != nil {
 			return err
+		}
+		if redeclare != "" {
+			fmt.Fprintf(os.Stderr, "its declaration goes with it, so jobs will not wait for its sites; before loading it again, run `%s`\n", redeclare)
 		}
 		return s.say(&req, "dropped %s", what)
 	})
+}
+
+// declarationLost gives the command that would declare a table again, if a drop takes its declaration.
+func (s *session) declarationLost(ctx context.Context, req *api.DropRequest) (string, error) {
+	if req.GetTable() == "" || req.Partition+req.Site+req.Load+req.Column != "" {
+		return "", nil
+	}
+	tables, err := s.Tables(ctx)
+	i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, req.GetTable()) })
+	if i < 0 || len(tables[i].DeclaredSites) == 0 {
+		return "", err
+	}
+	command := fmt.Sprintf("braid declare %s --sites %s", tables[i].Name, strings.Join(tables[i].DeclaredSites, ","))
+	if len(tables[i].SealBy) > 0 {
+		command += " --seal-by " + strings.Join(tables[i].SealBy, ",")
+	}
+	return command, nil
 }

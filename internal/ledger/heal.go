@@ -45,6 +45,28 @@ func (c *comparison) findLost(ctx context.Context) (map[LoadPartition]bool, erro
 	return lost, err
 }
 
+// refuseAppendToLost stops a restored copy of lost files from being added as new, by a script that always
+// passes Append. Once the originals were healed, or their nodes came back, they would count twice.
+func (c *comparison) refuseAppendToLost(lost map[LoadPartition]bool) error {
+	if !c.Append || c.SkipLoaded || len(lost) == 0 {
+		return nil
+	}
+	unoffered := map[identity]*loadedFile{}
+	for _, f := range c.loaded {
+		if lost[f.unit()] && f.offered == nil && !f.Fingerprint.Empty {
+			unoffered[placeOf(f.Source)] = f
+		}
+	}
+	for i := range c.Sources {
+		if s := &c.Sources[i]; c.same[s] == nil && unoffered[placeOf(*s)] != nil {
+			return fmt.Errorf("%w: %s has the same bytes as %s, which no live node has now.\n"+
+				"  If it is that file, restored: load without --append, or add --skip-loaded, and it heals that load.\n"+
+				"  If its rows are new, and only equal: first heal or drop that load", ErrInvalid, s.Path, unoffered[placeOf(*s)].describe())
+		}
+	}
+	return nil
+}
+
 // A repair is a lost partition of a load, and how much of it is offered.
 type repair struct {
 	load           *Load
@@ -72,8 +94,9 @@ func (c *comparison) repairs(lost map[LoadPartition]bool) (repairs []*repair) {
 
 // heal plans to heal the lost partitions whose files are all offered, if there are any. An offer
 // that heals is a restored copy, so its other files with loaded bytes are those files too. All else
-// waits for the next load, as do partitions from the other side of a dropped column.
-func (c *comparison) heal(lost map[LoadPartition]bool, columns []piece.Column) (begun Loading, heals []LoadPartition, err error) {
+// waits for the next load, as do partitions from the other side of a dropped column, and those of a
+// replacement, which must stay apart from others to be reverted.
+func (c *comparison) heal(lost map[LoadPartition]bool, table Table) (begun Loading, heals []LoadPartition, err error) {
 	repairs, healing := c.repairs(lost), map[LoadPartition]bool{}
 	first := slices.IndexFunc(repairs, func(r *repair) bool { return r.offered == r.files })
 	if first < 0 && len(repairs) > 0 {
@@ -84,9 +107,10 @@ func (c *comparison) heal(lost map[LoadPartition]bool, columns []piece.Column) (
 	} else if first < 0 {
 		return begun, nil, nil
 	}
-	hidden := repairs[first].load.hidden
+	replacements := table.replacements()
+	hidden, replacement := repairs[first].load.hidden, replacements[repairs[first].load.ID]
 	for _, r := range repairs {
-		if r.offered == r.files && slices.Equal(r.load.hidden, hidden) {
+		if r.offered == r.files && slices.Equal(r.load.hidden, hidden) && replacements[r.load.ID] == replacement {
 			healing[r.unit], heals = true, append(heals, r.unit)
 		}
 	}
@@ -98,7 +122,7 @@ func (c *comparison) heal(lost map[LoadPartition]bool, columns []piece.Column) (
 			begun.Later = append(begun.Later, *s)
 		}
 	}
-	begun.Heals, begun.Columns = true, without(columns, hidden)
+	begun.Heals, begun.Columns = true, without(table.Columns, hidden)
 	return begun, heals, nil
 }
 
@@ -158,6 +182,7 @@ func (t *txn) swapHealed(h history, load Load, heals []LoadPartition) (Load, err
 		surplus[p.Name] = p.Rows
 	}
 	load.Healed, load.First, load.Began, load.hidden = true, lost[0].first(), lost[0].Began, lost[0].hidden
+	load.StandsFor = h.latest().replacements()[lost[0].ID]
 	load.Loader = lost[0].Loader // an heir that heals rows has not begun to load the table
 	for _, old := range lost {
 		for _, p := range old.Partitions {

@@ -65,7 +65,10 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		return Loading{}, err
 	}
 	c.matchMoved(lost)
-	begun, heals, err := c.heal(lost, now.Columns)
+	if err := c.refuseAppendToLost(lost); err != nil {
+		return Loading{}, err
+	}
+	begun, heals, err := c.heal(lost, now)
 	if err == nil && !begun.Heals {
 		begun.Columns, begun.PartitionedBy = now.Columns, PartitionedBy(now.Loads)
 		if begun.Sources, begun.Appended, err = c.fresh(); err == nil {

@@ -145,6 +145,8 @@ type comparison struct {
 	// those of them that only the bytes speak for.
 	same  map[*Source]*loadedFile
 	moved map[*Source]bool
+	// movedLoads are the loads of those.
+	movedLoads map[*Load]bool
 }
 
 // An identity is a source's ID, or its content with one of its paths, in a partition of this site.
@@ -183,7 +185,7 @@ func cluesOf(s Source) (all []clue) {
 // compare finds the offered files that the site has loaded from the same path.
 func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 	c := &comparison{
-		Offer: offer, site: site, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{},
+		Offer: offer, site: site, same: map[*Source]*loadedFile{}, moved: map[*Source]bool{}, movedLoads: map[*Load]bool{},
 		byIdentity: map[identity][]*loadedFile{}, byContent: map[piece.ID]*loadedFile{}, byPlace: map[identity]*loadedFile{},
 		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: map[piece.ID]*loadedFile{},
 		elsewhere: map[clue][]*loadedFile{},
@@ -287,6 +289,7 @@ func (c *comparison) matchMoved(lost map[LoadPartition]bool) {
 			if key := placeOf(*s); c.same[s] == nil && len(unpaired[key]) > 0 {
 				f := unpaired[key][0]
 				c.same[s], c.moved[s], f.offered, unpaired[key] = f, true, s, unpaired[key][1:]
+				c.movedLoads[f.load] = c.movedLoads[f.load] || !f.Fingerprint.Empty
 			}
 		}
 	}
@@ -378,7 +381,8 @@ func (s Source) sharesPath(other Source) bool {
 }
 
 // earlierVersion finds a loaded file of which an offered one may be a corrected or a longer version.
-// A path or a name says nothing if the file that had it is offered too.
+// A path or a name says nothing if the file that had it is offered too. Nor does a name without a partition,
+// since each night's folder may have a scans.csv, unless other files show that its folder has moved.
 func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 	for _, path := range s.Fingerprint.Paths {
 		for _, f := range c.byPath[path] {
@@ -391,7 +395,7 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 		for _, f := range c.byClue[clue] {
 			if s.Fingerprint.SharesRows(f.Fingerprint) {
 				return f, "has rows in common with"
-			} else if f.offered == nil && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name {
+			} else if f.offered == nil && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name && (s.Partition != "" || c.movedLoads[f.load]) {
 				return f, "has the name, but not the bytes, of"
 			}
 		}

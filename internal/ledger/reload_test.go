@@ -113,6 +113,21 @@ func TestHealingWhatWasOnlyOutOfReachDoublesNothing(t *testing.T) {
 	f.same(f.rows("t"), 1)
 }
 
+func TestAReplacementThatWasHealedIsRevertedByEitherID(t *testing.T) {
+	f := setUp(t)
+	f.add("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "y"), at(3, "day=2", "z"))
+	for i := range 2 {
+		fixed := at(1, "day=1", fmt.Sprint("fixed ", i))
+		fix := f.add("a", replacing, fixed)
+		begun := ok(f.offerLost(fixed, at(3, "day=2", "z")))
+		f.same([]any{len(begun.Sources), len(begun.Later)}, []any{1, 1})
+		healed := ok(f.commit(begun, numbers))
+		ok(f.Tidy(f.ctx))
+		f.same(ok(f.Revert(f.ctx, "t", []piece.Owner{fix.ID, healed.ID}[i], "a/0", false)).Rows, 2)
+		f.same(f.rows("t"), 3)
+	}
+}
+
 func TestRowsThatMovedToAnHeirAreKnownThereAndKeepTheirColumnDropped(t *testing.T) {
 	f := setUp(t)
 	both := append([]piece.Column{{Name: "note", Type: "VARCHAR"}}, numbers...)

@@ -282,8 +282,30 @@ func (t *txn) swapReplaced(h history, load Load, replace []string) error {
 	return nil
 }
 
+// replacements gives the replacement that each load is or stands for, if it can be reverted.
+func (t Table) replacements() map[piece.Owner]piece.Owner {
+	all := map[piece.Owner]piece.Owner{}
+	for _, load := range t.Replaced {
+		for _, p := range load.Partitions {
+			all[p.Replaced.By] = p.Replaced.By
+		}
+	}
+	for _, load := range t.Loads {
+		if all[load.StandsFor] != "" {
+			all[load.ID] = load.StandsFor
+		}
+	}
+	return all
+}
+
+// isPartOf reports whether a load is a replacement, or has healed some of it.
+func (l Load) isPartOf(replacement piece.Owner) bool {
+	return l.ID == replacement || l.StandsFor == replacement
+}
+
 // ReplacedBy lists the partitions, by load, that a load replaced and that can still be brought back.
 func (t Table) ReplacedBy(id piece.Owner) (loads []Load) {
+	id = t.replacements()[id]
 	for _, load := range t.Replaced {
 		if load = load.Only(func(p Partition) bool { return p.Replaced.By == id }); len(load.Partitions) > 0 {
 			loads = append(loads, load)
@@ -298,6 +320,9 @@ func (t Table) ReplacedBy(id piece.Owner) (loads []Load) {
 // The same write commits a load without rows, which holds the tombstones of the reverted files.
 func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node piece.Node, administrator bool) (back Partition, err error) {
 	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(table)) })
+	if named, _ := h.load(id); named.StandsFor != "" {
+		id = named.StandsFor
+	}
 	if back, done := h.revertedBy(id); err != nil || done {
 		return back, err
 	}
@@ -350,7 +375,8 @@ func (l *Ledger) revertedFiles(ctx context.Context, table Table, id piece.Owner)
 			named[p.Replaced.Named] = true
 		}
 	}
-	return l.tombstonesOf(ctx, Selection{Load: id}.Select(table.Loads), returning, named)
+	going := slices.DeleteFunc(slices.Clone(table.Loads), func(load Load) bool { return !load.isPartOf(id) })
+	return l.tombstonesOf(ctx, going, returning, named)
 }
 
 func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.Op, administrator bool) (back Partition, err error) {
@@ -369,8 +395,10 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 		back = back.plus(load.Sum())
 		t.bringBack(h, load.ID, id)
 	}
-	if replacing, found := h.load(id); found {
-		t.dropLoad(h, replacing)
+	for _, load := range h.loads {
+		if load.isPartOf(id) {
+			t.dropLoad(h, load)
+		}
 	}
 	if notes.Since = h.Version + 1; len(notes.Partitions) > 0 {
 		t.putCommitted(table, notes)
@@ -380,8 +408,8 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 	return back, nil
 }
 
-// checkRevert refuses if rows have come into the partitions since. They may be the old files again, or
-// stand for the replacement's, and either would then count twice.
+// checkRevert refuses if rows have come into the partitions since. They may be other versions
+// of the old files, and would then count twice.
 func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, administrator bool) error {
 	if len(old) == 0 {
 		return fmt.Errorf("rows of table %s that %s replaced: %w; they are kept for a day, and `braid loads %[1]s` lists them", h.Name, id, ErrNotFound)
@@ -389,9 +417,9 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	if old[0].Site != site {
 		return fmt.Errorf("%w: %s was loaded at %s; revert it there", ErrInvalid, id, old[0].Site)
 	}
-	replacing, _ := h.load(id)
+	replacing := slices.DeleteFunc(slices.Clone(h.loads), func(load Load) bool { return !load.isPartOf(id) })
 	touched, version := scope{}, old[0].Partitions[0].Until
-	for _, load := range append(old, replacing) {
+	for _, load := range slices.Concat(old, replacing) {
 		for _, p := range load.Partitions {
 			if p.isReplaced() {
 				touched[p.Replaced.Named] = true
@@ -409,8 +437,8 @@ func (h history) checkRevert(id piece.Owner, old []Load, site piece.Site, admini
 	}
 	for _, later := range h.latest().Loads {
 		for _, p := range later.Partitions {
-			if later.Site == site && later.ID != id && p.Rows > 0 && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
-				return fmt.Errorf("%w: %s has loaded or healed %s since; first revert that load if it was a replacement, or else `braid drop --table %s --load %[2]s`",
+			if later.Site == site && !later.isPartOf(id) && p.Rows > 0 && max(later.Since, p.Since) > version && (touched.covers(p.Name) || above[p.Name]) {
+				return fmt.Errorf("%w: %s has added to %s since; first revert that load if it was a replacement, or else `braid drop --table %s --load %[2]s`",
 					ErrInvalid, later.ID, partitionWords(p.Name), h.Name)
 			}
 		}

@@ -31,7 +31,7 @@ type Fingerprint struct {
 	Content piece.ID `cbor:"1,keyasint,omitzero"`
 	// Paths has a hash of the file's real path, less any .gz or .zst. Healing adds the path of the copy that it read.
 	Paths []uint64 `cbor:"2,keyasint,omitempty"`
-	// Name is a hash of its path below its partition's folder, less the extensions. It is 0 without a partition.
+	// Name is a hash of its path below its partition's folder, or else of its name, less the extensions.
 	Name uint64 `cbor:"3,keyasint,omitempty"`
 	// Empty says that it has no rows.
 	Empty bool `cbor:"4,keyasint,omitempty"`

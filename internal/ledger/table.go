@@ -84,6 +84,8 @@ type Load struct {
 	First int64 `cbor:",omitempty"`
 	// Healed says that it stands for lost splits, and is no new data.
 	Healed bool `cbor:",omitempty"`
+	// StandsFor is the replacement whose rows it healed, if that could be reverted then. It is reverted with it.
+	StandsFor piece.Owner `cbor:",omitempty"`
 	// Pending is set until it is committed.
 	Pending *pending `cbor:",omitempty"`
 

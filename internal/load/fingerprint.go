@@ -111,15 +111,11 @@ func decompress(to io.Writer, from io.Reader) error {
 	return err
 }
 
-// nameInPartition hashes what a corrected copy in another folder, or another format, would still be
-// called. Without a partition a name says nothing: each night's folder may have a scans.csv.
+// nameInPartition hashes what a corrected copy in another folder, or another format, would still be called.
 func (s *source) nameInPartition() uint64 {
-	if s.partition == "" {
-		return 0
-	}
 	folders, name := strings.Split(filepath.Dir(s.path), string(filepath.Separator)), UncompressedName(filepath.Base(s.path))
 	name = strings.TrimSuffix(name, filepath.Ext(name))
-	for i := len(folders) - 1; i >= 0 && !IsPartition(folders[i]); i-- {
+	for i := len(folders) - 1; s.partition != "" && i >= 0 && !IsPartition(folders[i]); i-- {
 		name = folders[i] + "/" + name
 	}
 	return xxh3.HashString(name)
