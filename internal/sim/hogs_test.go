@@ -63,7 +63,13 @@ func (h hogged) duration(r *run) time.Duration {
 	case r.Op == lead.Map && isHog(h.queryOf(r.Owner)):
 		return time.Hour
 	case h.chance(15):
-		return h.trial.duration(r) + h.between(0, h.longest)
+		// A slowed node takes forty times as long over all of a task, even once it is cured. With no other
+		// node to race it, a long task would by itself use up the time that the trial allows.
+		usual, more := h.trial.duration(r), h.between(0, h.longest)
+		if r.slow > 0 && len(r.site.nodes) == 1 {
+			return usual
+		}
+		return usual + more
 	}
 	return h.trial.duration(r)
 }
