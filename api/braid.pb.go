@@ -150,7 +150,9 @@ type Job struct {
 	// another job. Only Status, GetOutput and a repeated Submit say so, and only for a day.
 	ReplacedInput string `protobuf:"bytes,18,opt,name=replaced_input,json=replacedInput,proto3" json:"replaced_input,omitempty"`
 	// The id of a later job that has this one's name now. Only a repeated Submit says so.
-	NameTakenBy   string `protobuf:"bytes,19,opt,name=name_taken_by,json=nameTakenBy,proto3" json:"name_taken_by,omitempty"`
+	NameTakenBy string `protobuf:"bytes,19,opt,name=name_taken_by,json=nameTakenBy,proto3" json:"name_taken_by,omitempty"`
+	// Input that seemed to be missing at submission, and that the job does not wait for.
+	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,6 +332,13 @@ func (x *Job) GetNameTakenBy() string {
 		return x.NameTakenBy
 	}
 	return ""
+}
+
+func (x *Job) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
 }
 
 // A Shortfall says that a site was behind with a table.
@@ -5640,7 +5649,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xa5\x05\n" +
+	"\x04Done\"\xc1\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -5665,7 +5674,8 @@ const file_braid_proto_rawDesc = "" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12-\n" +
 	"\apartial\x18\x1f \x03(\v2\x13.braid.v1.ShortfallR\apartial\x12%\n" +
 	"\x0ereplaced_input\x18\x12 \x01(\tR\rreplacedInput\x12\"\n" +
-	"\rname_taken_by\x18\x13 \x01(\tR\vnameTakenBy\"G\n" +
+	"\rname_taken_by\x18\x13 \x01(\tR\vnameTakenBy\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"G\n" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +

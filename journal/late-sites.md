@@ -41,7 +41,12 @@ I did not keep a record of every failed load. A refused file would then hold all
 Five more ways to finish without a site's rows. Three are closed: a site's first file of today hid that it lacked yesterday, from a job without a
 filter; an empty file, as a failed export leaves, counted as the day's load; and dropping all older days made braid forget that a site loads the table.
 
-Two cases are left on purpose. A site that has loaded one file of a day, and whose second file is refused, does not look late: that is the
+A second batch followed. Declaring seals made some jobs wait less than with no set-up, and a day of which every site had only the first hours passed
+for complete; both now wait. In three cases waiting would often be for ever, so the job runs and carries a warning: a site that has stopped, a day
+that every site skipped, and a date that comes from a subquery when no site has the day that is due. Marking those as partial was the other option,
+but a closed depot would then have made every output partial for 90 days, and the mark would soon be ignored.
+
+Two cases are left on purpose. A site that has loaded one file of a day, and whose second file is refused or still to come, does not look late: that is the
 half-loaded day, which only a seal can show. And when an administrator drops one site's only day, the job reads the table as it then is.
 `braid load --replace` corrects a day without such a gap.
 

@@ -79,7 +79,7 @@ $AWS_ACCESS_KEY_ID with $AWS_SECRET_ACCESS_KEY, or ~/.aws/credentials.`,
 			return err
 		}
 		warnIfPartial(out.Job)
-		warnIfReplaced(out.Job)
+		warnOfInput(out.Job)
 		if err := s.save(ctx, out, to, cmp.Or(format, kernel.CSV), oneFile || to == "-"); err != nil || to == "-" {
 			return err
 		}

@@ -21,7 +21,11 @@ func warnOfLateSites(status *api.JobStatus) {
 	fmt.Fprintf(os.Stderr, "braid: %s is waiting: %s\n%s\n", label(status.Job), status.Waiting, status.Remedy)
 }
 
-func warnIfReplaced(job *api.Job) {
+// warnOfInput tells what a finished job's state does not.
+func warnOfInput(job *api.Job) {
+	for _, warning := range job.Warnings {
+		fmt.Fprintf(os.Stderr, "braid: warning: %s: %s\n", label(job), warning)
+	}
 	if job.ReplacedInput != "" {
 		fmt.Fprintf(os.Stderr, "braid: warning: %s read rows of %s that have been replaced since; submit it again for the new ones\n", label(job), job.ReplacedInput)
 	}

@@ -88,6 +88,7 @@ func (q *querier) query(ctx context.Context, sql string) error {
 		return err
 	}
 	defer warnIfPartial(job) // last, so that it does not scroll away
+	defer warnOfInput(job)
 	var d *download
 	out, err := q.Output(ctx, job.Id)
 	if err == nil && q.requestID != "" && out.Job.ReplacedInput != "" {

@@ -24,7 +24,7 @@ sealed, this also gives the time of each site's last load.`,
 		if err != nil {
 			return err
 		}
-		defer warnIfReplaced(status.Job)
+		defer warnOfInput(status.Job)
 		return s.say(status, "%s", strings.TrimSpace(progress(status)+lastLoads(status)))
 	})
 }

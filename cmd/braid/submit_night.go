@@ -166,6 +166,7 @@ func (n *night) run(ctx context.Context, e *entry) {
 		e.err = errors.Join(e.err, n.say(job, "%s: %s", job.Name, job.Reason))
 	default:
 		e.err = errors.Join(e.err, n.say(job, "%s", headline(&api.JobStatus{Job: job})))
+		warnOfInput(job)
 	}
 	n.draw()
 }

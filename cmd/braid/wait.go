@@ -45,6 +45,7 @@ func (s *session) waitFor(ctx context.Context, ref string) error {
 	if job.State == api.State_FINISHED || s.json {
 		err = s.say(job, "%s\nnext: `braid get %s`", headline(&api.JobStatus{Job: job}), job.Id)
 	}
+	warnOfInput(job)
 	return errors.Join(err, outcome(job))
 }
 

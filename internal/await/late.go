@@ -12,6 +12,14 @@ import (
 // A filter is the set of candidates that one scan of the table may read.
 type filter map[string]bool
 
+func filterOf(passed []string) filter {
+	filter := filter{}
+	for _, name := range passed {
+		filter[name] = true
+	}
+	return filter
+}
+
 // Late gives, for each site that the job must wait for, the partitions that it
 // has neither loaded nor sealed, the oldest first. Scans lists, for each of the
 // job's scans of the table, the candidates that its filter passes.
@@ -27,23 +35,14 @@ type filter map[string]bool
 func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 	missing := map[piece.Site][]period.Period{}
 	for _, passed := range scans {
-		filter := filter{}
-		for _, name := range passed {
-			filter[name] = true
-		}
+		filter := filterOf(passed)
 		loaded, unloaded := c.needed(filter)
-		var newest time.Time
-		for _, p := range slices.Concat(loaded, unloaded) {
-			if c.current(p) && p.Start.After(newest) {
-				newest = p.Start
-			}
-		}
+		newest := c.newestOf(slices.Concat(loaded, unloaded))
 		for _, site := range c.sites {
 			if site.Excused || !site.mayHaveRowsFor(filter) {
 				continue
 			}
-			// Where no site has a period, one that has gone on to later ones had nothing for it.
-			due := slices.DeleteFunc(slices.Clone(unloaded), func(p period.Period) bool { return site.activeIn(p.End, p.End.Add(c.window)) && p.End.Before(c.now) })
+			due := slices.DeleteFunc(slices.Clone(unloaded), func(p period.Period) bool { return c.hasGoneOn(site, p) })
 			for _, p := range slices.Concat(loaded, due) {
 				if !site.has(p) && c.owes(site, p, newest) {
 					missing[site.Name] = append(missing[site.Name], p)
@@ -81,16 +80,12 @@ func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
 	if open && len(loaded) == 0 { // it passes nothing else, so it does name those
 		loaded = slices.DeleteFunc(slices.Clone(c.loaded), func(p period.Period) bool { return !filter[p.Name] })
 	}
-	// The table may have no period for each day, or for each hour of a day. So the
-	// next one is due only a usual step, and at least a day, after the newest.
 	var due time.Time
-	for _, p := range loaded {
-		if c.current(p) {
-			due = p.Start.Truncate(day).Add(max(day, min(c.step, 28*day)))
-		}
+	if newest := c.newestOf(loaded); !newest.IsZero() {
+		due = c.nextDue(newest)
 	}
 	for _, p := range c.unloaded {
-		if filter[p.Name] && !p.Start.Before(due) {
+		if filter[p.Name] && (!p.Start.Before(due) || !open && c.isUsualHour(p)) {
 			unloaded = append(unloaded, p)
 		}
 	}
@@ -109,6 +104,40 @@ func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
 		loaded = loaded[newest:]
 	}
 	return loaded, unloaded
+}
+
+// newestOf is the start of the newest of the periods that is current.
+func (c *Calendar) newestOf(periods []period.Period) (newest time.Time) {
+	for _, p := range periods {
+		if c.current(p) && p.Start.After(newest) {
+			newest = p.Start
+		}
+	}
+	return newest
+}
+
+// nextDue is when the period after the newest begins. The table may have no period for each
+// day, or for each hour of a day, so that is a usual step later, and at least a day.
+func (c *Calendar) nextDue(newest time.Time) time.Time {
+	return newest.Truncate(day).Add(max(day, min(c.step, 28*day)))
+}
+
+// isUsualHour reports whether a part of a day is over, and was loaded the day before. A
+// day of which every site has only the morning is then not taken for complete.
+func (c *Calendar) isUsualHour(p period.Period) bool {
+	_, usual := slices.BinarySearchFunc(c.loaded, p.Start.Add(-day), func(q period.Period, start time.Time) int { return q.Start.Compare(start) })
+	return usual && p.End.Sub(p.Start) < day && !p.End.After(c.now)
+}
+
+// hasGoneOn reports whether a site has later periods than one that no site has. It then
+// had nothing for that one.
+func (c *Calendar) hasGoneOn(site history, p period.Period) bool {
+	return site.activeIn(p.End, p.End.Add(c.window)) && p.End.Before(c.now)
+}
+
+// beganBefore reports whether a site's history reaches back to a period.
+func (c *Calendar) beganBefore(site history, p period.Period) bool {
+	return site.activeIn(p.Start.Add(-max(longestGap, c.window)), p.Start)
 }
 
 // owes reports whether a site that lacks a period should be expected to load it.
@@ -130,7 +159,7 @@ func (c *Calendar) owes(site history, p period.Period, newest time.Time) bool {
 	if p.End.After(until) {
 		until = p.End
 	}
-	return site.activeIn(p.Start.Add(-max(longestGap, c.window)), p.Start) && site.activeIn(newest.Add(-c.window), until)
+	return c.beganBefore(site, p) && site.activeIn(newest.Add(-c.window), until)
 }
 
 // activeIn reports whether the site has loaded or sealed a period that starts between two times.

@@ -165,6 +165,9 @@ var stories = []story{
 		"day = '2027-01-04'": "c: day=2027-01-04/hour=02 day=2027-01-04/hour=03", "day = '2027-01-04' AND hour < 2": "", "true": "c: day=2027-01-04/hour=03",
 		"day = '2027-01-04' AND hour = 4": "a: day=2027-01-04/hour=04; c: day=2027-01-04/hour=04",
 	}},
+	{"every site has only the morning", loaded(hours("2027-01-03", 9, 14), hours("2027-01-04", 9, 12)), loaded(hours("2027-01-03", 9, 14), hours("2027-01-04", 9, 12)), map[string]string{
+		"day = '2027-01-04'": "a: day=2027-01-04/hour=13 day=2027-01-04/hour=14; c: day=2027-01-04/hour=13 day=2027-01-04/hour=14", "day = '2027-01-03'": "", "true": "",
+	}},
 	{"a day's seal covers its hours", loaded(hours("2027-01-04", 0, 3)), await.Site{Loaded: hours("2027-01-04", 0, 1), Sealed: only("day=2027-01-04")}, map[string]string{
 		"day = '2027-01-04'": "",
 	}},
@@ -176,8 +179,24 @@ var stories = []story{
 	}},
 }
 
-// TestLate tries real filters, since what a filter names is half of the decision.
-func TestLate(t *testing.T) {
+// These stories give, for each filter, the warnings in place of the waits.
+var doubtful = []story{
+	{"all is there", punctual, punctual, map[string]string{"true": "", "day = '2027-01-04'": "", "day >= '2026-01-01'": ""}},
+	{"c is late, which is no doubt", punctual, loaded(days(date, -40, 3)), map[string]string{"true": ""}},
+	{"c's history begins later", punctual, loaded(days(date, 2, 4)), map[string]string{"day >= '2026-12-01'": ""}},
+	{"c stopped weeks ago", punctual, loaded(days(date, -40, -11)), map[string]string{
+		"day BETWEEN '2026-12-01' AND '2026-12-31'": "site c seems to have stopped loading it after day=2026-12-20", "day = '2026-12-20'": "",
+	}},
+	{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), map[string]string{
+		"day = (SELECT DATE '2027-01-04')": "no site has loaded day=2027-01-04 yet", "day < '2027-01-04'": "",
+	}},
+	{"every site skipped a day", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2), days(date, 4, 4)), map[string]string{
+		"day = '2027-01-03'": "no site has loaded day=2027-01-03", "day >= '2027-01-01'": "",
+	}},
+}
+
+// judge tries real filters, since what a filter names is half of the decision.
+func judge(t *testing.T, stories []story, verdict func(*await.Calendar, [][]string) []string) {
 	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
 	defer pool.Close()
 	for _, s := range stories {
@@ -192,16 +211,24 @@ func TestLate(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			late, got := calendar.Late(answers[0]), []string{}
-			for _, site := range slices.Sorted(maps.Keys(late)) {
-				got = append(got, fmt.Sprintf("%s: %s", site, strings.Join(late[site], " ")))
-			}
-			if strings.Join(got, "; ") != want {
-				t.Errorf("%s, WHERE %s: it waits for %q, want %q", s.name, filter, got, want)
+			if got := strings.Join(verdict(calendar, answers[0]), "; "); got != want {
+				t.Errorf("%s, WHERE %s: got %q, want %q", s.name, filter, got, want)
 			}
 		}
 	}
 }
+
+func TestLate(t *testing.T) {
+	judge(t, stories, func(calendar *await.Calendar, scans [][]string) (waits []string) {
+		late := calendar.Late(scans)
+		for _, site := range slices.Sorted(maps.Keys(late)) {
+			waits = append(waits, fmt.Sprintf("%s: %s", site, strings.Join(late[site], " ")))
+		}
+		return waits
+	})
+}
+
+func TestDoubts(t *testing.T) { judge(t, doubtful, (*await.Calendar).Doubts) }
 
 func TestATableWithoutDatesHasNoCalendar(t *testing.T) {
 	for _, partitions := range [][]string{nil, {""}, {"day=1", "day=2"}, {"region=eu"}, {"id=20110304", "id=20119999", "id=7"}} {

@@ -54,7 +54,9 @@ func (d delay) String() string {
 
 // A Verdict says what a job's input lacks.
 type Verdict struct {
-	delays []delay
+	// Warnings tell of missing data that the job does not wait for.
+	Warnings []string
+	delays   []delay
 	// open are the loads under way that add to partitions which the job may read.
 	open []ledger.AwaitedLoad
 }
@@ -119,14 +121,22 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 	var asked []plan.PartitionQuestion
 	var judges []func(plan.PartitionAnswer)
 	for _, table := range tables {
-		if len(table.SealBy) > 0 {
+		bySeals := len(table.SealBy) > 0
+		if bySeals {
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: table.Begun(), Naming: table.SealBy})
 			judges = append(judges, func(passed plan.PartitionAnswer) { v.add(table, unsealed, missingSeals(table, passed)) })
-			continue // a seal comes after its site's loads
 		}
+		// This holds under seals too, which alone know nothing of a date that no site has begun.
 		if calendar, dated := await.NewCalendar(in.sitesOf(table), in.Now); dated && !table.Irregular {
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()})
-			judges = append(judges, func(passed plan.PartitionAnswer) { v.add(table, unloaded, calendar.Late(passed)) })
+			judges = append(judges, func(passed plan.PartitionAnswer) {
+				if v.add(table, unloaded, calendar.Late(passed)); !bySeals {
+					v.doubt(table, calendar.Doubts(passed))
+				}
+			})
+		}
+		if bySeals {
+			continue // a seal comes after its site's loads
 		}
 		if partitions := beingLoaded(table); len(partitions) > 0 {
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: partitions})
@@ -143,9 +153,18 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 	return v, err
 }
 
+// add keeps one reason for each site and table, the first.
 func (v *Verdict) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		v.delays = append(v.delays, delay{table.Name, site, lack, bySite[site]})
+		if !slices.ContainsFunc(v.delays, func(d delay) bool { return d.table == table.Name && d.site == site }) {
+			v.delays = append(v.delays, delay{table.Name, site, lack, bySite[site]})
+		}
+	}
+}
+
+func (v *Verdict) doubt(table ledger.Table, doubts []string) {
+	if len(doubts) > 0 {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("table %s may lack rows that the job should have read: %s", table.Name, strings.Join(doubts[:min(len(doubts), namedAtMost)], "; ")))
 	}
 }
 

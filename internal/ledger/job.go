@@ -53,6 +53,8 @@ type Spec struct {
 	Limits piece.Limits `cbor:"45,keyasint,omitzero"`
 	// AllowPartial runs the job on what is there, without waiting for late sites.
 	AllowPartial bool `cbor:"60,keyasint,omitempty"`
+	// Warnings tell of input that seemed to be missing at submission, and is not waited for.
+	Warnings []string `cbor:"32,keyasint,omitempty"`
 }
 
 // A Pin fixes one table's input.

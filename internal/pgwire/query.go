@@ -94,6 +94,9 @@ func (s *session) runJob(ctx context.Context, sql string) (*result, error) {
 	if len(job.Partial) > 0 {
 		s.wire.Send(warning("this result is partial: "+job.Shortfalls(), ""))
 	}
+	for _, text := range job.Warnings {
+		s.wire.Send(warning(text, ""))
+	}
 	out, err := s.client.Output(ctx, job.Id)
 	if err != nil {
 		return nil, err

@@ -149,7 +149,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	}
 	writing, cancel := patiently(ctx)
 	defer cancel()
-	spec.Tables, spec.Inputs = query.names, query.inputs
+	spec.Tables, spec.Inputs, spec.Warnings = query.names, query.inputs, late.Warnings
 	j, err = s.Ledger.Submit(writing, spec, s.driverSite(), query.tables, judged && late.Why() == "")
 	crash.JobSubmitted.Reach()
 	if j.State == ledger.Waiting && j.Now.Equal(spec.Now) && !j.AllowPartial && late.Why() != "" {
