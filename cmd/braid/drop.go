@@ -64,8 +64,6 @@ read them again, even if a later load brings a column of that name.`,
 		}
 		if req.Partition != "" && req.Site+req.Load == "" {
 			what += ", at every site"
-		} else if what == "table "+*table {
-			what += "\nits declaration and seals went with it, and a job no longer knows which sites to wait for; if you load it again, first run `braid declare " + *table + " --sites ...`"
 		}
 		redeclare, err := s.declarationLost(ctx, &req)
 		if err == nil {
