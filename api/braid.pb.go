@@ -2741,7 +2741,9 @@ type TableSite struct {
 	Partitions []string               `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Sealed     []string               `protobuf:"bytes,5,rep,name=sealed,proto3" json:"sealed,omitempty"`
 	// The location that the site has attached. Its figures are as last listed.
-	Attached      string `protobuf:"bytes,6,opt,name=attached,proto3" json:"attached,omitempty"`
+	Attached string `protobuf:"bytes,6,opt,name=attached,proto3" json:"attached,omitempty"`
+	// By column: the rows in which it is NULL because it was dropped after they were loaded, and has come back since.
+	EmptiedRows   map[string]int64 `protobuf:"bytes,10,rep,name=emptied_rows,json=emptiedRows,proto3" json:"emptied_rows,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2816,6 +2818,13 @@ func (x *TableSite) GetAttached() string {
 		return x.Attached
 	}
 	return ""
+}
+
+func (x *TableSite) GetEmptiedRows() map[string]int64 {
+	if x != nil {
+		return x.EmptiedRows
+	}
+	return nil
 }
 
 type AttachRequest struct {
@@ -5860,7 +5869,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x0edeclared_sites\x18\x04 \x03(\tR\rdeclaredSites\x12\x17\n" +
 	"\aseal_by\x18\x05 \x03(\tR\x06sealBy\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x03R\aversion\x12\x1c\n" +
-	"\tirregular\x18\x1e \x01(\bR\tirregular\"\x9d\x01\n" +
+	"\tirregular\x18\x1e \x01(\bR\tirregular\"\xa6\x02\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -5869,7 +5878,12 @@ const file_braid_proto_rawDesc = "" +
 	"partitions\x18\x04 \x03(\tR\n" +
 	"partitions\x12\x16\n" +
 	"\x06sealed\x18\x05 \x03(\tR\x06sealed\x12\x1a\n" +
-	"\battached\x18\x06 \x01(\tR\battached\"\xa4\x02\n" +
+	"\battached\x18\x06 \x01(\tR\battached\x12G\n" +
+	"\femptied_rows\x18\n" +
+	" \x03(\v2$.braid.v1.TableSite.EmptiedRowsEntryR\vemptiedRows\x1a>\n" +
+	"\x10EmptiedRowsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa4\x02\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
@@ -6142,7 +6156,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(*Done)(nil),                  // 1: braid.v1.Done
@@ -6225,30 +6239,31 @@ var file_braid_proto_goTypes = []any{
 	(*BackupRequest)(nil),         // 78: braid.v1.BackupRequest
 	nil,                           // 79: braid.v1.SubmitRequest.InputsEntry
 	nil,                           // 80: braid.v1.Program.FilesEntry
-	nil,                           // 81: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 82: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 83: google.protobuf.Duration
+	nil,                           // 81: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 82: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 83: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 84: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	82,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	82,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	82,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	83,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	83,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	83,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	3,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	83,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	84,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
 	79,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	6,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	5,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	83,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	84,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
 	80,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	83,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	84,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	2,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	2,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	83,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	84,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	14,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	83,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	84,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	13,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	82,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	83,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	19,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	20,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	15,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -6256,12 +6271,12 @@ var file_braid_proto_depIdxs = []int32{
 	17,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	18,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	21,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	83,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	84,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	25,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	27,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	12,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	24,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	83,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	84,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	26,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	2,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	27,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -6270,111 +6285,112 @@ var file_braid_proto_depIdxs = []int32{
 	36,  // 37: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	27,  // 38: braid.v1.Table.columns:type_name -> braid.v1.Column
 	37,  // 39: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	81,  // 40: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	39,  // 41: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	47,  // 42: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
-	2,   // 43: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	82,  // 44: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	82,  // 45: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	51,  // 46: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	50,  // 47: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	54,  // 48: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	50,  // 49: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	27,  // 50: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	50,  // 51: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	54,  // 52: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	30,  // 53: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	54,  // 54: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	50,  // 55: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	27,  // 56: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	59,  // 57: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	54,  // 58: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	30,  // 59: braid.v1.Split.file:type_name -> braid.v1.File
-	60,  // 60: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	61,  // 61: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	61,  // 62: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	66,  // 63: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	71,  // 64: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	83,  // 65: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	82,  // 66: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	83,  // 67: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	83,  // 68: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	83,  // 69: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	83,  // 70: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	83,  // 71: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	83,  // 72: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	5,   // 73: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	4,   // 74: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	8,   // 75: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	7,   // 76: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	7,   // 77: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	9,   // 78: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	22,  // 79: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	10,  // 80: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	10,  // 81: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	28,  // 82: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	32,  // 83: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	34,  // 84: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	42,  // 85: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	43,  // 86: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	44,  // 87: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	45,  // 88: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	48,  // 89: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	38,  // 90: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	41,  // 91: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	52,  // 92: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	55,  // 93: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	57,  // 94: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	54,  // 95: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	58,  // 96: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	77,  // 97: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	78,  // 98: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	62,  // 99: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	64,  // 100: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	65,  // 101: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	67,  // 102: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	69,  // 103: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	72,  // 104: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	74,  // 105: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	76,  // 106: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,   // 107: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,   // 108: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,   // 109: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	12,  // 110: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	12,  // 111: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	23,  // 112: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	11,  // 113: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	11,  // 114: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	29,  // 115: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	33,  // 116: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	35,  // 117: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,   // 118: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,   // 119: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,   // 120: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	46,  // 121: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	49,  // 122: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	40,  // 123: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,   // 124: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	53,  // 125: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	56,  // 126: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,   // 127: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,   // 128: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,   // 129: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	77,  // 130: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	33,  // 131: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	63,  // 132: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,   // 133: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,   // 134: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	68,  // 135: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	70,  // 136: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	73,  // 137: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	75,  // 138: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,   // 139: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	107, // [107:140] is the sub-list for method output_type
-	74,  // [74:107] is the sub-list for method input_type
-	74,  // [74:74] is the sub-list for extension type_name
-	74,  // [74:74] is the sub-list for extension extendee
-	0,   // [0:74] is the sub-list for field type_name
+	81,  // 40: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	82,  // 41: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	39,  // 42: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	47,  // 43: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	2,   // 44: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	83,  // 45: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	83,  // 46: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	51,  // 47: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	50,  // 48: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	54,  // 49: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	50,  // 50: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	27,  // 51: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	50,  // 52: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	54,  // 53: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	30,  // 54: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	54,  // 55: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	50,  // 56: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	27,  // 57: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	59,  // 58: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	54,  // 59: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	30,  // 60: braid.v1.Split.file:type_name -> braid.v1.File
+	60,  // 61: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	61,  // 62: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	61,  // 63: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	66,  // 64: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	71,  // 65: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	84,  // 66: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	83,  // 67: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	84,  // 68: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	84,  // 69: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	84,  // 70: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	84,  // 71: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	84,  // 72: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	84,  // 73: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	5,   // 74: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	4,   // 75: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	8,   // 76: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	7,   // 77: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	7,   // 78: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	9,   // 79: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	22,  // 80: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	10,  // 81: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	10,  // 82: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	28,  // 83: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	32,  // 84: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	34,  // 85: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	42,  // 86: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	43,  // 87: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	44,  // 88: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	45,  // 89: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	48,  // 90: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	38,  // 91: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	41,  // 92: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	52,  // 93: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	55,  // 94: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	57,  // 95: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	54,  // 96: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	58,  // 97: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	77,  // 98: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	78,  // 99: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	62,  // 100: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	64,  // 101: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	65,  // 102: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	67,  // 103: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	69,  // 104: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	72,  // 105: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	74,  // 106: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	76,  // 107: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,   // 108: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,   // 109: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,   // 110: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	12,  // 111: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	12,  // 112: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	23,  // 113: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	11,  // 114: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	11,  // 115: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	29,  // 116: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	33,  // 117: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	35,  // 118: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,   // 119: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,   // 120: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,   // 121: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	46,  // 122: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	49,  // 123: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	40,  // 124: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,   // 125: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	53,  // 126: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	56,  // 127: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,   // 128: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,   // 129: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,   // 130: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	77,  // 131: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	33,  // 132: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	63,  // 133: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,   // 134: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,   // 135: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	68,  // 136: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	70,  // 137: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	73,  // 138: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	75,  // 139: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,   // 140: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	108, // [108:141] is the sub-list for method output_type
+	75,  // [75:108] is the sub-list for method input_type
+	75,  // [75:75] is the sub-list for extension type_name
+	75,  // [75:75] is the sub-list for extension extendee
+	0,   // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -6401,7 +6417,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   81,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -78,7 +78,7 @@ Someone who had not seen the code tried ordinary mistakes on the first version.
 | Mistake | Now |
 |---|---|
 | `month=01` replaces `month=1`, so nothing is replaced | a second spelling is refused |
-| A writer overwrites a folder under new names | refused if a loaded file has gone from a partition's folder, or from one of `part-` files. Any other folder may be an inbox, and would be refused every night |
+| A writer overwrites a folder under new names | refused if a loaded file has gone, and was Parquet in a partition's folder or named `part-`. The first fix took any file in a partition's folder, and refused an hourly spool of CSV from its second hour |
 | The nightly load adds a reverted file again | a revert commits a load without rows, which holds tombstones. Putting them in the table's record would have every job read them |
 | `--null NA --replace` leaves the column as text | refused, with `drop --column` as the remedy. Changing the type in the same write would leave no way to revert |
 | A lookup table is replaced at another site | rows are compared across sites, given the same path or a replacement that finds nothing |

@@ -109,6 +109,9 @@ func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 	default:
 		s.tellLoaded(ctx, spec, done)
 	}
+	if spec.Replace || done.Files == 0 {
+		s.tellEmptied(ctx, spec.Table)
+	}
 	for _, note := range done.Notes {
 		fmt.Println(note)
 	}

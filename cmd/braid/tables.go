@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -66,5 +67,24 @@ func describeTable(table *api.Table) string {
 	if table.Irregular {
 		text += "\nDeclared irregular: no job waits for a site that lacks a date"
 	}
+	return text + "\n" + describeEmptied(table)
+}
+
+// describeEmptied has a line for each site that has yet to read a dropped column's files again.
+func describeEmptied(table *api.Table) (text string) {
+	for _, site := range table.Sites {
+		for _, column := range slices.Sorted(maps.Keys(site.EmptiedRows)) {
+			text += fmt.Sprintf("column %s is NULL in %s that site %s loaded before it was dropped; `braid load --replace` there reads their files again\n",
+				column, count(site.EmptiedRows[column], "row"), site.Site)
+		}
+	}
 	return text
+}
+
+// tellEmptied follows the loads by which a column gets another type, so that a site which is left out is seen.
+func (s *session) tellEmptied(ctx context.Context, name string) {
+	tables, _ := s.Tables(ctx) // the load is done, and its user may not be allowed to read
+	if i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, name) }); i >= 0 {
+		fmt.Print(describeEmptied(tables[i]))
+	}
 }

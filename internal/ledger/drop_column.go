@@ -69,6 +69,19 @@ func (t Table) partitionColumns() map[string]bool {
 	return columns
 }
 
+// EmptiedRows counts, by column, a site's rows from before that column was dropped and loaded anew.
+func (t Table) EmptiedRows(site piece.Site) map[string]int64 {
+	rows := map[string]int64{}
+	for _, load := range t.Loads {
+		for i := 0; i < len(t.Columns) && load.Site == site && len(load.hidden) > 0; i++ {
+			if name, n := t.Columns[i].Name, load.Sum().Rows; n > 0 && slices.Contains(load.hidden, strings.ToLower(name)) {
+				rows[name] += n
+			}
+		}
+	}
+	return rows
+}
+
 // hideDropped gives a load as a version of the table reads it.
 func (h head) hideDropped(load Load, version int64) Load {
 	for _, d := range h.DroppedColumns {

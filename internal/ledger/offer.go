@@ -347,6 +347,11 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	if f, how := c.earlierVersion(s); f != nil {
 		return c.Append, c.changed(s, f, how)
 	}
+	if f := c.gone[clue{s.Partition, s.Fingerprint.Folder}]; f != nil {
+		return c.Append, fmt.Sprintf("%s is in a folder that no longer has %s.\n"+
+			"  If files leave the folder once they are loaded, and these have new rows: load with --append.\n"+
+			"  If the folder was written again, and has all the rows of its partition: load with --replace, which takes the earlier rows out.", s.Path, f.describe())
+	}
 	if f := c.versionElsewhere(s); f != nil {
 		return c.Append, fmt.Sprintf("%s has rows in common with %s.\n"+
 			"  If it is that file, corrected or grown: load it with --replace at site %s, since a site replaces only its own rows.\n"+
@@ -399,9 +404,6 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 				return f, "has the name, but not the bytes, of"
 			}
 		}
-	}
-	if f := c.gone[clue{s.Partition, s.Fingerprint.Folder}]; f != nil {
-		return f, "is in a folder that no longer has"
 	}
 	return nil, ""
 }

@@ -215,10 +215,10 @@ func (l chooser) agree(table, files piece.Column) (piece.Column, error) {
 	switch {
 	case l.ReadsAnew && !declared && err != nil && table.Type == "VARCHAR" && indexOf(l.Partitions, table.Name) < 0:
 		return table, misfit("column %q of table %s is VARCHAR, and would stay text though these files have %s. To keep it so, add --type '%[1]s=VARCHAR'. "+
-			"To change it, empty it with `braid drop --table %[2]s --column %[1]s`, and load every site's files again with --replace; or drop the table", table.Name, l.Table, files.Type)
+			"To change it, empty it with `braid drop --table %[2]s --column %[1]s`, and load every site's files again with --replace (until then it is NULL in their rows); or drop the table", table.Name, l.Table, files.Type)
 	case declared && err != nil:
 		return table, misfit("column %q of table %s is %s, which cannot become %s; to change it, empty it with `braid drop --table %[2]s --column %[1]s`, "+
-			"and load every site's files again with --replace; or drop the table", table.Name, l.Table, table.Type, files.Type)
+			"and load every site's files again with --replace (until then it is NULL in their rows); or drop the table", table.Name, l.Table, table.Type, files.Type)
 	case declared:
 		return agreed[0], nil
 	// A DECIMAL was chosen for its exactness, and text is inferred as DOUBLE only for want of knowing that.

@@ -121,10 +121,11 @@ func (s *source) nameInPartition() uint64 {
 	return xxh3.HashString(name)
 }
 
-// overwrittenFolder hashes the file's folder if that is a partition's, or Spark's or Hadoop's output. A job that is
-// run again fills such a folder with files of new names. Any other may be an inbox, which loaded files always leave.
+// overwrittenFolder hashes the file's folder if it is Spark's or Hadoop's output, or Parquet in a partition's folder. A job that is
+// run again fills such a folder with files of new names, in any order. Any other may be a spool, which loaded files always leave;
+// and text that is written again is known by its rows, all of which are sampled.
 func (s *source) overwrittenFolder() uint64 {
-	if !IsPartition(filepath.Base(filepath.Dir(s.path))) && !strings.HasPrefix(filepath.Base(s.path), "part-") {
+	if !strings.HasPrefix(filepath.Base(s.path), "part-") && !(isParquet(s.path) && IsPartition(filepath.Base(filepath.Dir(s.path)))) {
 		return 0
 	}
 	return xxh3.HashString(filepath.Dir(s.real))

@@ -35,7 +35,7 @@ func tableOf(t ledger.Table) *api.Table {
 	}
 	for _, h := range t.Holdings() {
 		site := at(h.Site)
-		site.Rows, site.Bytes = h.Rows, h.Bytes
+		site.Rows, site.Bytes, site.EmptiedRows = h.Rows, h.Bytes, t.EmptiedRows(h.Site)
 		for _, p := range h.Partitions {
 			if p.Name != "" {
 				site.Partitions = append(site.Partitions, p.Name)
