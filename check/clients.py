@@ -168,8 +168,10 @@ class Client:
         if not (job := self.submit(ask := self.salted(self.draw.choice(["rollup", "sort"])))):
             return
         other, request = ask | {"salt": ask["salt"] + 1}, job["request_id"]
-        self.ask("submit", *job_of(other), "--request-id", request, ask=other, request=request, reused=True)
+        again = ["submit", *job_of(other), "--request-id", request, "--name", job["name"]]
+        self.ask(*again, ask=other, request=request, reused=job["name"])
         if self.wait(job):
+            self.lab.get(self.site(), job["name"])  # The refusal is now the newest job of that name.
             self.lab.call(self.site(), self.draw.choice(["cancel", "retry"]), job["id"])
             for mine in ("rows.parquet", self.draw.choice(["notes", "folder/notes"])):
                 self.lab.save(self.site(), job["id"], mine)
@@ -178,7 +180,7 @@ class Client:
         self.lab.get(self.site(), job["id"], "--unconfirmed", what="fetch")
 
     def read_unconfirmed(self):
-        self.lab.get(self.site(), self.draw.choice(SHARED_NAMES), "--unconfirmed", what="fetch")
+        self.lab.get(self.site(), self.draw.choice(SHARED_NAMES), "--unconfirmed", "--last-finished", what="fetch")
         time.sleep(2)
 
     def overstep(self):
@@ -254,7 +256,9 @@ class Client:
         self.collect(self.submit(ask, name=self.draw.choice(SHARED_NAMES)))
 
     def read_name(self):
-        self.lab.get(self.site(), self.draw.choice(SHARED_NAMES))
+        site, name = self.site(), self.draw.choice(SHARED_NAMES)
+        self.lab.get(site, name)
+        self.lab.get(site, name, "--last-finished")
         time.sleep(self.draw.uniform(0.3, 1.5))
 
     def meddle(self):

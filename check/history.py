@@ -71,7 +71,9 @@ class History:
     def sight(self, job, call):
         if job["id"] not in self.jobs:
             submits = self.all("submit", request=job["request_id"])
-            self.jobs[job["id"]] = Job(job["id"], job["name"], submits[0]["ask"], earliest(submits, "began"))
+            ask = submits[0]["ask"] if submits else {"query": "refusal"}  # It is listed under an id of braid's.
+            submits = submits or self.all("submit", reused=job["name"])
+            self.jobs[job["id"]] = Job(job["id"], job["name"], ask, earliest(submits, "began"))
         times = {"began": call["began"], "ended": call["ended"], "own end": job.get("ended")}
         self.jobs[job["id"]].sightings.append(job | times)
 

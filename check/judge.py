@@ -82,6 +82,8 @@ def failures_have_cause(history, _):
                 excused = job.ask["lost"] in reason
             elif job.ask["query"] == "broken mapper":
                 excused = "exit status 3" in reason and "bad row" in reason
+            elif job.ask["query"] == "refusal":
+                excused = "refused" in reason and history.all("submit", reused=job.name)
             elif job.ask["query"] == "orphan":
                 excused = job.ask["input"] in reason
             elif job.ask["query"].startswith("fickle"):
@@ -97,7 +99,7 @@ def failures_have_cause(history, _):
                 yield f"job {job.id} ({job.ask}) failed: {reason!r}"
         if job.seen("cancelled") and not history.calls_on("cancel", job):
             yield f"job {job.id} is cancelled, but nobody asked"
-    for submit in history.all("submit", exit=3):
+    for submit in history.all("submit", exit=3, reused=None):
         if "lost" not in submit["ask"] and submit["ask"]["query"] != "orphan":
             yield f"submission {submit['request']} was refused: {submit['error']}"
     for load in history.all("load", exit=3, forbidden=None):
@@ -170,20 +172,38 @@ def names_and_drops(history, _):
         if earliest([drop for drop in history.calls_on("drop", job) if drop["exit"] == 0], "ended") < get["began"]:
             yield f"job {job.id} was read at {get['began']} at {get.get('site')}, after it was dropped"
         for other in history.named(get["sent"][1]):
-            if other.finished_by < get["began"] and is_newer(history, other, job):
+            claimed = other.finished_by if "--last-finished" in get["sent"] else other.submitted_by
+            if claimed < get["began"] and is_newer(history, other, job):
                 yield f"{job.name} gave job {job.id} at {get['began']}, after {other.id} had replaced it"
+        refused = earliest(history.all("submit", exit=3, reused=get["sent"][1]), "ended")
+        if refused < get["began"] and "--last-finished" not in get["sent"]:
+            yield f"{job.name} gave job {job.id} at {get['began']}, after a later submission was refused"
 
 
 def is_newer(history, job, than):
     """Two submissions that overlap may be in either order, until the name has passed from one to the other."""
     reads = [get for get, of in downloads(history) if of is job and get["sent"][1] == job.name]
-    return job is not than and (
-        than.submitted_by < job.submitted or any(than.finished_by < get["began"] for get in reads)
+    passed = any(
+        (than.finished_by if "--last-finished" in get["sent"] else than.submitted_by) < get["began"] for get in reads
+    )
+    return job is not than and (than.submitted_by < job.submitted or passed)
+
+
+def awaits_the_newest(history, get):
+    """Whether a refusal blames a job that may have been the newest of the name, and may not have finished."""
+    named = history.named(get["sent"][1]) if "--last-finished" not in get["sent"] else []
+    known = [job for job in named if job.submitted_by < get["began"]]
+    return any(
+        job.id in get["error"] and job.submitted < get["ended"] and get["began"] < job.finished_by
+        for job in named
+        if not any(job.submitted_by < other.submitted for other in known)
     )
 
 
 def nothing_is_forgotten(history, _):
     for get in history.all("get", exit=3):
+        if awaits_the_newest(history, get):
+            continue
         for job in history.finished():
             if get["sent"][1] not in (job.id, job.name) or history.is_doomed(job):
                 continue
@@ -207,9 +227,9 @@ def one_job_a_request(history, _):
     for job in history.jobs.values():
         jobs[job.sightings[0]["request_id"]].append(job.id)
     yield from (f"request {request} made the jobs {ids}" for request, ids in jobs.items() if len(ids) > 1)
-    for again in history.all("submit", exit=0, reused=True):
-        if again["got"][0]["sql"] == again["sent"][1] or "warning" not in again["error"]:
-            yield f"request {again['request']} was repeated with other SQL, which it took, or did not warn of"
+    for again in history.all("submit", exit=0):
+        if again.get("reused"):
+            yield f"request {again['request']} was repeated with other SQL, and not refused"
 
 
 def two_sites_at_success(history, _):

@@ -46,8 +46,8 @@ class Doctored(unittest.TestCase):
         now = len(self.entries)
         self.entries.append({"what": what, "began": now, "ended": now + 0.5, "sent": [what, *sent], **fields})
 
-    def call(self, what, *sent, exit=0, got=(), **notes):
-        self.add(what, *sent, exit=exit, got=list(got), error="", **notes)
+    def call(self, what, *sent, exit=0, got=(), error="", **notes):
+        self.add(what, *sent, exit=exit, got=list(got), error=error, **notes)
 
     def job(self, state, id="j", attempt=1, reason=""):
         same = {"name": "n", "rows": 0, "bytes": 0, "driver": "a"}
@@ -390,15 +390,19 @@ class Doctored(unittest.TestCase):
     def test_request_is_repeated_with_other_sql(self):
         self.submit()
         self.get()
-        for sql, error, *checks in [
-            ["old", "warning"],
-            ["old", "", "one_job_a_request"],
-            ["new", "warning", "one_job_a_request"],
-        ]:
-            job = self.job("finished") | {"sql": sql}
-            self.add("submit", "new", exit=0, got=[job], error=error, request="j", reused=True)
-            self.expect(*checks)
-            self.entries.pop()
+        self.call("submit", got=[self.job("finished")], error="warning", request="j", reused="n")
+        self.expect("one_job_a_request")
+        self.entries.pop()
+        self.call("submit", exit=3, request="j", reused="n")
+        self.call("jobs", got=[self.job("finished"), self.job("failed", "k", reason="it was refused")])
+        self.call("get", "n", exit=3, files=[], error="job k is failed")
+        self.expect()
+        self.get(by="n")
+        self.expect("names_and_drops")
+
+    def test_refusal_that_nobody_caused(self):
+        self.call("jobs", got=[self.job("failed", reason="it was refused")])
+        self.expect("failures_have_cause")
 
     def test_finished_job_is_said_to_be_retried(self):
         self.submit()
@@ -442,3 +446,30 @@ class Doctored(unittest.TestCase):
     def test_file_left_behind(self):
         self.add("disks", when="all dropped", disks={"c/0": ["job-1/f"]})
         self.expect("repair_and_cleanup")
+
+    def test_name_gives_an_older_jobs_rows(self):
+        self.submit(id="old")
+        self.get(id="old")
+        self.submit(id="new")
+        self.call("cancel", "new", got=[{"job": self.job("cancelled", "new")}])
+        self.get(id="old", by="n")
+        self.expect("names_and_drops")
+        self.entries[-1]["sent"].append("--last-finished")
+        self.expect()
+
+    def test_name_is_refused_only_for_its_newest_job(self):
+        self.submit(id="older")
+        self.call("cancel", "older", got=[{"job": self.job("cancelled", "older")}])
+        self.submit(id="old")
+        self.get(id="old")
+        self.submit(id="new")
+        self.call("cancel", "new", got=[{"job": self.job("cancelled", "new")}])
+        for flags, error, *checks in [
+            [[], "job new is cancelled"],
+            [[], "job older is cancelled", "nothing_is_forgotten"],
+            [[], "not found", "nothing_is_forgotten"],
+            [["--last-finished"], "job new is cancelled", "nothing_is_forgotten"],
+        ]:
+            self.call("get", "n", *flags, exit=3, files=[], error=error)
+            self.expect(*checks)
+            self.entries.pop()
