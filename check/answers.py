@@ -38,6 +38,8 @@ class Query:
     sql: str  # {salt} makes the outputs of two jobs differ, so that a mix of them shows
     rule: dict
     program: tuple = ()  # What is submitted in place of the SQL, which then only says what the program must give.
+    limit: tuple = ()  # The flag that ends a job which would not end by itself.
+    reason: str = ""  # What the failure of a bad job must say.
 
 
 ROLLUP = """SELECT truck, count(*) AS n, sum(kg) + {salt} AS kg, min(note) AS note, count(DISTINCT depot) AS depots
@@ -176,10 +178,56 @@ PROGRAMS = {
         program(awk('{ print $2, 1 } $1 % 1000000 == 7000 { print "bad row" > "/dev/stderr"; exit 3 }'), ADD),
     ),
 }
-DOOMED = ("broken mapper", "orphan")
+BAD = {
+    "cross join": Query(
+        "SELECT count(*) FROM tolls a, tolls b, tolls c WHERE hash(a.cents, b.gate, c.fleet) = {salt}",
+        {},
+        limit=("--max-time", "2s"),
+        reason="time limit of 2s",
+    ),
+    "endless recursion": Query(
+        """WITH RECURSIVE r(n) AS (SELECT min(cents) + {salt} FROM tolls UNION ALL SELECT (n + 1) % 7 FROM r)
+        SELECT max(n) FROM r""",
+        {},
+        limit=("--max-time", "2s"),
+        reason="time limit of 2s",
+    ),
+    "exploding join": Query(
+        "SELECT hash(a.gate, b.gate, {salt}) AS pair FROM tolls a JOIN tolls b ON a.fleet % 2 = b.fleet % 2",
+        {},
+        limit=("--max-spill", "10MB"),
+        reason="spill limit of 10 MB",
+    ),
+    "flooding mapper": Query(
+        "",
+        {},
+        program("base64 /dev/urandom # SALT", "cat", table="tolls"),
+        limit=("--max-spill", "10MB"),
+        reason="spill limit of 10 MB",
+    ),
+    "large output": Query(
+        "SELECT id, md5(note || {salt}) AS note FROM trips", {}, limit=("--max-output", "100kB"), reason="output limit"
+    ),
+    "planner killer": Query("FROM range(length(repeat(repeat('x', 60000), 60000)))", {}, reason="the planner"),
+    "sleeping mapper": Query("", {}, program("sleep 9999 # SALT", "cat")),
+}
+DOOMED = ("broken mapper", "orphan", *BAD)
+LOTS = "SELECT lot, tag, count(*) AS n, sum(units) AS units FROM daily {} GROUP BY ALL"
+DATED = {
+    "date": Query(LOTS.format("WHERE day = DATE '{date}'"), EXACT),
+    "dates since": Query(LOTS.format("WHERE day >= DATE '{date}'"), EXACT),
+    "all dates": Query(LOTS.format(""), EXACT),
+    "date again": Query('FROM "{source}"', EXACT),
+}
 # These read a table that changes. Its rows come in numbered lots, and the answer says which it saw.
-CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates"}
-QUERIES = STEADY | HEAVY | PROGRAMS | {
+CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates", "books": "books"}
+CHANGING |= dict.fromkeys(DATED, "daily")
+QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | {
+    "books": Query(
+        """SELECT lot, depot, count(*) AS n, sum(kg * units) AS fare, max(tag) AS tag
+        FROM trips JOIN books ON trips.id % 1000 = books.units GROUP BY ALL""",
+        EXACT,
+    ),
     "rates": Query(
         """SELECT lot, truck, sum(kg * cents) AS fare, min(note) AS note
         FROM trips JOIN rates ON trips.id % 2000 = rates.class GROUP BY ALL""",
@@ -240,6 +288,8 @@ class Oracle:
             self.db.execute(f"CREATE OR REPLACE VIEW {table} AS FROM all_{table} WHERE lot IN {sorted(lots)}")
         if "parent" in ask:
             self.db.execute(f'CREATE OR REPLACE VIEW "{ask["parent"]}" AS {ROLLUP.format(**ask)}')
+        if "source" in ask:
+            self.db.execute(f'CREATE OR REPLACE VIEW "{ask["source"]}" AS {DATED["date"].sql.format(**ask)}')
         self.db.execute(f"CREATE OR REPLACE TABLE want AS {sql_of(ask)}")
         columns = self.db.sql(f"FROM {self.read(files)}").columns
         if columns != self.db.sql("FROM want").columns:

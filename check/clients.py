@@ -7,6 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from answers import HEAVY, PROGRAMS, STEADY, job_of
+from history import OUTDATED
 from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
@@ -52,9 +53,9 @@ class Client:
             lambda reply: reply["exit"] in (0, 3) or (site and site not in self.world.sites),
         )
 
-    def at_once(self, *calls):
+    def at_once(self, *calls, site=None):
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda args: self.lab.call(self.site(), *args[:-1], **args[-1]), calls))
+            list(pool.map(lambda args: self.lab.call(site or self.site(), *args[:-1], **args[-1]), calls))
 
     def salted(self, query):
         # A salt of 1 comes often, so that some outputs have the same bytes.
@@ -65,10 +66,15 @@ class Client:
         placement = placement or self.draw.choice(PLACEMENTS)
         args = ["submit", *job_of(ask), "--request-id", request, "--name", name or request, "--placement", placement]
         args += ["--priority", self.draw.choice([0, 0, 0, 5])]
-        notes = {"ask": ask, "request": request}
+        notes = {"ask": ask, "request": request, "user": ask.get("user")}
         if self.draw.random() < 0.15:
             self.at_once([*args, *flags, notes], [*args, *flags, notes])
-        reply = self.ask(*args, *flags, site=site, **notes)
+        reply = self.insist(
+            lambda: self.lab.call(site or self.site(), *args, *flags, **notes),
+            lambda reply: (
+                reply["exit"] in (0, 3) or OUTDATED in reply["error"] or (site and site not in self.world.sites)
+            ),
+        )
         return reply["got"][0] if reply["exit"] == 0 else None
 
     def wait(self, job):
@@ -95,13 +101,13 @@ class Client:
             self.ask("drop", job["id"])
             self.lab.get(self.site(), self.draw.choice([job["id"], job["name"]]))
 
-    def load(self, table, partition, site, interrupt=False):
+    def load(self, table, partition, site, interrupt=False, persist=False):
         lot = next(self.lab.serial)
         args = ["load", table, self.world.write_lot(table, partition, lot)]
         notes = {"lot": lot, "partition": partition}
         if interrupt:
             self.lab.call(site, *args, kill_after=self.draw.uniform(0.1, 0.7), **notes)
-            if self.draw.random() < 0.5:
+            if self.draw.random() < 0.5 and not persist:
                 return lot
         for _ in range(self.draw.choice([1, 1, 2])):
             self.ask(*args, site=site, **notes)
@@ -126,7 +132,8 @@ class Client:
         self.load("feed", "batch=0", self.world.holders[0])
         self.load("days", "day=0", self.world.holders[0])
         self.ask("declare", "days", "--sites", ",".join(self.world.holders), "--seal-by", "day")
-        for user, role in [("reader", "read"), ("analyst", "submit"), ("loader", "load")]:
+        roles = {"reader": "read", "loader": "load", "analyst": "submit", "intern": "submit", "trainee": "submit"}
+        for user, role in roles.items():
             self.ask("user", "add", user, "--roles", role, "--out", self.lab.profile(user), site=self.world.landlord)
         # The loader's token, in another site's profile.
         token = re.search("token: .*", self.lab.profile("loader").read_text())[0]
@@ -222,8 +229,7 @@ class Client:
         def replace():
             if loaded:
                 self.ask("drop", "--table", "rates", lot=loaded.pop())
-            homes = [site for site in self.world.holders if site != self.world.retiree]
-            loaded.append(self.load("rates", "all", self.draw.choice(homes)))
+            loaded.append(self.load("rates", "all", self.draw.choice(self.world.homes())))
 
         replace()
         while self.shift.open:

@@ -9,6 +9,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field
 
 UNFOLLOWED = "/* psql */ "
+OUTDATED = "have been replaced since"  # What braid says of a job whose input was corrected after it had read it.
 
 
 def settled(call):
@@ -49,6 +50,15 @@ class Job:
     @property
     def unfinished_at(self):
         return max([self.submitted, *(s["began"] for s in self.sightings if s["state"] != "finished")])
+
+
+@dataclass
+class Version:
+    """One lot as all of a site's rows of `books`."""
+
+    lot: int
+    may_come: float
+    came: float
 
 
 class History:
@@ -121,7 +131,22 @@ class History:
             drops = self.all("drop", lot=lot) + self.all("drop", partition=loads[0]["partition"])
             loaded = earliest([load for load in loads if load["exit"] == 0], "ended")
             dropped = earliest([d for d in drops if d["exit"] == 0 and d["began"] > max(map(settled, loads))], "ended")
-            yield lot, earliest(loads, "began"), loaded, earliest(drops, "began"), dropped
+            yield lot, earliest(loads + self.all("race", lot=lot), "began"), loaded, earliest(drops, "began"), dropped
+
+    def versions(self, site):
+        """What replacing and reverting made of a site's rows, in order. Once a step is acknowledged, its earlier
+        tries may do nothing more: they would undo the steps after it."""
+        calls = self.all("replace", site=site)
+        steps = [[call for call in calls if call["step"] == step] for step in sorted({call["step"] for call in calls})]
+        return [
+            Version(tries[0]["lot"], earliest(tries, "began"), earliest([t for t in tries if t["exit"] == 0], "ended"))
+            for tries in steps
+        ]
+
+    def cancels_of_many(self, job):
+        """The calls that were meant to cancel this job among others, if it was there."""
+        calls = self.all("cancel many", owner=job.ask.get("user"))
+        return [call for call in calls if call["names"] is None or job.name in call["names"]]
 
     def harm_between(self, began, ended):
         """The faults that may have destroyed files in that time."""

@@ -3,14 +3,15 @@
 docs/promises.md says which check covers which promise. `python judge.py FOLDER` judges a kept run again.
 """
 
+import json
 import math
 import sys
 from collections import defaultdict
 from pathlib import Path
 
 import disks
-from answers import CHANGING, Oracle
-from history import History, earliest, settled
+from answers import BAD, CHANGING, DATED, Oracle
+from history import OUTDATED, History, earliest, settled
 
 LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
@@ -75,11 +76,131 @@ def seals(history, _):
             yield f"{load['site']} loaded lot {load['lot']} into {load['partition']} after sealing it"
 
 
+def replacing_is_atomic(history, oracle):
+    """A job has one lot of each site: one that was the site's at some instant between its submission and its pin."""
+    for call in history.all("replace", exit=3):
+        yield f"{call['sent']} at {call['began']} was refused: {call['error']}"
+    sites = {call["site"] for call in history.all("replace")}
+    for job, files in outputs(history):
+        for site in sites if job.ask["query"] == "books" else []:
+            versions = history.versions(site)
+            seen = oracle.lots_in(files) & {version.lot for version in versions}
+            ends = [*(version.came for version in versions[1:]), math.inf]
+            possible = {v.lot for v, end in zip(versions, ends) if v.may_come < job.pinned_by and job.submitted < end}
+            if len(seen) != 1 or not seen <= possible:
+                yield f"job {job.id} has the lots {sorted(seen)} of {site}, and not one of {sorted(possible)}"
+
+
+def outdated_outputs_say_so(history, oracle):
+    """A download warns if its job read rows that are now replaced, and nothing says so of any other table's job."""
+    for site in {call["site"] for call in history.all("replace")}:
+        versions = history.versions(site)
+        ends = [*(version.may_come for version in versions[2:]), math.inf]
+        for old, new, end in zip(versions, versions[1:], ends):
+            for get, job in downloads(history) if old.lot < new.lot else []:  # A revert brings back a lower number.
+                in_time = job.ask["query"] == "books" and new.came < get["began"] and get["ended"] < end
+                if in_time and OUTDATED not in get["error"] and old.lot in oracle.lots_in(get["files"]):
+                    yield f"the download at {get['began']} did not warn that job {job.id} read the replaced lot {old.lot}"
+    for submit in history.all("submit", exit=1):
+        if OUTDATED in submit["error"] and submit["ask"]["query"] != "books":
+            yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
+
+
+def no_file_counts_twice(history, _):
+    """A copy of loaded files is refused, unless a flag says to pass over it. right_answers judges the jobs' rows."""
+    for call in history.all("copy", exit=0) + history.all("copy", exit=3):
+        rows = sum(reply["rows"] for reply in call["got"])
+        if rows or (call["exit"] == 0) != ("--skip-loaded" in call["sent"]):
+            yield f"{call['sent']} at {call['began']} exited with {call['exit']} and {rows} rows: {call['error']}"
+
+
+def bad_files_change_nothing(history, _):
+    """right_answers and replacing_is_atomic would see the rows of such a load, or the loss of those it replaced."""
+    for call in history.all("bad load"):
+        if call["exit"] == 0:
+            yield f"the bad file {call['file']} was loaded at {call['began']}"
+        place = f"{call['file']}: line {call['line']}" if call["line"] else call["file"]
+        if (call["exit"] == 3 or call["file"] in call["error"]) and place not in call["error"]:
+            yield f"{call['file']} was refused at {call['began']} without its name or line: {call['error']}"
+    for listing in history.all("tables", exit=0):
+        if "stray" in json.dumps(listing["got"]):
+            yield f"at {listing['began']} a table has the column of a load that failed"
+
+
+def lost_loads_heal(history, _):
+    """Later jobs may not fail, by failures_have_cause, and have each row once, by right_answers."""
+    for call in history.all("heal", exit=3):
+        yield f"{call['site']} could not heal with {call['sent']}: {call['error']}"
+    for retry in history.all("retry", healed=True):
+        if not history.jobs[retry["sent"][1]].seen("finished"):
+            yield f"job {retry['sent'][1]} did not finish after its input was healed"
+
+
+def marked(job):
+    """The sites that a finished job's output says it lacks."""
+    return {shortfall["site"] for shortfall in job.seen("finished")[0]["partial"]}
+
+
+def late_sites(history, oracle):
+    """Each site that has loaded an earlier date is in the answer, has sealed the date, is leaving, or is in the mark."""
+    loads = [load for load in history.all("load", forbidden=None) if load["sent"][1] == "daily"]
+    for job, files in outputs(history):
+        if job.ask["query"] not in DATED:
+            continue
+        partition, seen = f"day={job.ask['date']}", oracle.lots_in(files)
+        source = history.named(job.ask["source"])[0] if "source" in job.ask else job
+        before = [load for load in loads if load["exit"] == 0 and load["ended"] < source.submitted]
+        for load in before:
+            if load["lot"] not in seen and (load["partition"] == partition or job.ask["query"] == "all dates"):
+                yield f"job {job.id} lacks lot {load['lot']}, which {load['site']} had loaded before it"
+        if job.ask["query"] == "all dates" and all(load["partition"] != partition for load in before):
+            continue  # That date was not yet the newest.
+        has = {load["site"] for load in loads if load["partition"] == partition and load["lot"] in seen}
+        for site in {load["site"] for load in before} - has - marked(job):
+            sealed = earliest(history.all("seal", site=site, partition=partition), "began")
+            if min(sealed, history.leaving_from(site)) > job.pinned_by:
+                yield f"job {job.id} ({job.ask}) finished without {partition} of {site}, and is not marked so"
+
+
+def partial_marks(history, _):
+    """Only a job that asked may be partial, and only for a site that was behind. Its readers inherit the mark."""
+    for job in history.finished():
+        if len({json.dumps(seen["partial"]) for seen in job.seen("finished")}) > 1:
+            yield f"the replies about job {job.id} differ in its mark"
+        if "source" in job.ask:
+            (source,) = history.named(job.ask["source"])
+            if source.seen("finished") and marked(job) != marked(source):
+                yield f"job {job.id} is marked {sorted(marked(job))}, and its input {sorted(marked(source))}"
+        elif marked(job) and not job.ask.get("partial"):
+            yield f"job {job.id} is partial, though nobody allowed that"
+        else:
+            for site in marked(job):
+                loads = history.all("load", site=site, partition=f"day={job.ask['date']}")
+                if loads and all(load["exit"] == 0 and load["ended"] < job.submitted for load in loads):
+                    yield f"job {job.id} says that {site} was behind, which had loaded its date"
+    for get, job in downloads(history):
+        if not all(site in get["error"] and "partial" in get["error"] for site in marked(job)):
+            yield f"the download at {get['began']} did not warn that job {job.id} is partial"
+
+
+def cancelling_many(history, _):
+    """failures_have_cause says whether any other job was cancelled."""
+    for call in history.all("cancel many", exit=3):
+        yield f"{call['sent']} at {call['began']} was refused: {call['error']}"
+    for job in history.jobs.values():
+        for call in history.cancels_of_many(job):
+            later = [seen for seen in job.seen("waiting", "running") if seen["began"] > call["ended"]]
+            if call["exit"] == 0 and job.submitted_by < call["began"] and later:
+                yield f"job {job.id} is {later[0]['state']} at {later[0]['began']}, after {call['sent']}"
+
+
 def failures_have_cause(history, _):
     for job in history.jobs.values():
         for reason, ended in {seen["reason"]: seen["ended"] for seen in job.seen("failed")}.items():
             if "lost" in job.ask:
                 excused = job.ask["lost"] in reason
+            elif bad := BAD.get(job.ask["query"]):
+                excused = bad.reason and bad.reason in reason
             elif job.ask["query"] == "broken mapper":
                 excused = "exit status 3" in reason and "bad row" in reason
             elif job.ask["query"] == "refusal":
@@ -91,16 +212,19 @@ def failures_have_cause(history, _):
             elif job.ask["query"] == "gates":  # Only a file that changed under it, by name.
                 changes = [file for file in history.all("file") if file["old"] and file["name"] in reason]
                 excused = any(job.submitted < file["ended"] and file["began"] < ended for file in changes)
-            elif "parent" in job.ask:  # docs/analysts.md: a reader whose copy is lost needs a retry.
+            elif job.ask.keys() & {"parent", "source"}:  # docs/analysts.md: a reader whose copy is lost needs a retry.
                 excused = history.harm_between(job.submitted, ended)
             else:
                 excused = job.ask.get("deadline")
             if not reason or not excused:
                 yield f"job {job.id} ({job.ask}) failed: {reason!r}"
-        if job.seen("cancelled") and not history.calls_on("cancel", job):
+        cancelled = earliest(job.seen("cancelled"), "ended")
+        many = [call for call in history.cancels_of_many(job) if job.submitted < call["ended"]]
+        if cancelled < earliest(history.calls_on("cancel", job) + many, "began"):
             yield f"job {job.id} is cancelled, but nobody asked"
     for submit in history.all("submit", exit=3, reused=None):
-        if "lost" not in submit["ask"] and submit["ask"]["query"] != "orphan":
+        too_costly = submit["ask"]["query"] == "planner killer" and "the planner" in submit["error"]
+        if "lost" not in submit["ask"] and submit["ask"]["query"] != "orphan" and not too_costly:
             yield f"submission {submit['request']} was refused: {submit['error']}"
     for load in history.all("load", exit=3, forbidden=None):
         sealed = earliest(history.all("seal", site=load["site"], partition=load["partition"]), "began")
@@ -292,7 +416,9 @@ def repair_and_cleanup(history, _):
 CHECKS = [
     right_answers, pinned_input, seals, failures_have_cause, finished_is_final, cancel_hides_output, whole_downloads,
     names_and_drops, nothing_is_forgotten, one_job_a_request, two_sites_at_success, survives_a_site, work_goes_on,
-    roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger,
+    roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger, replacing_is_atomic,
+    no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
+    outdated_outputs_say_so,
 ]  # fmt: skip
 
 

@@ -15,7 +15,7 @@ import time
 from pathlib import Path
 
 from answers import sql_of
-from history import UNFOLLOWED
+from history import UNFOLLOWED, History
 from probe import all_reach, processes
 
 # Short, so that expiry and repair happen within a run. In seconds.
@@ -69,6 +69,13 @@ class Lab:
     def profile(self, site):
         return self.root / "profiles" / f"{site}.yaml"
 
+    def profile_as(self, user, site):
+        """A site's profile as it is now, with another user's token."""
+        token = re.search("token: .*", self.profile(user).read_text())[0]
+        path = self.profile(f"{user}-{next(self.serial)}")
+        path.write_text(re.sub("token: .*", token, self.profile(site).read_text()))
+        return path
+
     def introduce(self, site, address):
         """Adds a node to its site's profile, which a new site copies from its host."""
         if self.profile(site).exists():
@@ -98,6 +105,9 @@ class Lab:
             history.write(json.dumps(entry) + "\n")
             self.entries.append(entry)
         return entry
+
+    def history(self):
+        return History(list(self.entries))
 
     def client(self, site, args, kill_after, profile=None, patience=4):
         flags = ["--json", "--patience", f"{patience}s", "--profile", profile or self.profile(site)]
@@ -133,9 +143,9 @@ class Lab:
         got = [json.loads(line) for line in out.splitlines()] if "--json" in flags else []
         return {"site": site, "sent": args, "exit": process.returncode, "got": got, "error": error.strip()}
 
-    def call(self, site, *args, kill_after=30, profile=None, **notes):
-        began = self.now()
-        return self.record(args[0], began, **self.client(site, args, kill_after, profile), **notes)
+    def call(self, site, *args, kill_after=30, profile=None, user=None, what=None, **notes):
+        began, profile = self.now(), self.profile_as(user, site) if user else profile
+        return self.record(what or args[0], began, **self.client(site, args, kill_after, profile), **notes)
 
     def explain(self, site, job):
         """Records where a job's groups went, without the bulky market."""

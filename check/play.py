@@ -6,9 +6,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import disks
+import intern
+import loaders
 from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
-from history import History
 from lab import POLICY, Lab
 from reach import traces
 from upkeep import Operator, done
@@ -16,15 +17,15 @@ from world import World
 
 PATIENCE = 90  # Seconds that braid may take over any one thing that it owes.
 LONG_CUT = 80  # Seconds: time for a drop, and then for a download to use up its default patience.
-CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died).*", re.MULTILINE)
+CRASH = re.compile(r"^(?:panic: |fatal error: |.*a node died|.*driver panicked).*", re.MULTILINE)
 
 
-def play(braid, seed, folder, faults, only, long_cut):
+def play(braid, seed, folder, faults, only, long_cut, must_heal):
     world = World(seed, folder / "world")
     world.write()
     with Lab(braid, world, folder) as lab:
         restart_configured(lab)
-        run = Run(lab)
+        run = Run(lab, must_heal)
         try:
             run.storm(faults, only, long_cut)
             for step in (run.solos, run.heal, run.lose_site, run.drop_everything):
@@ -54,8 +55,8 @@ def restart_configured(lab):
 
 
 class Run:
-    def __init__(self, lab):
-        self.lab, self.world = lab, lab.world
+    def __init__(self, lab, must_heal):
+        self.lab, self.world, self.history, self.must_heal = lab, lab.world, lab.history, must_heal
         self.shift = Shift(self.world.sites)
         self.client = Client(lab, self.shift, "main")
         self.nemesis = Nemesis(lab)
@@ -63,16 +64,15 @@ class Run:
     def renew_patience(self):
         self.shift.give_up = self.lab.now() + PATIENCE
 
-    def history(self):
-        return History(list(self.lab.entries))
-
     def storm(self, faults, only, long_cut):
         self.renew_patience()
         self.client.ask("policy", *(f"--{name}={seconds}s" for name, seconds in POLICY.items()))
         self.client.prepare_tables()
+        loaders.prepare(self.client)
         self.shift.give_up = float("inf")
-        with ThreadPoolExecutor(len(CREW) + 1) as pool:
-            crew = [pool.submit(Client(self.lab, self.shift, i).work, *tasks) for i, tasks in enumerate(CREW)]
+        everyone = CREW + loaders.CREW + intern.CREW
+        with ThreadPoolExecutor(len(everyone) + 1) as pool:
+            crew = [pool.submit(Client(self.lab, self.shift, i).work, *tasks) for i, tasks in enumerate(everyone)]
             try:
                 time.sleep(self.client.draw.uniform(1, 3))
                 self.siege(*self.nemesis.siege())
@@ -194,6 +194,8 @@ class Run:
         """Wipes a site straight after a success. It stays away, or comes back empty."""
         draw = self.client.draw
         site, seconds = self.client.site(), draw.choice([None, 2])
+        if self.must_heal:
+            site, seconds = draw.choice(self.world.holders), 2
         spoilt = {
             node: [name for name, ok in self.lab.soundness(node).items() if not ok] for node in self.world.nodes()
         }
@@ -206,6 +208,7 @@ class Run:
         self.survivors = [node for node in self.world.nodes() if seconds or not node.startswith(site)]
         self.renew_patience()
         self.read_all()
+        job = None
         if site in self.world.holders:
             ask = {"query": "rollup", "salt": 0, "lost": site, "deadline": not seconds}
             if job := self.client.submit(ask, *([] if seconds else ["--deadline", "3s"])):
@@ -214,6 +217,10 @@ class Run:
         self.await_disks("site lost", self.survivors, disks.outputs_short_of_copies)
         if not seconds:
             self.give_up_site(site)
+        elif job:
+            self.renew_patience()
+            blow = self.nemesis.make("kill node", 2, draw.choice(self.world.nodes(site)))
+            loaders.heal(self.client, site, job, lambda: self.nemesis.inject(blow))
 
     def give_up_site(self, site):
         """Removes a lost site by force. Later jobs must answer without its rows, and with all others."""
@@ -230,7 +237,8 @@ class Run:
         self.renew_patience()
         jobs = self.client.ask("jobs", "--limit", 0)["got"]
         drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not job["reason"]]
-        drops += [["--table", table] for table in ("trips", "trucks", "tolls", "scans", "rates", "feed", "days")]
+        tables = ("trips", "trucks", "tolls", "scans", "rates", "feed", "days", "books", "daily")
+        drops += [["--table", table] for table in tables]
         for site in self.world.attachers:
             self.client.ask("detach", "gates", "--site", site)
         with ThreadPoolExecutor(6) as pool:

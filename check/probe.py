@@ -46,6 +46,12 @@ def family(pid):
     return members
 
 
+def paused_below(nodes, command):
+    """How many processes of that command are stopped, on nodes that are not stopped themselves."""
+    stopped = {pid for pid, args in processes() if args[0] == command and stat_of(pid)[0] == "T"}
+    return sum(len(stopped.intersection(family(node))) for node in nodes if stopped and stat_of(node)[0] != "T")
+
+
 def member_parents():
     """The nodes that run a member of the ledger, which is a child process."""
     return {int(stat_of(pid)[1]) for pid, args in processes() if "ledger-member" in args}

@@ -3,7 +3,7 @@
 import re
 from datetime import datetime
 
-from answers import PROGRAMS
+from answers import BAD, DATED, PROGRAMS
 
 TASK = re.compile(r'time=(\S+) .*"profile task" owner=(\S+) stage=(\S+) op=(map|combine) side=(\d+) .* batch=(\d+) ')
 
@@ -56,6 +56,13 @@ def reached(history):
             "jobs on attached files": job.ask["query"] == "gates",
             "jobs whose small table was replaced under them": job.ask["query"] == "rates"
             and any(runs_at(history, job, drop["began"]) for drop in history.all("drop") if "lot" in drop),
+            "jobs whose rows were replaced or reverted under them": job.ask["query"] == "books"
+            and any(runs_at(history, job, call["ended"]) for call in history.all("replace", exit=0)),
+            "jobs that waited for a late site": job.ask["query"] in DATED
+            and any("has not loaded" in seen["reason"] for seen in job.sightings),
+            "jobs marked as partial": job.ask.get("partial") and job.seen("finished")[0]["partial"],
+            "jobs that inherited the mark": "source" in job.ask and job.seen("finished")[0]["partial"],
+            "jobs that finished beside six hogs": job.ask.get("beside hogs"),
             "jobs whose twin was cancelled": job.ask.get("twin")
             and any(runs_at(history, job, other.seen("cancelled")[0]["began"]) for other in sibling),
             "jobs across a change of members": any(
@@ -65,12 +72,15 @@ def reached(history):
         }
         yield from (fact for fact, holds in facts.items() if holds)
     for job in history.jobs.values():
-        if job.seen("failed") and job.ask["query"].startswith(("gates", "fickle", "broken")):
+        if job.seen("failed") and job.ask["query"].startswith(("gates", "fickle", "broken", *BAD)):
             yield f"jobs that failed as documented ({job.ask['query']})"
     yield from (f"jobs {trace['path']}" for trace in history.all("trace") for _ in trace["attempts"])
     for get in history.all("fetch", exit=0):
         if get["got"][0]["unconfirmed"]:
             yield "unconfirmed reads, " + ("asked for" if "--unconfirmed" in get["sent"] else "after the long wait")
+    yield from ("planner killers refused" for call in history.all("submit", exit=3) if "planner" in call["error"])
+    yield from ("hogs' tasks seen paused" for look in history.all("hogs") for _ in range(look["paused"]))
+    yield from ("wiped sites healed" for _ in history.all("retry", healed=True, exit=0))
     yield from changes(history)
 
 

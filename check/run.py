@@ -36,7 +36,7 @@ def one_seed(seed, options):
     folder, began = options.out / str(seed), time.time()
     folder.mkdir()
     try:
-        play(options.out / "braid", seed, folder, options.faults, options.only, options.long_cut)
+        play(options.out / "braid", seed, folder, options.faults, options.only, options.long_cut, options.heal)
         history = History.read(folder)
         counts, problems = tally(history), judge(history, Oracle(folder))
         if (landed := len(history.all("fault", landed=True))) < options.faults:
@@ -72,6 +72,7 @@ def main():
     parser.add_argument("--faults", type=int, default=21, help="how many faults must land in each")
     parser.add_argument("--only", default="", help="rounds without rest, of the faults that have this word")
     parser.add_argument("--long-cut", action="store_true", help="also cut a site off until it reads without the ledger")
+    parser.add_argument("--heal", action="store_true", help="the site that is wiped has input, and always comes back")
     parser.add_argument("--minutes", type=float, default=math.inf, help="start no seed after this long")
     parser.add_argument("--keep", action="store_true", help="keep the runs that pass, too")
     options = parser.parse_args()

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import duckdb
 
-from answers import HEAVY, STEADY, Oracle, job_of, sql_of
-from history import History
+from answers import BAD, HEAVY, STEADY, Oracle, job_of, sql_of
+from history import OUTDATED, History
 from judge import judge
 from lab import POLICY, sha256
 from reach import reached
@@ -27,6 +27,9 @@ class Doctored(unittest.TestCase):
         (cls.folder / "received").mkdir()
         cls.world = World(1, cls.folder / "world")
         cls.world.write()
+        for lot, day in [(1, 1), (2, 1), (3, 2), (4, 2)]:
+            cls.world.write_lot("daily", f"day=2024-01-0{day}", lot)
+            cls.world.write_book(lot)
         for lot in (1, 2):
             cls.world.write_lot("feed", f"batch={lot}", lot)
             cls.world.write_lot("days", "day=1", lot)
@@ -36,10 +39,11 @@ class Doctored(unittest.TestCase):
 
     def setUp(self):
         self.entries, self.db = [], duckdb.connect(config={"threads": 1})
+        self.names = {}
         self.add("start", sites={"a": 1, "b": 1, "c": 2}, policy=POLICY)
         for table in ("trips", "trucks", "tolls", "scans"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
-        for table in ("feed", "days", "rates", "gates"):
+        for table in ("feed", "days", "rates", "gates", "books", "daily"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/lots/{table}/*/*/*.parquet'")
 
     def add(self, what, *sent, **fields):
@@ -50,7 +54,7 @@ class Doctored(unittest.TestCase):
         self.add(what, *sent, exit=exit, got=list(got), error=error, **notes)
 
     def job(self, state, id="j", attempt=1, reason=""):
-        same = {"name": "n", "rows": 0, "bytes": 0, "driver": "a"}
+        same = {"name": self.names.get(id, "n"), "rows": 0, "bytes": 0, "driver": "a", "partial": []}
         return {"id": id, "request_id": id, "state": state, "attempt": attempt, "reason": reason, **same}
 
     def submit(self, ask=ROLLUP, id="j"):
@@ -473,3 +477,194 @@ class Doctored(unittest.TestCase):
             self.call("get", "n", *flags, exit=3, files=[], error=error)
             self.expect(*checks)
             self.entries.pop()
+
+    def replace(self, lot, site="a", **how):
+        self.call("replace", site=site, lot=lot, step=len(self.entries), **how)
+
+    def expect_books(self, *cases):
+        for where, *checks in cases:
+            with self.subTest(where=where):
+                self.get_lots(where, "books")
+                self.entries[-1]["error"] = OUTDATED
+                try:
+                    self.expect(*checks)
+                finally:
+                    self.entries.pop()
+
+    def test_replacement_while_a_job_waits(self):
+        self.replace(1)
+        self.replace(3, site="b")
+        self.call("submit", got=[self.job("waiting")], ask={"query": "books"}, request="j")
+        self.replace(2)
+        self.expect_books(
+            ["lot IN (1, 3)"],
+            ["lot IN (2, 3)"],
+            ["lot IN (1, 2, 3)", "replacing_is_atomic"],
+            ["lot = 3", "replacing_is_atomic"],
+            ["lot = 2", "replacing_is_atomic"],
+            ["lot IN (1 + page, 3)", "replacing_is_atomic", "right_answers"],
+        )
+
+    def test_revert_under_a_running_job(self):
+        self.replace(1)
+        self.replace(2)
+        self.submit({"query": "books"})
+        self.replace(1)
+        self.expect_books(["lot = 2"], ["lot = 1", "replacing_is_atomic"])
+
+    def test_outdated_output_is_passed_off_as_fresh(self):
+        self.replace(1)
+        self.submit({"query": "books"})
+        self.replace(2)
+        self.get_lots("lot = 1", "books")
+        self.expect("outdated_outputs_say_so")
+
+    def test_replacement_refused(self):
+        self.replace(1, exit=3)
+        self.expect("replacing_is_atomic")
+
+    def test_copy_of_loaded_files(self):
+        for flags, exit, rows, *checks in [
+            [[], 3, []],
+            [["--skip-loaded"], 0, [0]],
+            [[], 0, [2000], "no_file_counts_twice"],
+            [[], 0, [0], "no_file_counts_twice"],
+            [["--skip-loaded"], 0, [2000], "no_file_counts_twice"],
+            [["--skip-loaded"], 3, [], "no_file_counts_twice"],
+        ]:
+            self.call("copy", *flags, exit=exit, got=[{"rows": n} for n in rows])
+            self.expect(*checks)
+            self.entries.pop()
+
+    def test_lot_is_there_twice(self):
+        self.load("feed", 1)
+        self.submit({"query": "feed"})
+        self.get("SELECT lot, tag, 2 * count(*) AS n, 2 * sum(units) AS units FROM feed WHERE lot = 1 GROUP BY ALL")
+        self.expect("right_answers")
+
+    def test_bad_file(self):
+        for exit, error, *checks in [
+            [1, "long.csv: line 9: it has 4 fields"],
+            [5, "no answer"],
+            [0, "", "bad_files_change_nothing"],
+            [1, "long.csv: line 8: it has 4 fields", "bad_files_change_nothing"],
+            [3, "refused", "bad_files_change_nothing"],
+        ]:
+            self.call("bad load", exit=exit, error=error, file="long.csv", line=9)
+            self.expect(*checks)
+            self.entries.pop()
+        self.call("tables", got=[{"columns": [{"name": "stray"}]}])
+        self.expect("bad_files_change_nothing")
+
+    def test_heal_is_refused(self):
+        self.call("heal", exit=3, site="a")
+        self.expect("lost_loads_heal")
+
+    def test_job_fails_again_after_the_heal(self):
+        self.submit(ROLLUP | {"lost": "a"})
+        self.call("wait", "j", exit=1, got=[self.job("failed", reason="site a has lost a split")])
+        self.expect()
+        self.call("retry", "j", healed=True)
+        self.expect("lost_loads_heal")
+
+    def start_a_day(self):
+        """Sites a and b have the first day, and only a has the second."""
+        for lot, site, day in [(1, "a", 1), (2, "b", 1), (3, "a", 2)]:
+            self.call("load", "daily", site=site, lot=lot, partition=f"day=2024-01-0{day}")
+
+    def read_the_day(self, lots, id="j", mark=(), query="date", **ask):
+        self.names[id] = id
+        self.call(
+            "submit", got=[self.job("waiting", id)], ask={"query": query, "date": "2024-01-02", **ask}, request=id
+        )
+        self.get(f"FROM ({sql_of({'query': 'all dates'})}) WHERE lot IN {lots}", id)
+        self.entries[-1]["got"][0]["job"]["partial"] = [{"site": site} for site in mark]
+        self.entries[-1]["error"] = f"partial: {mark}"
+
+    def test_finished_without_a_late_site(self):
+        self.start_a_day()
+        for lots, how, *checks in [
+            [[3], {}, "late_sites"],
+            [[1, 2, 3], {"query": "all dates"}, "late_sites"],
+            [[3], {"partial": True}, "late_sites"],
+            [[3], {"partial": True, "mark": ["b"]}],
+            [[3], {"mark": ["b"]}, "partial_marks"],
+            [[3], {"partial": True, "mark": ["a", "b"]}, "partial_marks"],
+        ]:
+            self.read_the_day(lots, **how)
+            self.expect(*checks)
+            del self.entries[-2:]
+
+    def test_late_site_seals_before_or_after_the_job(self):
+        self.start_a_day()
+        self.read_the_day([3])
+        self.call("seal", site="b", partition="day=2024-01-02")
+        self.expect("late_sites")
+        self.read_the_day([3], "k")
+        del self.entries[4:6]
+        self.expect()
+
+    def test_older_date_is_left_out(self):
+        self.start_a_day()
+        self.call("seal", site="b", partition="day=2024-01-02")
+        self.read_the_day([1, 3], query="all dates")
+        self.expect("late_sites")
+
+    def test_mark_is_not_inherited_or_not_shown(self):
+        self.start_a_day()
+        self.read_the_day([3], partial=True, mark=["b"])
+        self.read_the_day([3], "k", query="date again", source="j", mark=["b"])
+        self.expect()
+        self.entries[-1]["error"] = ""
+        self.expect("partial_marks")
+        self.entries[-1]["got"][0]["job"]["partial"] = []
+        self.expect("partial_marks", "late_sites")
+
+    def test_bad_job_ends_for_its_own_reason_and_no_good_job_does(self):
+        for ask, reason, *checks in [
+            ["cross join", "it went over its time limit of 2s"],
+            ["cross join", "a node died", "failures_have_cause"],
+            ["sleeping mapper", "it was evicted too often", "failures_have_cause"],
+            ["rollup", "it went over its time limit of 2s", "failures_have_cause"],
+        ]:
+            self.submit({"query": ask})
+            self.call("wait", "j", exit=1, got=[self.job("failed", reason=reason)])
+            self.expect(*checks)
+            del self.entries[-2:]
+
+    def test_bad_job_finishes(self):
+        for query in BAD:
+            self.assertTrue(self.oracle.wrongs({"query": query}, [self.get("SELECT 1")]))
+
+    def test_only_the_planner_killer_is_too_costly(self):
+        for query, *checks in [["planner killer"], ["rollup", "failures_have_cause"]]:
+            self.call("submit", exit=3, error="the planner ran out of memory", ask={"query": query}, request="j")
+            self.expect(*checks)
+            self.entries.pop()
+
+    def cancel_many(self, names=None):
+        self.call("cancel many", owner="intern", names=names)
+
+    def test_cancelling_many_misses_a_job(self):
+        self.submit(ROLLUP | {"user": "intern"})
+        self.cancel_many()
+        self.call("status", "j", got=[{"job": self.job("running")}])
+        self.call("status", "j", got=[{"job": self.job("cancelled")}])
+        self.expect("cancelling_many")
+
+    def test_cancelling_many_takes_too_many(self):
+        for user, names, early, *checks in [
+            ["intern", ["n"], False],
+            ["intern", ["other"], False, "failures_have_cause"],
+            ["intern", None, True, "failures_have_cause"],
+            [None, None, False, "failures_have_cause"],
+        ]:
+            steps = [
+                lambda user=user: self.submit(ROLLUP | {"user": user}),
+                lambda names=names: self.cancel_many(names),
+            ]
+            for step in reversed(steps) if early else steps:
+                step()
+            self.call("status", "j", got=[{"job": self.job("cancelled")}])
+            self.expect(*checks)
+            del self.entries[1:]

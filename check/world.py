@@ -76,6 +76,10 @@ class World:
         self.members, self.leaving = [node for node in [*self.members, *joined] if node not in left], set()
         self.holders = [site for site in self.holders if site in self.sites]
 
+    def homes(self):
+        """The sites with input that are not to be retired."""
+        return [site for site in self.holders if site != self.retiree]
+
     def host(self, site):
         """The site in whose network a site lies. One that joins has no network of its own."""
         return self.landlord if site == NEW_SITE else site
@@ -115,7 +119,18 @@ class World:
             write_rows(folder / f"{lot}-{n}.parquet", kind, range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, 2))
         return folder
 
+    def write_book(self, lot):
+        """Makes a lot of `books`, with one file in each of two partitions."""
+        folder = self.folder / "lots" / "books" / str(lot)
+        for n in range(2):
+            ids = range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, 2)
+            write_rows(folder / f"page={n}" / "0.parquet", "lot", ids)
+        return folder
+
+    def write_rows_of(self, lot, path):
+        write_rows(path, "lot", range(lot * 1_000_000, lot * 1_000_000 + 2_000))
+
     def write_file(self, lot, path):
         """Makes a file to attach, and the oracle's copy of it."""
         for copy in (path, self.folder / "lots" / "gates" / str(lot) / "all" / "0.parquet"):
-            write_rows(copy, "lot", range(lot * 1_000_000, lot * 1_000_000 + 2_000))
+            self.write_rows_of(lot, copy)
