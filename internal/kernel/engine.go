@@ -24,8 +24,8 @@ type engine struct {
 	memory int64
 	hidden []string // from programs
 	tasks  int
-	// joinsAsWritten says that DuckDB's join_order optimizer is off.
-	joinsAsWritten bool
+	// disabled lists those of DuckDB's optimizers that are off.
+	disabled string
 }
 
 func (w *worker) openEngine() (*engine, error) {
@@ -87,20 +87,25 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 // asks otherwise. The planner has ordered them by the tables' counts of distinct
 // values. A task's DuckDB has only counts of rows, so it takes every equality for a
 // match on a unique key, and may begin with one that multiplies rows a thousandfold.
-// It still chooses which side of each join to build. See journal/join-order.md.
+// It still chooses which side of each join to build, unless the query forbids that too.
+// See journal/join-order.md.
 func (e *engine) setJoinOrder(query string) error {
-	asWritten := !strings.Contains(query, piece.ReorderJoins)
-	if asWritten == e.joinsAsWritten {
+	var optimizers []string
+	if !strings.Contains(query, piece.ReorderJoins) {
+		optimizers = append(optimizers, "join_order")
+	}
+	if strings.Contains(query, piece.KeepJoinSides) {
+		optimizers = append(optimizers, "build_side_probe_side")
+	}
+	disabled := strings.Join(optimizers, ",")
+	if disabled == e.disabled {
 		return nil
 	}
-	setting := "RESET disabled_optimizers"
-	if asWritten {
-		setting = "SET disabled_optimizers = 'join_order'"
-	}
+	setting := "SET disabled_optimizers = " + sqltext.Quote(disabled)
 	if err := e.db.Exec(setting); err != nil {
 		return errorf(Crash, "%s: %v", setting, err)
 	}
-	e.joinsAsWritten = asWritten
+	e.disabled = disabled
 	return nil
 }
 

@@ -129,3 +129,7 @@ type Demand struct {
 // ReorderJoins is a comment that lets a task's DuckDB choose the order of all joins
 // in the Map or Reduce that holds it. Otherwise they run in the order written.
 const ReorderJoins = "/*+ reorder_joins */"
+
+// KeepJoinSides is a comment that has a task's DuckDB stream the left side of every join in the Map
+// or Reduce that holds it, and so keep the order of its rows. Otherwise it streams the larger side.
+const KeepJoinSides = "/*+ keep_join_sides */"

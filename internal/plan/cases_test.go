@@ -35,3 +35,16 @@ func TestCasesEqualDuckDB(t *testing.T) {
 		})
 	}
 }
+
+// Plain DuckDB keeps this order or not as it guesses the sizes, so it is asked for the order outright.
+func TestUnsplitFilterKeepsOrder(t *testing.T) {
+	t.Parallel()
+	w := randomWorld(t, rand.New(rand.NewPCG(2, 2)))
+	const first = "SELECT id FROM t1 ORDER BY hash(id) LIMIT 9"
+	r := w.newRun(t, 1, 1)
+	got, err := r.answer("SELECT * RENAME (id AS n) FROM (" + first + ") WHERE id IN (SELECT a.id FROM t1 a, t2 b)")
+	check(t, err)
+	if problem := differ(got, must(w.rows(first)), r.plan.Columns, true); problem != "" {
+		t.Error(problem)
+	}
+}

@@ -144,6 +144,9 @@ func (s shuffler) window(n syntax.Node) {
 		salted := fill(s.ask, "SELECT 1 ORDER BY hash(getvariable('salt'), x)", map[string]syntax.Node{"x": arguments[0].Child("expression")})
 		n["orders"] = salted.Children("modifiers")[0]["orders"]
 	case (rel.Orderly[name] || positional[name]) && !n.Flag("distinct"):
+		if !rel.Orderly[name] && !strings.HasSuffix(name, "_value") { // these have no frame until they have such an order
+			n["exclude_clause"], n["start"], n["end"] = "NO_OTHER", "UNBOUNDED_PRECEDING", "UNBOUNDED_FOLLOWING"
+		}
 		n["arg_orders"] = slices.Concat(n.List("arg_orders"), []any{s.term})
 	}
 }

@@ -11,7 +11,6 @@ package bind
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"braid/internal/plan/rel"
@@ -159,18 +158,8 @@ func collates(n syntax.Node) bool {
 	})
 }
 
-var repeatSuffix = regexp.MustCompile(`_\d+$`)
-
 // renamed gives a relation a table's name, and its first columns new names.
 func (r relation) renamed(table string, names []string) relation {
-	// DuckDB makes repeated names unique after it has applied the new ones. An Opaque node's
-	// were made unique before, so its id_1 might be what DuckDB still calls id.
-	for i := len(names); i < len(r.fields) && len(names) > 0; i++ {
-		stem := repeatSuffix.ReplaceAllString(r.fields[i].name, "")
-		if stem != r.fields[i].name && len(lookup(r.fields[:len(names)], "", stem)) > 0 {
-			giveUp("new names for columns whose names repeat")
-		}
-	}
 	r.fields = slices.Clone(r.fields)
 	taken := map[string]bool{}
 	for i := range r.fields {

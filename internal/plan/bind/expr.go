@@ -216,6 +216,9 @@ func (k *block) function(n syntax.Node) *rel.Expr {
 	}
 	args, form := k.arguments(n)
 	switch {
+	case n.Text("schema") != "" && len(args) == len(n.List("arguments")):
+		// Grouping sets find their keys by how they are spelled, so main.f(x) must not pass for f(x).
+		return rel.Form(name, "("+sqltext.Name(name)+"("+form+"))", args...)
 	case infixes[name] && len(args) == 2:
 		return rel.Infix(name, args...)
 	case simpleName.MatchString(name) && !keywords[name]:
@@ -296,7 +299,7 @@ func (k *block) operator(n syntax.Node) *rel.Expr {
 	case "COMPARE_NOT_IN":
 		return rel.Not(rel.In(args[0], args[1:]...))
 	case "ARRAY_CONSTRUCTOR":
-		return rel.Call("list_value", args...)
+		return rel.Form("list_value", "ARRAY["+rel.Holes(len(args), ", ")+"]", args...)
 	case "ARRAY_EXTRACT":
 		return rel.SQL("(?)[?]", args...)
 	case "ARRAY_SLICE":

@@ -213,6 +213,11 @@ func (k *block) groupingSets(sets [][]int) {
 	if slices.ContainsFunc(rel.Uses(computed...), k.hasTwoNames) {
 		giveUp("a column under two names in grouping sets")
 	}
+	if len(sets) > 1 && slices.ContainsFunc(k.fields, func(f field) bool {
+		return f.merge().coalesced && slices.Contains(n.Keys, f.column) && len(rel.Without(f.using.sources, n.Keys)) == 0
+	}) {
+		giveUp("a name of a FULL JOIN's USING beside its sources in grouping sets")
+	}
 	for _, places := range sets {
 		set := rel.Among(n.Keys, rel.Each(places, func(place int) *rel.Column { return k.keys[place] }))
 		if slices.ContainsFunc(n.Sets, func(other []*rel.Column) bool { return slices.Equal(other, set) }) {

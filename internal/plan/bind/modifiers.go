@@ -59,7 +59,7 @@ func integer(n syntax.Node) (int64, bool) {
 func (k *block) outputOrder(terms []syntax.Node) (order []rel.Order) {
 	for _, term := range terms {
 		n := term.Child("expression")
-		if n.Text("class") != "STAR" || !n.Flag("columns") || n["expr"] != nil || len(terms) > 1 || len(n.List("exclude_list")) > 0 {
+		if !n.Flag("columns") || !isBareStar(n) || len(terms) > 1 {
 			order = append(order, direction(term, k.outputTerm(n)))
 			continue
 		}
@@ -68,6 +68,11 @@ func (k *block) outputOrder(terms []syntax.Node) (order []rel.Order) {
 		}
 	}
 	return order
+}
+
+func isBareStar(n syntax.Node) bool {
+	return n["expr"] == nil && n.Text("relation_name") == "" &&
+		len(n.List("exclude_list"))+len(n.List("qualified_exclude_list"))+len(n.List("replace_list"))+len(n.List("rename_list")) == 0
 }
 
 func direction(term syntax.Node, e *rel.Expr) rel.Order {

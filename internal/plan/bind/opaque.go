@@ -3,6 +3,7 @@ package bind
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -176,9 +177,8 @@ func (o *opaque) finish(reason string) (r relation) {
 	if o.tree.Any(isJoinWithoutKey) {
 		o.node.SQL = piece.ReorderJoins + " " + sql
 	}
-	stubs := rel.Each(o.node.Views, func(v rel.View) string { return v.Over(rel.Stub(rel.Merge(v.Columns))) })
-	if len(stubs) > 0 {
-		sql = fmt.Sprintf("WITH %s FROM (%s)", strings.Join(stubs, ", "), sql)
+	if len(o.node.Views) > 0 {
+		sql = o.overStubs()
 	}
 	names, types, err := o.Describe(sql)
 	must(err)
@@ -203,6 +203,19 @@ func isJoinWithoutKey(n syntax.Node) bool {
 	return !slices.ContainsFunc(conjuncts(n.Child("condition")), func(cond syntax.Node) bool {
 		return cond.Text("type") == "COMPARE_EQUAL" && cond.Child("left").Any(isColumn) && cond.Child("right").Any(isColumn)
 	})
+}
+
+// overStubs prints the query with WITH entries that stand in for its views. They are added to
+// its own, since a query around it would rename columns whose names repeat.
+func (o *opaque) overStubs() string {
+	stubs := rel.Each(o.node.Views, func(v rel.View) string { return v.Over(rel.Stub(rel.Merge(v.Columns))) })
+	with, err := syntax.Parse(o.Ask, fmt.Sprintf("WITH %s SELECT 1", strings.Join(stubs, ", ")))
+	must(err)
+	tree := maps.Clone(o.tree)
+	tree["cte_map"] = map[string]any{"map": slices.Concat(with.Child("cte_map").List("map"), tree.Child("cte_map").List("map"))}
+	sql, err := syntax.Print(o.Ask, tree)
+	must(err)
+	return sql
 }
 
 func conjuncts(n syntax.Node) (conds []syntax.Node) {

@@ -3,6 +3,7 @@ package bind
 import (
 	"slices"
 
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )
@@ -56,28 +57,39 @@ func (k *block) itemOrder(function string) []rel.Order {
 }
 
 func itemOrder(n *rel.Node) []rel.Order {
-	for ; n.RowOrder() == nil && (n.Op == rel.Project || n.Op == rel.Filter); n = n.Inputs[0] {
-		if position := n.Position(); position != nil {
-			return []rel.Order{{Expr: rel.Ref(position)}}
-		}
+	if n.RowOrder() != nil {
+		return nil
 	}
-	return nil
+	return rel.Each(positions(n), func(c *rel.Column) rel.Order { return rel.Order{Expr: rel.Ref(c)} })
+}
+
+// positions lists the numbers that a node's rows have been given, the earliest first.
+func positions(n *rel.Node) []*rel.Column {
+	return rel.Keep(n.Out, func(c *rel.Column) bool { return c.Def == rel.Position })
+}
+
+// staysPut reports whether a node's rows have not moved since they were first numbered.
+func staysPut(n *rel.Node) bool {
+	return len(positions(n)) == 0 || (n.Op == rel.Project || n.Op == rel.Filter) && staysPut(n.Inputs[0])
 }
 
 // keepOrder follows a finished Opaque node. Only DuckDB knows what its SQL does to an order, be that
 // of an input, of an ORDER BY within it, or of unnested items. So it is given its inputs in
 // their order, and if any order may be at work, its rows keep the one in which they come.
 func (o *opaque) keepOrder(r relation) relation {
-	sorted := o.tree.Any(func(n syntax.Node) bool {
-		return slices.ContainsFunc(n.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "ORDER_MODIFIER" })
-	})
+	sorted := o.tree.Any(hasOrderBy)
 	items := o.tree.Any(func(n syntax.Node) bool { return rel.Expanders[syntax.Fold(n.Text("function_name"))] })
 	for i, input := range o.node.Inputs {
 		order := itemOrder(input)
 		sorted, items = sorted || input.RowOrder() != nil, items || order != nil
-		if !o.node.RowByRow { // else the rows do not move
+		if !o.node.RowByRow || !staysPut(input) {
 			o.node.Inputs[i] = rel.InOrder(input, order)
 		}
+	}
+	// DuckDB runs a subquery in an expression as a join, which upsets the order if it swaps the sides.
+	// Where the query's own ORDER BY comes last, the swap is harmless and may save much memory.
+	if (sorted || items) && !hasOrderBy(o.tree) && o.tree.Any(func(n syntax.Node) bool { return n.Text("class") == "SUBQUERY" }) {
+		o.node.SQL = piece.KeepJoinSides + " " + o.node.SQL
 	}
 	switch {
 	case sorted:
@@ -86,4 +98,8 @@ func (o *opaque) keepOrder(r relation) relation {
 		r.node = rel.Extend(r.node, o.newPosition())
 	}
 	return r
+}
+
+func hasOrderBy(query syntax.Node) bool {
+	return slices.ContainsFunc(query.Children("modifiers"), func(m syntax.Node) bool { return m.Text("type") == "ORDER_MODIFIER" })
 }

@@ -289,8 +289,10 @@ func (k *block) joinValues(ties []*rel.Expr, outer *block) (keys []*rel.Column, 
 	values := outer.reread(read)
 	keys = values.columns()
 	ties = rel.Each(ties, func(tie *rel.Expr) *rel.Expr { return tie.Rename(read, keys) })
+	order := k.node.RowOrder()
 	k.node = rel.NewJoin(rel.Inner, k.newGroup(values.node, keys), k.node, nil)
 	k.filter(ties...)
+	k.node = rel.InOrder(k.node, order)
 	for i, c := range read {
 		conds = append(conds, rel.Infix(rel.Same, rel.Ref(c), rel.Ref(keys[i])))
 	}

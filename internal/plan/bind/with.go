@@ -79,6 +79,9 @@ func (b *binder) share(r relation) func() relation {
 		reader := relation{fields: slices.Clone(r.fields)}
 		for i, f := range r.fields {
 			reader.fields[i].column = b.Copy(f.column)
+			if f.column.Def == rel.Position { // so that it is still known for one
+				reader.fields[i].column.Def = rel.Position
+			}
 		}
 		reader.node = &rel.Node{Op: rel.Reuse, Shared: shared, Out: reader.columns(), From: [][]*rel.Column{r.columns()}}
 		reader.node.Sized()
@@ -90,7 +93,7 @@ func (b *binder) share(r relation) func() relation {
 // each reader sorts them again; rewrite drops that where nothing depends on it.
 func (b *binder) shareInOrder(r relation) func() relation {
 	order, width := r.node.RowOrder(), len(r.fields)
-	r.fields = slices.Concat(r.fields, unnamed(rel.Without(rel.Uses(rel.Terms(order)...), r.columns())))
+	r.fields = slices.Concat(r.fields, unnamed(rel.Without(rel.Merge(rel.Uses(rel.Terms(order)...), positions(r.node)), r.columns())))
 	read := b.share(r)
 	return func() relation {
 		reader, own := read(), slices.Clone(order)

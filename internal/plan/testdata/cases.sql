@@ -250,7 +250,7 @@ UNPIVOT (SELECT ID, t1.K, to_json(struct_pack(J))::VARCHAR = '{"j":1}' AS one FR
 SELECT to_json(struct_pack(J)), count(*) FROM t1 GROUP BY j; -- whole
 SELECT k AS x, to_json(struct_pack(x)), list_transform([k], lambda e: to_json(struct_pack(e))) FROM t1;
 SELECT unnest({n: id}), n + 1 FROM (SELECT id, 5 AS n FROM t1);
-SELECT to_json(q) FROM (SELECT * AS n FROM (SELECT id, k FROM t1)) q(x); -- whole
+SELECT to_json(q) FROM (SELECT * AS n FROM (SELECT id, k FROM t1)) q(x);
 SELECT quantile_disc(j, [0, -1]) FROM t1 GROUP BY b;
 SELECT (SELECT sum(t1.id) WHERE sum(t1.id) IN (SELECT j FROM t3)) FROM t1; -- whole
 SELECT unnest([1, (SELECT 2)]), count(*) FROM t1 GROUP BY unnest([1, (SELECT 2)]); -- whole
@@ -320,3 +320,8 @@ SELECT DISTINCT k::VARCHAR FROM t1 FULL JOIN t3 USING (k) LEFT JOIN (SELECT m AS
 SELECT DISTINCT k::VARCHAR FROM t3 RIGHT JOIN (t1 NATURAL FULL JOIN (SELECT m AS k FROM t2)) USING (k);
 SELECT id, t3.k FROM t1 FULL JOIN t2 USING (id) JOIN t3 USING (id);
 SELECT a.id, b.id FROM t1 a ASOF JOIN t2 b USING (j, id, ID);
+-- Expressions that are spelled almost as a key of grouping sets is.
+SELECT upper(s), main.upper(s), [j], ARRAY[j] FROM t1 GROUP BY ROLLUP (s, j, upper(s), [j]);
+SELECT id, t1.id, coalesce(t1.id, t2.id) FROM t1 FULL JOIN t2 USING (id) GROUP BY ROLLUP (t1.id, t2.id, id); -- whole
+SELECT k, id FROM t1 ORDER BY COLUMNS(* REPLACE (-id AS id)); -- ordered_whole
+WITH c AS (SELECT id, unnest([3, 1, 2]) AS x FROM t1 JOIN t2 USING (id)) SELECT id, list(x + (SELECT max(j) FROM t2)), (SELECT count(*) FROM c) FROM c GROUP BY id;
