@@ -96,6 +96,9 @@ func (d *duck) plan(q Query) (*Plan, error) {
 		return nil, err
 	}
 	syntax.DropSchemas(tree, names)
+	if err := syntax.NestModifiers(d.ask, tree); err != nil {
+		return nil, err
+	}
 	if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
 		return nil, err
 	}

@@ -19,6 +19,7 @@ import (
 // deep is set, only those in FROM and WITH are rewritten.
 func shuffle(ask syntax.Ask, query syntax.Node, deep bool) syntax.Node {
 	s := shuffler{ask: ask, deep: deep, term: must(syntax.Parse(ask, "SELECT 1 ORDER BY random()")).Children("modifiers")[0].List("orders")[0]}
+	syntax.DropSchemas(query, tableNames) // a shuffled table is in no schema
 	if s.query(query, nil) != inOrder {
 		s.shuffleRows(query)
 	}
@@ -102,7 +103,8 @@ func (s shuffler) block(n syntax.Node, nodes []syntax.Node, from promise) promis
 			}
 		case part["class"] == "WINDOW":
 			sorts := len(part.List("orders")) > 0
-			if !sorts && !grouped && follows(name) {
+			// DuckDB's sort by partition is not stable, so it keeps an order only by luck.
+			if !sorts && !grouped && follows(name) && len(part.List("partitions")) == 0 {
 				followed = true
 			} else if !sorts {
 				s.window(part)

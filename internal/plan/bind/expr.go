@@ -1,6 +1,7 @@
 package bind
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -334,12 +335,13 @@ func (k *block) lambda(n syntax.Node) *rel.Expr {
 	var names []string
 	n.Child("lhs").Walk(func(m syntax.Node) bool {
 		for _, name := range m.Texts("column_names") {
-			fresh := "item" + strings.Repeat("x", len(k.params))
-			k.params, names = append(k.params, param{syntax.Fold(name), rel.SQL(fresh)}), append(names, fresh)
+			// The old name stays a part of the new, since grouping sets tell lambdas apart by it.
+			fresh := sqltext.Name(fmt.Sprint(syntax.Fold(name), " ", len(k.params)))
+			k.params, names = append(k.params, param{syntax.Fold(name), rel.Form("", fresh)}), append(names, fresh)
 		}
 		return true
 	})
-	return rel.SQL("lambda "+strings.Join(names, ", ")+": ?", k.expr(n.Child("expr")))
+	return rel.Form("", "lambda "+strings.Join(names, ", ")+": "+rel.Hole, k.expr(n.Child("expr")))
 }
 
 func (k *block) order(terms []syntax.Node) []rel.Order {

@@ -15,12 +15,11 @@ type modifiers struct {
 	offset, limit int64
 }
 
+// readModifiers relies on syntax.NestModifiers, after which each kind comes at most once, and in order.
 func (k *block) readModifiers() modifiers {
 	m := modifiers{limit: rel.NoLimit}
 	for _, n := range k.tree.Children("modifiers") {
 		switch {
-		case m.limit != rel.NoLimit || m.offset != 0 || m.order != nil && n.Text("type") != "LIMIT_MODIFIER":
-			giveUp("two ORDER BYs or LIMITs on one query")
 		case n.Text("type") == "DISTINCT_MODIFIER":
 			m.distinct, m.distinctOn = true, rel.Each(n.Children("distinct_on_targets"), k.outputTerm)
 		case n.Text("type") == "ORDER_MODIFIER":
@@ -59,7 +58,7 @@ func integer(n syntax.Node) (int64, bool) {
 func (k *block) outputOrder(terms []syntax.Node) (order []rel.Order) {
 	for _, term := range terms {
 		n := term.Child("expression")
-		if !n.Flag("columns") || !isBareStar(n) || len(terms) > 1 {
+		if !n.Flag("columns") || !syntax.IsBareStar(n) || len(terms) > 1 {
 			order = append(order, direction(term, k.outputTerm(n)))
 			continue
 		}
@@ -68,11 +67,6 @@ func (k *block) outputOrder(terms []syntax.Node) (order []rel.Order) {
 		}
 	}
 	return order
-}
-
-func isBareStar(n syntax.Node) bool {
-	return n["expr"] == nil && n.Text("relation_name") == "" &&
-		len(n.List("exclude_list"))+len(n.List("qualified_exclude_list"))+len(n.List("replace_list"))+len(n.List("rename_list")) == 0
 }
 
 func direction(term syntax.Node, e *rel.Expr) rel.Order {

@@ -325,3 +325,6 @@ SELECT upper(s), main.upper(s), [j], ARRAY[j] FROM t1 GROUP BY ROLLUP (s, j, upp
 SELECT id, t1.id, coalesce(t1.id, t2.id) FROM t1 FULL JOIN t2 USING (id) GROUP BY ROLLUP (t1.id, t2.id, id); -- whole
 SELECT k, id FROM t1 ORDER BY COLUMNS(* REPLACE (-id AS id)); -- ordered_whole
 WITH c AS (SELECT id, unnest([3, 1, 2]) AS x FROM t1 JOIN t2 USING (id)) SELECT id, list(x + (SELECT max(j) FROM t2)), (SELECT count(*) FROM c) FROM c GROUP BY id;
+SELECT j, list_apply([1], lambda x: x + j), list_apply([1], lambda "?": "?") FROM t1 GROUP BY ROLLUP (j, list_apply([1], lambda y: y + j));
+(SELECT id, k FROM t1 ORDER BY id LIMIT 9) ORDER BY k DESC, 1 LIMIT 4; -- ordered
+SELECT list(n) FROM (((SELECT * RENAME (id AS n) FROM t1 ORDER BY hash(n) LIMIT 9) LIMIT 7 OFFSET 1) ORDER BY ALL DESC); -- whole
