@@ -39,8 +39,9 @@ func TestRefusals(t *testing.T) {
 		"SELECT current_setting('temp_directory')":        "may not call current_setting()",
 		"SELECT braid_share()":                            "may not call braid_share()",
 		"FROM logs ORDER BY Random()":                     "random() is volatile",
-		"SELECT $1":                                       "no parameters",
-		"FROM (WITH x AS (SELECT 1) FROM x), x":           "name x does not exist",
+		"(SELECT day FROM logs LIMIT 5) ORDER BY code":    "may name only that query's columns",
+		"SELECT $1":                             "no parameters",
+		"FROM (WITH x AS (SELECT 1) FROM x), x": "name x does not exist",
 	} {
 		_, err := planLogs(t, sql)
 		if !errors.As(err, new(*plan.Refusal)) || !strings.Contains(err.Error(), want) {

@@ -116,6 +116,8 @@ func (s shuffler) block(n syntax.Node, nodes []syntax.Node, from promise) promis
 			followed = true
 		case rel.Orderly[name] && !part.Flag("distinct") && name != "mode":
 			s.breakTies(part.Child("order_bys"))
+		case rel.Orderly[name] && len(part.Child("order_bys").List("orders")) == 0: // DISTINCT can be ordered only by its argument
+			part["order_bys"] = s.orderBy("x", part.Children("arguments")[0])
 		}
 	}
 	if grouped || n["sample"] != nil {
@@ -143,8 +145,7 @@ func (s shuffler) window(n syntax.Node) {
 	name, arguments := n.Text("function_name"), n.Children("arguments")
 	switch byRows := strings.HasSuffix(n.Text("start"), "ROWS") || strings.HasSuffix(n.Text("end"), "ROWS"); {
 	case byRows && len(arguments) > 0:
-		salted := fill(s.ask, "SELECT 1 ORDER BY hash(getvariable('salt'), x)", map[string]syntax.Node{"x": arguments[0].Child("expression")})
-		n["orders"] = salted.Children("modifiers")[0]["orders"]
+		n["orders"] = s.orderBy("hash(getvariable('salt'), x)", arguments[0])["orders"]
 	case (rel.Orderly[name] || positional[name]) && !n.Flag("distinct"):
 		if !rel.Orderly[name] && !strings.HasSuffix(name, "_value") { // these have no frame until they have such an order
 			n["exclude_clause"], n["start"], n["end"] = "NO_OTHER", "UNBOUNDED_PRECEDING", "UNBOUNDED_FOLLOWING"
@@ -204,6 +205,11 @@ func (s shuffler) table(ref syntax.Node) {
 		body["from_table"] = plain(bare)
 		asSubquery(ref, nest(s.ask, "FROM (FROM hole)", body))
 	}
+}
+
+// orderBy makes an ORDER BY in which x stands for a function's argument.
+func (s shuffler) orderBy(term string, argument syntax.Node) map[string]any {
+	return fill(s.ask, "SELECT 1 ORDER BY "+term, map[string]syntax.Node{"x": argument.Child("expression")}).Children("modifiers")[0]
 }
 
 func (s shuffler) breakTies(order syntax.Node) {

@@ -65,7 +65,7 @@ func itemOrder(n *rel.Node) []rel.Order {
 
 // positions lists the numbers that a node's rows have been given, the earliest first.
 func positions(n *rel.Node) []*rel.Column {
-	return rel.Keep(n.Out, func(c *rel.Column) bool { return c.Def == rel.Position })
+	return rel.Keep(n.Out, (*rel.Column).IsPosition)
 }
 
 // staysPut reports whether a node's rows have not moved since they were first numbered.

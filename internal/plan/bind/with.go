@@ -79,7 +79,7 @@ func (b *binder) share(r relation) func() relation {
 		reader := relation{fields: slices.Clone(r.fields)}
 		for i, f := range r.fields {
 			reader.fields[i].column = b.Copy(f.column)
-			if f.column.Def == rel.Position { // so that it is still known for one
+			if f.column.IsPosition() { // so that it is still known for one
 				reader.fields[i].column.Def = rel.Position
 			}
 		}

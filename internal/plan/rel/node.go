@@ -233,11 +233,14 @@ func (n *Node) Computed() []*Column { return Without(n.Out, n.Inputs[0].Out) }
 // rise in the order in which a task gives its rows. They may have gaps.
 var Position = SQL("row_number() OVER ()")
 
+// IsPosition reports whether Position defines the column.
+func (c *Column) IsPosition() bool { return c.Def == Position }
+
 // Position gives the column by which a node numbers its rows, or nil.
 func (n *Node) Position() *Column {
 	if n.Op == Project {
 		for _, c := range n.Computed() {
-			if c.Def == Position {
+			if c.IsPosition() {
 				return c
 			}
 		}

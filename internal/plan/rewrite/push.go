@@ -83,7 +83,9 @@ func throughProject(n *rel.Node, conds []*rel.Expr) (below, above []*rel.Expr) {
 			}
 			return e.Column.Def
 		})
-		if lower.Expands() || lower.Raises() || len(lower.String()) > max(maxSubstituted, len(cond.String())) {
+		// A condition that has become constant would be tried, and might fail, even if there were no rows.
+		risky := lower.IsConstant() && !cond.IsConstant() && !isHarmless(cond)
+		if risky || lower.Expands() || lower.Raises() || len(lower.String()) > max(maxSubstituted, len(cond.String())) {
 			above = append(above, cond)
 		} else {
 			below = append(below, rel.Conjuncts(lower)...)

@@ -42,6 +42,10 @@ func (s *splitter) hasKey(f flow, keys []piece.Key) *rel.Expr {
 // those keys stay where they are, and their partners are copied to them. The
 // rest is exchanged as usual. In holds the inputs as they would be exchanged.
 func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) {
+	// Hot and cold rows are read by different tasks, which would number the items of one list differently.
+	if slices.ContainsFunc(slices.Concat(j.in[0].columns, j.in[1].columns), (*rel.Column).IsPosition) {
+		return flow{}, false
+	}
 	for x := range in {
 		hot, bytes := s.hotKeys(in[x])
 		if j.cold || len(hot) == 0 || kept[x] || kept[1-x] || !j.canCopy(1-x) && !j.canRecall(1-x) {
