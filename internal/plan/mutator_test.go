@@ -1,6 +1,7 @@
 package plan_test
 
 import (
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -26,6 +27,7 @@ var mutations = []mutation{
 	(*mutator).hoistExpression, (*mutator).renameColumn, (*mutator).shadowColumn, (*mutator).swapFunction,
 	(*mutator).spliceClause, (*mutator).addClause, (*mutator).addClause, (*mutator).addItem, (*mutator).dropPart, (*mutator).regroup,
 	(*mutator).flipSetting, (*mutator).flipSetting, (*mutator).wrapQuery, (*mutator).wrapQuery, (*mutator).replaceTable, (*mutator).joinTable,
+	(*mutator).chainJoins,
 }
 
 func pick[T any](m *mutator, options []T) (chosen T) {
@@ -515,7 +517,19 @@ var joinTemplates = lines(`
 
 func (m *mutator) joinTable(query syntax.Node) {
 	block := m.block(query)
-	kind := pick(m, []string{"", "", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI"})
-	join := m.template("FROM hole "+kind+" "+pick(m, joinTemplates), m.operands(block)).Child("from_table")
+	m.join(block, pick(m, joinTemplates), "", "", "LEFT", "RIGHT", "FULL", "SEMI", "ANTI")
+}
+
+// chainJoins joins two or three more tables USING one name, which each has in a type of its own.
+func (m *mutator) chainJoins(query syntax.Node) {
+	block, name := m.block(query), pick(m, []string{"id", "k", "j"})
+	for range 2 + m.IntN(2) {
+		typ := pick(m, []string{"INTEGER", "INTEGER", "BIGINT", "DECIMAL(9, 1)", "DOUBLE"})
+		m.join(block, fmt.Sprintf("JOIN (SELECT DISTINCT %s::%s AS %[1]s FROM $t) USING (%[1]s)", name, typ), "", "LEFT", "RIGHT", "FULL", "FULL", "SEMI")
+	}
+}
+
+func (m *mutator) join(block syntax.Node, template string, kinds ...string) {
+	join := m.template("FROM hole "+pick(m, kinds)+" "+template, m.operands(block)).Child("from_table")
 	join["left"], block["from_table"] = block["from_table"], plain(join)
 }
