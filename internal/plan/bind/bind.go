@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -109,7 +110,8 @@ func giveUp(format string, args ...any) { panic(unfollowed(fmt.Sprintf(format, a
 
 func must(err error) {
 	if err != nil {
-		giveUp("SQL that DuckDB could not bind in parts (%v)", err)
+		reason, _, _ := strings.Cut(err.Error(), "\n")
+		giveUp("SQL that DuckDB could not bind in parts (%s)", reason)
 	}
 }
 
