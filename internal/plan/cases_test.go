@@ -48,3 +48,16 @@ func TestUnsplitFilterKeepsOrder(t *testing.T) {
 		t.Error(problem)
 	}
 }
+
+// DuckDB fails on this query with an internal error if it may not order the joins.
+func TestUnsplitCorrelatedJoins(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, "CREATE TABLE t AS SELECT range AS id, range % 3 AS j, range::VARCHAR AS s, true AS b FROM range(40); CREATE TABLE u AS FROM t")
+	w.spread(t, "t", "id % 2", 1)
+	w.spread(t, "u", "id % 2", 1)
+	const rows = `SELECT DISTINCT s FROM (FROM u WHERE b) x JOIN (SELECT DISTINCT id::BIGINT AS id FROM t) USING (id)
+		FULL JOIN (SELECT DISTINCT id::INT AS id FROM u) USING (id) JOIN (SELECT DISTINCT id::INT AS id FROM t) USING (id) WHERE x.j = t.j`
+	if !w.newRun(t, 1, 1).verify(t, "SELECT id FROM t WHERE s IN ("+rows+" EXCEPT ALL (FROM ("+rows+") ORDER BY ALL LIMIT 2))", false) {
+		t.Error("plain DuckDB has no answer")
+	}
+}

@@ -199,13 +199,11 @@ func failsAlike(o oracle, query string, err error) bool {
 	}
 	full := startOracle(randomTables(rand.New(rand.NewPCG(2, 2))))
 	defer full.stop()
-	for _, table := range tableNames { // many queries empty a table with "id < 0"
+	for _, table := range tableNames { // many queries empty a table with "id < 0", or with "false"
 		full.exec(fmt.Sprintf("INSERT INTO %s SELECT * REPLACE (-id AS id) FROM %[1]s", table))
 	}
-	for _, o := range []oracle{o, full} {
-		if _, other := o.call(oracleQuestion{SQL: "COPY (" + query + "\n) TO '/dev/null' (FORMAT parquet, USE_TMP_FILE false)", Script: true}); alike(other) {
-			return true
-		}
+	if alike(o.store(query)) || alike(full.store(query)) || alike(full.store(strings.ReplaceAll(query, "WHERE false", "WHERE true"))) {
+		return true
 	}
 	for _, other := range o.otherAnswers(query) {
 		if alike(other) {

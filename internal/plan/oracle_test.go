@@ -109,6 +109,12 @@ func (o oracle) rows(query string) ([][]string, error) {
 	return o.ask(fmt.Sprintf("SELECT coalesce(COLUMNS(*)::VARCHAR, '%s') FROM (%s\n) LIMIT %d", null, query, mostRows+1))
 }
 
+// store writes a query's rows as Parquet, and throws them away.
+func (o oracle) store(query string) error {
+	_, err := o.call(oracleQuestion{SQL: "COPY (" + query + "\n) TO '/dev/null' (FORMAT parquet, USE_TMP_FILE false)", Script: true})
+	return err
+}
+
 // columns gives the names and types that a query's rows have once they are stored. A plain
 // DESCRIBE would not do: it calls `id AS ID` by the name that the table has for it.
 func (o oracle) columns(query string) ([]piece.Column, error) {

@@ -330,9 +330,3 @@ SELECT j, list_apply([1], lambda x: x + j), list_apply([1], lambda "?": "?") FRO
 SELECT list(n) FROM (((SELECT * RENAME (id AS n) FROM t1 ORDER BY hash(n) LIMIT 9) LIMIT 7 OFFSET 1) ORDER BY ALL DESC); -- whole
 SELECT id, list(x) FROM (SELECT id, unnest([3, id + 100, 1, id + 200, 3]) AS x FROM t2) WHERE x NOT IN (SELECT id FROM t1 WHERE id > 3) GROUP BY id;
 SELECT id FROM (SELECT id, 'k' AS x FROM t1 ANTI JOIN t1 b USING (id)) WHERE x = to_json(true);
--- DuckDB fails on this one if it may not order the joins.
-SELECT id FROM t1 WHERE s IN (
-  SELECT DISTINCT s FROM (FROM t3 WHERE b) x JOIN (SELECT DISTINCT id::BIGINT AS id FROM t1) USING (id)
-    FULL JOIN (SELECT DISTINCT id::INT AS id FROM t3) USING (id) JOIN (SELECT DISTINCT id::INT AS id FROM t1) USING (id) WHERE x.j = t1.j
-  EXCEPT ALL (FROM (SELECT DISTINCT s FROM (FROM t3 WHERE b) x JOIN (SELECT DISTINCT id::BIGINT AS id FROM t1) USING (id)
-    FULL JOIN (SELECT DISTINCT id::INT AS id FROM t3) USING (id) JOIN (SELECT DISTINCT id::INT AS id FROM t1) USING (id) WHERE x.j = t1.j) ORDER BY ALL LIMIT 2)); -- whole
