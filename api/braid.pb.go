@@ -152,7 +152,9 @@ type Job struct {
 	// The id of a later job that has this one's name now. Only a repeated Submit says so.
 	NameTakenBy string `protobuf:"bytes,19,opt,name=name_taken_by,json=nameTakenBy,proto3" json:"name_taken_by,omitempty"`
 	// Input that seemed to be missing at submission, and that the job does not wait for.
-	Warnings      []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// A table that the job read, and that has changed in any way since. Only a repeated Submit says so.
+	ChangedInput  string `protobuf:"bytes,21,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +343,13 @@ func (x *Job) GetWarnings() []string {
 	return nil
 }
 
+func (x *Job) GetChangedInput() string {
+	if x != nil {
+		return x.ChangedInput
+	}
+	return ""
+}
+
 // A Shortfall says that a site was behind with a table.
 type Shortfall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -422,6 +431,9 @@ type SubmitRequest struct {
 	// The job waits for those jobs, and fails if one of them does. An empty id says
 	// that the other job was refused, and gets this one refused too.
 	Inputs map[string]string `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Why the client could not make the request, such as a missing parameter. The cluster
+	// refuses it with these words, and so learns that the name's output is out of date.
+	ClientRefusal string `protobuf:"bytes,21,opt,name=client_refusal,json=clientRefusal,proto3" json:"client_refusal,omitempty"`
 	// In place of SQL.
 	Program *Program `protobuf:"bytes,8,opt,name=program,proto3" json:"program,omitempty"`
 	// Run on what is there, without waiting for late sites. If any is late, the
@@ -510,6 +522,13 @@ func (x *SubmitRequest) GetInputs() map[string]string {
 		return x.Inputs
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetClientRefusal() string {
+	if x != nil {
+		return x.ClientRefusal
+	}
+	return ""
 }
 
 func (x *SubmitRequest) GetProgram() *Program {
@@ -5658,7 +5677,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xc1\x05\n" +
+	"\x04Done\"\xe6\x05\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -5684,11 +5703,12 @@ const file_braid_proto_rawDesc = "" +
 	"\apartial\x18\x1f \x03(\v2\x13.braid.v1.ShortfallR\apartial\x12%\n" +
 	"\x0ereplaced_input\x18\x12 \x01(\tR\rreplacedInput\x12\"\n" +
 	"\rname_taken_by\x18\x13 \x01(\tR\vnameTakenBy\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"G\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12#\n" +
+	"\rchanged_input\x18\x15 \x01(\tR\fchangedInput\"G\n" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xb9\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xe0\x03\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -5697,7 +5717,8 @@ const file_braid_proto_rawDesc = "" +
 	"\bpriority\x18\x04 \x01(\x05R\bpriority\x125\n" +
 	"\bdeadline\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12\x1c\n" +
 	"\tplacement\x18\x06 \x01(\tR\tplacement\x12;\n" +
-	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x12+\n" +
+	"\x06inputs\x18\a \x03(\v2#.braid.v1.SubmitRequest.InputsEntryR\x06inputs\x12%\n" +
+	"\x0eclient_refusal\x18\x15 \x01(\tR\rclientRefusal\x12+\n" +
 	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x12#\n" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12(\n" +
 	"\x06limits\x18\f \x01(\v2\x10.braid.v1.LimitsR\x06limits\x1a9\n" +

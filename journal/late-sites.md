@@ -87,3 +87,6 @@ The independent tester then found four more ways to get last night's rows with e
 | A request id is used again with other parameters, and finds last night's job | Refused | Making the SQL part of the job's identity. That is never wrong either, but an id would no longer mean at most one job |
 | The night is run again after a correction, and its request id finds the old jobs | The command fails, and asks for a new id; `get` and `status` warn | |
 | A rerun finds a job whose name a later job has taken | A command that waits fails; one that does not warns | Letting a retry take the name back, so that an old backfill could displace tonight's rows |
+
+The first of these fixes overshot, as the tester showed within minutes: rerunning an old night after any edit to its SQL took tonight's good outputs off their
+names. A refusal now counts only if its request id is new or is that of the name's newest job, comments are ignored, and repeating the first request takes the refusal back.

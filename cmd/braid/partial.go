@@ -27,7 +27,7 @@ func warnOfInput(job *api.Job) {
 		fmt.Fprintf(os.Stderr, "braid: warning: %s: %s\n", label(job), warning)
 	}
 	if job.ReplacedInput != "" {
-		fmt.Fprintf(os.Stderr, "braid: warning: %s read rows of %s that have been replaced since; submit it again for the new ones\n", label(job), job.ReplacedInput)
+		fmt.Fprintf(os.Stderr, "braid: warning: %s read rows of %s that have been replaced since; for the new ones, submit it again, after any job whose output it reads\n", label(job), job.ReplacedInput)
 	}
 }
 

@@ -68,6 +68,13 @@ func (f *jobFlags) read(arg string) (*api.SubmitRequest, error) {
 	return f.withSettings(sql, name)
 }
 
+// refused stands for a job that could not be read.
+func (f *jobFlags) refused(name string, why error) *api.SubmitRequest {
+	req := f.request("", name)
+	req.ClientRefusal = why.Error()
+	return req
+}
+
 // withSettings is request for SQL that may have lines of settings.
 func (f *jobFlags) withSettings(sql, name string) (*api.SubmitRequest, error) {
 	own := *f

@@ -88,13 +88,13 @@ func (q *querier) query(ctx context.Context, sql string) error {
 		return err
 	}
 	defer warnIfPartial(job) // last, so that it does not scroll away
-	defer warnOfInput(job)
 	var d *download
 	out, err := q.Output(ctx, job.Id)
 	if err == nil && q.requestID != "" && out.Job.ReplacedInput != "" {
 		return checkFound(out.Job, &api.SubmitRequest{RequestId: q.requestID}, true)
 	}
 	if err == nil {
+		defer warnOfInput(out.Job)
 		d, err = q.download(ctx, out, "")
 	}
 	if err != nil && ctx.Err() == nil {

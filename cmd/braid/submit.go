@@ -62,6 +62,9 @@ func submitVerb() *cobra.Command {
 		}
 		req, err := read(args[0])
 		if err != nil {
+			if name, isFile := jobNameOf(args[0]); isFile || flags.name != "" {
+				_, _ = s.Submit(ctx, flags.refused(name, err)) // it can only repeat the error
+			}
 			return err
 		}
 		job, err := s.submit(ctx, req, flags.retry, *wait)
@@ -99,6 +102,9 @@ func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry, wai
 // checkFound fails if the job that a request id has found cannot give what the command
 // promises. One that waits promises that the rows are then there under the job's name.
 func checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error {
+	if job.ChangedInput != "" && job.ReplacedInput == "" {
+		fmt.Fprintf(os.Stderr, "braid: warning: %s had finished under this request id, and is not run again, though table %s has changed since; a new request id runs it afresh\n", label(job), job.ChangedInput)
+	}
 	var why string
 	switch {
 	case job.ReplacedInput != "":

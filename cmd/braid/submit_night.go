@@ -88,8 +88,9 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 			continue
 		}
 		req, err := flags.read(filepath.Join(dir, file.Name()))
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", file.Name(), err)
+		if err != nil { // which costs only this job, and those that read it
+			name, _ := jobNameOf(file.Name())
+			req = flags.refused(name, err)
 		}
 		if i := slices.IndexFunc(entries, func(e *entry) bool { return syntax.Fold(e.req.Name) == syntax.Fold(req.Name) }); i >= 0 {
 			return nil, usageError("%s would run under the same name as %s, since names ignore case; remove or rename one", file.Name(), entries[i].req.Name)

@@ -21,12 +21,23 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job) (_ *api.Job,
 	job := jobOf(j)
 	searching, cancel := context.WithTimeout(ctx, surveyFor)
 	defer cancel()
-	if job.ReplacedInput, err = s.replacedInput(searching, s.Ledger, j, map[ledger.JobID]bool{}); err != nil || j.Name == "" {
+	if job.ReplacedInput, err = findInput(searching, s.Ledger, j, s.wasReplaced); err != nil {
+		return nil, err
+	}
+	if job.ChangedInput, err = findInput(searching, s.Ledger, j, hasChanged); err != nil || j.Name == "" {
 		return job, err
 	}
-	newest, err := s.newestOfName(ctx, j.Name)
-	if err == nil && newest.ID != j.ID {
-		job.NameTakenBy = string(newest.ID)
+	jobs, err := s.Ledger.Jobs(searching)
+	later := slices.DeleteFunc(jobs, func(other ledger.Job) bool {
+		return other.Seq <= j.Seq || syntax.Fold(other.Name) != syntax.Fold(j.Name)
+	})
+	switch {
+	case err != nil || len(later) == 0:
+	case len(later) == 1 && later[0].Refused && later[0].User == j.User:
+		// The mistake that was refused has been undone, and the user asks for this job again.
+		err = s.Ledger.Forget(searching, later[0].Attempt)
+	default:
+		job.NameTakenBy = string(later[len(later)-1].ID)
 	}
 	return job, err
 }
@@ -39,44 +50,53 @@ func (s *Service) newestOfName(ctx context.Context, name string) (ledger.Job, er
 func (s *Service) remarkOnInput(ctx context.Context, j ledger.Job, job *api.Job) {
 	ctx, cancel := context.WithTimeout(ctx, remarkPatience)
 	defer cancel()
-	if table, err := s.replacedInput(ctx, s.Ledger.Local(), j, map[ledger.JobID]bool{}); err == nil && ctx.Err() == nil {
+	if table, err := findInput(ctx, s.Ledger.Local(), j, s.wasReplaced); err == nil && ctx.Err() == nil {
 		job.ReplacedInput = table
 	}
 }
 
-// replacedInput names a table of which the job, or one whose output it read, read rows
-// that have been replaced since. It knows of them for as long as they can be brought back.
-func (s *Service) replacedInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, visited map[ledger.JobID]bool) (table string, err error) {
-	if visited[j.ID] || j.State != ledger.Finished && j.State != ledger.Running {
-		return "", nil
-	}
-	visited[j.ID] = true
-	for _, pin := range j.Pin {
-		if id, isOutput := j.Inputs[syntax.Fold(pin.Table)]; isOutput {
-			var input ledger.Job
-			if input, err = from.Job(ctx, id); err == nil {
-				table, err = s.replacedInput(ctx, from, input, visited)
+// An inputTest compares the version of a table that a job pinned with the table as it is now.
+type inputTest func(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error)
+
+// findInput names a table that passes the test, among those that the job read itself or through
+// other jobs' outputs. Tables and jobs that have been dropped are passed over.
+func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest) (name string, err error) {
+	jobs := []ledger.Job{j}
+	for i := 0; i < len(jobs); i++ {
+		for _, pin := range jobs[i].Pin {
+			id, isOutput := jobs[i].Inputs[syntax.Fold(pin.Table)]
+			var passes bool
+			if !isOutput {
+				var table ledger.Table
+				if table, err = from.Table(ctx, pin.Table); err == nil {
+					passes, err = test(ctx, jobs[i], pin, table)
+				}
+			} else if !slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) {
+				var input ledger.Job
+				input, err = from.Job(ctx, id)
+				jobs = append(jobs, input)
 			}
-		} else {
-			table, err = s.replacedTable(ctx, from, j, pin)
-		}
-		if table != "" || err != nil && !errors.Is(err, ledger.ErrNotFound) { // it may have been dropped
-			return table, err
+			if passes {
+				return pin.Table, nil
+			} else if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+				return "", err
+			}
 		}
 	}
 	return "", nil
 }
 
-// replacedTable gives the pinned table's name if the job read replaced rows of it.
-func (s *Service) replacedTable(ctx context.Context, from *ledger.Ledger, j ledger.Job, pin ledger.Pin) (string, error) {
-	table, err := from.Table(ctx, pin.Table)
-	if err != nil {
-		return "", err
+// hasChanged also counts changes to partitions that the job did not read.
+func hasChanged(_ context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+	return j.State == ledger.Finished && now.Version != pin.Version, nil
+}
+
+// wasReplaced knows of replaced rows for as long as they can be brought back.
+func (s *Service) wasReplaced(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
+	if j.State != ledger.Finished && j.State != ledger.Running {
+		return false, nil
 	}
-	replaced := slices.DeleteFunc(slices.Clone(table.Replaced), func(load ledger.Load) bool { return len(load.SeenBy(pin)) == 0 })
+	replaced := slices.DeleteFunc(slices.Clone(now.Replaced), func(load ledger.Load) bool { return len(load.SeenBy(pin)) == 0 })
 	standIns, err := s.standIns(ctx, replaced)
-	if err != nil || !s.readReplaced(ctx, j, table.Name, replaced, standIns) {
-		return "", err
-	}
-	return table.Name, nil
+	return err == nil && s.readReplaced(ctx, j, now.Name, replaced, standIns), err
 }

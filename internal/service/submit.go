@@ -22,6 +22,7 @@ import (
 	"braid/internal/job"
 	"braid/internal/ledger"
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 const maxRequestID = 256
@@ -37,7 +38,12 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 	if err != nil {
 		return nil, err
 	}
-	j, err := s.submit(ctx, spec, program)
+	var j ledger.Job
+	if req.ClientRefusal != "" {
+		err = invalid("%s", req.ClientRefusal)
+	} else {
+		j, err = s.submit(ctx, spec, program)
+	}
 	if isFinal(err) {
 		// This may be a repeat of one that was accepted before its table was dropped, or the ledger filled.
 		ctx, cancel := patiently(ctx)
@@ -50,7 +56,7 @@ func (s *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Job,
 		err = checkRepeat(j, spec, program)
 	}
 	if isFinal(err) {
-		if err := s.recordRefusal(ctx, spec, err); err != nil {
+		if err := s.recordRefusal(ctx, spec, j, err); err != nil {
 			return nil, err
 		}
 	}
@@ -79,7 +85,7 @@ func checkRepeat(first ledger.Job, spec ledger.Spec, program *piece.Program) err
 		other = "another name"
 	case !first.Runs(program):
 		other = "another program"
-	case first.SQL != spec.SQL:
+	case sqltext.OneLine(first.SQL) != sqltext.OneLine(spec.SQL):
 		other = "other SQL or parameters"
 	case other == "":
 		return nil
@@ -91,7 +97,10 @@ func checkRepeat(first ledger.Job, spec ledger.Spec, program *piece.Program) err
 // refused. Whoever fetches the output may never see the submitter's exit code, so the
 // refusal becomes the name's newest job, and has failed. A name whose newest job has
 // ended without an output gives no rows as it is, and so costs no write.
-func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, refusal error) error {
+//
+// First is the job that the request id was first used for, if any. If a later job has taken
+// its name, this is an old night that is being run again, and says nothing of tonight's.
+func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first ledger.Job, refusal error) error {
 	if spec.Name == "" {
 		return nil
 	}
@@ -100,7 +109,8 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, refusal e
 		return nil
 	}
 	mayReplace := newest.User == spec.User || auth.From(ctx).May(auth.Administer)
-	if err != nil || newest.Life(newest.Attempt) == ledger.Dead || !mayReplace {
+	oldNight := first.Name == spec.Name && first.ID != newest.ID
+	if err != nil || newest.Life(newest.Attempt) == ledger.Dead || !mayReplace || oldNight {
 		return err
 	}
 	if wire, ok := refusal.(*connect.Error); ok {
