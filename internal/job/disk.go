@@ -174,6 +174,8 @@ func (d *Driver) waitsForDisk() (why string) {
 	for _, s := range d.sites {
 		switch short := s.shortage; {
 		case !s.live:
+		case short.State == order.Evicted && short.Need == 0:
+			return fmt.Sprintf("it waits for disk at site %s, where a more urgent job has run short", s.name)
 		case short.State == order.HeldBack, short.State == order.Evicted:
 			return fmt.Sprintf("it waits for disk at site %s: it needs about %s of the %s that jobs share there, and more urgent jobs go first",
 				s.name, size(short.Need), size(short.Room))

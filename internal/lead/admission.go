@@ -43,9 +43,13 @@ import (
 //     not fit. Then the next is first. Others may have lost work any number of times by
 //     then, but nothing bounds their tries.
 //
-// Only the last case fails a job, or else map output that has been measured to be larger
-// than the disks. If nodes are down or something else has filled them, the site is at
-// fault and not the job, which then waits and goes last as in 2.
+// Only the last case fails a job, once its driver has tried reducing elsewhere (job/disk.go);
+// or else map output that has been measured to be larger than the disks (oversize.go). If
+// nodes are down or something else has filled them, the site is at fault and not the job,
+// which then waits and goes last as in 2.
+//
+// A first job that hangs does not end. Its reservation lapses, but it keeps the files that it
+// has until its limit on running time (limits.go), since it cannot be told from one with long tasks.
 
 // These are shares of the room: the space that is free, and what running jobs hold.
 const (
@@ -93,18 +97,21 @@ const (
 
 // A tenure is one attempt's standing on the site's disks.
 type tenure struct {
-	heardAt time.Duration // when its driver last gave orders
-	// grantedAt is since when it has not been held back, and progressedAt when it last made something.
-	grantedAt, progressedAt time.Duration
-	heldBack                bool
-	evicted                 bool
-	shunned                 bool // its driver has said so
-	mayProbe                bool // though it is held back
-	trimmed                 bool // its last plan lost work for either reason
-	// least is a floor for its estimates, learned from being evicted or refused.
-	least int64
-	// blocked says that it needs space which the site has lost. It lasts until the site is mended, or the attempt makes something.
+	heardAt      time.Duration // when its driver last gave orders
+	grantedAt    time.Duration // since when it has not been held back
+	progressedAt time.Duration // when it last made or received a file
+
+	heldBack bool
+	mayProbe bool // though it is held back
+	evicted  bool // as well as held back
+	trimmed  bool // its last plan lost work for that
+	shunned  bool // as its driver's orders say
+	// blocked says that it needs space which the site has lost. It lasts until the site is
+	// mended, or the attempt makes something.
 	blocked bool
+
+	// least is a floor for its estimates, in bytes, learned from being evicted or refused.
+	least int64
 	starvation
 	// tooLargeSince is when its maps were first measured to be too large, or 0.
 	tooLargeSince time.Duration
@@ -162,7 +169,7 @@ type survey struct {
 	*Lead
 	free     int64
 	mostFree int64 // on any one node
-	room     int64 // that, and what running jobs hold
+	room     int64 // the free space, and what running jobs hold
 	size     int64 // of the disks when empty
 	kept     int64 // by loads and finished jobs
 	// ceiling is the most that a job could ever have. Unlike room it does not fall while tasks spill or nodes restart.

@@ -109,7 +109,11 @@ func (w *world) build(s Night, zero time.Duration) {
 	k := profiled{w, s.Profile}
 	w.kernel, w.pace = k, pace{tick: max(lead.Tick, s.Step), rest: max(time.Millisecond, s.Step), plan: planTime}
 	for _, site := range s.Sites {
-		w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1)).uplink = payload(site.UplinkMbps)
+		added := w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1))
+		added.uplink = payload(site.UplinkMbps)
+		for _, n := range added.nodes {
+			n.size = site.DiskMB << 20
+		}
 	}
 	w.shareMachines(s.Machine.Nodes, s.Machine.Cores)
 	k.load()

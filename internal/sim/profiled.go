@@ -54,7 +54,15 @@ func (k profiled) duration(r *run) time.Duration {
 }
 
 func (k profiled) run(r *run) lead.Fault {
-	for _, product := range k.Run(&r.Task, r.site.name) {
+	products := k.Run(&r.Task, r.site.name)
+	var all piece.File
+	for _, product := range products {
+		all.Size += product.File.Size
+	}
+	if !r.hasRoom(all) {
+		return lead.Full
+	}
+	for _, product := range products {
 		r.hold(r.Owner, product.File, r.Durable)
 		r.announce(product)
 		if r.Recipe != nil && product.File.Size <= largestMemo {
@@ -76,7 +84,8 @@ func (k profiled) reuse(r *run) {
 
 func (profiled) refuses(*query) bool { return false }
 
-func (profiled) mayNotFit(*query) bool { return false }
+// mayNotFit leaves it to the scenario, whose disks may be of any size.
+func (profiled) mayNotFit(*query) bool { return true }
 
 // checkOutput can only count. Each group's rows are rounded down.
 func (k profiled) checkOutput(q *query, _ []ledger.Pin, m piece.Manifest) {
