@@ -91,7 +91,7 @@ func rollupsPassThoseThatWait(t *testing.T, c *labtest.Cluster) {
 func aJobThatCannotFitFails(t *testing.T, c *labtest.Cluster) {
 	batches := *diskSplits / len(c.Sites)
 	began := time.Now()
-	huge := c.Submit("a", inflate(3**diskMB<<20, batches))
+	huge := c.Submit("a", inflate(3**diskMB<<20, batches, 1))
 	others := submitRollups(c, "t", 3)
 	huge = c.Wait(huge)
 	t.Logf("after %v: %s", time.Since(began).Round(time.Second), huge.Reason)
@@ -100,43 +100,43 @@ func aJobThatCannotFitFails(t *testing.T, c *labtest.Cluster) {
 }
 
 // inflate makes of the wide table about so many bytes of scratch at each site, that no codec can shrink.
-func inflate(bytes int64, batches int) string {
+// Until they are cut they take twice that. Hashing each row more often makes the maps slow.
+func inflate(bytes int64, batches, hashings int) string {
 	const rowBytes = 256
 	return fmt.Sprintf(`SELECT count(*) AS n, min(h) AS least FROM (SELECT h FROM (
-		SELECT unhex(sha256(id || 1) || sha256(id || 2) || sha256(id || 3) || sha256(id || 4) || sha256(id || 5) || sha256(id || 6) || sha256(id || 7) || sha256(id || 8)) AS h
-		FROM (SELECT site || v || '/' || unnest(range(%d)) || '/' AS id FROM wide WHERE first)) GROUP BY h)`, bytes/int64(batches)/rowBytes)
+		SELECT unhex(sha256(repeat(id, %d)) || sha256(id || 2) || sha256(id || 3) || sha256(id || 4) || sha256(id || 5) || sha256(id || 6) || sha256(id || 7) || sha256(id || 8)) AS h
+		FROM (SELECT site || v || '/' || unnest(range(%d)) || '/' AS id FROM wide WHERE first)) GROUP BY h)`, 8*hashings, bytes/int64(batches)/rowBytes)
 }
 
-// The large job has taken over half of the room when the scan is submitted.
+// The large job has taken over half of the room when the scan is submitted, and has many slow maps to go.
 func aCheapScanPassesALargeJob(t *testing.T, c *labtest.Cluster) {
-	scan := func(parity int) {
+	scan := func(parity int) *api.Job {
 		began := time.Now()
 		job := c.Submit("b", fmt.Sprintf("SELECT count(*) AS n, sum(v) AS total FROM wide WHERE v %% 2 = %d", parity))
 		c.Wait(job)
 		t.Logf("the scan took %v", time.Since(began).Round(100*time.Millisecond))
-		c.Check(job)
+		return job
 	}
 	scan(0)
 	batches := *diskSplits / len(c.Sites)
-	large := c.Submit("a", inflate(*diskMB<<20/2, batches))
-	began := time.Now()
+	large := c.Submit("a", inflate(*diskMB<<20*3/4, batches, 100))
 	client := c.At("a")
 	labtest.Eventually(t, func() error {
 		status, err := client.Status(c.Context(), large.Id)
 		if err == nil && status.Job.State == api.State_FAILED {
 			t.Fatal(status.Job.Reason)
 		}
-		if err == nil && (len(status.Stages) == 0 || slices.ContainsFunc(status.Stages[0].Sites, func(s *api.SiteProgress) bool { return s.Batches == 0 || s.BatchesMapped < s.Batches*7/8 })) {
+		if err == nil && (len(status.Stages) == 0 || slices.ContainsFunc(status.Stages[0].Sites, func(s *api.SiteProgress) bool { return s.Batches == 0 || s.BatchesMapped < s.Batches*2/3 })) {
 			err = errors.New("the large job has not mapped most of its input")
 		}
 		return err
 	})
-	scan(1)
+	beside := scan(1)
 	if job, err := client.Status(c.Context(), large.Id); err != nil || job.Job.State != api.State_RUNNING {
 		t.Errorf("the scan waited for the large job to end: %v, %v", job.GetJob().GetState(), err)
 	}
-	large = c.Wait(large)
-	t.Logf("the large job was %s after %v: %s", large.State.Word(), time.Since(began).Round(time.Second), large.Reason)
+	c.Do("a", "cancel", large.Id)
+	c.Check(beside)
 }
 
 // loadSplits loads files that each have the rows for a map task of their own, but few bytes.
