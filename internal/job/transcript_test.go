@@ -142,6 +142,8 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 		return order.Report{Holdings: c.holdings(words)}
 	case "confirms", "denies":
 		return order.Report{Confirmed: &order.Confirmed{Round: c.round, All: command == "confirms"}}
+	case "exhausted": // its disks, with nobody else in the way
+		return order.Report{Shortage: &order.Shortage{State: order.Exhausted, Least: 5e6, Room: 5e6}}
 	case "recalls":
 		return order.Report{Fresh: true, Recalled: &c.memo}
 	}
@@ -226,6 +228,7 @@ func (c *conversation) describe(o order.Orders) (said []string) {
 	}
 	say(o.Fresh, "afresh")
 	say(o.Recall, "recall")
+	say(o.Fresh && o.Shunned, "delete the scratch")
 	say(len(o.Rest) > 0, "rest")
 	for _, feed := range o.Feeds {
 		c.memo.Feeds = []*order.Feed{feed}

@@ -126,6 +126,23 @@ type starvation struct {
 	first, last time.Duration
 	work        *tries        // the last that a node refused, if it was a task
 	aloneSince  time.Duration // when it came to have the site to itself, or 0
+	// parcel says that one from another site was refused. It is offered again only when the link
+	// gets round to it, so each time that such a refusal has lapsed, the next lasts twice as long.
+	parcel bool
+	lapses int
+}
+
+// lapse forgets the refusals once whatever was refused seems to have gone elsewhere.
+func (s *starvation) lapse(now time.Duration, plan int) {
+	const mostLapses = 8 // half an hour
+	stillWanted := s.work != nil && s.work.plan == plan
+	if !s.refused || stillWanted || now-s.last <= refusalLasts<<s.lapses {
+		return
+	}
+	if s.parcel {
+		s.lapses = min(s.lapses+1, mostLapses)
+	}
+	*s = starvation{lapses: s.lapses}
 }
 
 func (s *starvation) refuse(now time.Duration, work *tries) {
@@ -357,10 +374,7 @@ func (s survey) discardScratch(owner piece.Owner) {
 // isStarved reports whether an attempt is refused again and again, and makes nothing.
 func (s survey) isStarved(a *attempt) bool {
 	c := &a.disk
-	stillWanted := c.work != nil && c.work.plan == a.plans
-	if c.refused && s.now-c.last > refusalLasts && !stillWanted {
-		c.starvation = starvation{}
-	}
+	c.lapse(s.now, a.plans)
 	// A task that began before or just after the first refusal may yet succeed.
 	return c.refused && c.last-c.first >= starvedAfter && !s.computes(func(r *run) bool { return r.attempt == a && !r.paused && r.since < c.first+starvedAfter })
 }
@@ -377,7 +391,7 @@ func (s survey) computes(match func(*run) bool) bool {
 // judge says what an attempt's driver should know of the disks.
 func (s survey) judge(a *attempt, firstAndStarved bool) order.Shortage {
 	c := &a.disk
-	alone := firstAndStarved && (len(a.wanted) > 0 || s.held(a) > 0) && s.isAlone(a)
+	alone := firstAndStarved && (len(a.wanted) > 0 || s.held(a) > 0 || c.parcel) && s.isAlone(a)
 	if c.blocked || alone || s.jammed && s.isClogged() && len(a.wanted) > 0 {
 		c.blocked = s.impaired || s.isBehindOutput(a)
 	}

@@ -237,3 +237,16 @@ func TestAJobIsOutOfSpaceOnlyWhenAloneOnAWholeSite(t *testing.T) {
 	d.expect("job", 0, 0, order.Exhausted)
 	d.expect("other", 0, 0, order.Evicted)
 }
+
+func TestAParcelThatASlowLinkOffersSeldomStillGetsItsSpace(t *testing.T) {
+	d := newDisk(t, 1000*mb)
+	d.submit("first", 0, 0, 0)
+	d.submit("second", 10, 20*mb, 0)
+	for range 6 {
+		d.run(40 * time.Second)
+		d.Heard("a/0", lead.News{Refused: []piece.Owner{"first"}})
+	}
+	d.run(time.Second)
+	d.expect("second", 0, 0, order.Evicted)
+	d.expect("first", 0, 0, order.Exhausted)
+}

@@ -62,6 +62,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	for _, owner := range news.Refused {
 		if a := l.byOwner[owner]; a != nil {
 			a.disk.refuse(l.now, nil)
+			a.disk.parcel = true
 		}
 	}
 	for _, p := range news.Products {
