@@ -36,6 +36,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 - [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
 - [Taking slots back, and sharing between users](preemption.md): pausing a task beats ending it, which is kept for when memory is short; one job beside 2,000
+- [Ending a runaway](limits.md): stop a task at half of its node's room, and count running time as a clock that all sites share; the bad night
 - [Work that jobs share](shared-work.md): a map of splits that a filter passes whole is the same for every such filter; whole stages seldom repeat
 - [Workloads that braid was not tuned on](strangers.md): few slots set the time, and a chain of stages ran last; rank by the stages under way, and glimpse hot keys early
 - [The kernel's CPU and memory](kernel-cpu.md): one locked DuckDB a child, Parquet v2 splits, half a slot for DuckDB

@@ -56,7 +56,7 @@ func TestCommandCannotReachOut(t *testing.T) {
 	here, _ := os.Getwd()
 	t.Setenv("SECRET", "1")
 	for _, attempt := range []string{
-		"cat " + here + "/confine.go", "cat /etc/passwd", "cat /../../etc/passwd", "cat /proc/1/root/etc/passwd", "ls /usr/share/*",
+		"cat " + here + "/confine.go", "cat /etc/passwd", "test -e /dev/tty", "cat /../../etc/passwd", "cat /proc/1/root/etc/passwd", "ls /usr/share/*",
 		"touch /usr/braid-test", "mount -o remount,rw /usr", "chroot / true", "unshare -U true", "cat /proc/sys/kernel/hostname",
 		fmt.Sprintf("kill -0 %d", os.Getpid()), "test -n \"$SECRET\"", "test -e /dev/fd/3", "grep 'CapEff.*[1-9]' /proc/self/status",
 		fmt.Sprintf("bash -c 'echo > /dev/tcp/127.0.0.1/%d'", listener.Addr().(*net.TCPAddr).Port),
