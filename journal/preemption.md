@@ -99,7 +99,7 @@ In the second run 1,433 jobs were still unfinished after the last of the ten. Th
 - **I thought that only tasks took slots.** Listing an attached table does too, and comes before its job has any claim on one. It may now use the slot beside the others (`e3b830e`).
 
 One more seed in 5,200 (4201) failed through the test's own fault: a slowed node, alone at its site, took longer over one task than the trial allows for everything.
-Such a task is no longer drawn long.
+Such a task is now drawn at most 3 s longer. The first change left it out altogether, and the review found that weaker than it need be.
 
 With `preempt` taken out, 15 of the first 20 seeds of `TestHogs` fail.
 

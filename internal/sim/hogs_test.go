@@ -64,10 +64,10 @@ func (h hogged) duration(r *run) time.Duration {
 		return time.Hour
 	case h.chance(15):
 		// A slowed node takes forty times as long over all of a task, even once it is cured. With no other
-		// node to race it, a long task would by itself use up the time that the trial allows.
+		// node to race it, a long task would by itself use up the time that the trial allows; forty times 3 s is half of it.
 		usual, more := h.trial.duration(r), h.between(0, h.longest)
 		if r.slow > 0 && len(r.site.nodes) == 1 {
-			return usual
+			return usual + min(more, 3*time.Second)
 		}
 		return usual + more
 	}
