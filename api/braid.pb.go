@@ -3777,7 +3777,9 @@ func (x *RevertRequest) GetLoad() string {
 type RevertResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many came back.
-	Rows          int64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows int64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
+	// The jobs that read the rows which went. A repeat of the call finds none.
+	Readers       []*Job `protobuf:"bytes,2,rep,name=readers,proto3" json:"readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3817,6 +3819,13 @@ func (x *RevertResponse) GetRows() int64 {
 		return x.Rows
 	}
 	return 0
+}
+
+func (x *RevertResponse) GetReaders() []*Job {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
 }
 
 // A Source is one input file.
@@ -5985,9 +5994,10 @@ const file_braid_proto_rawDesc = "" +
 	"\rRevertRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +
-	"\x04load\x18\x03 \x01(\tR\x04load\"$\n" +
+	"\x04load\x18\x03 \x01(\tR\x04load\"M\n" +
 	"\x0eRevertResponse\x12\x12\n" +
-	"\x04rows\x18\x01 \x01(\x03R\x04rows\"\x83\x01\n" +
+	"\x04rows\x18\x01 \x01(\x03R\x04rows\x12'\n" +
+	"\areaders\x18\x02 \x03(\v2\r.braid.v1.JobR\areaders\"\x83\x01\n" +
 	"\x06Source\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
@@ -6313,105 +6323,106 @@ var file_braid_proto_depIdxs = []int32{
 	2,   // 44: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
 	83,  // 45: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
 	83,  // 46: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	51,  // 47: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	50,  // 48: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	54,  // 49: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	50,  // 50: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	27,  // 51: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	50,  // 52: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	54,  // 53: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	30,  // 54: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	54,  // 55: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	50,  // 56: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	27,  // 57: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	59,  // 58: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	54,  // 59: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	30,  // 60: braid.v1.Split.file:type_name -> braid.v1.File
-	60,  // 61: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	61,  // 62: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	61,  // 63: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	66,  // 64: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	71,  // 65: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	84,  // 66: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	83,  // 67: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	84,  // 68: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	84,  // 69: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	84,  // 70: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	84,  // 71: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	84,  // 72: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	84,  // 73: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	5,   // 74: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	4,   // 75: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	8,   // 76: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	7,   // 77: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	7,   // 78: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	9,   // 79: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	22,  // 80: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	10,  // 81: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	10,  // 82: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	28,  // 83: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	32,  // 84: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	34,  // 85: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	42,  // 86: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	43,  // 87: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	44,  // 88: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	45,  // 89: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	48,  // 90: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	38,  // 91: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	41,  // 92: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	52,  // 93: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	55,  // 94: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	57,  // 95: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	54,  // 96: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	58,  // 97: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	77,  // 98: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	78,  // 99: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	62,  // 100: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	64,  // 101: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	65,  // 102: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	67,  // 103: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	69,  // 104: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	72,  // 105: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	74,  // 106: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	76,  // 107: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,   // 108: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,   // 109: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,   // 110: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	12,  // 111: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	12,  // 112: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	23,  // 113: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	11,  // 114: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	11,  // 115: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	29,  // 116: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	33,  // 117: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	35,  // 118: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,   // 119: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,   // 120: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,   // 121: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	46,  // 122: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	49,  // 123: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	40,  // 124: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,   // 125: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	53,  // 126: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	56,  // 127: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,   // 128: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,   // 129: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,   // 130: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	77,  // 131: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	33,  // 132: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	63,  // 133: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,   // 134: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,   // 135: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	68,  // 136: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	70,  // 137: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	73,  // 138: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	75,  // 139: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,   // 140: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	108, // [108:141] is the sub-list for method output_type
-	75,  // [75:108] is the sub-list for method input_type
-	75,  // [75:75] is the sub-list for extension type_name
-	75,  // [75:75] is the sub-list for extension extendee
-	0,   // [0:75] is the sub-list for field type_name
+	2,   // 47: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
+	51,  // 48: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	50,  // 49: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	54,  // 50: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	50,  // 51: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	27,  // 52: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	50,  // 53: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	54,  // 54: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	30,  // 55: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	54,  // 56: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	50,  // 57: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	27,  // 58: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	59,  // 59: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	54,  // 60: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	30,  // 61: braid.v1.Split.file:type_name -> braid.v1.File
+	60,  // 62: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	61,  // 63: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	61,  // 64: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	66,  // 65: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	71,  // 66: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	84,  // 67: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	83,  // 68: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	84,  // 69: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	84,  // 70: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	84,  // 71: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	84,  // 72: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	84,  // 73: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	84,  // 74: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	5,   // 75: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	4,   // 76: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	8,   // 77: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	7,   // 78: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	7,   // 79: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	9,   // 80: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	22,  // 81: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	10,  // 82: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	10,  // 83: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	28,  // 84: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	32,  // 85: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	34,  // 86: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	42,  // 87: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	43,  // 88: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	44,  // 89: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	45,  // 90: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	48,  // 91: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	38,  // 92: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	41,  // 93: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	52,  // 94: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	55,  // 95: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	57,  // 96: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	54,  // 97: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	58,  // 98: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	77,  // 99: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	78,  // 100: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	62,  // 101: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	64,  // 102: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	65,  // 103: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	67,  // 104: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	69,  // 105: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	72,  // 106: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	74,  // 107: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	76,  // 108: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	2,   // 109: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	2,   // 110: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	2,   // 111: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	12,  // 112: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	12,  // 113: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	23,  // 114: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	11,  // 115: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	11,  // 116: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	29,  // 117: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	33,  // 118: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	35,  // 119: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	1,   // 120: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	1,   // 121: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	1,   // 122: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	46,  // 123: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	49,  // 124: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	40,  // 125: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	1,   // 126: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	53,  // 127: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	56,  // 128: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	1,   // 129: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	1,   // 130: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	1,   // 131: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	77,  // 132: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	33,  // 133: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	63,  // 134: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	1,   // 135: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	1,   // 136: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	68,  // 137: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	70,  // 138: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	73,  // 139: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	75,  // 140: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	1,   // 141: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	109, // [109:142] is the sub-list for method output_type
+	76,  // [76:109] is the sub-list for method input_type
+	76,  // [76:76] is the sub-list for extension type_name
+	76,  // [76:76] is the sub-list for extension extendee
+	0,   // [0:76] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 )
@@ -20,6 +21,10 @@ administrator. "braid loads TABLE" shows what can be brought back.`,
 		if err != nil {
 			return err
 		}
-		return s.say(res, "reverted %s: %s has the %s that it replaced again", args[1], args[0], count(res.Rows, "row"))
+		advice := "outputs made from the rows that went stay as they are, so run again any job that read them"
+		for _, job := range res.Readers {
+			advice += fmt.Sprintf("\n  %s, of %s, did", label(job), job.User)
+		}
+		return s.say(res, "reverted %s: %s has the %s that it replaced again\n%s", args[1], args[0], count(res.Rows, "row"), advice)
 	})
 }

@@ -189,8 +189,34 @@ func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.Re
 	if req.Load == "" {
 		return nil, invalid("name the load to revert")
 	}
-	ctx, cancel := patiently(ctx)
+	writing, cancel := patiently(ctx)
 	defer cancel()
-	back, err := s.Ledger.Revert(ctx, req.Table, piece.Owner(req.Load), s.Mesh.Self(), auth.From(ctx).May(auth.Administer))
-	return &api.RevertResponse{Rows: back.Rows}, err
+	before, err := s.Ledger.Table(writing, req.Table)
+	if err != nil {
+		return nil, err
+	}
+	back, err := s.Ledger.Revert(writing, req.Table, piece.Owner(req.Load), s.Mesh.Self(), auth.From(ctx).May(auth.Administer))
+	if err != nil {
+		return nil, err
+	}
+	res := &api.RevertResponse{Rows: back.Rows}
+	res.Readers, _ = s.readersOfReverted(ctx, before, piece.Owner(req.Load)) // the revert stands, and the client says that the list may be short
+	return res, nil
+}
+
+// readersOfReverted lists the jobs that read the rows which a revert has just taken out.
+func (s *Service) readersOfReverted(ctx context.Context, before ledger.Table, load piece.Owner) ([]*api.Job, error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyFor)
+	defer cancel()
+	after, err := s.Ledger.Table(ctx, before.Name)
+	if err != nil {
+		return nil, err
+	}
+	gone := ledger.Selection{Load: load}.Select(before.Loads)
+	for _, load := range gone {
+		for i := range load.Partitions { // Select has copied them
+			load.Partitions[i].Until = after.Version
+		}
+	}
+	return s.readers(ctx, before.Name, gone)
 }

@@ -46,12 +46,14 @@ func (s *Service) newestOfName(ctx context.Context, name string) (ledger.Job, er
 	return s.findWhere(ctx, name, func(other string) bool { return syntax.Fold(other) == syntax.Fold(name) })
 }
 
-// remarkOnInput notes that a job read replaced rows, if the nearest voter can soon tell.
+// remarkOnInput notes that a job read replaced rows, or that the nearest voter could not soon tell.
 func (s *Service) remarkOnInput(ctx context.Context, j ledger.Job, job *api.Job) {
 	ctx, cancel := context.WithTimeout(ctx, remarkPatience)
 	defer cancel()
 	if table, err := findInput(ctx, s.Ledger.Local(), j, s.wasReplaced); err == nil && ctx.Err() == nil {
 		job.ReplacedInput = table
+	} else {
+		job.Warnings = append(job.Warnings, "the ledger did not tell in time whether rows that it read have been replaced since; ask again to be sure")
 	}
 }
 
