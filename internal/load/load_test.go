@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/fstest"
 
@@ -33,12 +34,14 @@ func folder(t *testing.T, names ...string) {
 
 func TestEachFileIsFoundOnceWithTheFoldersThatLeadStraightToIt(t *testing.T) {
 	folder(t, "run=7/logs/day=1/_zone=eu/a.csv", "run=7/logs/day=2/dock/b.csv", "run=7/logs/c.csv",
-		"run=7/logs/_SUCCESS", "run=7/logs/.d.csv", "run=7/logs/_temporary/e.csv")
+		"run=7/logs/_SUCCESS", "run=7/logs/.d.csv", "run=7/logs/_temporary/e.csv", "_staging/f.csv")
 	must(t, os.Symlink("..", "run=7/logs/day=2/up"))
 	for paths, want := range map[string]map[string]string{
 		"run=7/logs/day=1":                {"a.csv": "day=1/_zone=eu"},
 		"run=7/logs/day=1/_zone=eu/a.csv": {"a.csv": "day=1/_zone=eu"},
-		"run=7/logs run=7/logs/day=1":     {"a.csv": "run=7/day=1/_zone=eu", "b.csv": "run=7/day=2", "c.csv": "run=7"},
+		"run=7/logs/_temporary/e.csv run=7/logs/_temporary run=7/logs/_SUCCESS run=7/logs/.d.csv run=7/logs/day=1": {"a.csv": "day=1/_zone=eu"},
+		"_staging":                    {"f.csv": ""},
+		"run=7/logs run=7/logs/day=1": {"a.csv": "run=7/day=1/_zone=eu", "b.csv": "run=7/day=2", "c.csv": "run=7"},
 	} {
 		sources, err := new(finder).find(strings.Fields(paths))
 		must(t, err)
@@ -53,9 +56,11 @@ func TestEachFileIsFoundOnceWithTheFoldersThatLeadStraightToIt(t *testing.T) {
 }
 
 func TestNoFileIsPassedOverInSilence(t *testing.T) {
-	folder(t, "odd/a.csv", "odd/b.csv.1", "bare/_SUCCESS", "broken/a.csv")
+	folder(t, "odd/a.csv", "odd/b.csv.1", "bare/_SUCCESS", "broken/a.csv", "_half.csv")
+	must(t, syscall.Mkfifo("pipe.csv", 0o600))
 	must(t, os.Symlink("unmounted", "broken/b.csv"))
-	for path, want := range map[string]string{"odd": "b.csv.1: its name", "bare": "no files in bare", "broken": "broken/b.csv", "typo": "no file or folder"} {
+	for path, want := range map[string]string{"odd": "b.csv.1: its name", "bare": "no files in bare", "broken": "broken/b.csv", "typo": "no file or folder",
+		"pipe.csv": "is a pipe", "_half.csv": "_half.csv, since a name that begins"} {
 		if _, err := new(finder).find([]string{path}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", path, err, want)
 		}

@@ -60,14 +60,34 @@ func (f *finder) find(paths []string) ([]*source, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := f.add(path, partitionsAbove(path)); err != nil {
+		if hidesArgument(path, len(paths) == 1) {
+			f.passOver(path)
+		} else if err := f.add(path, partitionsAbove(path)); err != nil {
 			return nil, err
 		}
 	}
 	if len(f.sources) == 0 {
-		return nil, fmt.Errorf("there are no files in %s", strings.Join(paths, ", "))
+		return nil, errors.New(strings.Join(append([]string{"there are no files in " + strings.Join(paths, ", ")}, f.notes()...), "; "))
 	}
 	return f.sources, nil
+}
+
+// sparkAttempts is the folder in which Spark and Hadoop keep each task's files until the job commits. It may have them twice.
+const sparkAttempts = "_temporary"
+
+// hidesArgument treats a path of the command line as a search would, since a shell makes dir/* into all that begins with _
+// too. Only a hidden folder that is named alone was surely meant.
+func hidesArgument(path string, alone bool) bool {
+	info, err := os.Stat(path)
+	return err == nil && (slices.Contains(strings.Split(path, string(filepath.Separator)), sparkAttempts) ||
+		IsHidden(filepath.Base(path)) && !(alone && info.IsDir()))
+}
+
+// passOver notes something hidden, unless it is only a marker such as _SUCCESS.
+func (f *finder) passOver(path string) {
+	if info, err := os.Stat(path); kernel.Loadable(path) || err == nil && info.IsDir() {
+		f.hidden = append(f.hidden, path)
+	}
 }
 
 // partitionsAbove lists the column=value folders that lead straight to a path.
@@ -114,6 +134,9 @@ func (f *finder) add(path string, partitions []string) error {
 	if !kernel.Loadable(path) {
 		return Unloadable(path)
 	}
+	if !info.Mode().IsRegular() { // opening a pipe could hang, and a file is read more than once
+		return fmt.Errorf("%s is a pipe or a device; write its rows to a plain file, or move it away", path)
+	}
 	f.sources = append(f.sources, &source{path: path, real: real, partition: strings.Join(partitions, "/"), info: info})
 	return nil
 }
@@ -144,8 +167,8 @@ func (f *finder) addFolder(path string, partitions []string) error {
 			if err := f.add(filepath.Join(path, entry.Name()), partitions); err != nil {
 				return err
 			}
-		} else if kernel.Loadable(entry.Name()) || entry.Name() == "_temporary" { // which Spark has until it has committed all its files
-			f.hidden = append(f.hidden, filepath.Join(path, entry.Name()))
+		} else {
+			f.passOver(filepath.Join(path, entry.Name()))
 		}
 	}
 	return nil
@@ -153,14 +176,14 @@ func (f *finder) addFolder(path string, partitions []string) error {
 
 // notes tells of hidden files. Most are still being written, but a user may not know that a name can hide one.
 func (f *finder) notes() []string {
-	f.hidden = slices.DeleteFunc(f.hidden, func(path string) bool { // one may have been named by itself
+	f.hidden = slices.DeleteFunc(f.hidden, func(path string) bool { // a link may have led to one
 		real, _ := filepath.EvalSymlinks(path)
 		return f.seen[real]
 	})
 	if len(f.hidden) == 0 {
 		return nil
 	}
-	note := "passed over " + f.hidden[0] + ", whose name begins with . or _"
+	note := "passed over " + f.hidden[0] + ", since a name that begins with . or _ marks unfinished work"
 	if more := len(f.hidden) - 1; more > 0 {
 		note += fmt.Sprintf(", and %d more such", more)
 	}
