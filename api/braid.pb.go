@@ -3599,8 +3599,10 @@ type TableLoad struct {
 	Options  string `protobuf:"bytes,8,opt,name=options,proto3" json:"options,omitempty"`
 	Attached bool   `protobuf:"varint,9,opt,name=attached,proto3" json:"attached,omitempty"`
 	// If set, the rows are not in the table. Reverting that load brings them back.
-	ReplacedBy    string                 `protobuf:"bytes,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
-	KeptUntil     *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	ReplacedBy string                 `protobuf:"bytes,10,opt,name=replaced_by,json=replacedBy,proto3" json:"replaced_by,omitempty"`
+	KeptUntil  *timestamppb.Timestamp `protobuf:"bytes,11,opt,name=kept_until,json=keptUntil,proto3" json:"kept_until,omitempty"`
+	// The rows are not in the table, and cannot come back. They are listed only if their load is named.
+	Reverted      bool `protobuf:"varint,12,opt,name=reverted,proto3" json:"reverted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3712,6 +3714,13 @@ func (x *TableLoad) GetKeptUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *TableLoad) GetReverted() bool {
+	if x != nil {
+		return x.Reverted
+	}
+	return false
+}
+
 type RevertRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -3778,7 +3787,7 @@ type RevertResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many came back.
 	Rows int64 `protobuf:"varint,1,opt,name=rows,proto3" json:"rows,omitempty"`
-	// The jobs that read the rows which went. A repeat of the call finds none.
+	// The jobs that read the rows which went.
 	Readers       []*Job `protobuf:"bytes,2,rep,name=readers,proto3" json:"readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -5973,7 +5982,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04lost\x18\x05 \x01(\bR\x04lost\"c\n" +
 	"\rLoadsResponse\x12)\n" +
 	"\x05loads\x18\x01 \x03(\v2\x13.braid.v1.TableLoadR\x05loads\x12'\n" +
-	"\areaders\x18\x02 \x03(\v2\r.braid.v1.JobR\areaders\"\xd3\x02\n" +
+	"\areaders\x18\x02 \x03(\v2\r.braid.v1.JobR\areaders\"\xef\x02\n" +
 	"\tTableLoad\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x120\n" +
@@ -5990,7 +5999,8 @@ const file_braid_proto_rawDesc = "" +
 	" \x01(\tR\n" +
 	"replacedBy\x129\n" +
 	"\n" +
-	"kept_until\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\tkeptUntil\"M\n" +
+	"kept_until\x18\v \x01(\v2\x1a.google.protobuf.TimestampR\tkeptUntil\x12\x1a\n" +
+	"\breverted\x18\f \x01(\bR\breverted\"M\n" +
 	"\rRevertRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x12\n" +

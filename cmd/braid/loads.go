@@ -20,7 +20,7 @@ func loadsVerb() *cobra.Command {
 		Long: `List the loads whose rows are in a table, the oldest first, and those whose rows
 were replaced and can still be brought back.
 
-Given a load that replaced rows, or was replaced, it also lists the finished and
+Given a load that replaced rows, or was replaced or reverted, it also lists the finished and
 running jobs that read the old rows or an output made from them. Run those again.`,
 		Example: `  braid loads scans --site lagos --partition day=2027-01-04
   braid loads scans --lost`,
@@ -56,6 +56,8 @@ func loadRows(load *api.TableLoad) [][]string {
 	switch {
 	case load.Attached:
 		note = "attached"
+	case load.Reverted:
+		note = "reverted"
 	case load.ReplacedBy != "":
 		note = fmt.Sprintf("replaced by %s; kept until %s", load.ReplacedBy, load.KeptUntil.AsTime().Local().Format(time.DateTime))
 	}
@@ -65,9 +67,9 @@ func loadRows(load *api.TableLoad) [][]string {
 
 func describeReaders(jobs []*api.Job) string {
 	if len(jobs) == 0 {
-		return "no finished or running job has read the old rows\n"
+		return "no finished or running job has read the rows that went\n"
 	}
-	text := fmt.Sprintf("%s read the old rows, or an output made from them:\n", count(len(jobs), "job"))
+	text := fmt.Sprintf("%s read the rows that went, or an output made from them:\n", count(len(jobs), "job"))
 	for _, job := range jobs {
 		text += fmt.Sprintf("  %s, of %s, %s\n", label(job), job.User, job.State.Word())
 	}

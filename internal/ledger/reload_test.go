@@ -72,6 +72,8 @@ func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
 	f.loseNextAnswer(func() {})
 	f.same(ok(f.Revert(f.ctx, "t", fix.ID, "a/0", false)).Rows, 2)
 	f.same([]any{rowsOf(ok(f.Pinned(f.ctx, before.Pin...))[0]), rowsOf(ok(f.Pinned(f.ctx, during.Pin...))[0]), f.rows("t")}, []any{3, 2, 3})
+	f.is(errOf(f.Revert(f.ctx, "t", "", "a/0", false)), ledger.ErrNotFound)
+	f.is(f.ReleaseReplaced(f.ctx, time.Now().Add(time.Minute)), nil)
 	f.same(f.life(fix.ID), ledger.Kept)
 	ok(f.publish(before))
 	ok(f.publish(during))

@@ -24,6 +24,7 @@ const RevertFor = 24 * time.Hour
 
 // A Replacement says which load took a partition's place.
 type Replacement struct {
+	// By is empty if the partition was reverted. It cannot come back then, and is marked only so that its readers are known.
 	By piece.Owner
 	At time.Time
 	// Named is the partition that the load was to replace: this one, or one above it.
@@ -305,7 +306,9 @@ func (l Load) isPartOf(replacement piece.Owner) bool {
 
 // ReplacedBy lists the partitions, by load, that a load replaced and that can still be brought back.
 func (t Table) ReplacedBy(id piece.Owner) (loads []Load) {
-	id = t.replacements()[id]
+	if id = t.replacements()[id]; id == "" {
+		return nil
+	}
 	for _, load := range t.Replaced {
 		if load = load.Only(func(p Partition) bool { return p.Replaced.By == id }); len(load.Partitions) > 0 {
 			loads = append(loads, load)
@@ -355,7 +358,7 @@ func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node 
 // revertedBy sums up the rows that are back in the table because a load was reverted.
 func (h history) revertedBy(id piece.Owner) (back Partition, found bool) {
 	for _, load := range h.loads {
-		load = load.Only(func(p Partition) bool { return p.Reverts == id && p.Until == 0 })
+		load = load.Only(func(p Partition) bool { return p.Reverts == id && id != "" && p.Until == 0 })
 		back, found = back.plus(load.Sum()), found || len(load.Partitions) > 0
 	}
 	return back, found
@@ -397,7 +400,12 @@ func (t *txn) revert(table string, id piece.Owner, notes Load, blobs []clientv3.
 	}
 	for _, load := range h.loads {
 		if load.isPartOf(id) {
-			t.dropLoad(h, load)
+			t.rewrite(load, func(p Partition) Partition {
+				if p.Until == 0 {
+					p.Until, p.Replaced = h.Version+1, &Replacement{At: notes.Began, Named: p.Name}
+				}
+				return p
+			})
 		}
 	}
 	if notes.Since = h.Version + 1; len(notes.Partitions) > 0 {

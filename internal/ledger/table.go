@@ -25,7 +25,7 @@ type Table struct {
 	// LastDropped has one of the partitions that each site lost when partitions were last dropped
 	// at all sites. It shows that the site loads the table, however few days are kept.
 	LastDropped map[piece.Site]string
-	// Replaced lists the partitions that can be brought back at present, by load. They are in no later version.
+	// Replaced lists the partitions that were replaced or reverted in the last day, by load. They are in no later version.
 	Replaced []Load
 	// Attachments are the present ones, whatever the version.
 	Attachments []Attachment

@@ -47,8 +47,11 @@ func (s *Service) Loads(ctx context.Context, req *api.LoadsRequest) (*api.LoadsR
 		for len(load.Partitions) > 0 {
 			by := *load.Partitions[0].Replaced
 			entry := tableLoadOf(load.Only(func(p ledger.Partition) bool { return p.Replaced.By == by.By }))
-			entry.ReplacedBy, entry.KeptUntil = string(by.By), timeOf(by.At.Add(ledger.RevertFor))
-			res.Loads, load = append(res.Loads, entry), load.Only(func(p ledger.Partition) bool { return p.Replaced.By != by.By })
+			entry.ReplacedBy, entry.Reverted, entry.KeptUntil = string(by.By), by.By == "", timeOf(by.At.Add(ledger.RevertFor))
+			if !entry.Reverted || req.Load != "" {
+				res.Loads = append(res.Loads, entry)
+			}
+			load = load.Only(func(p ledger.Partition) bool { return p.Replaced.By != by.By })
 		}
 	}
 	slices.SortStableFunc(res.Loads, func(a, b *api.TableLoad) int { return a.Began.AsTime().Compare(b.Began.AsTime()) })
@@ -191,32 +194,23 @@ func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.Re
 	}
 	writing, cancel := patiently(ctx)
 	defer cancel()
-	before, err := s.Ledger.Table(writing, req.Table)
-	if err != nil {
-		return nil, err
-	}
 	back, err := s.Ledger.Revert(writing, req.Table, piece.Owner(req.Load), s.Mesh.Self(), auth.From(ctx).May(auth.Administer))
 	if err != nil {
 		return nil, err
 	}
 	res := &api.RevertResponse{Rows: back.Rows}
-	res.Readers, _ = s.readersOfReverted(ctx, before, piece.Owner(req.Load)) // the revert stands, and the client says that the list may be short
+	res.Readers, _ = s.readersOfReverted(ctx, req.Table, piece.Owner(req.Load)) // the revert stands, and the client says that the list may be short
 	return res, nil
 }
 
 // readersOfReverted lists the jobs that read the rows which a revert has just taken out.
-func (s *Service) readersOfReverted(ctx context.Context, before ledger.Table, load piece.Owner) ([]*api.Job, error) {
+func (s *Service) readersOfReverted(ctx context.Context, name string, load piece.Owner) ([]*api.Job, error) {
 	ctx, cancel := context.WithTimeout(ctx, surveyFor)
 	defer cancel()
-	after, err := s.Ledger.Table(ctx, before.Name)
+	table, err := s.Ledger.Table(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	gone := ledger.Selection{Load: load}.Select(before.Loads)
-	for _, load := range gone {
-		for i := range load.Partitions { // Select has copied them
-			load.Partitions[i].Until = after.Version
-		}
-	}
-	return s.readers(ctx, before.Name, gone)
+	gone := slices.DeleteFunc(slices.Clone(table.Replaced), func(l ledger.Load) bool { return l.ID != load && l.StandsFor != load })
+	return s.readers(ctx, table.Name, gone)
 }
