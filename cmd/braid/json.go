@@ -38,6 +38,12 @@ func plain(m protoreflect.Message) any {
 				items[j] = plainValue(field, values.Get(j))
 			}
 			object[field.TextName()] = items
+		case field.IsMap():
+			entries := map[string]any{}
+			for key, value := range m.Get(field).Map().Range {
+				entries[key.String()] = plainValue(field.MapValue(), value)
+			}
+			object[field.TextName()] = entries
 		case m.Has(field) || !field.HasPresence():
 			object[field.TextName()] = plainValue(field, m.Get(field))
 		}
