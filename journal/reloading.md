@@ -86,6 +86,9 @@ Someone who had not seen the code tried ordinary mistakes on the first version.
 | `--replace` with only the corrected file, from another folder | still replaces the partition, since that is its meaning and cannot be told from a file that is meant to go; it counts the files that nothing resembles. Refused where it would wipe out a whole load of a table without partitions |
 | A script that always passes `--append` adds a restored copy of lost files | refused. Healing instead would skip a new and equal file while some nodes are down |
 | A replacement is healed, and then cannot be reverted | it is healed in a write of its own, by a load that stands for it |
+| A partition is dropped while a load that passed over its files runs | the load begins again. It counts the earlier rows beside its own, since the dropped load's record may be gone by then |
+| A load ends while a replacement of its partition runs | the replacement fails |
+| A seal arrives while a load of its partition is open | the seal waits |
 | The same rows with another column, under a new path | not recognised, without partitions |
 
 ## Found on the way

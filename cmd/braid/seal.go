@@ -14,7 +14,8 @@ func sealVerb() *cobra.Command {
 		Short: "Say that this site has loaded all of a partition",
 		Long: `Say that this site has loaded all of a partition, so that jobs which wait for it
 can start. This is also how a site says that it has nothing today. Afterwards the
-site can load no more into it.
+site can load no more into it. While a load of it is under way there, the seal
+waits, for as long as --patience.
 
 A table that is partitioned by date needs no declaration. Give the date alone,
 without columns such as region. Sealing a day seals all of its hours.`,

@@ -37,6 +37,8 @@ var (
 	ErrFenced = errors.New("superseded")
 	// ErrChanged means that what the caller read is out of date: read it again.
 	ErrChanged = errors.New("changed since it was read")
+	// ErrLoading means that a load is in the way. It passes by itself, so clients try again.
+	ErrLoading = errors.New("the site is still loading")
 	// ErrForged means that a record lacks its site's signature: some node's key is in wrong hands.
 	ErrForged = errors.New("a record in the ledger is forged")
 )

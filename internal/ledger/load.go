@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -44,6 +45,8 @@ type pending struct {
 	// Checked is the version of the table that the files were compared with.
 	Checked int64
 	Heals   []LoadPartition `cbor:",omitempty"`
+	// Relied is set if files were passed over because the table had them.
+	Relied earlierRows `cbor:",omitzero"`
 }
 
 // BeginLoad begins a load at the loader's site. End it with CommitLoad or AbandonLoad.
@@ -80,7 +83,10 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	}
 	begun.ID = loadID(id)
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
-	load.Pending, load.Healed = &pending{c.Intent, h.Version, heals}, begun.Heals
+	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals}, begun.Heals
+	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
+		load.Pending.Relied = now.earlierRows(load, h.Version)
+	}
 	if err := now.checkPaths(site, begun.Sources); err != nil && !begun.Heals {
 		return Loading{}, err
 	}
@@ -306,7 +312,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	}
 	if len(p.Heals) > 0 {
 		load, err = t.swapHealed(h, load, p.Heals)
-	} else if err = t.stillNew(h, begun, p); err == nil && len(p.Replace) > 0 {
+	} else if err = cmp.Or(t.stillNew(h, begun, p), h.latest().checkMeanwhile(load, p)); err == nil && len(p.Replace) > 0 {
 		err = t.swapReplaced(h, load, p.Replace)
 	}
 	if err != nil {
@@ -323,6 +329,51 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 		t.extend(h.head)
 	}
 	return load, nil
+}
+
+// earlierRows counts a site's rows from before a load began: all, and those that share its partitions' top folders.
+type earlierRows struct{ All, Beside int64 }
+
+func (t Table) earlierRows(load Load, version int64) (rows earlierRows) {
+	tops := scope{}
+	for _, p := range load.Partitions {
+		top, _, _ := strings.Cut(p.Name, "/")
+		tops[top] = true
+	}
+	for _, old := range t.Loads {
+		if old.Site == load.Site && old.first() <= version {
+			rows.All += old.Sum().Rows
+			rows.Beside += old.Only(func(p Partition) bool { return tops.covers(p.Name) }).Sum().Rows
+		}
+	}
+	return rows
+}
+
+// checkMeanwhile refuses a commit that would mix with another change into what neither order of the two gives.
+//
+// If a drop took files that the load passed over, and would have taken its new ones too, the load must begin again. A drop of
+// other days need not disturb it, since that might as well have come later. And a replacement must not take out rows that its
+// user cannot have known of.
+func (t Table) checkMeanwhile(load Load, p *pending) error {
+	if p.Relied.All > 0 {
+		if now := t.earlierRows(load, p.Checked); now.Beside < p.Relied.Beside || now.All == 0 {
+			return fmt.Errorf("rows beside this load's were dropped while it ran: table %s %w", t.Name, ErrChanged)
+		}
+	}
+	if len(p.Replace) == 0 {
+		return nil
+	}
+	for _, other := range t.within(load.Site, scopeOf(p.Replace)) {
+		switch {
+		case other.first() <= p.Checked || other.Sum().Rows == 0:
+		case len(t.ReplacedBy(other.ID)) > 0:
+			return fmt.Errorf("another load replaced these partitions while this one ran: table %s %w", t.Name, ErrChanged)
+		default:
+			return fmt.Errorf("this replacement is %w: %s added rows to %s while it ran; run it again, with that load's files if they are to stay",
+				ErrFenced, other.ID, partitionWords(other.Partitions[0].Name))
+		}
+	}
+	return nil
 }
 
 // stillNew compares a load's files with those that the table has gained since it began.

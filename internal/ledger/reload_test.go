@@ -61,6 +61,36 @@ func TestOfTwoLoadsThatRaceWithLikeFilesOnlyOneIsCommitted(t *testing.T) {
 	f.same(f.rows("t"), 2)
 }
 
+func TestALoadBeginsAgainIfFilesThatItPassedOverAreDropped(t *testing.T) {
+	f := setUp(t)
+	retired, old, fresh := at(1, "day=0", "retired"), at(2, "day=1/hour=1", "old"), at(3, "day=1/hour=2", "fresh")
+	for _, c := range []struct {
+		drop  ledger.Selection
+		fresh ledger.Source
+		want  error
+	}{
+		{ledger.Selection{Partition: "day=1"}, fresh, ledger.ErrChanged},
+		{ledger.Selection{}, at(4, "day=2", "next"), ledger.ErrChanged},
+		{ledger.Selection{Partition: "day=0"}, fresh, nil},
+	} {
+		f.add("a", plainly, retired, old)
+		begun := ok(f.offer("a", plainly, retired, old, c.fresh))
+		ok(f.DropAsOf(f.ctx, "t", c.drop, 0))
+		ok(f.Tidy(f.ctx))
+		f.is(errOf(f.commit(begun, numbers)), c.want)
+	}
+}
+
+func TestAReplacementSparesALoadThatEndedWhileItRan(t *testing.T) {
+	f := setUp(t)
+	f.add("a", plainly, at(1, "day=1", "x"))
+	begun := ok(f.offer("a", replacing, at(1, "day=1", "fixed")))
+	f.add("a", plainly, at(2, "day=1", "hourly"))
+	f.is(errOf(f.commit(begun, numbers)), ledger.ErrFenced)
+	f.add("a", replacing, at(1, "day=1", "fixed"), at(2, "day=1", "hourly"))
+	f.same(f.rows("t"), 2)
+}
+
 func TestAReplacementIsOneVersionAndItsOldRowsStayForADay(t *testing.T) {
 	f := setUp(t)
 	old := f.add("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "y"), at(3, "day=2", "z"))

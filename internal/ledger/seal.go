@@ -57,11 +57,27 @@ func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
 		}
 		name, err := now.checkSeal(seal.Partition)
 		if seal := (Seal{seal.Site, name}); err == nil && !slices.Contains(h.seals, seal) {
+			if open, found := now.stillLoading(seal); found {
+				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", ErrLoading, seal.Partition, table, open.ID)
+			}
 			t.put(sealKey(table, seal), seal)
 			t.extend(h.head)
 		}
 		return err
 	})
+}
+
+// stillLoading finds an open load that a seal would shut out, so that jobs took the partition for complete without it.
+// One whose files a later try has committed is only waiting to be given up.
+func (t Table) stillLoading(seal Seal) (Load, bool) {
+	covers := sealedBy(t.Declaration, []Seal{seal}, seal.Site)
+	for _, open := range t.Loading {
+		retried := func(load Load) bool { return load.Site == open.Site && load.Files == open.Files }
+		if open.Site == seal.Site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return covers(p.Name) }) && !slices.ContainsFunc(t.Loads, retried) {
+			return open, true
+		}
+	}
+	return Load{}, false
 }
 
 // checkSeal gives the name under which a partition is sealed. A table is sealed by

@@ -109,6 +109,8 @@ func TestSeals(t *testing.T) {
 	f.is(errOf(f.begin("t", "a", file{name: "without a day"})), ledger.ErrInvalid)
 	f.is(errOf(f.begin("t", "c", file{"undeclared", "day=1"})), ledger.ErrInvalid)
 	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2/region=eu"}), ledger.ErrInvalid)
+	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: "day=2"}), ledger.ErrLoading)
+	f.load("t", "b", file{"y", "day=2"}) // its loader's second try
 	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: "day=2"}), nil)
 	f.is(errOf(f.commit(late, numbers)), ledger.ErrInvalid)
 
