@@ -20,7 +20,7 @@ func (c *Calendar) Doubts(scans [][]string) (doubts []string) {
 				continue
 			}
 			for _, p := range slices.Concat(loaded, unloaded) {
-				if c.current(p) && !site.has(p) && c.beganBefore(site, p) && !c.owes(site, p, newest) {
+				if c.current(p) && !site.has(p) && c.beganBefore(site, p) && !c.skipsHour(site, p) && !c.owes(site, p, newest) {
 					doubts = append(doubts, fmt.Sprintf("site %s seems to have stopped loading it after %s", site.Name, c.lastOf(site).Name))
 					break
 				}
@@ -31,7 +31,7 @@ func (c *Calendar) Doubts(scans [][]string) (doubts []string) {
 					break
 				}
 			}
-			if p, ok := c.overdue(); ok && filter[c.longAgo.Name] && filter[p.Name] && !site.has(p) && c.owes(site, p, newest) {
+			if p, ok := c.overdue(); ok && len(unloaded) == 0 && filter[p.Name] && !site.has(p) && c.owes(site, p, newest) {
 				doubts = append(doubts, fmt.Sprintf("no site has loaded %s yet", p.Name))
 			}
 		}

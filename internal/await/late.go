@@ -152,6 +152,9 @@ func (c *Calendar) owes(site history, p period.Period, newest time.Time) bool {
 	if len(site.active) == 0 {
 		return site.Declared && p.Start.Equal(newest) // its first load is late
 	}
+	if c.skipsHour(site, p) {
+		return false
+	}
 	if p.Start.After(newest) {
 		newest = p.Start
 	}
@@ -160,6 +163,21 @@ func (c *Calendar) owes(site history, p period.Period, newest time.Time) bool {
 		until = p.End
 	}
 	return c.beganBefore(site, p) && site.activeIn(newest.Add(-c.window), until)
+}
+
+// skipsHour reports whether a site has other parts of a period's day, and on the days
+// before never had this one, as when each site exports once a day at its own midnight.
+func (c *Calendar) skipsHour(site history, p period.Period) bool {
+	midnight := p.Start.Truncate(day)
+	if p.End.Sub(p.Start) >= day || !site.activeIn(midnight, midnight.Add(day-1)) || !site.activeIn(midnight.Add(-lately), midnight.Add(-1)) {
+		return false
+	}
+	for ago := day; ago <= lately; ago += day {
+		if site.activeIn(p.Start.Add(-ago), p.End.Add(-ago-1)) {
+			return false
+		}
+	}
+	return true
 }
 
 // activeIn reports whether the site has loaded or sealed a period that starts between two times.

@@ -168,6 +168,9 @@ var stories = []story{
 	{"every site has only the morning", loaded(hours("2027-01-03", 9, 14), hours("2027-01-04", 9, 12)), loaded(hours("2027-01-03", 9, 14), hours("2027-01-04", 9, 12)), map[string]string{
 		"day = '2027-01-04'": "a: day=2027-01-04/hour=13 day=2027-01-04/hour=14; c: day=2027-01-04/hour=13 day=2027-01-04/hour=14", "day = '2027-01-03'": "", "true": "",
 	}},
+	{"each site exports at its own hour, and c is late", loaded(hours("2027-01-02", 1, 1), hours("2027-01-03", 1, 1), hours("2027-01-04", 1, 1)), loaded(hours("2027-01-02", 9, 9), hours("2027-01-03", 9, 9)), map[string]string{
+		"day = '2027-01-03'": "", "true": "c: day=2027-01-04/hour=01",
+	}},
 	{"a day's seal covers its hours", loaded(hours("2027-01-04", 0, 3)), await.Site{Loaded: hours("2027-01-04", 0, 1), Sealed: only("day=2027-01-04")}, map[string]string{
 		"day = '2027-01-04'": "",
 	}},
@@ -188,7 +191,8 @@ var doubtful = []story{
 		"day BETWEEN '2026-12-01' AND '2026-12-31'": "site c seems to have stopped loading it after day=2026-12-20", "day = '2026-12-20'": "",
 	}},
 	{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), map[string]string{
-		"day = (SELECT DATE '2027-01-04')": "no site has loaded day=2027-01-04 yet", "day < '2027-01-04'": "",
+		"day = (SELECT DATE '2027-01-04')": "no site has loaded day=2027-01-04 yet", "day >= current_date - 7": "no site has loaded day=2027-01-04 yet",
+		"day = '2027-01-04'": "", "day < '2027-01-04'": "",
 	}},
 	{"every site skipped a day", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2), days(date, 4, 4)), map[string]string{
 		"day = '2027-01-03'": "no site has loaded day=2027-01-03", "day >= '2027-01-01'": "",

@@ -138,6 +138,7 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 		if bySeals {
 			continue // a seal comes after its site's loads
 		}
+		v.doubt(table, undatedLoads(table))
 		if partitions := beingLoaded(table); len(partitions) > 0 {
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: partitions})
 			judges = append(judges, func(passed plan.PartitionAnswer) { v.open = append(v.open, openLoads(table, passed)...) })
@@ -236,6 +237,16 @@ func beingLoaded(table ledger.Table) (partitions []string) {
 		}
 	}
 	return partitions
+}
+
+// undatedLoads tells of the open loads that no job waits for, since they have no date.
+func undatedLoads(table ledger.Table) (doubts []string) {
+	for _, load := range table.Loading {
+		if slices.ContainsFunc(load.Partitions, func(p ledger.Partition) bool { _, dated := period.Parse(p.Name); return !dated }) {
+			doubts = append(doubts, fmt.Sprintf("site %s was still loading it", load.Site))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(doubts)))
 }
 
 func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.AwaitedLoad) {

@@ -18,7 +18,7 @@ import (
 // that a node of any version can say what it lacks.
 const (
 	anyVersion  = "braid/"
-	thisVersion = anyVersion + "3/"
+	thisVersion = anyVersion + "4/"
 	noService   = anyVersion + "no-service"
 	noVersion   = anyVersion + "no-version"
 )

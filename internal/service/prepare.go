@@ -20,9 +20,10 @@ const maxForesight = 16
 
 // A prepared query has been checked against its tables.
 type prepared struct {
-	names  []string
-	tables []ledger.Table
-	inputs map[string]ledger.JobID // the names that are jobs
+	warnings []string // of the jobs whose outputs it reads
+	names    []string
+	tables   []ledger.Table
+	inputs   map[string]ledger.JobID // the names that are jobs
 	// plan is nil if the columns of some table are not known yet.
 	plan *plan.Plan
 }
@@ -57,7 +58,7 @@ func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepare
 		}
 		table, j, err := p.resolve(ctx, name, spec.Inputs[name])
 		if err == nil && j.ID != "" {
-			query.inputs[name] = j.ID
+			query.inputs[name], query.warnings = j.ID, append(query.warnings, j.Warnings...)
 			table, err = p.foresee(ctx, name, j)
 		}
 		if err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -87,10 +88,23 @@ func checkRepeat(first ledger.Job, spec ledger.Spec, program *piece.Program) err
 		other = "another program"
 	case sqltext.OneLine(first.SQL) != sqltext.OneLine(spec.SQL):
 		other = "other SQL or parameters"
+	case first.State == ledger.Failed && (first.Limits != spec.Limits || timeAllowed(first) < timeAllowed(ledger.Job{Spec: spec})):
+		other = "other limits or a shorter deadline, which a retry would keep"
 	case other == "":
 		return nil
 	}
 	return invalid("the request id %s was first used for job %s, with %s; give this request an id of its own", spec.RequestID, first.ID, other)
+}
+
+// timeAllowed is how long each attempt has until its deadline.
+func timeAllowed(j ledger.Job) time.Duration {
+	switch {
+	case j.Deadline.IsZero():
+		return math.MaxInt64
+	case j.Retried.IsZero():
+		return j.Deadline.Sub(j.Now).Round(time.Second)
+	}
+	return j.Deadline.Sub(j.Retried).Round(time.Second)
 }
 
 // recordRefusal keeps a name from giving last night's rows after tonight's job was
@@ -159,7 +173,8 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	}
 	writing, cancel := patiently(ctx)
 	defer cancel()
-	spec.Tables, spec.Inputs, spec.Warnings = query.names, query.inputs, late.Warnings
+	spec.Tables, spec.Inputs = query.names, query.inputs
+	spec.Warnings = slices.Compact(slices.Sorted(slices.Values(append(query.warnings, late.Warnings...))))
 	j, err = s.Ledger.Submit(writing, spec, s.driverSite(), query.tables, judged && late.Why() == "")
 	crash.JobSubmitted.Reach()
 	if j.State == ledger.Waiting && j.Now.Equal(spec.Now) && !j.AllowPartial && late.Why() != "" {
