@@ -106,7 +106,7 @@ func (w *world) logProgress(zero time.Duration) {
 
 // build makes the night's cluster, and sets its jobs and events to happen from the time zero.
 func (w *world) build(s Night, zero time.Duration) {
-	k := profiled{w, s.Profile}
+	k := profiled{w, s.Profile, slices.ContainsFunc(s.Sites, func(site scenario.Site) bool { return site.DiskMB > 0 })}
 	w.kernel, w.pace = k, pace{tick: max(lead.Tick, s.Step), rest: max(time.Millisecond, s.Step), plan: planTime}
 	for _, site := range s.Sites {
 		added := w.addSite(string(site.Name), site.Nodes, max(site.Cores, 1))

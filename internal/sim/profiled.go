@@ -21,6 +21,7 @@ const (
 type profiled struct {
 	*world
 	*profile.Profile
+	limitedDisks bool
 }
 
 func (k profiled) load() {
@@ -84,8 +85,8 @@ func (k profiled) reuse(r *run) {
 
 func (profiled) refuses(*query) bool { return false }
 
-// mayNotFit leaves it to the scenario, whose disks may be of any size.
-func (profiled) mayNotFit(*query) bool { return true }
+// mayNotFit excuses a job only in a night that limits some disks, which may be to any size.
+func (k profiled) mayNotFit(*query) bool { return k.limitedDisks }
 
 // checkOutput can only count. Each group's rows are rounded down.
 func (k profiled) checkOutput(q *query, _ []ledger.Pin, m piece.Manifest) {
