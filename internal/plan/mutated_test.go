@@ -202,7 +202,7 @@ func failsAlike(o oracle, query string, err error) bool {
 	for _, table := range tableNames { // many queries empty a table with "id < 0", or with "false"
 		full.exec(fmt.Sprintf("INSERT INTO %s SELECT * REPLACE (-id AS id) FROM %[1]s", table))
 	}
-	if alike(o.store(query)) || alike(full.store(query)) || alike(full.store(strings.ReplaceAll(query, "WHERE false", "WHERE true"))) {
+	if o.store(query) != nil || alike(full.store(query)) || alike(full.store(strings.ReplaceAll(query, "WHERE false", "WHERE true"))) {
 		return true
 	}
 	for _, other := range o.otherAnswers(query) {

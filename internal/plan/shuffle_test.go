@@ -173,11 +173,7 @@ func (s shuffler) modifiers(n syntax.Node, rows promise) promise {
 	i := slices.IndexFunc(modifiers, func(m syntax.Node) bool { return m["type"] != "DISTINCT_MODIFIER" })
 	switch {
 	case i >= 0 && modifiers[i]["type"] == "ORDER_MODIFIER":
-		if !isSelect(n) {
-			s.shuffleRows(n)
-		} else if !modifiers[i].Children("orders")[0].Child("expression").Flag("columns") { // ORDER BY ALL has no ties
-			s.breakTies(modifiers[i])
-		}
+		s.shuffleRows(n)
 		return inOrder
 	case rows == noOrder, rows == itemsInOrder && i >= 0:
 		s.shuffleRows(n)
@@ -186,23 +182,34 @@ func (s shuffler) modifiers(n syntax.Node, rows promise) promise {
 	return rows
 }
 
-// shuffleRows shuffles a query's rows before its ORDER BY and LIMIT see them.
+// shuffleRows puts a query's rows in random order before its LIMIT sees them, but for what its ORDER BY says.
 func (s shuffler) shuffleRows(n syntax.Node) {
 	isDistinct := func(m any) bool { return syntax.Node(m.(map[string]any))["type"] == "DISTINCT_MODIFIER" }
 	distinct, last := rel.Part(n.List("modifiers"), isDistinct)
-	n["modifiers"] = append([]any{}, distinct...)
-	outer := nest(s.ask, "FROM (FROM (FROM hole) ORDER BY random())", n)
-	outer["modifiers"] = append([]any{}, last...)
-	overwrite(n, outer)
+	var order syntax.Node
+	if len(last) > 0 {
+		order = last[0].(map[string]any)
+	}
+	switch terms := order.Children("orders"); {
+	case len(terms) > 0 && terms[0].Child("expression").Flag("columns"): // ORDER BY ALL has no ties
+	case len(terms) > 0 && isSelect(n):
+		s.breakTies(order)
+	case isSelect(n):
+		n["modifiers"] = slices.Concat(distinct, []any{map[string]any{"type": "ORDER_MODIFIER", "orders": []any{s.term}}}, last)
+	case !order.Any(func(part syntax.Node) bool { return part["class"] == "FUNCTION" }): // which would mean nothing outside
+		// A set operation cannot be ordered by random(), so it becomes a subquery.
+		n["modifiers"] = []any{}
+		outer := nest(s.ask, "FROM (FROM (FROM hole) ORDER BY random())", n)
+		outer["modifiers"] = append([]any{}, last...)
+		overwrite(n, outer)
+	}
 }
 
 // table shuffles a subquery or a WITH entry in a FROM.
 func (s shuffler) table(ref syntax.Node) {
 	if ref["type"] == "SUBQUERY" || isTable(ref) && ref["schema_name"] == "" {
-		bare := ref.Clone()
-		bare["alias"], bare["column_name_alias"] = "", []any{}
 		body := must(syntax.Parse(s.ask, "FROM t ORDER BY random()"))
-		body["from_table"] = plain(bare)
+		body["from_table"] = plain(ref.Clone())
 		asSubquery(ref, nest(s.ask, "FROM (FROM hole)", body))
 	}
 }

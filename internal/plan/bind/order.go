@@ -81,7 +81,7 @@ func (o *opaque) keepOrder(r relation) relation {
 	items := o.tree.Any(func(n syntax.Node) bool { return rel.Expanders[syntax.Fold(n.Text("function_name"))] })
 	for i, input := range o.node.Inputs {
 		order := itemOrder(input)
-		sorted, items = sorted || input.RowOrder() != nil, items || order != nil
+		sorted, items = sorted || input.RowOrder() != nil, items || len(order) > 0
 		if !o.node.RowByRow || !staysPut(input) {
 			o.node.Inputs[i] = rel.InOrder(input, order)
 		}

@@ -16,6 +16,7 @@ type window struct {
 	partition []*rel.Expr
 	order     []rel.Order
 	frame     *rel.Expr
+	framed    bool           // the function reads its frame, which an ORDER BY would change
 	total     *rel.Aggregate // the same call, if its window is all rows
 }
 
@@ -41,6 +42,7 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 		w.call = rel.SQL("? FILTER (WHERE ?)", w.call, total.Filter)
 	}
 	w.partition, w.order = rel.Each(n.Children("partitions"), k.expr), k.order(n.Children("orders"))
+	w.framed = rel.Aggregators[name] || len(n.List("arg_orders")) > 0
 	if rel.Aggregators[name] && !rel.Orderly[name] && total.Call().Equal(w.call) && len(w.partition)+len(w.order)+len(w.frame.String()) == 0 {
 		w.total = total
 	}
@@ -100,7 +102,7 @@ func (k *block) frame(n syntax.Node) *rel.Expr {
 // first: rows that were exchanged for it often suit a coarser one too.
 func (k *block) placeWindows() {
 	for _, w := range k.windows {
-		if len(w.order) == 0 && !rel.Aggregators[w.name] { // an ORDER BY would change an aggregate's frame
+		if len(w.order) == 0 && !w.framed {
 			w.order = k.itemOrder(w.name)
 		}
 	}

@@ -330,3 +330,4 @@ SELECT j, list_apply([1], lambda x: x + j), list_apply([1], lambda "?": "?") FRO
 SELECT list(n) FROM (((SELECT * RENAME (id AS n) FROM t1 ORDER BY hash(n) LIMIT 9) LIMIT 7 OFFSET 1) ORDER BY ALL DESC); -- whole
 SELECT id, list(x) FROM (SELECT id, unnest([3, id + 100, 1, id + 200, 3]) AS x FROM t2) WHERE x NOT IN (SELECT id FROM t1 WHERE id > 3) GROUP BY id;
 SELECT id FROM (SELECT id, 'k' AS x FROM t1 ANTI JOIN t1 b USING (id)) WHERE x = to_json(true);
+SELECT id, x, row_number(ORDER BY x, id) OVER (PARTITION BY b) FROM (SELECT id, b, unnest([3, 1, 2]) AS x FROM t1);
