@@ -147,7 +147,7 @@ func (k *block) column(path []string) *rel.Expr {
 
 // spelled gives the last name of a path in the case that its table has it in.
 // DuckDB names the value so, and UNPIVOT and to_json make values of names.
-// It is empty if the path is not a table's column.
+// It is empty if the path is not one table's column.
 func (k *block) spelled(path []string) string {
 	if len(path) == 0 {
 		return ""
@@ -157,7 +157,9 @@ func (k *block) spelled(path []string) string {
 		table = path[len(path)-2]
 	}
 	for scope := k; scope != nil; scope = scope.outer {
-		if found := lookup(scope.fields, table, name); len(found) > 0 {
+		if found := lookup(scope.fields, table, name); len(found) > 0 && found[0].merge().coalesced {
+			break
+		} else if len(found) > 0 {
 			return found[0].name
 		}
 	}

@@ -162,7 +162,8 @@ func using(ref syntax.Node, left, right relation) (conds []*rel.Expr, merged [][
 
 // A merge is what DuckDB remembers of a chain of joins that are USING one name.
 type merge struct {
-	sources []*rel.Column // of every table in the chain
+	firstName string        // as the chain's first table spells it
+	sources   []*rel.Column // of every table in the chain
 	// coalesced says that the name means the first of the sources that is not NULL. Its
 	// type is then common to them all, even to those that only an inner join brought in.
 	coalesced bool
@@ -170,7 +171,7 @@ type merge struct {
 
 func (f field) merge() merge {
 	if f.using == nil {
-		return merge{sources: []*rel.Column{f.column}}
+		return merge{firstName: f.name, sources: []*rel.Column{f.column}}
 	}
 	return *f.using
 }
@@ -181,8 +182,11 @@ func (k *block) mergeUsing(pair [2]field, how string) {
 	if how == "RIGHT" {
 		leader = pair[1]
 	}
-	m := &merge{slices.Concat(pair[0].merge().sources, pair[1].merge().sources), full || leader.merge().coalesced}
+	m := &merge{pair[0].merge().firstName, slices.Concat(pair[0].merge().sources, pair[1].merge().sources), full || leader.merge().coalesced}
 	merged := field{name: leader.name, column: leader.column, using: m}
+	if m.coalesced {
+		merged.name = m.firstName
+	}
 	alike := rel.All(m.sources, func(c *rel.Column) bool { return c.Type == leader.column.Type && rel.IsPlain(c.Type) })
 	if full || m.coalesced && !alike { // else the leader has that value already
 		merged.column = k.compute(rel.Call("coalesce", rel.Refs(m.sources)...))[0]

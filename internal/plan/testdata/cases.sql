@@ -331,3 +331,5 @@ SELECT list(n) FROM (((SELECT * RENAME (id AS n) FROM t1 ORDER BY hash(n) LIMIT 
 SELECT id, list(x) FROM (SELECT id, unnest([3, id + 100, 1, id + 200, 3]) AS x FROM t2) WHERE x NOT IN (SELECT id FROM t1 WHERE id > 3) GROUP BY id;
 SELECT id FROM (SELECT id, 'k' AS x FROM t1 ANTI JOIN t1 b USING (id)) WHERE x = to_json(true);
 SELECT id, x, row_number(ORDER BY x, id) OVER (PARTITION BY b) FROM (SELECT id, b, unnest([3, 1, 2]) AS x FROM t1);
+SELECT to_json(q) FROM (SELECT * FROM (SELECT id FROM t1) RIGHT JOIN (SELECT id AS "ID" FROM t2) USING (id) FULL JOIN (SELECT id FROM t3) USING (id)) q;
+SELECT to_json(q) FROM (SELECT ID FROM t1 FULL JOIN t2 USING (id)) q;
