@@ -90,3 +90,7 @@ The independent tester then found four more ways to get last night's rows with e
 
 The first of these fixes overshot, as the tester showed within minutes: rerunning an old night after any edit to its SQL took tonight's good outputs off their
 names. A refusal now counts only if its request id is new or is that of the name's newest job, comments are ignored, and repeating the first request takes the refusal back.
+
+**A wrong turn with parameters.** `--param zip=1067` also matched the text `01067`, as the literal does in DuckDB. `450d189` therefore passed a whole number after `=` or `IN` as
+text, for DuckDB to cast. The tester then found that `--param m=1` no longer matched the folder `month=01`, which is far more common. No rule serves both, so a parameter is
+again exactly the literal that it spells, and single quotes make it text.

@@ -6,30 +6,17 @@ import (
 	"strings"
 )
 
-var (
-	// A parameter stands alone in a test for equality if this comes before it, and that after.
-	equalityBefore = regexp.MustCompile(`(?i)([^<>:]=|<>|\bIN ?\((?: ?(?:'[^']*'|[\d.-]+|\([^()]*\)) ?,)*) ?$`)
-	operatorAfter  = regexp.MustCompile(`^ ?[-+*/%^&|<>:\[.]`)
-	quotedValue    = regexp.MustCompile(`^'((?:[^']|'')*)'$`)
-)
+var quotedValue = regexp.MustCompile(`^'(?:[^']|'')*'$`)
 
 // BindText replaces each $name with a value that a user has typed, and so has no type.
-// A value is text if it is in single quotes or is not written as a number. A whole number
-// that is only compared for equality is left for DuckDB to read as the other side's type:
-// as a number, the zip code 1067 would also match the text 01067.
+// A value is text if it is in single quotes or is not written as a number.
 func BindText(sql string, values map[string]string) (string, error) {
 	var bound strings.Builder
-	rest := sql
 	for k, token := range tokens(sql) {
-		rest = rest[len(token):]
 		if k == parameter {
 			value, err := typed(token[1:], values)
 			if err != nil {
 				return "", err
-			}
-			whole := number.MatchString(value) && !strings.Contains(value, ".")
-			if whole && equalityBefore.MatchString(OneLine(bound.String())) && !operatorAfter.MatchString(OneLine(rest)) {
-				value = Quote(value)
 			}
 			token = "(" + value + ")" // as in Bind
 		} else if name := namedIn(token, values); k == other && name != "" {
