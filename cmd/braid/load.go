@@ -59,6 +59,9 @@ or that belongs to a Delta, Iceberg or Hudi table. See docs/files.md.`,
 		if err != nil {
 			return err
 		}
+		if slices.Contains(args[1:], "") { // as from a script's unset variable
+			return usageError("a path is empty; write . for the current folder")
+		}
 		if i := slices.IndexFunc(args, origin.InStore); i >= 0 {
 			return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", args[0], args[i])
 		}

@@ -90,7 +90,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if err := now.checkPaths(site, begun.Sources); err != nil && !begun.Heals {
 		return Loading{}, err
 	}
-	if err := now.checkSpelling(load); err != nil && !c.Append {
+	if err := now.checkNames(load, len(c.Replace) > 0); err != nil && !c.Append && !begun.Heals {
 		return Loading{}, err
 	}
 	if len(c.Replace) > 0 {

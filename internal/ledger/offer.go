@@ -21,10 +21,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -455,42 +453,6 @@ func (t Table) checkPaths(site piece.Site, sources []Source) error {
 		}
 	}
 	return nil
-}
-
-// checkSpelling refuses a second spelling of one of a site's partitions. Queries would read both as one,
-// but its files would not be compared with the first one's, nor replace them.
-func (t Table) checkSpelling(load Load) error {
-	has, spelled := map[string]bool{}, map[string]string{}
-	for _, old := range t.Loads {
-		for _, p := range old.Partitions {
-			if old.Site == load.Site && !has[p.Name] {
-				has[p.Name], spelled[plainSpelling(p.Name)] = true, p.Name
-			}
-		}
-	}
-	for _, p := range load.Partitions {
-		if first, found := spelled[plainSpelling(p.Name)]; found && !has[p.Name] {
-			return fmt.Errorf("%w: %s has spelled the partition %s as %s; rename the folders to match, or load with --append if all these rows are new", ErrInvalid, load.Site, p.Name, first)
-		}
-	}
-	return nil
-}
-
-// plainSpelling does away with the order and the case of a partition's columns, with escapes, and with a number's leading zeros.
-func plainSpelling(partition string) string {
-	terms := strings.Split(partition, "/")
-	for i, term := range terms {
-		column, value, _ := strings.Cut(term, "=")
-		if plain, err := url.PathUnescape(value); err == nil {
-			value = plain
-		}
-		if n, err := strconv.ParseInt(value, 10, 64); err == nil {
-			value = strconv.FormatInt(n, 10)
-		}
-		terms[i] = strings.ToLower(column) + "=" + value
-	}
-	slices.Sort(terms)
-	return strings.Join(terms, "/")
 }
 
 // LoadedFrom finds a source from whose path, in any partition, a site has loaded rows that the table still has.
