@@ -315,7 +315,11 @@ def is_newer(history, job, than):
 
 def awaits_the_newest(history, get):
     """Whether a refusal blames a job that may have been the newest of the name, and may not have finished."""
-    named = history.named(get["sent"][1]) if "--last-finished" not in get["sent"] else []
+    if "--last-finished" in get["sent"]:
+        return False
+    if "failed" in get["error"] and earliest(history.all("submit", reused=get["sent"][1]), "began") < get["ended"]:
+        return True  # A refused submission. Its id is learnt only from the last listing, which a run may not reach.
+    named = history.named(get["sent"][1])
     known = [job for job in named if job.submitted_by < get["began"]]
     return any(
         job.id in get["error"] and job.submitted < get["ended"] and get["began"] < job.finished_by
