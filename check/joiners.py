@@ -28,7 +28,8 @@ class Joiner:
             while self.open:
                 with self.lock:
                     if self.open and time.monotonic() > self.down_until:
-                        self.process = subprocess.Popen(self.line, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
+                        pipes = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": out}
+                        self.process = subprocess.Popen(self.line, env=os.environ | {"BRAID_LOG": "debug"}, **pipes)
                 if self.process and self.process.wait() is not None and self.process is not self.killed:
                     how = f"exit status {self.process.returncode}"
                     print(f'a node died node={self.name} how="{how}"', file=out, flush=True)
