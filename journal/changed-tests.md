@@ -52,3 +52,27 @@ brought it to 0.19 of its 0.25 there, where no key recurs: it may sometimes with
 | The tests of a lead's turns skip their first minute, for the probes (`58ad84d`) | **Weaker** than need be: the tests of priority and of crowded disks skipped it too, and pass without. Now only the two that probes disturb do |
 
 Also tried: with every batch taken for late at once, the tests in `wan_test.go` pass under `-race`; and 3,750 new seeds of the simulator (`-first 7000000 -seeds 2000`) pass.
+
+## A fifth review, of the changes from `36a4672` to `REVIEWED`, by someone who made none of them
+
+It covers every change to a file that existed in `internal/node`'s tests, `internal/lab`, `internal/sim`, the tests of `service` and `keep`, and `check/`,
+whether or not its author listed it. No `faults_test.go` changed. Verdicts are by reading, unless they give a figure.
+
+| Change | Verdict |
+|---|---|
+| `TestHogs` draws no long task for a slowed node that is alone at its site (`a313b4e`) | **Weaker** than need be. Seed 4201 did fail by the test's own fault, with one task longer than the whole limit. But the change removed every such long task. With a cap of 3 s in its place, seed 4201 and the default 200 pass, and `487f821` does that |
+| A prediction excuses any job that "does not fit" (`0d1fade`, not listed) | **Weaker.** The predictor's older tests have disks without limit, so that failure was a violation there, and now only shortens the night. MAYNOTFIT |
+| The simulator's limited disks (`a5360fc`), runaways (`4f403b8`) and hogs (`8161bbd`) | As strict. The old seeds and limits remain, and six more marks must be reached. The two new excuses reach only a job that set a limit, or the one that was made too large. The crowded seeds say "1 MiB free" in place of a flag that is gone. The new seeds give each job twice its peak, so they show less than "fits alone" |
+| A cancelled task with over a minute left always stops in the simulator (`02f30e1`, not listed) | As strict. Hogs need it, and none of the 690 cancels in 387 of `TestChaos`'s seeds takes that branch |
+| `lab chaos` has a client of bad jobs (`057983f`) | As strict, with more load. It has its own random stream, and its jobs never count as progress. One of them may be the job that reaches a crash point, so slightly fewer good jobs meet one |
+| A driver's panic is looked for in the logs (`8755204`) | As strict. It used to kill the node. The independent check lacked this, and now has it |
+| `labtest.Load` and the lab pass `--append`; the lab declares dated tables `--irregular` (the second was not listed) | As strict for faults: the same rows are loaded, and a repeat of a path still adds nothing. But no scenario now meets the wait for late sites |
+| `TestGetPassesOverADarkSiteADeadNodeAndACorruptCopy` submits no second job | As strict. Its faults are the same, and a new test has the name's new rule |
+| The test of a cheap scan has a slower large job, which it cancels (`ce33724`, not listed; the test is new) | Accepted. The scan has longer to pass, but the large job now still maps meanwhile, which is what held scans up. That job's end was never asserted |
+| `TestASmallJobDoesNotWaitForALongTask` plays 9 s in place of 60 | Shorter, for a reason: after 10 s the long task gives up its slot. It still demands a task beside the slot in every second. Not a fault test |
+| The tests of crowded disks in `lead` and `site` are gone | Their mechanism is gone, and `lead/admission_test.go` tests its successor |
+| `TestMetrics`, `jobs.txtar`, `seals.txtar`, and the tests of loads in `service` and `attach` | They follow behaviour that was changed on purpose. No limit or timing changed |
+| `check/`: infinite sums, and a name for each lot's files | Stricter, and as strict |
+| `keep_test.go`, `security_test.go`, `thief_test.go`, `fuzz_test.go` | As strict: signatures changed, and two more requests are fuzzed |
+
+The reviewer changed the check's own expectations of names and request ids, as [its journal](independent-check.md#the-fourth-round-corrections-late-sites-and-bad-jobs) says, and cannot review that.
