@@ -92,12 +92,12 @@ def replacing_is_atomic(history, oracle):
 
 
 def outdated_outputs_say_so(history, oracle):
-    """A download warns if its job read rows that are now replaced, and nothing says so of any other table's job."""
+    """A download warns if its job read rows that are now replaced or reverted, and nothing says so of any other table's job."""
     for site in {call["site"] for call in history.all("replace")}:
         versions = history.versions(site)
         ends = [*(version.may_come for version in versions[2:]), math.inf]
         for old, new, end in zip(versions, versions[1:], ends):
-            for get, job in downloads(history) if old.lot < new.lot else []:  # A revert brings back a lower number.
+            for get, job in downloads(history):
                 in_time = job.ask["query"] == "books" and new.came < get["began"] and get["ended"] < end
                 if in_time and OUTDATED not in get["error"] and old.lot in oracle.lots_in(get["files"]):
                     yield f"the download at {get['began']} did not warn that job {job.id} read the replaced lot {old.lot}"
