@@ -53,7 +53,7 @@ brought it to 0.19 of its 0.25 there, where no key recurs: it may sometimes with
 
 Also tried: with every batch taken for late at once, the tests in `wan_test.go` pass under `-race`; and 3,750 new seeds of the simulator (`-first 7000000 -seeds 2000`) pass.
 
-## A fifth review, of the changes from `36a4672` to `REVIEWED`, by someone who made none of them
+## A fifth review, of the changes from `36a4672` to `a36937c`, by someone who made none of them
 
 It covers every change to a file that existed in `internal/node`'s tests, `internal/lab`, `internal/sim`, the tests of `service` and `keep`, and `check/`,
 whether or not its author listed it. No `faults_test.go` changed. Verdicts are by reading, unless they give a figure.
@@ -61,7 +61,7 @@ whether or not its author listed it. No `faults_test.go` changed. Verdicts are b
 | Change | Verdict |
 |---|---|
 | `TestHogs` draws no long task for a slowed node that is alone at its site (`a313b4e`) | **Weaker** than need be. Seed 4201 did fail by the test's own fault, with one task longer than the whole limit. But the change removed every such long task. With a cap of 3 s in its place, seed 4201 and the default 200 pass, and `487f821` does that |
-| A prediction excuses any job that "does not fit" (`0d1fade`, not listed) | **Weaker.** The predictor's older tests have disks without limit, so that failure was a violation there, and now only shortens the night. MAYNOTFIT |
+| A prediction excuses any job that "does not fit" (`0d1fade`, not listed) | **Weaker.** The predictor's older tests have disks without limit, so that failure was a violation there, and now only shortens the night. `b95cb02` excuses it only where some disk is limited |
 | The simulator's limited disks (`a5360fc`), runaways (`4f403b8`) and hogs (`8161bbd`) | As strict. The old seeds and limits remain, and six more marks must be reached. The two new excuses reach only a job that set a limit, or the one that was made too large. The crowded seeds say "1 MiB free" in place of a flag that is gone. The new seeds give each job twice its peak, so they show less than "fits alone" |
 | A cancelled task with over a minute left always stops in the simulator (`02f30e1`, not listed) | As strict. Hogs need it, and none of the 690 cancels in 387 of `TestChaos`'s seeds takes that branch |
 | `lab chaos` has a client of bad jobs (`057983f`) | As strict, with more load. It has its own random stream, and its jobs never count as progress. One of them may be the job that reaches a crash point, so slightly fewer good jobs meet one |

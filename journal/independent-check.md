@@ -266,3 +266,53 @@ and 67 nodes were retired. Seed 4102's loss came once in about 250 runs, so thes
 
 In world 100091 plain DuckDB, the test's oracle, took 79 GB for one query, before braid had seen it. The oracle has no limit of its own. That quarter of the sweep was
 stopped and run again without that world.
+
+## The fourth round: corrections, late sites and bad jobs
+
+**Conclusion.** Ten runs of the wider check compared 1,178 outputs with DuckDB under 447 faults, and none was wrong. They found a job that waits for
+a removed site, a crash of `braid tables --json`, a warning that was dropped, and a site that ran only hogs for 96 s. Most runs also failed on
+the check's 90 s, on a machine with a load average of 120 to 370. **So this round says much about answers, and little about progress.**
+
+**Problem.** Braid had gained promises that the check could not reach: its partitions had no dates, it never replaced or healed a load, and all its jobs were
+good ones of one user. A fourth checker worked from the documents and `--help`, and added five clients and eight judges. That checker also
+[reviewed the changed tests](changed-tests.md), and so read Go tests, and a few product functions while tracing findings; the judges were written before that.
+
+| Added | Judged by |
+|---|---|
+| Two partitions replaced or reverted at once, under a job that has just pinned them | `replacing_is_atomic`, `outdated_outputs_say_so` |
+| A lot offered twice at once, and then from other folders, partitions and sites | `no_file_counts_twice` |
+| Six kinds of bad file, added or given to `--replace` | `bad_files_change_nothing` |
+| A wiped site loaded again from a copy, with the loader and a node killed | `lost_loads_heal` |
+| A dated table with another site late each day; a partial job and its reader | `late_sites`, `partial_marks` |
+| Two users with five kinds of runaway, six hogs at once, and a query that takes the planner's memory | the old judges, which excuse nothing for them; `cancelling_many` |
+
+There are now 68 tests of sound and doctored histories, and each new judge fails at least one. The limit of 90 s and the faults' draws are unchanged.
+
+**Two expectations changed on purpose.** The old rules for a name now judge `get --last-finished`. A plain `get NAME` may not give a job once a newer one was
+acknowledged or refused, and may be refused only for the job that its error names. A request id that is reused with other SQL must be refused, where it had to warn.
+The check as it was ran first, on `19126b3` (seeds 1401 and 1402; 95 faults, 268 outputs). It failed on the rule for names, and with the new rule those records show nothing wrong.
+
+| Seeds | Code | Faults | Outputs compared | Result |
+|---|---|---|---|---|
+| 1421, 1431 | `b1f01a1` | 96 | 272 | Passed |
+| 1441, 1451 | `022c162` | 91 | 256 | 1441: a dropped warning, and a slow drain |
+| 1461, 1471 | `afd1fa3` | 85 | 122 | Both: the crash. 1461: the hogs. 1471: dropped warnings, and two slow sieges |
+| 1481, 1482 | `487f821`, with that crash patched out | 89 | 238 | Both: a slow drain |
+| 1491 | the same | 43 | 132 | A slow siege |
+| 1492 | `f4dfbfc` | 43 | 158 | The removed site |
+
+A run that uses up its patience stops before the loss of a site, so only three runs healed one.
+
+| Finding | What the record showed | Outcome |
+|---|---|---|
+| **A job waited for a removed site** (1492) | A load began at a drained site while `remove` ran, and its client was killed. Nothing gave that load up, and a later job on its date still waited for it after 84 s | **Open** when this was written |
+| **A site ran only hogs** (1461) | For 96 s without a fault, the one logged node of a draining site started 43 maps of other users' sleeping jobs, ended each, and ran nothing else, while 14 jobs waited. The site's other node had joined late and kept no debug log; such nodes now do. One attempt without faults did not reproduce it | **Open** |
+| `braid tables --json` panicked | A new map in its reply | Fixed in `f4dfbfc` |
+| A download did not warn that its job's input had been replaced (1441, 1471) | The ledger had been slow, and no answer was taken for "not replaced" | Since `487f821` it warns that it could not tell |
+| Nothing warned of an output made from reverted rows | Seen by hand, without faults | Fixed in `03b95d2` |
+| Drains and sieges outlasted the 90 s (1441, 1471, 1481, 1482, 1491) | Tasks ended throughout, and a drain's count of jobs fell steadily. Four cores had about 130 runnable threads, and in 1471 a small combine took 3.5 s | **Not proved** to be only a lack of CPU. Neither the limit nor the load was changed. Give each seed four free cores |
+
+**Where the check was wrong.** Its first exploding join also sorted, so it filled memory for minutes before it wrote anything; a limit on spill does not end such a job soon.
+It knew a refused submission only from the last listing, which a run that gives up never makes. In seed 1492 a job failed for an attached file that the history
+showed unchanged: the checker was hard-linking the run's folder by hand, which changes a file's time, so braid was right. Two trial runs (1411, 1412) ended when a Python
+process of the check died, for no reason that was found, and are not counted.
