@@ -89,6 +89,7 @@ Someone who had not seen the code tried ordinary mistakes on the first version.
 | A partition is dropped while a load that passed over its files runs | the load begins again. It counts the earlier rows beside its own, since the dropped load's record may be gone by then |
 | A load ends while a replacement of its partition runs | the replacement fails |
 | A seal arrives while a load of its partition is open | the seal waits |
+| A job waits for ever for a load at a removed site (found under faults) | my own regression: so that a draining site could heal, it opened every load and then gave up the others, and one was left open. It now decides first, and no job waits for a removed site's load |
 | The same rows with another column, under a new path | not recognised, without partitions |
 
 ## Found on the way

@@ -72,6 +72,9 @@ read them again, even if a later load brings a column of that name.`,
 		if err != nil {
 			return err
 		}
+		if req.Load != "" {
+			fmt.Fprintln(os.Stderr, "its files now count as new: if they are to stay out, move them away before their folder is next loaded")
+		}
 		if redeclare != "" {
 			fmt.Fprintf(os.Stderr, "its declaration goes with it, so jobs will not wait for its sites; before loading it again, run `%s`\n", redeclare)
 		}

@@ -113,7 +113,7 @@ type Inspection struct {
 // wait for. All the tables must have columns.
 func (in Inspection) Judge(ctx context.Context, tables []ledger.Table) (Verdict, error) {
 	v, err := in.judgePartitions(ctx, tables)
-	return v.withLoads(v.open, tables), err
+	return v.withLoads(v.open, tables, in.Mesh.SiteStanding), err
 }
 
 // judgePartitions finds the partitions that sites have not loaded or sealed.
@@ -269,13 +269,14 @@ func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.A
 // withLoads adds the awaited loads that have not arrived. One has arrived once
 // the site has committed the same files, in that load or in another try at it, or
 // has sealed its partitions. Other files, however much later, prove nothing.
-func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table) Verdict {
+// The load of a site that has been removed can never arrive, and nobody is left to give it up.
+func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, standing func(piece.Site) mesh.Standing) Verdict {
 	v.delays = slices.Clone(v.delays)
 	for _, load := range awaited {
 		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
 		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Files == load.Files && loadedAt(l) == load.Site }
 		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Clone(load.Partitions), table.SealedAt(load.Site))}
-		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) {
+		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue
 		}
 		if !slices.ContainsFunc(table.Loading, same) {

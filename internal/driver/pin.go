@@ -182,7 +182,7 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 		}
 		g.looked = true
 	}
-	return g.partitions.withLoads(g.awaited, tables), nil
+	return g.partitions.withLoads(g.awaited, tables, g.term.Mesh.SiteStanding), nil
 }
 
 // await gives the loads to wait for: those that an earlier driver recorded, or else the open ones.

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
 )
 
 func TestEveryWaitForALateSiteEnds(t *testing.T) {
@@ -60,7 +62,13 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 	} {
 		c.table.Name = "t"
 		var got lack
-		for _, d := range (Verdict{}).withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}).delays {
+		delays := func(s mesh.Standing) []delay {
+			return Verdict{}.withLoads([]ledger.AwaitedLoad{awaited}, []ledger.Table{c.table}, func(piece.Site) mesh.Standing { return s }).delays
+		}
+		if late := delays(mesh.Removed); len(late) > 0 {
+			t.Errorf("%s, and the site was removed: got %v", name, late)
+		}
+		for _, d := range delays(mesh.Serving) {
 			got = d.lack
 		}
 		if got != c.want {

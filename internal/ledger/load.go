@@ -72,7 +72,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		return Loading{}, err
 	}
 	begun, heals, err := c.heal(lost, now)
-	if err == nil && !begun.Heals {
+	if err == nil && !begun.Heals && offer.OnlyHeal != nil {
+		return Loading{}, offer.OnlyHeal
+	} else if err == nil && !begun.Heals {
 		begun.Columns, begun.PartitionedBy = now.Columns, PartitionedBy(now.Loads)
 		if begun.Sources, begun.Appended, err = c.fresh(); err == nil {
 			err = l.apartFromAttached(ctx, now, site, offer.Intent, &begun)

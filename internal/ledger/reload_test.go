@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -79,6 +80,14 @@ func TestALoadBeginsAgainIfFilesThatItPassedOverAreDropped(t *testing.T) {
 		ok(f.Tidy(f.ctx))
 		f.is(errOf(f.commit(begun, numbers)), c.want)
 	}
+}
+
+func TestASiteThatMayOnlyHealOpensNoOtherLoad(t *testing.T) {
+	f := setUp(t)
+	f.add("a", plainly, at(1, "day=1", "x"))
+	before, leaving := ok(f.Table(f.ctx, "t")).Version, errors.New("the site is leaving")
+	f.is(errOf(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{at(2, "day=2", "y")}, OnlyHeal: leaving})), leaving)
+	f.same(ok(f.Table(f.ctx, "t")).Version, before)
 }
 
 func TestAReplacementSparesALoadThatEndedWhileItRan(t *testing.T) {

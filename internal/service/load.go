@@ -42,12 +42,9 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	intent.Administrator = auth.From(ctx).May(auth.Administer)
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
-	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), ledger.Offer{Sources: sources, Intent: intent, Present: req.Present, Lost: s.lostHere})
-	if err == nil && !begun.Heals { // a site that is leaving can hand over only rows that it has
-		if err = s.checkServing(); err != nil && begun.ID != "" {
-			_ = s.Ledger.AbandonLoad(ctx, begun.ID) // or else it expires
-		}
-	}
+	// A site that is leaving may still heal, since it can hand over only rows that it has.
+	offer := ledger.Offer{Sources: sources, Intent: intent, OnlyHeal: s.checkServing(), Present: req.Present, Lost: s.lostHere}
+	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err
 	}
