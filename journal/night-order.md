@@ -82,7 +82,7 @@ runs a large job's task takes one small task more, in a child of 256 MiB, and th
   `go test ./internal/node -run Burst -burst 2000` submits them at once to six nodes: all finished in 529 s under that load, no task failed,
   and no node with its children passed 700 MB (200 jobs: 451 MB).
 - **Disks.** Nothing stopped every admitted job from being mapped before any had ended. Once scratch files have half the room, only one large
-  job maps. The decider's test and chaos seeds from 3,000,000,000 cover that; no real disk was filled to try it.
+  job maps. The decider's test and chaos seeds from 3,000,000,000 cover that; no real disk was filled to try it. When one was, jobs deadlocked, and [this was replaced](scratch.md).
 - **Deadlines.** The expected finish left out every exchange that was not laid out, so it said "now" until the map ended. It now adds them, from
   the maps so far or the plan's guess, over the sum of the links (`c3b5089`). For the sensor rollup, which ended at 72 s, it said 22 s at 7 s,
   44 at 19 and 53 at 26. It still errs early for a job that others keep from the slots, and far too late while one's map is starved.
