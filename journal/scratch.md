@@ -72,7 +72,7 @@ of which the input takes 390. On disks of 1,400 MB it took 351 s, and 143 s with
 ## Still wrong
 
 - On 1,000 nodes with disks of 1,400 MB, reservations cost time. The largest job expected 247 GB of Hamburg's 396, and was held back for 66 s though it would have fitted. That explains
-  a night of about 145 s. The rest is one job whose last five maps at one site were late, with no shortage reported there; the cause is not known.
+  a night of about 145 s. The rest is one job that stood still with all its pieces made and 606 of 971 groups done, and no shortage reported by 140 s. Gateways were full in that run, but the cause is not known.
 - A first job that hangs keeps the files that it has until its time limit. Only its reservation lapses.
 - Gateways hold all that arrives, so theirs can be full while the site has room. A job that fills them alone fails, and the reason speaks of the whole site.
 - Copies made while a node was away are never deleted, so faults shrink the room. That fails a job in 1 of the first 1,500 seeds (4000001117), with the right reason.
