@@ -53,7 +53,7 @@ brought it to 0.19 of its 0.25 there, where no key recurs: it may sometimes with
 
 Also tried: with every batch taken for late at once, the tests in `wan_test.go` pass under `-race`; and 3,750 new seeds of the simulator (`-first 7000000 -seeds 2000`) pass.
 
-## A fifth review, of the changes from `36a4672` to `a36937c`, by someone who made none of them
+## A fifth review, of the changes from `36a4672` to `9bfd543`, by someone who made none of them
 
 It covers every change to a file that existed in `internal/node`'s tests, `internal/lab`, `internal/sim`, the tests of `service` and `keep`, and `check/`,
 whether or not its author listed it. No `faults_test.go` changed. Verdicts are by reading, unless they give a figure.

@@ -269,8 +269,8 @@ stopped and run again without that world.
 
 ## The fourth round: corrections, late sites and bad jobs
 
-**Conclusion.** Ten runs of the wider check compared 1,178 outputs with DuckDB under 447 faults, and none was wrong. They found a job that waits for
-a removed site, a crash of `braid tables --json`, a warning that was dropped, and a site that ran only hogs for 96 s. Most runs also failed on
+**Conclusion.** Eleven runs of the wider check compared 1,358 outputs with DuckDB under 493 faults, and none was wrong. They found a job that waits for
+a removed site, a crash of `braid tables --json` and a warning that was dropped. Most runs also failed on
 the check's 90 s, on a machine with a load average of 120 to 370. **So this round says much about answers, and little about progress.**
 
 **Problem.** Braid had gained promises that the check could not reach: its partitions had no dates, it never replaced or healed a load, and all its jobs were
@@ -300,17 +300,18 @@ The check as it was ran first, on `19126b3` (seeds 1401 and 1402; 95 faults, 268
 | 1481, 1482 | `487f821`, with that crash patched out | 89 | 238 | Both: a slow drain |
 | 1491 | the same | 43 | 132 | A slow siege |
 | 1492 | `f4dfbfc` | 43 | 158 | The removed site |
+| 1493, alone on four cores | `a36937c` | 46 | 180 | Passed |
 
-A run that uses up its patience stops before the loss of a site, so only three runs healed one.
+A run that uses up its patience stops before the loss of a site, so only four runs healed one.
 
 | Finding | What the record showed | Outcome |
 |---|---|---|
-| **A job waited for a removed site** (1492) | A load began at a drained site while `remove` ran, and its client was killed. Nothing gave that load up, and a later job on its date still waited for it after 84 s | **Open** when this was written |
-| **A site ran only hogs** (1461) | For 96 s without a fault, the one logged node of a draining site started 43 maps of other users' sleeping jobs, ended each, and ran nothing else, while 14 jobs waited. The site's other node had joined late and kept no debug log; such nodes now do. One attempt without faults did not reproduce it | **Open** |
+| **A job waited for a removed site** (1492) | A load began at a drained site while `remove` ran, and its client was killed. Nothing gave that load up, and a later job on its date still waited for it after 84 s | Fixed in `188c766`, which no run here has |
+| **A site ran only hogs** (1461) | For 96 s without a fault, the one logged node of a draining site started 43 maps of another user's sleeping jobs, ended each, and ran nothing else, while 14 jobs waited. The site's other node had joined late and kept no debug log; such nodes now do. One attempt without faults did not reproduce it | Not a fault of that site, its builders say: the jobs were waiting for another, whose one node was starved of CPU, so the slots were free. That node was indeed busy with their tasks |
 | `braid tables --json` panicked | A new map in its reply | Fixed in `f4dfbfc` |
 | A download did not warn that its job's input had been replaced (1441, 1471) | The ledger had been slow, and no answer was taken for "not replaced" | Since `487f821` it warns that it could not tell |
 | Nothing warned of an output made from reverted rows | Seen by hand, without faults | Fixed in `03b95d2` |
-| Drains and sieges outlasted the 90 s (1441, 1471, 1481, 1482, 1491) | Tasks ended throughout, and a drain's count of jobs fell steadily. Four cores had about 130 runnable threads, and in 1471 a small combine took 3.5 s | **Not proved** to be only a lack of CPU. Neither the limit nor the load was changed. Give each seed four free cores |
+| Drains and sieges outlasted the 90 s (1441, 1471, 1481, 1482, 1491) | Tasks ended throughout, and a drain's count of jobs fell steadily. Four cores had about 130 runnable threads, and in 1471 a small combine took 3.5 s. In 1491 one task waited 50 s behind its own user's smaller jobs, at a site of two slots that had hogs too | **Not proved** to be only a lack of CPU. Neither the limit nor the load was changed. Give each seed four free cores |
 
 **Where the check was wrong.** Its first exploding join also sorted, so it filled memory for minutes before it wrote anything; a limit on spill does not end such a job soon.
 It knew a refused submission only from the last listing, which a run that gives up never makes. In seed 1492 a job failed for an attached file that the history
