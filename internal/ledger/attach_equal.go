@@ -51,7 +51,7 @@ func (l *Ledger) apartFromAttached(ctx context.Context, t Table, site piece.Site
 			return fmt.Errorf("%w: %s has the same bytes as %s.\n"+
 				"  If it is that file: load with --skip-loaded; or, to load it instead, first `braid detach %s --site %s`.\n"+
 				"  If it has left that place since: repeat `braid attach` there, which lists it again.\n"+
-				"  If its rows are new, and only equal: load with --append.", ErrInvalid, s.Path, t.describeFile(f), t.Name, f.load.Site)
+				"  If its rows are new, and only equal: load with --append", ErrInvalid, s.Path, t.describeFile(f), t.Name, f.load.Site)
 		}
 		kept = append(kept, s)
 	}
@@ -70,7 +70,7 @@ func (l *Ledger) CheckFirstListing(ctx context.Context, t Table, site piece.Site
 			}
 			return fmt.Errorf("%w: %s has the same bytes as %s.\n"+
 				"  If it is that file, and is to be read from here instead: first `%s`, which takes out all the files that came with it.\n"+
-				"  If its rows are new, and only equal: attach with --append.", ErrInvalid, s.Path, t.describeFile(f), undo)
+				"  If its rows are new, and only equal: attach with --append", ErrInvalid, s.Path, t.describeFile(f), undo)
 		}
 	}
 	return err
