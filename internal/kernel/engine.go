@@ -92,7 +92,8 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 func (e *engine) setJoinOrder(query string) error {
 	var optimizers []string
 	if !strings.Contains(query, piece.ReorderJoins) {
-		optimizers = append(optimizers, "join_order")
+		// Without join_order, join_elimination can drop a column that a later join reads, which is an internal error.
+		optimizers = append(optimizers, "join_order", "join_elimination")
 	}
 	if strings.Contains(query, piece.KeepJoinSides) {
 		optimizers = append(optimizers, "build_side_probe_side")

@@ -49,7 +49,7 @@ func TestUnsplitFilterKeepsOrder(t *testing.T) {
 	}
 }
 
-// DuckDB fails on this query with an internal error if it may not order the joins.
+// DuckDB fails on this query with an internal error if it may eliminate joins but not order them.
 func TestUnsplitCorrelatedJoins(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 2, "CREATE TABLE t AS SELECT range AS id, range % 3 AS j, range::VARCHAR AS s, true AS b FROM range(40); CREATE TABLE u AS FROM t")

@@ -174,7 +174,7 @@ func (o *opaque) finish(reason string) (r relation) {
 	sql, err := syntax.Print(o.Ask, o.tree)
 	must(err)
 	o.node.SQL, o.node.Reason = sql, reason
-	if o.tree.Any(isJoinWithoutKey) || o.tree.Any(isSubqueryWithJoin) {
+	if o.tree.Any(isJoinWithoutKey) {
 		o.node.SQL = piece.ReorderJoins + " " + sql
 	}
 	if len(o.node.Views) > 0 {
@@ -216,12 +216,6 @@ func (o *opaque) overStubs() string {
 	sql, err := syntax.Print(o.Ask, tree)
 	must(err)
 	return sql
-}
-
-// isSubqueryWithJoin finds a subquery in an expression that has a join of its own. DuckDB can fail
-// with an internal error on a correlated one, unless it may order the joins.
-func isSubqueryWithJoin(n syntax.Node) bool {
-	return n.Text("class") == "SUBQUERY" && n.Any(func(m syntax.Node) bool { return m.Text("type") == "JOIN" })
 }
 
 func conjuncts(n syntax.Node) (conds []syntax.Node) {
