@@ -76,3 +76,18 @@ whether or not its author listed it. No `faults_test.go` changed. Verdicts are b
 | `keep_test.go`, `security_test.go`, `thief_test.go`, `fuzz_test.go` | As strict: signatures changed, and two more requests are fuzzed |
 
 The reviewer changed the check's own expectations of names and request ids, as [its journal](independent-check.md#the-fourth-round-corrections-late-sites-and-bad-jobs) says, and cannot review that.
+
+## A sixth review, of `check/` since `36a4672` and of all fault tests since `9bfd543`, by someone who changed none of them
+
+Twelve doctored histories and a sound one were given to the judge of `36a4672` and to that of `4e94c8b`. The old judge passes one that it should not, and the new one five.
+
+| Change | Verdict | The strict form |
+|---|---|---|
+| A name means its newest job (`43e501c`) | As strict for `--last-finished`, and stricter without it. Both judges catch a stale output, a name that passes back, and the refusal of a kept output. Only the new one catches an old output while a newer job runs | |
+| A job with an unknown request id is taken for a refusal (`43e501c`) | **Weaker.** Such a job used to stop the judge. Now it is examined only if it fails or is cancelled, so a job that nobody submitted, or a refused one that runs all the same, passes | `one_job_a_request` demands that every sighting of a refusal is "failed" |
+| A reused request id must be refused (`43e501c`) | Stricter on exit code 0. **Weaker** on 3: any refusal passes, even "no such table" | The error must say "was first used for" |
+| A name may be refused as "failed" after a reused id (`8f0b668`) | **Weaker.** Any error with that word passes, even one that says that the finished job has failed | The error must say "job X has no output, since it is failed", of an X that the history does not know. A known X is left to the general rule |
+| `read_name` makes a plain `get` before each `--last-finished` (`43e501c`) | Accepted. It reads names more often in all, but by the calls' times in three kept runs, about a third less often under the old rules | A client of its own for the plain `get` would restore that |
+| The new clients and judges (`afd1fa3`, `b0d02db`), and debug logs (`aee8352`) | Stricter. The 90 s, the number of faults and the storm's draws are the same, and the new excuses reach only new queries. A cancel must now precede its effect. The main client and `fumble` draw more numbers than before, so an old seed may lose another site, with the same odds | |
+
+With the three strict forms, a copy of the judge fails all twelve histories and passes the sound one and its own 68 tests. Its rules for names and request ids find nothing in the kept runs 1441, 1461 and 1492.
