@@ -88,7 +88,7 @@ Someone who had not seen the code tried ordinary mistakes on the first version.
 | A replacement is healed, and then cannot be reverted | it is healed in a write of its own, by a load that stands for it |
 | A partition is dropped while a load that passed over its files runs | the load begins again. It counts the earlier rows beside its own, since the dropped load's record may be gone by then |
 | A load ends while a replacement of its partition runs | the replacement fails |
-| A seal arrives while a load of its partition is open | the seal waits |
+| A seal arrives while a load of its partition is open | the seal waits. That held it up behind a killed load whose rerun had one file more, so a commit now notes the open loads whose paths it covers |
 | A job waits for ever for a load at a removed site (found under faults) | my own regression: so that a draining site could heal, it opened every load and then gave up the others, and one was left open. It now decides first, and no job waits for a removed site's load |
 | The same rows with another column, under a new path | not recognised, without partitions |
 

@@ -274,7 +274,7 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 	v.delays = slices.Clone(v.delays)
 	for _, load := range awaited {
 		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
-		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Files == load.Files && loadedAt(l) == load.Site }
+		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Brings(load.Files) && loadedAt(l) == load.Site }
 		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Clone(load.Partitions), table.SealedAt(load.Site))}
 		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue

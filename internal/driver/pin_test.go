@@ -56,6 +56,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		"it is committed":               {ledger.Table{Loads: []ledger.Load{{ID: "awaited"}}}, ""},
 		"its files are loading again":   {ledger.Table{Loading: load(1, day)}, loading},
 		"its files were loaded again":   {ledger.Table{Loads: load(1, day)}, ""},
+		"a rerun had more files":        {ledger.Table{Loads: []ledger.Load{{Site: "c", Supersedes: []piece.ID{awaited.Files}}}}, ""},
 		"the site has other files":      {ledger.Table{Loads: load(2, "region=eu/"+day)}, abandoned},
 		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03")}, unloaded},
 		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},

@@ -45,6 +45,8 @@ type pending struct {
 	// Checked is the version of the table that the files were compared with.
 	Checked int64
 	Heals   []LoadPartition `cbor:",omitempty"`
+	// Sample has the lowest few of its files' retryMarks.
+	Sample []uint32 `cbor:",omitempty"`
 	// Relied is set if files were passed over because the table had them.
 	Relied earlierRows `cbor:",omitzero"`
 }
@@ -85,7 +87,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	}
 	begun.ID = loadID(id)
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
-	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals}, begun.Heals
+	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append)}, begun.Heals
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
@@ -323,7 +325,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	if h.head, err = h.agreed(without(columns, load.hidden), load.Stats); err != nil {
 		return load, err
 	}
-	load.Since, load.Pending = h.Version+1, nil
+	load.Since, load.Pending, load.Supersedes = h.Version+1, nil, h.superseded(load, begun.Sources)
 	load = t.putCommitted(tableID(begun.Table), load) // not by the head's name, which nobody has signed
 	if len(p.Heals)+len(p.Replace) > 0 {
 		t.advance(h.head)

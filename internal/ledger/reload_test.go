@@ -82,6 +82,18 @@ func TestALoadBeginsAgainIfFilesThatItPassedOverAreDropped(t *testing.T) {
 	}
 }
 
+func TestOnlyARerunWithAllItsPathsSupersedesAKilledLoad(t *testing.T) {
+	f := setUp(t)
+	ok(0, f.Declare(f.ctx, "t", ledger.Declaration{Sites: []piece.Site{"a"}, SealBy: []string{"day"}}))
+	ok(f.offer("a", plainly, at(1, "day=1", "x"), at(2, "day=1", "y")))
+	f.add("a", plainly, at(1, "day=1", "corrected"), at(2, "day=1", "y"), at(3, "day=1", "one more"))
+	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=1"}), nil)
+
+	ok(f.offer("a", plainly, at(4, "day=2", "p"), at(5, "day=2", "q")))
+	f.add("a", plainly, at(4, "day=2", "p"))
+	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2"}), ledger.ErrLoading)
+}
+
 func TestASiteThatMayOnlyHealOpensNoOtherLoad(t *testing.T) {
 	f := setUp(t)
 	f.add("a", plainly, at(1, "day=1", "x"))

@@ -72,7 +72,7 @@ func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
 func (t Table) stillLoading(seal Seal) (Load, bool) {
 	covers := sealedBy(t.Declaration, []Seal{seal}, seal.Site)
 	for _, open := range t.Loading {
-		retried := func(load Load) bool { return load.Site == open.Site && load.Files == open.Files }
+		retried := func(load Load) bool { return load.Site == open.Site && load.Brings(open.Files) }
 		if open.Site == seal.Site && !open.Healed && slices.ContainsFunc(open.Partitions, func(p Partition) bool { return covers(p.Name) }) && !slices.ContainsFunc(t.Loads, retried) {
 			return open, true
 		}

@@ -1,0 +1,52 @@
+package ledger
+
+// A loader that is killed leaves its load open for a minute, and jobs and seals wait for it. This
+// file recognises the rerun, even if the folder has gained a file or had one corrected since.
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// retryMark stands for a file's path. With Append a path may be reused for new rows, so the bytes count too.
+func retryMark(s Source, appending bool) uint32 {
+	if appending || len(s.Fingerprint.Paths) == 0 {
+		return binary.BigEndian.Uint32(s.ID[:])
+	}
+	return uint32(s.Fingerprint.Paths[0])
+}
+
+func retrySample(sources []Source, appending bool) (sample []uint32) {
+	for _, s := range sources {
+		sample = append(sample, retryMark(s, appending))
+	}
+	slices.Sort(sample)
+	return slices.Clone(sample[:min(len(sample), mostMarks)])
+}
+
+// superseded gives the Files of the site's earlier open loads whose sampled files are all among a load's sources.
+func (h history) superseded(load Load, sources []Source) (files []piece.ID) {
+	var marks map[uint32]bool
+	for _, open := range h.loads {
+		if open.Pending == nil || open.Site != load.Site || open.Pending.Checked >= load.Pending.Checked || len(open.Pending.Sample) == 0 {
+			continue
+		}
+		if marks == nil {
+			marks = map[uint32]bool{}
+			for _, s := range sources {
+				marks[retryMark(s, false)], marks[retryMark(s, true)] = true, true
+			}
+		}
+		if !slices.ContainsFunc(open.Pending.Sample, func(mark uint32) bool { return !marks[mark] }) {
+			files = append(files, open.Files)
+		}
+	}
+	return files
+}
+
+// Brings reports whether a load has the files of another, given that one's Files.
+func (l Load) Brings(files piece.ID) bool {
+	return l.Files == files || slices.Contains(l.Supersedes, files)
+}
