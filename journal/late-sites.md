@@ -46,9 +46,10 @@ for complete; both now wait. In three cases waiting would often be for ever, so 
 that every site skipped, and a date that comes from a subquery when no site has the day that is due. Marking those as partial was the other option,
 but a closed depot would then have made every output partial for 90 days, and the mark would soon be ignored.
 
-Two cases are left on purpose. A site that has loaded one file of a day, and whose second file is refused or still to come, does not look late: that is the
-half-loaded day, which only a seal can show. And when an administrator drops one site's only day, the job reads the table as it then is.
-`braid load --replace` corrects a day without such a gap.
+I first left the half-loaded day alone, since only a seal can show that a day is complete. The tester's answer was that braid often knows better: it saw the
+load fail, the site is dark, a usual region is missing, or an administrator has just dropped that site's rows. Each of those now gives a warning too. None makes a job
+wait, because a refused file must leave the table as it was, and a drop may be meant. A site that was late also gets five quiet seconds before the job starts, so that
+a shell loop's first file does not release it. A half-loaded day with none of these signs still looks complete.
 
 ## The pin
 

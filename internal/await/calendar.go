@@ -47,6 +47,8 @@ type Site struct {
 	Declared bool
 	// Excused says that it can load no more. Its partitions still show which exist.
 	Excused bool
+	// Dark says that it is out of reach, so that a load there could not even begin.
+	Dark bool
 }
 
 // A Calendar is a table's partitions, in time.

@@ -31,12 +31,50 @@ func (c *Calendar) Doubts(scans [][]string) (doubts []string) {
 					break
 				}
 			}
+			if len(loaded) > 0 {
+				doubts = append(doubts, c.halfLoaded(site, loaded[len(loaded)-1], filter)...)
+			}
 			if p, ok := c.overdue(); ok && len(unloaded) == 0 && filter[p.Name] && !site.has(p) && c.owes(site, p, newest) {
 				doubts = append(doubts, fmt.Sprintf("no site has loaded %s yet", p.Name))
 			}
 		}
 	}
 	return slices.Compact(slices.Sorted(slices.Values(doubts)))
+}
+
+// usualAfter is how many periods in a row must have a label, or all that the site has, for it to be expected in the next.
+const usualAfter = 3
+
+// halfLoaded gives the signs that a site which has begun a period, and not sealed it, has more to load.
+func (c *Calendar) halfLoaded(site history, p period.Period, filter filter) (doubts []string) {
+	if !site.has(p) || slices.ContainsFunc(site.seals, func(seal period.Period) bool { return seal.Contains(p) }) {
+		return nil
+	}
+	if site.Dark && !site.activeIn(p.End, c.now) {
+		doubts = append(doubts, fmt.Sprintf("site %s was out of reach, and has not sealed %s", site.Name, p.Name))
+	}
+	present, before := map[string]bool{}, []map[string]bool{} // the labels of p, and of each period before it
+	last := p.Start
+	for _, q := range slices.Backward(site.active) {
+		if q.Start.Before(last) {
+			if len(before) == usualAfter {
+				break
+			}
+			last, before = q.Start, append(before, map[string]bool{})
+		}
+		if len(before) > 0 {
+			before[len(before)-1][q.Labels] = true
+		} else if q.Start.Equal(p.Start) {
+			present[q.Labels] = true
+		}
+	}
+	for _, labels := range site.labels {
+		usual := len(before) > 0 && !slices.ContainsFunc(before, func(had map[string]bool) bool { return !had[labels] })
+		if labels != "" && usual && !present[labels] && filter[labels] {
+			doubts = append(doubts, fmt.Sprintf("site %s usually has %s, but not in %s", site.Name, labels, p.Name))
+		}
+	}
+	return doubts
 }
 
 // lastOf is the site's newest period that is not in the future. It must have one.

@@ -135,6 +135,10 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 				}
 			})
 		}
+		if setbacks := table.OpenSetbacks(); len(setbacks) > 0 {
+			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: datedAmong(setbacks)})
+			judges = append(judges, func(passed plan.PartitionAnswer) { v.doubt(table, describeSetbacks(setbacks, passed)) })
+		}
 		if bySeals {
 			continue // a seal comes after its site's loads
 		}
@@ -178,7 +182,7 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 		if i < 0 {
 			declared := slices.Contains(table.Sites, name)
 			mayLoad := slices.Contains(members, name) && in.Mesh.SiteStanding(name) == mesh.Serving && (declared || len(table.Sites) == 0)
-			i, sites = len(sites), append(sites, await.Site{Name: name, Declared: declared, Excused: !mayLoad})
+			i, sites = len(sites), append(sites, await.Site{Name: name, Declared: declared, Excused: !mayLoad, Dark: !in.Mesh.Reachable(name)})
 		}
 		return &sites[i]
 	}
@@ -237,6 +241,34 @@ func beingLoaded(table ledger.Table) (partitions []string) {
 		}
 	}
 	return partitions
+}
+
+func datedAmong(setbacks map[piece.Site]ledger.Setback) (partitions []string) {
+	for _, setback := range setbacks {
+		for _, name := range setback.Partitions {
+			if _, dated := period.Parse(name); dated {
+				partitions = append(partitions, name)
+			}
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(partitions)))
+}
+
+// describeSetbacks tells of those that touch a partition which the job reads.
+func describeSetbacks(setbacks map[piece.Site]ledger.Setback, passed plan.PartitionAnswer) (doubts []string) {
+	read := passedByAny(passed)
+	for _, site := range slices.Sorted(maps.Keys(setbacks)) {
+		setback := setbacks[site]
+		i := slices.IndexFunc(setback.Partitions, func(name string) bool { return slices.Contains(read, name) })
+		switch {
+		case i < 0:
+		case setback.Dropped:
+			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", site, setback.Partitions[i]))
+		default:
+			doubts = append(doubts, fmt.Sprintf("site %s's last load into %s failed", site, setback.Partitions[i]))
+		}
+	}
+	return doubts
 }
 
 // undatedLoads tells of the open loads that no job waits for, since they have no date.

@@ -46,6 +46,7 @@ type gate struct {
 	// lateAt is when it first had to wait for a late site, and abandonedAt is since
 	// when a load has been given up. Each is zero otherwise.
 	lateAt, abandonedAt time.Time
+	settling            settling
 }
 
 // pinned returns the job's input, once all that it waits for is there (rule 1).
@@ -131,12 +132,16 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 		return nil, nil, wait{why: fmt.Sprintf("no site has loaded table %s yet", tables[i].Name), remedy: "load it at one of its sites"}, nil
 	}
 	v, err := g.judge(ctx, tables)
-	if v.delays = append(dark, v.delays...); err != nil || len(v.delays) == 0 || g.record.AllowPartial {
+	if v.delays = append(dark, v.delays...); err == nil && len(v.delays) == 0 {
+		w.why = g.settling.why(tables, time.Now())
+	}
+	if err != nil || len(v.delays) == 0 || g.record.AllowPartial {
 		return tables, v.shortfalls(func(site piece.Site) bool {
 			return g.term.Mesh.Reachable(site) && !slices.ContainsFunc(dark, func(d delay) bool { return d.site == site })
 		}), w, err
 	}
 	g.noteWait(v, tables)
+	g.settling.note(v)
 	return nil, nil, wait{why: v.Why(), remedy: v.Remedy(g.record.ID)}, nil
 }
 

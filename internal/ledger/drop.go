@@ -107,10 +107,11 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 			h.LastDropped[site] = slices.Max(partitions)
 		}
 	}
+	h.head = h.withSetback(s.Site, true, lost[s.Site])
 	whole, attached := s == Selection{}, len(h.Attachments)
 	h.head = h.without(func(a Attachment) bool { return whole && a.Since <= upTo })
 	if whole && current && h.latest().exists() {
-		h.Declaration, h.LastDropped = Declaration{}, nil
+		h.Declaration, h.LastDropped, h.Setbacks = Declaration{}, nil, nil
 		t.advance(h.reshaped(nil))
 	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
 		t.advance(h.head)

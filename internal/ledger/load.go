@@ -413,8 +413,12 @@ func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.history(table)
 		if load, found := h.load(id); err == nil && found && load.Since == 0 {
+			var partitions []string
+			for _, p := range load.Partitions {
+				partitions = append(partitions, p.Name)
+			}
 			t.bury(h, id)
-			t.extend(h.head)
+			t.extend(h.withSetback(load.Site, false, partitions))
 		}
 		return err
 	})

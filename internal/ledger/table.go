@@ -33,7 +33,8 @@ type Table struct {
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
 
-	revision int64    // of the head
+	revision int64 // of the head
+	setbacks map[piece.Site]Setback
 	reading  *Reading // if it is a job's output
 	readAt   int64    // the revision of the ledger, if it was read as the latest version
 }
@@ -247,9 +248,10 @@ type head struct {
 	Version int64
 	Shapes  []shape // the oldest first
 	Declaration
-	Attachments    []Attachment          `cbor:",omitempty"`
-	DroppedColumns []droppedColumn       `cbor:",omitempty"`
-	LastDropped    map[piece.Site]string `cbor:",omitempty"`
+	Attachments    []Attachment           `cbor:",omitempty"`
+	DroppedColumns []droppedColumn        `cbor:",omitempty"`
+	LastDropped    map[piece.Site]string  `cbor:",omitempty"`
+	Setbacks       map[piece.Site]Setback `cbor:",omitempty"`
 }
 
 // A shape is a table's columns from one version on.
@@ -269,7 +271,7 @@ type history struct {
 func (h history) latest() Table { return h.at(h.Version) }
 
 func (h history) at(version int64) Table {
-	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, LastDropped: h.LastDropped, Attachments: h.Attachments, revision: h.revision}
+	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, LastDropped: h.LastDropped, setbacks: h.Setbacks, Attachments: h.Attachments, revision: h.revision}
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns
