@@ -3923,7 +3923,9 @@ type Fingerprint struct {
 	FirstRow uint64   `protobuf:"fixed64,5,opt,name=first_row,json=firstRow,proto3" json:"first_row,omitempty"`
 	Sample   []uint64 `protobuf:"fixed64,6,rep,packed,name=sample,proto3" json:"sample,omitempty"`
 	// A hash of its folder's real path, if that is a folder which writers overwrite whole.
-	Folder        uint64 `protobuf:"fixed64,7,opt,name=folder,proto3" json:"folder,omitempty"`
+	Folder uint64 `protobuf:"fixed64,7,opt,name=folder,proto3" json:"folder,omitempty"`
+	// Hashes of its first row without one column, or without its last ones. They are not stored.
+	Narrower      []uint64 `protobuf:"fixed64,8,rep,packed,name=narrower,proto3" json:"narrower,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4005,6 +4007,13 @@ func (x *Fingerprint) GetFolder() uint64 {
 		return x.Folder
 	}
 	return 0
+}
+
+func (x *Fingerprint) GetNarrower() []uint64 {
+	if x != nil {
+		return x.Narrower
+	}
+	return nil
 }
 
 type BeginLoadRequest struct {
@@ -4136,7 +4145,9 @@ type BeginLoadResponse struct {
 	// Those of the replaced files that no source resembles.
 	UnmatchedFiles int64 `protobuf:"varint,15,opt,name=unmatched_files,json=unmatchedFiles,proto3" json:"unmatched_files,omitempty"`
 	// It replaces all of the table's rows, or rows that were read with other options.
-	ReadsAnew     bool `protobuf:"varint,16,opt,name=reads_anew,json=readsAnew,proto3" json:"reads_anew,omitempty"`
+	ReadsAnew bool `protobuf:"varint,16,opt,name=reads_anew,json=readsAnew,proto3" json:"reads_anew,omitempty"`
+	// Sentences for the user about these sources.
+	Notes         []string `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4253,6 +4264,13 @@ func (x *BeginLoadResponse) GetReadsAnew() bool {
 		return x.ReadsAnew
 	}
 	return false
+}
+
+func (x *BeginLoadResponse) GetNotes() []string {
+	if x != nil {
+		return x.Notes
+	}
+	return nil
 }
 
 type Load struct {
@@ -6013,7 +6031,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xb2\x01\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xce\x01\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -6021,7 +6039,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05empty\x18\x04 \x01(\bR\x05empty\x12\x1b\n" +
 	"\tfirst_row\x18\x05 \x01(\x06R\bfirstRow\x12\x16\n" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
-	"\x06folder\x18\a \x01(\x06R\x06folder\"\xef\x01\n" +
+	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
+	"\bnarrower\x18\b \x03(\x06R\bnarrower\"\xef\x01\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -6032,7 +6051,7 @@ const file_braid_proto_rawDesc = "" +
 	"\vskip_loaded\x18\f \x01(\bR\n" +
 	"skipLoaded\x12\x18\n" +
 	"\areplace\x18\r \x03(\tR\areplace\x12\x18\n" +
-	"\apresent\x18\x0e \x03(\x06R\apresent\"\xba\x03\n" +
+	"\apresent\x18\x0e \x03(\x06R\apresent\"\xd0\x03\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -6047,7 +6066,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x0epartitioned_by\x18\x05 \x03(\tR\rpartitionedBy\x12'\n" +
 	"\x0funmatched_files\x18\x0f \x01(\x03R\x0eunmatchedFiles\x12\x1d\n" +
 	"\n" +
-	"reads_anew\x18\x10 \x01(\bR\treadsAnew\"@\n" +
+	"reads_anew\x18\x10 \x01(\bR\treadsAnew\x12\x14\n" +
+	"\x05notes\x18\x11 \x03(\tR\x05notes\"@\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +

@@ -90,7 +90,8 @@ Someone who had not seen the code tried ordinary mistakes on the first version.
 | A load ends while a replacement of its partition runs | the replacement fails |
 | A seal arrives while a load of its partition is open | the seal waits. That held it up behind a killed load whose rerun had one file more, so a commit now notes the open loads whose paths it covers |
 | A job waits for ever for a load at a removed site (found under faults) | my own regression: so that a draining site could heal, it opened every load and then gave up the others, and one was left open. It now decides first, and no job waits for a removed site's load |
-| The same rows with another column, under a new path | not recognised, without partitions |
+| The same rows with another column, under a new path | refused if the first row, less one column or its last few, is a loaded file's first row |
+| A load that was dropped as a mistake comes back with the nightly load | both the drop and that load say so. A refusal would also stop the way to correct one load, which is to drop it and load its folder again |
 
 ## Found on the way
 

@@ -108,6 +108,9 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		}
 	}
 	h.head = h.withSetback(s.Site, true, lost[s.Site])
+	if load, found := h.load(s.Load); found && len(t.writes) > 0 {
+		h.DroppedLoads = append(slices.Clone(h.DroppedLoads[max(0, len(h.DroppedLoads)+1-droppedLoadsKept):]), droppedLoad{load.ID, load.Site, load.Marks})
+	}
 	whole, attached := s == Selection{}, len(h.Attachments)
 	h.head = h.without(func(a Attachment) bool { return whole && a.Since <= upTo })
 	if whole && current && h.latest().exists() {
@@ -117,6 +120,29 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 		t.advance(h.head)
 	}
 	return dropped
+}
+
+// A droppedLoad is remembered so that its files do not come back unnoticed. They are not refused:
+// dropping a load and loading its folder again is also how one load is corrected.
+type droppedLoad struct {
+	ID    piece.Owner
+	Site  piece.Site
+	Marks []uint32
+}
+
+// droppedLoadsKept adds up to a kilobyte to the head, which every change to the table writes.
+const droppedLoadsKept = 4
+
+// returning has a sentence for each dropped load of which a new load has a file.
+func (h head) returning(begun Loading) (notes []string) {
+	for _, dropped := range h.DroppedLoads {
+		i := slices.IndexFunc(begun.Sources, func(s Source) bool { return slices.Contains(dropped.Marks, s.contentMark()) })
+		if i >= 0 && dropped.Site == begun.Site && !begun.Heals {
+			notes = append(notes, fmt.Sprintf("this brings back files of %s, which was dropped, such as %s; if they were to stay out, move them away, "+
+				"`braid drop --table %s --load %s`, and load again", dropped.ID, begun.Sources[i].Path, h.Name, begun.ID))
+		}
+	}
+	return notes
 }
 
 // dropLoad takes what is left of a load out of the table's next version.

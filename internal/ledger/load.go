@@ -37,6 +37,8 @@ type Loading struct {
 	Unmatched int
 	// ReadsAnew says that they are all of the table's rows, or were read with other options.
 	ReadsAnew bool
+	// Notes are sentences for the user.
+	Notes []string
 }
 
 // A pending is what BeginLoad decided, and leaves in the load's record for CommitLoad.
@@ -86,6 +88,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		return begun, err
 	}
 	begun.ID = loadID(id)
+	begun.Notes = h.returning(begun)
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append)}, begun.Heals
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {

@@ -405,6 +405,13 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 			}
 		}
 	}
+	for _, row := range s.Fingerprint.Narrower {
+		for _, f := range c.byClue[clue{s.Partition, row}] {
+			if f.Fingerprint.FirstRow == row {
+				return f, "has more columns than, but begins with the same row as,"
+			}
+		}
+	}
 	return nil, ""
 }
 

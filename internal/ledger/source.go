@@ -41,6 +41,8 @@ type Fingerprint struct {
 	Sample   []uint64 `cbor:"6,keyasint,omitempty"`
 	// Folder is a hash of its folder's real path, if that is one which writers overwrite whole.
 	Folder uint64 `cbor:"8,keyasint,omitempty"`
+	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
+	Narrower []uint64 `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.
 	Tombstone bool `cbor:"7,keyasint,omitempty"`
 }

@@ -252,6 +252,8 @@ type head struct {
 	DroppedColumns []droppedColumn        `cbor:",omitempty"`
 	LastDropped    map[piece.Site]string  `cbor:",omitempty"`
 	Setbacks       map[piece.Site]Setback `cbor:",omitempty"`
+	// DroppedLoads are the latest few that were dropped by id, the oldest first.
+	DroppedLoads []droppedLoad `cbor:",omitempty"`
 }
 
 // A shape is a table's columns from one version on.

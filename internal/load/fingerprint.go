@@ -54,7 +54,7 @@ func (s *source) identify(ctx context.Context, pool *kernel.Pool, header bool) e
 	s.id = piece.Name([]byte(s.real), stored.Sum(nil))
 	s.fingerprint = &api.Fingerprint{
 		Content: content.Sum(nil)[:len(piece.ID{})], Path: PathHash(s.real), Name: s.nameInPartition(), Folder: s.overwrittenFolder(),
-		Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest,
+		Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower,
 	}
 	if isParquet(plain) {
 		return s.sampleParquet(ctx, pool)
@@ -153,10 +153,11 @@ func presentBeside(sources []*source) (present []uint64, err error) {
 // A rowSampler is written a text file, and keeps the hash of its first row and the lowest hashes of
 // all. It takes each line for a row, however lines end, and passes over those that are blank.
 type rowSampler struct {
-	skip   bool // the next row, which is the header
-	first  uint64
-	lowest []uint64 // rising
-	line   []byte   // the start of one that the last write did not end
+	skip     bool // the next row, which is the header
+	first    uint64
+	lowest   []uint64 // rising
+	narrower []uint64 // of the first row
+	line     []byte   // the start of one that the last write did not end
 }
 
 // longestLine bounds the memory for a file without line ends. The rest of a longer line is not hashed.
@@ -210,7 +211,7 @@ func (r *rowSampler) add(row []byte) {
 	}
 	hash := xxh3.Hash(row[:n])
 	if len(r.lowest) == 0 {
-		r.first = hash
+		r.first, r.narrower = hash, narrowerRows(row[:n])
 	} else if len(r.lowest) == ledger.SampleRows && hash > r.lowest[ledger.SampleRows-1] {
 		return
 	}
@@ -218,6 +219,23 @@ func (r *rowSampler) add(row []byte) {
 		r.lowest = slices.Insert(r.lowest, i, hash)
 		r.lowest = r.lowest[:min(len(r.lowest), ledger.SampleRows)]
 	}
+}
+
+// columnsLeftOut bounds a file's narrowerRows to some 300 bytes of the request.
+const columnsLeftOut = 32
+
+// narrowerRows hashes what a row was before it was exported again with one more column, or with a few more at its end.
+func narrowerRows(row []byte) (hashes []uint64) {
+	const addedAtEnd = 8
+	comma := []byte{','}
+	fields := bytes.Split(row, comma)
+	for kept := len(fields) - 1; kept >= max(1, len(fields)-addedAtEnd); kept-- {
+		hashes = append(hashes, xxh3.Hash(bytes.Join(fields[:kept], comma)))
+	}
+	for i := range min(len(fields)-1, columnsLeftOut) {
+		hashes = append(hashes, xxh3.Hash(bytes.Join(slices.Concat(fields[:i], fields[i+1:]), comma)))
+	}
+	return hashes
 }
 
 // sampleParquet samples only a file's first rows, since decoding all would cost half as much as loading them.
@@ -231,6 +249,7 @@ func (s *source) sampleParquet(ctx context.Context, pool *kernel.Pool) error {
 	for _, line := range lines {
 		rows.add([]byte(line))
 	}
+	s.fingerprint.Narrower = rows.narrower
 	// If the file is at fault, conversion will say how.
 	s.fingerprint.Empty, s.fingerprint.FirstRow, s.fingerprint.Sample = err == nil && len(lines) == 0, rows.first, rows.lowest
 	return nil

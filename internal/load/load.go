@@ -182,7 +182,7 @@ func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err 
 	l.note(func(p *Progress) {
 		p.Load, p.Files, p.Skipped = l.open.Load.Id, len(fresh), p.Skipped-len(fresh)
 		p.Appended, p.ReplacedFiles, p.ReplacedRows = l.open.Appended, l.open.ReplacedFiles, l.open.ReplacedRows
-		p.UnmatchedFiles, p.Notes = l.open.UnmatchedFiles, slices.Concat(p.Notes, likenesses(fresh))
+		p.UnmatchedFiles, p.Notes = l.open.UnmatchedFiles, slices.Concat(p.Notes, l.open.Notes, likenesses(fresh))
 		for _, s := range fresh {
 			p.InputBytes += s.info.Size()
 		}

@@ -57,6 +57,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
+		Notes: begun.Notes,
 	}, nil
 }
 
@@ -180,7 +181,7 @@ func parseSource(s *api.Source) (ledger.Source, error) {
 		if len(f.Content) != len(piece.ID{}) || len(f.Sample) > ledger.SampleRows {
 			return source, invalid("a fingerprint needs %d bytes for the content, and at most %d rows", len(piece.ID{}), ledger.SampleRows)
 		}
-		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder}
+		source.Fingerprint = ledger.Fingerprint{Content: piece.ID(f.Content), Paths: []uint64{f.Path}, Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder, Narrower: f.Narrower}
 	}
 	return source, checkPartition(s.Partition)
 }
