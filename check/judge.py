@@ -5,6 +5,7 @@ docs/promises.md says which check covers which promise. `python judge.py FOLDER`
 
 import json
 import math
+import re
 import sys
 from collections import defaultdict
 from pathlib import Path
@@ -317,8 +318,9 @@ def awaits_the_newest(history, get):
     """Whether a refusal blames a job that may have been the newest of the name, and may not have finished."""
     if "--last-finished" in get["sent"]:
         return False
-    if "failed" in get["error"] and earliest(history.all("submit", reused=get["sent"][1]), "began") < get["ended"]:
-        return True  # A refused submission. Its id is learnt only from the last listing, which a run may not reach.
+    blamed = re.search(r"job (\w+) has no output, since it is failed", get["error"])
+    if blamed and blamed[1] not in history.jobs:  # A refused submission, whose id only the last listing gives.
+        return earliest(history.all("submit", reused=get["sent"][1]), "began") < get["ended"]
     named = history.named(get["sent"][1])
     known = [job for job in named if job.submitted_by < get["began"]]
     return any(
@@ -355,8 +357,11 @@ def one_job_a_request(history, _):
     for job in history.jobs.values():
         jobs[job.sightings[0]["request_id"]].append(job.id)
     yield from (f"request {request} made the jobs {ids}" for request, ids in jobs.items() if len(ids) > 1)
-    for again in history.all("submit", exit=0):
-        if again.get("reused"):
+    for job in history.jobs.values():
+        if job.ask["query"] == "refusal" and job.sightings != job.seen("failed"):
+            yield f"job {job.id} was not refused, though nobody submitted it"
+    for again in history.all("submit", exit=0) + history.all("submit", exit=3):
+        if again.get("reused") and (again["exit"] == 0 or "was first used for" not in again["error"]):
             yield f"request {again['request']} was repeated with other SQL, and not refused"
 
 
