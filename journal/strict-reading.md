@@ -80,7 +80,10 @@ folders alone, which costs three more requests for each prefix above an attached
 ## What an independent tester then found
 
 - **A file copied out of its partition's folder** loaded with a NULL day. That was announced, which was thought enough; nobody reads a cron job's output. It is now refused.
-- **Attached files escaped the checks against doubling.** They now have a hash of their content, and are compared at `attach` and at `load`, where a user can answer with a
-  flag. Comparing at every listing was rejected: two sites' equal files would fail every job, with no flag to give.
+- **Attached files escaped the checks against doubling.** They now have a hash of their content, which `attach`, `load` and each later
+  listing compare. Later listings were first left out, since two sites' equal files would fail every job. Now they compare within a partition only, and
+  `attach --append` is remembered.
+- **A folder in which Spark was still committing** was read as whole. Files below `_temporary/0/` now stop a load, and make jobs wait.
 - **An attached folder that went empty** took its site out of each job. Jobs now wait, until the files are back or `attach` is repeated.
-- **DuckDB reads a Parquet decimal of over 38 digits as a `DOUBLE`** before any cast of ours. It is now refused by its schema.
+- **DuckDB reads a Parquet decimal of over 38 digits as a `DOUBLE`** before any cast of ours. It also cuts `INT96` timestamps to the microsecond and drops a duration's unit.
+  All three are now refused unless the type is named.

@@ -1,6 +1,7 @@
 package attach
 
 import (
+	"context"
 	"fmt"
 	"path"
 	"slices"
@@ -32,6 +33,19 @@ func partitionOf(location, name string) string {
 	}
 	folders := strings.Split(strings.TrimPrefix(name, location), "/")
 	return strings.Join(slices.DeleteFunc(folders[:len(folders)-1], func(f string) bool { return !load.IsPartition(f) }), "/")
+}
+
+// refuseDoubles is called once the unread files have been read.
+func (l *lister) refuseDoubles(ctx context.Context, table ledger.Table, listed, unread []file, records []record) error {
+	sources := l.withContents(listed, records)
+	if err := refuseTwins(sources); err != nil || l.Append {
+		return err
+	}
+	isNew := map[string]bool{}
+	for _, f := range unread {
+		isNew[f.Name] = true
+	}
+	return l.Ledger.CheckListing(ctx, table, l.site, slices.DeleteFunc(sources, func(s ledger.Source) bool { return !isNew[s.Path] }))
 }
 
 // withContents gives the listing's new sources the fingerprints that were found, and returns a source for every listed file.

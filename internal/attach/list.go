@@ -76,14 +76,11 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, d.site, table.Name)
 	}
 	var unread []file
-	if l.Listing, unread = compare(listed, records, l.holders); !attached || len(l.Retired)+len(unread) > 0 {
+	if l.Listing, unread = compare(listed, records, l.holders); !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append {
+		at.Append = at.Append || q.Append
 		l.Attachment, l.Columns, l.partitionedBy = at, table.Columns, l.partitionColumns(table, listed)
 		at, err = l.record(ctx, q.Table, unread, func() error {
-			sources := l.withContents(listed, records)
-			if err := refuseTwins(sources); err != nil || attached || q.Append {
-				return err
-			}
-			return d.Ledger.CheckFirstListing(ctx, table, d.site, sources)
+			return l.refuseDoubles(ctx, table, listed, unread, records)
 		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}

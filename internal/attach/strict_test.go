@@ -110,7 +110,7 @@ func TestAnAttachedFileCountsOnce(t *testing.T) {
 
 	w.Do("c", "load", "t", folder, "--append")
 	w.Do("c", "detach", "t", "--site", "a")
-	w.refused("b", "(?s)same bytes as a file that site c loaded.*attach with --append", "attach", "t", folder)
+	w.refused("b", "(?s)same bytes as a file that site c loaded.*with --append", "attach", "t", folder)
 	w.Do("b", "attach", "t", folder, "--append")
 	sum("6")
 
@@ -126,4 +126,26 @@ func TestAnAttachedFileCountsOnce(t *testing.T) {
 	w.Must(os.Remove(filepath.Join(folder, "a.csv.gz")))
 	w.Do("b", "attach", "t", folder)
 	sum("3")
+
+	// A file that was loaded is moved to the store later.
+	w.write("u/own.csv", "kg\n10\n")
+	w.Do("a", "attach", "t", "s3://logs/u")
+	w.write("u/moved.csv", text)
+	w.refused("c", "(?s)u/moved.csv has the same bytes as a file that site c loaded.*`braid attach` at a with --append", "sql", "FROM t")
+	w.Do("a", "attach", "t", "s3://logs/u", "--append")
+	w.write("u/again.csv", text)
+	sum("19")
+
+	// Spark has moved only some of its files into place.
+	const attempt = "u/_temporary/0/task_1/late.csv"
+	w.write(attempt, "kg\n100\n")
+	w.refused("b", "u/_temporary .*still writing", "load", "other", filepath.Join(w.shared, "u"))
+	w.refused("b", "u/_temporary .*still writing", "attach", "other", filepath.Join(w.shared, "u"))
+	job = w.Submit("c", "SELECT sum(kg) FROM t")
+	w.waits(job, "s3://logs/u/_temporary .*still writing")
+	w.write("u/late.csv", "kg\n100\n")
+	w.s3.Remove(t, attempt)
+	if got := w.Do("c", "get", w.Wait(job).Id, "-"); !strings.HasSuffix(got, "\n119\n") {
+		t.Errorf("the job that waited for Spark gives %q", got)
+	}
 }

@@ -1,9 +1,9 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"braid/internal/piece"
@@ -20,10 +20,8 @@ func (v converter) checkParquet(path string) error {
 	if err != nil {
 		return err
 	}
-	if slices.ContainsFunc(own, func(c piece.Column) bool { return strings.Contains(c.Type, "DOUBLE") }) {
-		if err := v.refuseLongDecimals(path); err != nil {
-			return err
-		}
+	if err := cmp.Or(v.checkStoredTypes(path), v.refuseDurations(path)); err != nil {
+		return err
 	}
 	for _, from := range own {
 		i := find(v.Columns, from.Name)
@@ -51,28 +49,6 @@ func (v converter) checkParquet(path string) error {
 		}
 	}
 	return nil
-}
-
-// refuseLongDecimals finds a decimal of over 38 digits, such as BigQuery's BIGNUMERIC, which DuckDB reads as a DOUBLE.
-func (v converter) refuseLongDecimals(path string) error {
-	const maxDigits = 38
-	nodes, err := v.db.Texts("SELECT name, num_children, precision FROM parquet_schema(" + sqltext.List(literally([]string{path})) + ") OFFSET 1")
-	var column string
-	var within int64 // how many of the next nodes are parts of that column
-	for _, node := range nodes {
-		if within == 0 {
-			column, within = node[0], 1
-		}
-		if within += number(node[1]) - 1; number(node[2]) > maxDigits && !v.declares(column) {
-			typ := "DOUBLE"
-			if i := find(v.Columns, column); i >= 0 {
-				typ = v.Columns[i].Type
-			}
-			return errorf(Input, "%s: column %q has decimals of %s digits, which braid can read only as DOUBLE; write them with %d digits or as text, or allow rounding with --type %s",
-				path, column, node[2], maxDigits, sqltext.Quote(column+"="+typ))
-		}
-	}
-	return err
 }
 
 // castChanges is SQL that is true where a cast would alter a value. It is empty if no value can be altered without an

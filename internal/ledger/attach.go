@@ -23,6 +23,8 @@ type Attachment struct {
 	Types map[string]string `cbor:",omitempty"`
 	// Text says how its CSV and JSON lines files are written.
 	Text textfile.Options `cbor:",omitzero"`
+	// Append says that its files hold new rows even where the table has their bytes.
+	Append bool `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.

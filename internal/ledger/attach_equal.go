@@ -1,8 +1,7 @@
 package ledger
 
 // This file keeps a file from counting both as an attached one and in some other way. Attached files are known only by the
-// hash of their content. They are compared when a user runs a command, and can say what equal bytes mean: at a load, and
-// at the first listing. Later listings take what they find, since two sensors that log the same must not fail every job.
+// hash of their content, and are not compared with others of the same attachment, as those of one load are not.
 
 import (
 	"context"
@@ -59,18 +58,33 @@ func (l *Ledger) apartFromAttached(ctx context.Context, t Table, site piece.Site
 	return nil
 }
 
-// CheckFirstListing refuses to attach a file whose bytes the table has already, loaded or attached, at any site.
-func (l *Ledger) CheckFirstListing(ctx context.Context, t Table, site piece.Site, sources []Source) error {
-	has, err := l.byContent(ctx, t.Loads, site, sources)
+// CheckListing refuses a new file of a site's attachment whose bytes the table has already, loaded or attached elsewhere.
+// After the first listing a refusal fails jobs, so then only the same partition counts: a list may be the same every day.
+func (l *Ledger) CheckListing(ctx context.Context, t Table, site piece.Site, sources []Source) error {
+	others := slices.DeleteFunc(slices.Clone(t.Loads), func(l Load) bool { return l.Site == site && l.isAttached() })
+	files, err := l.relatedFiles(ctx, others, site, Offer{Sources: sources})
+	_, later := t.Attachment(site)
+	keyOf := func(s Source) identity {
+		if later {
+			return placeOf(s)
+		}
+		return identity{id: s.content()}
+	}
+	has := map[identity]*loadedFile{}
+	for _, f := range files {
+		if !f.Fingerprint.Empty && !f.Fingerprint.Tombstone {
+			has[keyOf(f.Source)] = f
+		}
+	}
 	for _, s := range sources {
-		if f := has[s.content()]; f != nil {
+		if f := has[keyOf(s)]; f != nil {
 			undo := fmt.Sprintf("braid drop --table %s --load %s", t.Name, f.load.ID)
 			if f.load.isAttached() {
 				undo = fmt.Sprintf("braid detach %s --site %s", t.Name, f.load.Site)
 			}
 			return fmt.Errorf("%w: %s has the same bytes as %s.\n"+
-				"  If it is that file, and is to be read from here instead: first `%s`, which takes out all the files that came with it.\n"+
-				"  If its rows are new, and only equal: attach with --append", ErrInvalid, s.Path, t.describeFile(f), undo)
+				"  If it is that file: move it away; or, to read it from here instead, first `%s`, which takes out all the files that came with it.\n"+
+				"  If its rows are new, and only equal: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, s.Path, t.describeFile(f), undo, site)
 		}
 	}
 	return err

@@ -61,8 +61,11 @@ func (f *finder) find(paths []string) ([]*source, error) {
 			return nil, err
 		}
 		if hidesArgument(path, len(paths) == 1) {
-			f.passOver(path)
-		} else if err := f.add(path, partitionsAbove(path)); err != nil {
+			err = f.passOver(path)
+		} else {
+			err = f.add(path, partitionsAbove(path))
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -72,22 +75,20 @@ func (f *finder) find(paths []string) ([]*source, error) {
 	return f.sources, nil
 }
 
-// sparkAttempts is the folder in which Spark and Hadoop keep each task's files until the job commits. It may have them twice.
-const sparkAttempts = "_temporary"
-
 // hidesArgument treats a path of the command line as a search would, since a shell makes dir/* into all that begins with _
 // too. Only a hidden folder that is named alone was surely meant.
 func hidesArgument(path string, alone bool) bool {
 	info, err := os.Stat(path)
-	return err == nil && (slices.Contains(strings.Split(path, string(filepath.Separator)), sparkAttempts) ||
+	return err == nil && (slices.Contains(strings.Split(path, string(filepath.Separator)), origin.Attempts) ||
 		IsHidden(filepath.Base(path)) && !(alone && info.IsDir()))
 }
 
-// passOver notes something hidden, unless it is only a marker such as _SUCCESS.
-func (f *finder) passOver(path string) {
+// passOver notes something hidden, unless it is only a marker such as _SUCCESS. It fails for the folder of an unfinished job.
+func (f *finder) passOver(path string) error {
 	if info, err := os.Stat(path); kernel.Loadable(path) || err == nil && info.IsDir() {
 		f.hidden = append(f.hidden, path)
 	}
+	return origin.CheckFinished(path)
 }
 
 // partitionsAbove lists the column=value folders that lead straight to a path.
@@ -167,8 +168,8 @@ func (f *finder) addFolder(path string, partitions []string) error {
 			if err := f.add(filepath.Join(path, entry.Name()), partitions); err != nil {
 				return err
 			}
-		} else {
-			f.passOver(filepath.Join(path, entry.Name()))
+		} else if err := f.passOver(filepath.Join(path, entry.Name())); err != nil {
+			return err
 		}
 	}
 	return nil

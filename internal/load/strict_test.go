@@ -246,12 +246,8 @@ func TestNoValueIsRoundedOrCut(t *testing.T) {
 	parquet := func(value string) []string { return []string{"a.parquet", "SELECT " + value + " AS a"} }
 	many := "a\n" + strings.Repeat("1\n", 30_000)
 	european := textfile.Options{DateFormats: []string{"%d/%m/%Y", "%d/%m/%Y %H:%M"}}
-	long, err := os.ReadFile("testdata/decimal76.parquet") // by pyarrow: n = 1, s = {x: 12345678901234567.891 as DECIMAL(76,38)}
-	must(t, err)
 	b := newBench(t)
 	b.check(t, map[string]reading{
-		"76 digits":         {files: []string{"a.parquet", string(long)}, want: `a.parquet: column "s" has decimals of 76 digits`},
-		"76 digits allowed": {files: []string{"a.parquet", string(long)}, types: map[string]string{"s": "STRUCT(x DOUBLE)"}, want: "n BIGINT, s STRUCT(x DOUBLE) / 1|{'x': 1.2345678901234568e+16}"},
 		"codes": {files: csvFile("a,b,c,d,e,f\n01067,+49,0x1F,no,T,01/02/2027\n20095,7,8,yes,F,13/02/2027\n"),
 			want: "a VARCHAR, b VARCHAR, c VARCHAR, d VARCHAR, e VARCHAR, f VARCHAR / 01067|+49|0x1F|no|T|01/02/2027 / 20095|7|8|yes|F|13/02/2027"},
 		"times": {files: csvFile("a,b,c,d,e\n2027-1-4,2027-01-04T03:00:00+02:00,2027-01-04 03:00:00.123456789,03:04,2027-01-04T03:00+0100\n2027-01-04 03:00,2027-01-04T03:00Z,,,\n"),
@@ -316,4 +312,24 @@ func TestFilesOfATableWithALogAreRefused(t *testing.T) {
 			t.Errorf("%s: got %v, want %q", path, err, want)
 		}
 	}
+}
+
+func TestParquetThatDuckDBWouldChangeIsRefused(t *testing.T) {
+	t.Parallel()
+	// These were written by pyarrow, since DuckDB cannot write them.
+	foreign := func(name string) []string {
+		content, err := os.ReadFile("testdata/" + name + ".parquet")
+		must(t, err)
+		return []string{"a.parquet", string(content)}
+	}
+	b := newBench(t)
+	b.check(t, map[string]reading{
+		"76 digits":          {files: foreign("decimal76"), want: `a.parquet: column "s" has decimals of 76 digits`},
+		"76 digits allowed":  {files: foreign("decimal76"), types: map[string]string{"s": "STRUCT(x DOUBLE)"}, want: "n BIGINT, s STRUCT(x DOUBLE) / 1|{'x': 1.2345678901234568e+16}"},
+		"INT96":              {files: foreign("int96"), want: `a.parquet: row 2: column "x" has nanoseconds`},
+		"INT96 in a list":    {files: foreign("int96-list"), want: `a.parquet: row 2: column "x" has nanoseconds`},
+		"INT96 allowed":      {files: foreign("int96"), types: map[string]string{"x": "TIMESTAMP"}, want: "x TIMESTAMP / 2027-01-04 23:30:00.123456 / 2027-01-04 23:30:00.123456"},
+		"a duration":         {files: foreign("duration"), want: `a.parquet: column "x" is a duration in us`},
+		"a duration allowed": {files: foreign("duration"), types: map[string]string{"x": "BIGINT"}, want: "x BIGINT / 1000000"},
+	})
 }

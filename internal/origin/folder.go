@@ -38,7 +38,7 @@ func (f folder) list(ctx context.Context, location string, hidden func(string) b
 		case at == top && !entry.IsDir():
 			return fmt.Errorf("%s %w: name its folder", name, ErrRefused)
 		case at != top && hidden(entry.Name()) && entry.IsDir():
-			return fs.SkipDir
+			return cmp.Or(CheckFinished(name), fs.SkipDir)
 		case at == top:
 			return cmp.Or(tables.Check(name), tables.Check(resolved(name)))
 		case entry.IsDir():

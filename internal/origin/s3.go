@@ -103,7 +103,7 @@ func (b *Bucket) listBelow(ctx context.Context, location string, hidden func(str
 	for object := range b.client.ListObjectsIter(ctx, bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		stall.Reset(stallLimit)
 		below := strings.TrimPrefix(object.Key, prefix)
-		if err := refuseTableKey(location, below, hidden); err != nil {
+		if err := cmp.Or(refuseTableKey(location, below, hidden), checkFinishedKey(location, below, hidden)); err != nil {
 			return nil, err
 		}
 		switch name := location + "/" + below; {
