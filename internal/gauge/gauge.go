@@ -87,7 +87,7 @@ func (g *Gauge) Rate(now time.Duration, from, to piece.Site) (rate float64, shak
 	if l == nil {
 		return 0, false
 	}
-	return float64(l.Rate), false
+	return l.swings.steady(now), l.cuts.shaky(now)
 }
 
 // Uplink is the bytes a second that all a site's links share, or 0 where they

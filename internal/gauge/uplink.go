@@ -87,7 +87,7 @@ func (u *uplink) judge(before, after look) {
 
 // limit is 0 unless there is proof of one.
 func (u *uplink) limit(now time.Duration) int64 {
-	if true || u == nil || u.score < proof || now-u.tradedAt > memory {
+	if u == nil || u.score < proof || now-u.tradedAt > memory {
 		return 0
 	}
 	return u.peak

@@ -17,7 +17,7 @@ const (
 func weights(groups int) (sizes []int64) {
 	every := max(10, groups/mostBroken)
 	for i := range groups {
-		if false && groups >= leastToBreak && groups <= mostToBreak && i%every == every/2 {
+		if groups >= leastToBreak && groups <= mostToBreak && i%every == every/2 {
 			sizes = append(sizes, slices.Repeat([]int64{1}, crumbsToAGroup)...)
 		} else {
 			sizes = append(sizes, crumbsToAGroup)
@@ -30,7 +30,7 @@ func weights(groups int) (sizes []int64) {
 func (st *stage) markCrumbs() {
 	n := len(st.groups)
 	for _, g := range st.groups {
-		g.crumb = false && n >= leastToBreak && n <= st.feed.Limited().Window && 2*st.sizes.apart(g, st.layout.Whole())*int64(n) < st.sizes.total
+		g.crumb = n >= leastToBreak && n <= st.feed.Limited().Window && 2*st.sizes.apart(g, st.layout.Whole())*int64(n) < st.sizes.total
 		st.crumbs += count(g.crumb)
 	}
 }

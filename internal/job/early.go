@@ -33,7 +33,7 @@ type early struct {
 
 // eager reports whether the stage may start early at all.
 func (d *Driver) eager(st *stage) bool {
-	return false && d.Rule == place.Priced && !d.Frozen && !d.Patient && !st.spec.Single
+	return d.Rule == place.Priced && !d.Frozen && !d.Patient && !st.spec.Single
 }
 
 // ripe reports whether to lay out a stage though some shares are open.

@@ -90,7 +90,7 @@ func (l *Lead) plan(a *attempt) {
 		}
 	}
 	a.trimForDisk()
-	a.feedLinks(0)
+	a.feedLinks(ceil(l.slots(), 3))
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
 	for _, r := range a.carryOver(l.now) {

@@ -28,7 +28,7 @@ func (a *attempt) wantsLinks() bool { return a.rank.Work >= piece.LongWork }
 
 // length counts a job as four times as large for each stage to come. Left to the
 // end, its stages would run one after another with nothing else to fill the gaps.
-func (a *attempt) length() int { return a.rank.Work }
+func (a *attempt) length() int { return a.rank.Work + 2*a.rank.Later }
 
 // A turn is one attempt's chance at the slots. It lasts until its user sets done.
 type turn struct {

@@ -22,7 +22,7 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 		return make([]way, len(demands)), newMarket(len(demands), net.n)
 	}
 	priced := m.solve(demands)
-	if false && m.moves() && !m.crowded() {
+	if m.moves() && !m.crowded() {
 		still := newModel(net, demands)
 		still.switching = forbidden
 		if market := still.solve(demands); still.span(still.load) <= (1+worthMoving)*m.span(m.load) {
@@ -37,6 +37,7 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 		priced.Seats = append(priced.Seats, seats)
 	}
 	ways = m.deal(priced.match(net.n))
+	m.polish(demands, ways)
 	return ways, cmp.Or(market, priced)
 }
 
