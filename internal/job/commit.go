@@ -28,7 +28,7 @@ func (d *Driver) commit(st *stage) {
 	st.commitAt = d.now + time.Duration(len(m.queue)/longQueue)*Tick/4
 	admit := d.gate(min(max(horizon, m.left/7), 3*horizon))
 	// A few groups are committed before their pieces exist, to save a round trip.
-	few, ending := st.layout.HasFewGroups(), st.ending()
+	few := st.layout.HasFewGroups()
 	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
 	// A driver that has taken over may never have seen this stage final, and knows only that the later one is fed.
 	awaited := st.rested || slices.ContainsFunc(d.stages, func(later *stage) bool { return later.feed != nil && later.follows(st) })
@@ -37,7 +37,7 @@ func (d *Driver) commit(st *stage) {
 		switch {
 		case !g.uncommitted():
 			return true
-		case g.offer.cover() != whole, g.crumb && !ending:
+		case g.offer.cover() != whole:
 			return false
 		case g.seen != whole && !few && !st.rested: // room on the links goes to groups that can use it at once
 			return false

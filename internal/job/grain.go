@@ -14,7 +14,7 @@ func (d *Driver) bounds(st *stage, samples []sample.Share) piece.Bounds {
 	if st.spec.Single {
 		return nil
 	}
-	return sample.Cut(samples, weights(d.groupsFor(st, samples)))
+	return sample.Cut(samples, d.groupsFor(st, samples))
 }
 
 // groupsFor cuts a long exchange finer than its bytes alone call for. A piece on a

@@ -18,7 +18,6 @@ type group struct {
 	seen        piece.Cover     // shares that have been in some piece
 	visited     siteSet         // that have held another site's piece
 	dirty       bool
-	crumb       bool // small, and kept for the end
 
 	// part is the run of the group's output that the job goes by. It is kept even
 	// while no site has it, since later stages may have read it.

@@ -179,7 +179,6 @@ func (d *Driver) setLayout(st *stage, layout *order.Layout, guesses [][]int64) {
 	for i := range layout.Groups() {
 		st.groups = append(st.groups, newGroup(i, len(d.sites), guesses[i]))
 	}
-	st.markCrumbs()
 	st.touchAll()
 	d.tellAll(func(o *order.Orders) { o.Layouts = append(o.Layouts, layout) })
 }

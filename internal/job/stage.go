@@ -34,7 +34,6 @@ type exchange struct {
 	final   int      // groups whose part a live site holds
 	done    int      // groups whose part is everywhere that it is wanted
 	rested  bool     // all groups were final once
-	crumbs  int      // groups that are kept for the end
 
 	sizes    sizes
 	speeds   speeds

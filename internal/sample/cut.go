@@ -42,11 +42,11 @@ func Groups(size int64) int {
 // Fewest is the groups that so many bytes must make, or a reduce would strain a small node's memory.
 func Fewest(size int64) int { return int(max(1, size/(64<<20))) }
 
-// Cut returns the bounds of groups whose bytes are in proportion to the weights.
+// Cut returns the bounds of so many groups of about equal bytes.
 // If the marks are few, so are the groups.
-func Cut(shares []Share, weights []int64) (bounds piece.Bounds) {
+func Cut(shares []Share, groups int) (bounds piece.Bounds) {
 	var all []Mark
-	var left, weight int64
+	var left int64
 	for _, share := range shares {
 		for _, side := range share {
 			all = append(all, side.Marks...)
@@ -56,19 +56,16 @@ func Cut(shares []Share, weights []int64) (bounds piece.Bounds) {
 	for _, m := range all {
 		left += m.Bytes
 	}
-	for _, w := range weights {
-		weight += w
-	}
-	unit, filled := left/weight, int64(0)
-	for len(all) > 0 && len(weights) > 1 {
+	each, filled := left/int64(groups), int64(0)
+	for len(all) > 0 && groups > 1 {
 		same, size := 0, int64(0)
 		for ; same < len(all) && bytes.Equal(all[same].Key, all[0].Key); same++ {
 			size += all[same].Bytes
 		}
-		if filled > 0 && filled+size/2 > unit*weights[0] {
-			weight, weights = weight-weights[0], weights[1:]
+		if filled > 0 && filled+size/2 > each {
+			groups--
 			// With few marks to a group most may come out short, and the last would get all the rest.
-			bounds, unit, filled = append(bounds, all[0].Key), max(unit, left/weight), 0
+			bounds, each, filled = append(bounds, all[0].Key), max(each, left/int64(groups)), 0
 		}
 		all, filled, left = all[same:], filled+size, left-size
 	}

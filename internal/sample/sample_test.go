@@ -40,7 +40,7 @@ func span(from, before uint64) sample.File {
 }
 
 func cutEvenly(share sample.Share, groups int) (piece.Bounds, [][]int64) {
-	bounds := sample.Cut([]sample.Share{share}, slices.Repeat([]int64{1}, groups))
+	bounds := sample.Cut([]sample.Share{share}, groups)
 	return bounds, sample.Held([]sample.Share{share}, bounds)
 }
 

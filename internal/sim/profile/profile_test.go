@@ -65,7 +65,7 @@ func TestSamplesForetellThePieces(t *testing.T) {
 		shares = append(shares, sample.Share{sample.Merge(files, true)})
 		about(t, "a site's sample", shares[share].Bytes(), 100e6)
 
-		bounds := sample.Cut(shares[:1], []int64{1, 1})
+		bounds := sample.Cut(shares[:1], 2)
 		halves := combine(p, st, site, mapped, bounds...)
 		about(t, "the first of two groups", halves[0].File.Size, 50e6)
 		pieces = append(pieces, halves[0])
