@@ -175,7 +175,7 @@ func (d *Driver) layAgain(st *stage) {
 
 // setLayout takes the bytes that each share and head is expected to hold of each group.
 func (d *Driver) setLayout(st *stage, layout *order.Layout, guesses [][]int64) {
-	st.layout, st.sizes, st.speeds = layout, newSizes(layout, st.spec), speeds{}
+	st.layout, st.sizes = layout, newSizes(layout, st.spec)
 	for i := range layout.Groups() {
 		st.groups = append(st.groups, newGroup(i, len(d.sites), guesses[i]))
 	}

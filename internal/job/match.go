@@ -140,7 +140,7 @@ func enlarged(g place.Group, times float64) place.Group {
 // A small site on good links is everyone's choice to merge and reduce, and by the time
 // that its lead reports a queue, seconds more are on their way to it.
 func (d *Driver) behindChores(st *stage) []place.Site {
-	sites := st.speeds.apply(d.network().sites)
+	sites := slices.Clone(d.network().sites)
 	for i, size := range d.chores(st) {
 		if s := &sites[i]; s.Compute > 0 {
 			s.Queue = max(s.Queue, time.Duration(float64(size)/s.Compute*float64(time.Second)))

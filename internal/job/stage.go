@@ -36,7 +36,6 @@ type exchange struct {
 	rested  bool     // all groups were final once
 
 	sizes    sizes
-	speeds   speeds
 	early    early
 	matching matching
 	commitAt time.Duration
@@ -130,11 +129,6 @@ func (st *stage) hear(site int, r order.Report, now time.Duration) {
 	if r.Fresh {
 		for _, g := range st.groups {
 			st.hold(g, site, order.Holding{})
-		}
-	}
-	for _, e := range r.Efforts {
-		if e.Layout == st.layout.ID && e.Bytes > 0 && e.Took >= 0 {
-			st.speeds.add(site, e)
 		}
 	}
 	for _, h := range r.Holdings {

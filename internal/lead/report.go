@@ -51,11 +51,6 @@ func (a *attempt) reportUsage(now order.Usage) {
 	}
 }
 
-// noteEffort rides with the report of the part that was made.
-func (a *attempt) noteEffort(w work, took time.Duration) {
-	a.report.Efforts = append(a.report.Efforts, order.Effort{Layout: w.key.of, Bytes: w.bytes(), Took: took})
-}
-
 // reportProgress tells at once of a run, a head or a missing split, and now and then of more batches.
 func (l *Lead) reportProgress(a *attempt, st *stage) {
 	p := &st.progress

@@ -121,9 +121,6 @@ func (l *Lead) judge(w work, r *run, o Outcome) {
 		a.meter.progressed()
 		a.longestTask = max(a.longestTask, took)
 		w.stage.took[r.op].add(took)
-		if r.op == Reduce {
-			a.noteEffort(w, took)
-		}
 	}
 	if r.op == Map && (o.Fault == None || o.Fault == Lost) {
 		if b := w.stage.batches[w.key.index]; len(b.inPlace) > 0 {

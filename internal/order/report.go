@@ -17,7 +17,6 @@ type Report struct {
 	Recalled *Memo      `cbor:",omitempty"`
 	Progress []Progress `cbor:",omitempty"`
 	Holdings []Holding  `cbor:",omitempty"`
-	Efforts  []Effort   `cbor:",omitempty"`
 	// Failure is an error that no rerun can mend, such as a bad row.
 	Failure   string     `cbor:",omitempty"`
 	Confirmed *Confirmed `cbor:",omitempty"`
@@ -84,7 +83,7 @@ type Usage struct {
 // Total is scratch and synced files together.
 func (u Usage) Total() int64 { return u.Scratch + u.Synced }
 
-// Empty reports whether the report is not worth sending. Efforts wait for other news.
+// Empty reports whether the report is not worth sending.
 func (r Report) Empty() bool {
 	return !r.Fresh && r.Failure == "" && r.Confirmed == nil && r.Usage == nil && r.Shortage == nil && r.Ran == 0 && r.Stall == nil && len(r.Progress)+len(r.Holdings) == 0
 }
@@ -136,14 +135,6 @@ type Holding struct {
 // SaysTheSame reports whether a driver that knows this holding need not be told the other.
 func (h Holding) SaysTheSame(k Holding) bool {
 	return h.Packed == k.Packed && h.Plain == k.Plain && slices.Equal(h.Pieces, k.Pieces) && slices.Equal(h.Parts, k.Parts)
-}
-
-// An Effort is what one reduce read, and how long it kept a slot.
-type Effort struct {
-	_      struct{} `cbor:",toarray"`
-	Layout piece.ID
-	Bytes  int64
-	Took   time.Duration
 }
 
 // A HeldPiece needs no hash: any two with one cover are as good as each other.
