@@ -113,27 +113,3 @@ func bands(bytes int64, batches, slots int, held [][]int64, i int) (edges []int)
 	}
 	return edges
 }
-
-// sparse lists the bands of which the share holds far less than of most. They
-// are combined first: they are quick, and other sites hold the bulk of those
-// groups, which can go nowhere until every piece exists.
-func sparse(edges []int, held [][]int64, i int) (bands []int) {
-	starts, ends := slices.Concat([]int{0}, edges), slices.Concat(edges, []int{len(held)})
-	density := make([]float64, len(starts))
-	var typical, total float64 // of the band that a typical byte is in
-	for band, from := range starts {
-		var size float64
-		groups := held[from:ends[band]]
-		for _, h := range groups {
-			size += float64(h[i])
-		}
-		density[band] = size / float64(len(groups))
-		typical, total = typical+size*density[band], total+size
-	}
-	for band := range density {
-		if 3*density[band]*total < typical {
-			bands = append(bands, band)
-		}
-	}
-	return bands
-}

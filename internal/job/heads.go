@@ -43,7 +43,7 @@ func (d *Driver) chooseHeads(st *stage, layout *order.Layout, samples []sample.S
 			room += max(0, link.Rate*idle-float64(link.Backlog))
 		}
 		head := order.Head{Share: i}
-		for _, band := range layout.Order(i) {
+		for band := range len(layout.Bands[i]) + 1 {
 			if room <= 0 {
 				break
 			}
@@ -52,7 +52,7 @@ func (d *Driver) chooseHeads(st *stage, layout *order.Layout, samples []sample.S
 			}
 			head.Bands = append(head.Bands, band)
 		}
-		if slices.Sort(head.Bands); len(head.Bands) > 0 {
+		if len(head.Bands) > 0 {
 			layout.Heads, layout.Runs = append(layout.Heads, head), append(layout.Runs, *sh.Head)
 		}
 	}

@@ -96,7 +96,6 @@ func (d *Driver) cut(st *stage, open piece.Cover) {
 		edges := bands(samples[i].Mapped(), sh.Batches, d.Atlas.bulletin(st.feed.Sites[i]).Slots, held, i)
 		layout.Runs = append(layout.Runs, sh.Run)
 		layout.Bands = append(layout.Bands, edges)
-		layout.First = append(layout.First, sparse(edges, held, i))
 	}
 	d.chooseHeads(st, layout, samples, held)
 	d.setLayout(st, d.identified(layout), st.guesses(layout, held))

@@ -24,7 +24,7 @@ func (p planner) planBands(needed []bool) {
 		st.piles = st.newPiles()
 	}
 	lacking := make([][]cut, len(st.piles))
-	for _, band := range st.bands {
+	for band := range st.made {
 		if needed[band] || !st.made[band] && !st.resting {
 			p.planBand(band, needed[band], lacking)
 		}

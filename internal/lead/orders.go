@@ -59,7 +59,6 @@ type exchange struct {
 	unreportedAll bool
 
 	piles []pile
-	bands []int // in the order to make them
 	// made has the bands that were whole once. They are made again only if a
 	// step needs them, so that a lost node costs only what is still wanted.
 	made []bool
@@ -201,7 +200,7 @@ func (st *stage) lay(layout *order.Layout) {
 		plain: map[int]bool{}, reported: map[int]order.Holding{}, unreported: map[int]bool{}, unreportedAll: true,
 	}
 	if st.share >= 0 {
-		st.made, st.bands = make([]bool, len(layout.Bands[st.share])+1), layout.Order(st.share)
+		st.made = make([]bool, len(layout.Bands[st.share])+1)
 	}
 }
 

@@ -59,7 +59,7 @@ var (
 	splits = []piece.Split{{File: piece.File{Hash: piece.Hash{1}, Size: 1}, Rows: 1e6}, {File: piece.File{Hash: piece.Hash{2}, Size: 1}, Rows: 1e6}}
 	stage  = &piece.Stage{ID: piece.Name("rollup"), Title: "rollup", Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}, Map: "FROM input"}}}
 	feed   = &order.Feed{ID: piece.Name("feed"), Stage: stage, Sites: []piece.Site{"a", "b"}, Publish: true}
-	layout = &order.Layout{ID: piece.Name("layout"), Stage: stage.ID, Feed: feed.ID, Runs: []piece.Fingerprint{2, 9}, Bands: [][]int{nil, nil}, First: [][]int{nil, nil}}
+	layout = &order.Layout{ID: piece.Name("layout"), Stage: stage.ID, Feed: feed.ID, Runs: []piece.Fingerprint{2, 9}, Bands: [][]int{nil, nil}}
 )
 
 type scene struct {

@@ -69,7 +69,7 @@ func (f *Feed) sound() bool {
 }
 
 func (l *Layout) sound() bool {
-	if len(l.Runs) > piece.MaxShares || len(l.Bands)+len(l.Heads) != len(l.Runs) || len(l.First) != len(l.Bands) || !piece.Whole(len(l.Bands)).Contains(l.Open) {
+	if len(l.Runs) > piece.MaxShares || len(l.Bands)+len(l.Heads) != len(l.Runs) || !piece.Whole(len(l.Bands)).Contains(l.Open) {
 		return false
 	}
 	least := 0
@@ -79,8 +79,8 @@ func (l *Layout) sound() bool {
 		}
 		least = h.Share + 1
 	}
-	for share, edges := range l.Bands {
-		if !rises(edges, 1, l.Groups()) || !rises(l.First[share], 0, len(edges)+1) {
+	for _, edges := range l.Bands {
+		if !rises(edges, 1, l.Groups()) {
 			return false
 		}
 	}

@@ -24,9 +24,7 @@ type Layout struct {
 	Open  piece.Cover `cbor:",omitempty"`
 	Heads []Head      `cbor:",omitempty"`
 	// Bands has, for each share, the first group of each combine task but the first.
-	Bands [][]int
-	// First has, for each share, the bands to combine before the others.
-	First    [][]int
+	Bands    [][]int
 	Overlaps []sample.Overlap `cbor:",omitempty"`
 	// Again says that a rerun has differed. No file is then discarded early, or
 	// making it again could change the layout for ever.
@@ -99,17 +97,6 @@ func (l *Layout) Span(share, band int) (lo, hi int) {
 		hi = edges[band]
 	}
 	return lo, hi
-}
-
-// Order lists a share's bands as they are to be combined.
-func (l *Layout) Order(share int) []int {
-	bands := slices.Clone(l.First[share])
-	for band := range len(l.Bands[share]) + 1 {
-		if _, first := slices.BinarySearch(l.First[share], band); !first {
-			bands = append(bands, band)
-		}
-	}
-	return bands
 }
 
 // Pieces lists the covers of the pieces that a share's site makes of a group.
