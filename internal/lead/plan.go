@@ -90,7 +90,6 @@ func (l *Lead) plan(a *attempt) {
 		}
 	}
 	a.trimForDisk()
-	a.feedLinks(ceil(l.slots(), 3))
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
 	for _, r := range a.carryOver(l.now) {
@@ -134,19 +133,6 @@ func (a *attempt) stands() (d time.Duration) {
 		}
 	}
 	return min(d, time.Second)
-}
-
-// feedLinks puts a few bands before all steps. A group can go nowhere until every
-// site has combined it, so a site that is busy reducing would let all links run dry.
-func (a *agenda) feedLinks(bands int) {
-	front := 0
-	for i := 0; i < len(a.wanted) && front < bands; i++ {
-		if w := a.wanted[i]; w.isBand() && len(w.stage.steps) > 0 {
-			copy(a.wanted[front+1:], a.wanted[front:i])
-			w.eager = true
-			a.wanted[front], front = w, front+1
-		}
-	}
 }
 
 // A planner works out what one stage needs done now.
