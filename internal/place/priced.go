@@ -36,9 +36,7 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 		}
 		priced.Seats = append(priced.Seats, seats)
 	}
-	ways = m.deal(priced.match(net.n))
-	m.polish(demands, ways)
-	return ways, cmp.Or(market, priced)
+	return m.deal(priced.match(net.n)), cmp.Or(market, priced)
 }
 
 const (

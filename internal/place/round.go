@@ -54,7 +54,7 @@ func (m *model) settle() {
 			slices.SortStableFunc(used, func(a, b *option) int { return cmp.Compare(m.quote(b), m.quote(a)) })
 			for _, o := range used[:min(len(used), 4+24/len(m.kinds))] {
 				m.put(k, o, -1)
-				m.put(k, m.offer(k, m.cheapest(k, &k.demand, o.way, k.choices)), 1)
+				m.put(k, m.offer(k, m.cheapest(k, o.way)), 1)
 			}
 		}
 	}
@@ -63,10 +63,10 @@ func (m *model) settle() {
 // few is the most groups for which it pays to search afresh at every site.
 const few = 12
 
-// cheapest finds the way to one of the sites on which a whole group adds the
+// cheapest finds the way on which a whole group of the kind adds the
 // least strain. The group must be off the load.
-func (m *model) cheapest(k *kind, d *demand, now way, sites siteSet) way {
-	lump := tariff(m.lump)
+func (m *model) cheapest(k *kind, now way) way {
+	lump, d := tariff(m.lump), &k.demand
 	best, lowest := now, 0.99*m.cost(lump, d, now)+m.entry(k, now.root)
 	try := func(w way, cost float64) {
 		if cost += m.entry(k, w.root); cost < lowest {
@@ -78,20 +78,16 @@ func (m *model) cheapest(k *kind, d *demand, now way, sites siteSet) way {
 		try(w, m.cost(lump, d, w))
 	}
 	for _, o := range k.options {
-		if sites.has(o.root) && d == &k.demand {
+		if k.choices.has(o.root) {
 			try(o.way, lump.total(o.uses))
-		} else if sites.has(o.root) {
-			try(o.way, m.cost(lump, d, o.way))
 		}
 	}
 	if m.groups <= few {
-		for site := range sites.all() {
+		for site := range k.choices.all() {
 			afresh(m.cheapestPaths(lump, site, d.size/float64(m.n)))
 		}
 	}
-	if d == &k.demand || m.groups <= 64 {
-		afresh(best.tree)
-	}
+	afresh(best.tree)
 	return best
 }
 
@@ -114,30 +110,4 @@ func (m *model) deal(reducers []int) []way {
 		}
 	}
 	return ways
-}
-
-// polish changes ways, but not reducers, where groups differ from their kind.
-func (m *model) polish(demands []demand, ways []way) {
-	put := func(g int, times float64) {
-		m.buffer = m.uses(m.buffer[:0], &demands[g], ways[g])
-		add(m.load, m.buffer, times)
-	}
-	clear(m.load)
-	for g := range ways {
-		if ways[g].tree != nil {
-			put(g, 1)
-		}
-	}
-	stride := min(1+len(ways)/100, 24) // among many groups, a few can make up for the rest
-	for pass, steep := range repairs {
-		m.sharpen(steep)
-		for _, k := range m.kinds {
-			for i := pass % stride; i < len(k.members); i += stride {
-				g := k.members[i]
-				put(g, -1)
-				ways[g] = m.cheapest(k, &demands[g], ways[g], only(ways[g].root))
-				put(g, 1)
-			}
-		}
-	}
 }
