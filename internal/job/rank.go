@@ -61,7 +61,6 @@ func (d *Driver) rerank() {
 	d.rank.Stalled = d.stalled
 	for _, st := range d.stages {
 		if st.feed == nil {
-			d.rank.Later += count(st.needed)
 			continue
 		}
 		if st.layout != nil {

@@ -26,10 +26,6 @@ func (a *attempt) isSmall() bool { return a.rank.Work <= piece.SmallWork }
 // wantsLinks reports whether the job can keep links busy.
 func (a *attempt) wantsLinks() bool { return a.rank.Work >= piece.LongWork }
 
-// length counts a job as four times as large for each stage to come. Left to the
-// end, its stages would run one after another with nothing else to fill the gaps.
-func (a *attempt) length() int { return a.rank.Work + 2*a.rank.Later }
-
 // A turn is one attempt's chance at the slots. It lasts until its user sets done.
 type turn struct {
 	*attempt
@@ -134,7 +130,7 @@ func (p *pool) turns() (turns []turn) {
 }
 
 // turnsAmong orders jobs that are equally urgent. The links' quota goes to probes and the
-// groups that are under way, and then to the longest job. Every lead sees the same ranks,
+// groups that are under way, and then to the largest job. Every lead sees the same ranks,
 // so all work on the same one.
 func (p *pool) turnsAmong(peers []*attempt) (turns []turn) {
 	if peers[0].isStalled() {
@@ -144,7 +140,7 @@ func (p *pool) turnsAmong(peers []*attempt) (turns []turn) {
 	for _, a := range large {
 		turns = append(turns, turn{attempt: a, quota: &p.forLinks, stepsOnly: true})
 	}
-	slices.SortStableFunc(large, func(a, b *attempt) int { return b.length() - a.length() })
+	slices.SortStableFunc(large, func(a, b *attempt) int { return b.rank.Work - a.rank.Work })
 	for _, a := range large {
 		turns = append(turns, turn{attempt: a, quota: &p.forLinks})
 	}

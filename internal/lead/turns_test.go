@@ -161,15 +161,6 @@ func TestTheLargestJobHasItsShareOfAnySite(t *testing.T) {
 	}
 }
 
-func TestAJobWithStagesToComeGoesBeforeOneALittleLarger(t *testing.T) {
-	r := newRace(3)
-	r.enter("small", piece.Rank{Work: 22, Seq: 1}, lead.Tick)
-	r.enter("largest", piece.Rank{Work: 29, Seq: 2}, time.Second)
-	r.enter("chain", piece.Rank{Work: 26, Later: 2, Seq: 3}, time.Second)
-	r.shares() // the probes
-	r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "chain": 2.0 / 3})
-}
-
 func TestProbesFromAllOverAShareGoBeforeALargerJob(t *testing.T) {
 	r := newRace(60)
 	r.enter("largest", piece.Rank{Work: 31, Seq: 1}, time.Hour)

@@ -11,10 +11,7 @@ type Rank struct {
 	Deadline int64 // then earlier, in Unix seconds; 0 is none
 	Work     int   // then less work left: see WorkOf
 	Seq      int64 // then older
-	// Later counts the stages that wait for those under way. It is not compared,
-	// but leads begin sooner on a large job that has some.
-	Later int `cbor:",omitempty"`
-	// User submitted the job. It is not compared either: users of one priority
+	// User submitted the job. It is not compared: users of one priority
 	// get equal shares of a queue, and Compare orders the jobs within a share.
 	User string `cbor:",omitempty"`
 	// Turn orders jobs for disk space: the lower goes first. It is a time in Unix
