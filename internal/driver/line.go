@@ -102,9 +102,6 @@ func (t *term) hear(site piece.Site, l *line, stream *mesh.Stream[order.Orders, 
 	}
 	if update.Bulletin != nil {
 		t.atlas.Heard(site, *update.Bulletin, t.now())
-		if out, in := t.atlas.Uplink(site, t.now()); out+in > 0 {
-			slog.Debug("uplink", "site", site, "out", int64(out), "in", int64(in))
-		}
 	}
 	if r := update.Report; r != nil {
 		if a := t.running[r.Attempt]; a != nil {

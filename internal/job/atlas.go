@@ -55,7 +55,6 @@ func (a *Atlas) Connected(name piece.Site) {
 func (a *Atlas) Disconnected(name piece.Site, now time.Duration) {
 	if s := a.sites[name]; s.connection != 0 {
 		s.connection, s.since = 0, now
-		a.gauge.Lose(name)
 	}
 }
 
@@ -63,11 +62,6 @@ func (a *Atlas) Disconnected(name piece.Site, now time.Duration) {
 func (a *Atlas) Heard(name piece.Site, b order.Bulletin, now time.Duration) {
 	a.sites[name].Bulletin = b
 	a.gauge.Read(now, name, b.Links)
-}
-
-// Uplink is the bytes a second that a site's links have been seen to share, or 0.
-func (a *Atlas) Uplink(name piece.Site, now time.Duration) (out, in float64) {
-	return a.gauge.Uplink(now, name)
 }
 
 // UsualRate is the bytes a second of the middle link, or 0 if none has been measured.

@@ -36,7 +36,6 @@ func (d *Driver) newNetwork() *network {
 	for _, from := range d.sites {
 		b := d.Atlas.bulletin(from.name)
 		site := place.Site{Up: from.live, Leaving: d.Atlas.draining(from.name)}
-		site.Out, site.In = d.Atlas.Uplink(from.name, d.now)
 		if d.hasRoom(from) && !from.shunned {
 			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate, max(0, b.Queue-usualQueue)
 		}

@@ -36,7 +36,6 @@ type Link struct {
 	RTT  time.Duration
 	Down bool
 	Flow int64 // bytes a second that it carries just now
-	Full bool  // it would carry more if it could
 }
 
 // Differs reports whether a link has changed by enough to tell anyone: its rate
@@ -46,7 +45,7 @@ func (l Link) Differs(was Link, share float64) bool {
 	rate := apart(float64(l.Rate), float64(was.Rate), share)
 	flow := l.Rate > 0 && 10*max(l.Flow-was.Flow, was.Flow-l.Flow) > l.Rate
 	delay := apart(l.RTT.Seconds()+0.01, was.RTT.Seconds()+0.01, 0.25) // a few milliseconds are always noise
-	return rate || flow || delay || l.Down != was.Down || l.Full != was.Full
+	return rate || flow || delay || l.Down != was.Down
 }
 
 // A Load is one attempt's unsent bytes.

@@ -52,7 +52,6 @@ func TestFigures(t *testing.T) {
 	for _, groups := range []int{7, 21, 70, 210} {
 		row(fmt.Sprint(groups, " groups"), groups, by(Priced, Parts{}))
 	}
-	// The exchange has no uplinks, so its last column means nothing.
 	row("played out", 700, func(p Problem) float64 { return (&exchange{Problem: p, horizon: 2 * time.Second}).run() })
 	for _, horizon := range []time.Duration{1500 * time.Millisecond, 2 * time.Second, 4 * time.Second, 6 * time.Second} {
 		fmt.Print("| drift, ", horizon)

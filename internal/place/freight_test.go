@@ -14,10 +14,9 @@ const (
 	scattered workload = "scattered" // each key at one site, in no order
 	regional  workload = "regional"  // 85% of a range lies at one site
 	join      workload = "join"      // everything meets, and little comes out
-	uplink    workload = "uplink"    // as common, and each site's links share an uplink
 )
 
-var workloads = []workload{common, scattered, regional, join, uplink}
+var workloads = []workload{common, scattered, regional, join}
 
 // freight draws a gigabyte's exchange between uneven sites, on links of 1 to
 // 50 Mbps. Groups differ in size by up to a fifth.
@@ -35,15 +34,9 @@ func freight(w workload, seed uint64, sites, groups int) Problem {
 	}
 	for s := range p.Sites {
 		p.Sites[s] = Site{Up: true, Compute: 1e9 * share[s]}
-		for _, link := range p.Links[s] {
-			if w == uplink {
-				p.Sites[s].Out += link.Rate / 2
-				p.Sites[s].In += link.Rate / 2
-			}
-		}
 	}
 	out := map[workload]float64{scattered: 1, regional: 0.9, join: 0.01}[w]
-	if w == common || w == uplink {
+	if w == common {
 		share, out = commonKeys(&p, rng, share)
 	}
 	for g := range groups {

@@ -39,9 +39,8 @@ func (g *Gate) Admit(group Group, route Route) bool {
 	var queue, weight float64
 	for _, u := range g.uses {
 		if r := u.resource; net.isLink(r) {
-			from, to := r/net.n, r%net.n
-			seconds := u.bytes * net.hopPace(from, to)
-			queue += seconds * max(net.busy(r, 0), net.busy(net.out(from), 0), net.busy(net.in(to), 0))
+			seconds := u.bytes * net.pace[r]
+			queue += seconds * net.busy(r, 0)
 			weight += seconds
 		}
 	}

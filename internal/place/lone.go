@@ -45,7 +45,7 @@ func (net *network) gather(d *demand, t *tree) (last float64) {
 		}
 		last = max(last, seconds)
 	}
-	return max(last, streams[t.root].received*net.pace[net.in(t.root)])
+	return last
 }
 
 func (net *network) withQuickestCopy(d *demand, t *tree) way {

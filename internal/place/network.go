@@ -34,7 +34,7 @@ func (s siteSet) least(cost func(site int) float64) int {
 }
 
 // A network is a Problem's sites and links, seen as numbered resources: each
-// link, each site's uplink in either direction, and each site's compute.
+// link, and each site's compute.
 type network struct {
 	*Problem
 	n       int
@@ -52,16 +52,14 @@ type network struct {
 }
 
 func (net *network) link(from, to int) int { return from*net.n + to }
-func (net *network) out(site int) int      { return net.n*net.n + site }
-func (net *network) in(site int) int       { return net.n*(net.n+1) + site }
-func (net *network) compute(site int) int  { return net.n*(net.n+2) + site }
+func (net *network) compute(site int) int  { return net.n*net.n + site }
 func (net *network) isLink(r int) bool     { return r < net.n*net.n }
 
 func newNetwork(p *Problem) *network {
 	n := len(p.Sites)
 	net := &network{
 		Problem: p, n: n, live: make([]siteSet, n),
-		pace: make([]float64, n*(n+3)), backlog: make([]float64, n*(n+3)),
+		pace: make([]float64, n*(n+1)), backlog: make([]float64, n*(n+1)),
 		straight: make([]*tree, n), scratch: make([]stream, n),
 	}
 	for s, site := range p.Sites {
@@ -71,7 +69,6 @@ func newNetwork(p *Problem) *network {
 		if site.Leaving {
 			net.leaving |= only(s)
 		}
-		net.pace[net.out(s)], net.pace[net.in(s)] = inverse(site.Out), inverse(site.In)
 		net.pace[net.compute(s)] = inverse(max(site.Compute, 1))
 		net.backlog[net.compute(s)] = site.Queue.Seconds() * site.Compute
 	}
@@ -100,9 +97,7 @@ func (net *network) connect(from, to int, l Link) {
 	}
 	net.live[from] |= only(to)
 	net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
-	for _, r := range [...]int{net.link(from, to), net.out(from), net.in(to)} {
-		net.backlog[r] += float64(max(l.Backlog, 0))
-	}
+	net.backlog[net.link(from, to)] = float64(max(l.Backlog, 0))
 }
 
 // shunShaky takes out each shaky link that there is a sound way round.
@@ -141,7 +136,7 @@ func (net *network) keepers(sites siteSet) siteSet { return cmp.Or(sites&^net.le
 
 // hopPace is the seconds that a byte takes from one site to the next.
 func (net *network) hopPace(from, to int) float64 {
-	return max(net.pace[net.link(from, to)], net.pace[net.out(from)], net.pace[net.in(to)])
+	return net.pace[net.link(from, to)]
 }
 
 // busy is the seconds that a resource needs for its backlog and so many bytes.

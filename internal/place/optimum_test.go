@@ -37,9 +37,7 @@ func (p *program) limit(rate float64, backlog int64) map[int]float64 {
 func optimum(p Problem, stretches int) (float64, error) {
 	n, prog := len(p.Sites), &program{columns: 1}
 	var links, balance [][]map[int]float64 // balance: by reducer and site; the reducer's own is for copies
-	var outs, ins []map[int]float64
-	for s, site := range p.Sites {
-		outs, ins = append(outs, prog.limit(site.Out, 0)), append(ins, prog.limit(site.In, 0))
+	for s := range p.Sites {
 		links, balance = append(links, nil), append(balance, nil)
 		for _, link := range p.Links[s] {
 			links[s], balance[s] = append(links[s], prog.limit(link.Rate, link.Backlog)), append(balance[s], prog.row(0))
@@ -48,7 +46,7 @@ func optimum(p Problem, stretches int) (float64, error) {
 	for i := range n * n * n {
 		if root, from, to := i/n/n, i/n%n, i%n; from != to {
 			c := prog.column()
-			links[from][to][c], outs[from][c], ins[to][c], balance[root][from][c] = 1, 1, 1, 1
+			links[from][to][c], balance[root][from][c] = 1, 1
 			if from != root && to != root {
 				balance[root][to][c] = -1
 			}

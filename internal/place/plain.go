@@ -123,11 +123,11 @@ func (net *network) sendCopy(load []float64, from int, bytes float64) int {
 		return -1
 	}
 	to := net.keepers(net.live[from]).least(func(to int) float64 {
-		link, in := net.link(from, to), net.in(to)
-		return max(net.busy(link, load[link]+bytes), net.busy(in, load[in]+bytes)) + net.delay(from, to)
+		link := net.link(from, to)
+		return net.busy(link, load[link]+bytes) + net.delay(from, to)
 	})
 	if to >= 0 {
-		add(load, []use{{net.link(from, to), bytes}, {net.out(from), bytes}, {net.in(to), bytes}}, 1)
+		load[net.link(from, to)] += bytes
 	}
 	return to
 }

@@ -37,13 +37,10 @@ func spanOf(p Problem, routes []Route) (seconds float64) {
 	for g, route := range routes {
 		e.eachHop(route, p.Groups[g], func(link *Link, bytes int64) { link.Backlog += bytes })
 	}
-	for s, site := range p.Sites {
-		var out, in float64
-		for t, link := range e.Links[s] {
-			out, in = out+float64(link.Backlog), in+float64(e.Links[t][s].Backlog)
+	for _, links := range e.Links {
+		for _, link := range links {
 			seconds = max(seconds, float64(link.Backlog)*inverse(link.Rate))
 		}
-		seconds = max(seconds, out*inverse(site.Out), in*inverse(site.In))
 	}
 	return seconds
 }

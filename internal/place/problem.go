@@ -73,8 +73,6 @@ type Site struct {
 	Compute float64 // bytes of pieces that it reduces in a second
 	// Queue is how much longer than other sites it needs for the tasks that it has already.
 	Queue time.Duration
-	// Out and In are the bytes a second that all its links share; 0 is no limit.
-	Out, In float64
 }
 
 // A Link with no Rate is cut.

@@ -46,7 +46,7 @@ func wild(seed uint64) Problem {
 	p := Problem{Rule: rules[rng.IntN(2)*rng.IntN(4)], Copy: rng.IntN(3) > 0, Home: rng.IntN(n)}
 	p.Without = Parts{rng.IntN(8) == 0, rng.IntN(8) == 0, rng.IntN(8) == 0}
 	for range n {
-		p.Sites = append(p.Sites, Site{Up: rng.IntN(15) > 0, Compute: often(95, 1e5*size(1e4)), Out: often(20, 1e4*size(1e4)), In: often(20, 1e4*size(1e4))})
+		p.Sites = append(p.Sites, Site{Up: rng.IntN(15) > 0, Compute: often(95, 1e5*size(1e4))})
 		var links []Link
 		for range n {
 			links = append(links, Link{Rate: often(working, 1e3*size(1e5)), Backlog: int64(often(30, size(1e11))), Delay: time.Duration(size(3e8))})

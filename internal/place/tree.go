@@ -64,14 +64,7 @@ func (net *network) direct(root int) *tree {
 
 // carry is the cost of bytes going from one site to the next.
 func (m *model) carry(t tariff, from, to int, bytes float64) float64 {
-	cost := t(m.link(from, to), bytes)
-	if out := m.out(from); m.pace[out] > 0 {
-		cost += t(out, bytes)
-	}
-	if in := m.in(to); m.pace[in] > 0 {
-		cost += t(in, bytes)
-	}
-	return cost
+	return t(m.link(from, to), bytes)
 }
 
 // intern returns the one tree with these edges.

@@ -114,7 +114,6 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 	streams := net.flow(d, w)
 	for _, s := range w.order {
 		take(net.link(s, w.next[s]), streams[s].sent)
-		take(net.out(s), streams[s].sent)
 		if streams[s].merged {
 			take(net.compute(s), d.held[s]+streams[s].received)
 		}
@@ -125,16 +124,10 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 	}
 	take(net.compute(w.root), work)
 	if w.copy >= 0 {
-		size := net.copySize(d, w.tree, w.copy)
-		take(net.link(w.root, w.copy), size)
-		take(net.out(w.root), size)
-		streams[w.copy].received += size
+		take(net.link(w.root, w.copy), net.copySize(d, w.tree, w.copy))
 		if net.packs(w.root, w.copy) {
 			take(net.compute(w.copy), d.out)
 		}
-	}
-	for s := range streams {
-		take(net.in(s), streams[s].received)
 	}
 	return list
 }

@@ -87,8 +87,8 @@ func (l *link) watch() {
 	l.after(every, func() {
 		l.book()
 		seen := l.seen
-		seen.Flow, seen.Full = int64((l.carried-carried)/every.Seconds()), l.busy-busy > every*9/10
-		if seen.Full {
+		seen.Flow = int64((l.carried - carried) / every.Seconds())
+		if full := l.busy-busy > every*9/10; full {
 			seen.Rate = seen.Flow
 		}
 		if seen.Differs(l.seen, 0.06) {

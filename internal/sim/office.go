@@ -88,10 +88,6 @@ func (l *line) hear(u order.Update) {
 			o.say("%s hears %s's links: %v", o.name, from, u.Bulletin.Links)
 		}
 		o.atlas.Heard(from, *u.Bulletin, o.clock())
-		if out, in := o.atlas.Uplink(from, o.clock()); out+in > 0 {
-			o.reach("an uplink was inferred")
-			o.say("%s infers that %s has an uplink of %.0f out and %.0f in; it has %.0f", o.name, from, out, in, o.byName[from].uplink)
-		}
 		return
 	}
 	for _, e := range o.cases {
