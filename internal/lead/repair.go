@@ -15,6 +15,13 @@ const (
 	repairAfter = 5 * time.Second
 	// maxCopying keeps repair from crowding out a node's tasks.
 	maxCopying = 4
+
+	// A synced copy is never deleted while its owner lives (rule 6), so those made for a node that then
+	// returns take space from jobs for good. A repair is costly if it would take more than one part in
+	// costlyRepair of the space that jobs share. While jobs run, it then copies only the files that are
+	// down to one node. The others wait for costlyRepairAfter, which is long enough for a reboot.
+	costlyRepair      = 16
+	costlyRepairAfter = 10 * time.Minute
 )
 
 // repairs tracks synced files that may be on too few nodes.
@@ -51,6 +58,7 @@ func (l *Lead) repair() {
 	}
 	r.next, r.recount = l.now+time.Second, false
 	var due []holdKey
+	var lacking int64 // bytes
 	most, suspects := staying(l.nodes), r.due
 	r.due = map[holdKey]time.Duration{} // a map never shrinks, and a new lead's had every split
 	for key, at := range suspects {
@@ -58,8 +66,14 @@ func (l *Lead) repair() {
 		if len(l.sources(key)) == 0 || n >= l.Copies(key.owner) {
 			continue
 		}
+		lacking += int64(max(0, min(l.Copies(key.owner), most)-n)) * l.catalog.files[key.hash].size
 		if r.due[key] = at; !r.running[key] && (l.now >= at || l.byOwner[key.owner] != nil) && n < most {
 			due = append(due, key)
+		}
+	}
+	if len(due) > 0 && len(l.attempts) > 0 {
+		if s, known := l.surveyDisks(); known && lacking > s.room/costlyRepair {
+			due = slices.DeleteFunc(due, l.canWait)
 		}
 	}
 	slices.SortFunc(due, compareKeys)
@@ -71,6 +85,11 @@ func (l *Lead) repair() {
 			}
 		}
 	}
+}
+
+// canWait reports whether a costly repair may leave a file as it is for now.
+func (l *Lead) canWait(key holdKey) bool {
+	return l.byOwner[key.owner] == nil && len(l.catalog.keepers(key)) > 1 && l.now < l.repairs.due[key]+costlyRepairAfter
 }
 
 // sources lists the nodes that a file can be copied from. A running job's part

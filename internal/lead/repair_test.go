@@ -1,0 +1,52 @@
+package lead_test
+
+import (
+	"testing"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+func TestARepairThatWouldTakeJobsRoomWaitsForTheNodeToReturn(t *testing.T) {
+	const soon, late = 10 * time.Second, 11 * time.Minute
+	for name, c := range map[string]struct {
+		keepers int
+		free    int64
+		busy    bool
+		within  time.Duration
+	}{
+		"small beside the room": {keepers: 2, free: 1000 * mb, busy: true, within: soon},
+		"no job runs":           {keepers: 2, free: 200 * mb, within: soon},
+		"the last copy":         {keepers: 1, free: 200 * mb, busy: true, within: soon},
+		"costly":                {keepers: 2, free: 200 * mb, busy: true, within: late},
+	} {
+		l := lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 3 }})
+		for i, node := range []piece.Node{"a/0", "a/1", "a/2"} {
+			news := lead.News{Slots: 1, Disk: &lead.Disk{Free: c.free, Size: 2000 * mb}}
+			if i < c.keepers {
+				news.Gained = []lead.Hold{{Owner: "load", File: piece.File{Hash: piece.Hash{1}, Size: 100 * mb}, Durable: true}}
+			}
+			l.Heard(node, news)
+		}
+		if c.busy {
+			l.Ordered("b", order.Orders{Attempt: "job", Fresh: true})
+		}
+		if at := firstTask(l, late); at >= c.within || at < c.within-2*time.Minute {
+			t.Errorf("%s: the file was copied after %v, want shortly before %v", name, at, c.within)
+		}
+	}
+}
+
+// firstTask is when the lead first starts a task, or else the limit.
+func firstTask(l *lead.Lead, limit time.Duration) (now time.Duration) {
+	for ; now < limit; now += time.Second {
+		for _, directive := range l.Decide(now).Directives {
+			if len(directive.Start) > 0 {
+				return now
+			}
+		}
+	}
+	return limit
+}
