@@ -22,6 +22,9 @@ type diskWatch struct {
 	// excuse is set if the job came to a stop while some site was dark, whose disks it might
 	// have used. It waits until all are back.
 	excuse string
+	// displaced says that its groups may not lie where they would have had it run alone: it has
+	// been evicted, or taken over, or a site has been dark. restarted says that it has begun again for that.
+	displaced, restarted bool
 }
 
 // hear takes what a report says of its site's disks.
@@ -34,6 +37,7 @@ func (w *diskWatch) hear(s *site, r order.Report, now time.Duration) {
 	}
 	if r.Shortage != nil {
 		s.shortage = *r.Shortage
+		w.displaced = w.displaced || s.shortage.State == order.Evicted
 	}
 	if len(r.Holdings) > 0 {
 		w.movedAt = now
@@ -49,8 +53,9 @@ func (d *Driver) hasRoom(s *site) bool {
 func (d *Driver) cannotFit() (why string) {
 	allLive := d.liveSites().count() == len(d.sites)
 	if allLive && d.disks.excuse != "" {
-		d.disks = diskWatch{movedAt: d.now}
+		d.disks.movedAt, d.disks.excuse = d.now, ""
 	}
+	d.disks.displaced = d.disks.displaced || d.Recall || !allLive
 	for i, s := range d.sites {
 		switch state := s.shortage.State; {
 		case !s.live:
@@ -59,6 +64,8 @@ func (d *Driver) cannotFit() (why string) {
 		case state != order.Exhausted || d.now < d.disks.movedAt+d.patience():
 		case d.canShun(i):
 			d.shun(i)
+		case allLive && d.canRestart(s):
+			d.restart()
 		case allLive:
 			return doesNotFit(s)
 		default:
@@ -81,7 +88,8 @@ func (d *Driver) canShun(i int) bool {
 // shun has a site delete the job's scratch, and from then on leaves it only its own input to map.
 func (d *Driver) shun(i int) {
 	s := d.sites[i]
-	s.shunned, s.shortage, d.disks.movedAt = true, order.Shortage{}, d.now
+	s.shunned = true
+	d.purge(s)
 	for _, st := range d.stages {
 		if st.underWay() && st.shareAt(i) >= 0 && slices.ContainsFunc(st.feed.Sources, func(from order.Source) bool { return len(from.Homes) > 0 }) {
 			d.reset(st) // it is fed again, with the earlier stage's parts at other sites
@@ -95,6 +103,31 @@ func (d *Driver) shun(i int) {
 	}
 	d.net = nil
 	d.startOver()
+}
+
+// canRestart reports whether a job that has exhausted a site might still fit if it ran alone from
+// the start. That is not so if most of what it holds there is output, which would stay (rule 6).
+func (d *Driver) canRestart(full *site) bool {
+	return d.disks.displaced && !d.disks.restarted && full.usage.Scratch > full.usage.Synced
+}
+
+// restart gives up the job's scratch everywhere, and with it all choices of where to reduce. Only the
+// first job in the order for disk is ever told that it has exhausted a site, so it is not evicted this time.
+func (d *Driver) restart() {
+	d.disks.restarted = true
+	for _, s := range d.sites {
+		s.shunned = false
+		d.purge(s)
+	}
+	for _, st := range d.stages {
+		d.reset(st)
+	}
+	d.net = nil
+}
+
+// purge has a site delete the job's scratch, once it is next told everything.
+func (d *Driver) purge(s *site) {
+	s.purges, s.shortage, s.told, d.disks.movedAt = s.purges+1, order.Shortage{}, 0, d.now
 }
 
 // unshunned lists the live sites that may still reduce.

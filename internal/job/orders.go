@@ -24,6 +24,7 @@ type site struct {
 	shortage order.Shortage
 	// shunned says that the job has filled its disks once, so it is given no groups to reduce.
 	shunned bool
+	purges  int           // times that it has been told to delete the job's scratch
 	toldAt  time.Duration // when it was last sent orders
 }
 
@@ -121,7 +122,7 @@ func (d *Driver) send() {
 		o.Attempt, o.Epoch, o.Rank, s.rank = d.Attempt, d.Epoch, d.rank, d.rank
 		s.allowance, s.ran = d.Allowance, d.meter.shared
 		o.Allowance, o.Ran = s.allowance, s.ran
-		o.Shunned, s.toldAt = s.shunned, d.now
+		o.Purges, s.toldAt = s.purges, d.now
 		d.out.Orders = append(d.out.Orders, Orders{s.name, o})
 	}
 }

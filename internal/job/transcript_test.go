@@ -143,7 +143,11 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 	case "confirms", "denies":
 		return order.Report{Confirmed: &order.Confirmed{Round: c.round, All: command == "confirms"}}
 	case "exhausted": // its disks, with nobody else in the way
-		return order.Report{Shortage: &order.Shortage{State: order.Exhausted, Least: 5e6, Room: 5e6}}
+		return order.Report{Shortage: &order.Shortage{State: order.Exhausted, Least: 5e6, Room: 5e6}, Usage: &order.Usage{Scratch: 5e6}}
+	case "evicts":
+		return order.Report{Shortage: &order.Shortage{State: order.Evicted}}
+	case "admits":
+		return order.Report{Shortage: &order.Shortage{}}
 	case "recalls":
 		return order.Report{Fresh: true, Recalled: &c.memo}
 	}
@@ -228,7 +232,7 @@ func (c *conversation) describe(o order.Orders) (said []string) {
 	}
 	say(o.Fresh, "afresh")
 	say(o.Recall, "recall")
-	say(o.Fresh && o.Shunned, "delete the scratch")
+	say(o.Fresh && o.Purges > 0, "delete the scratch")
 	say(len(o.Rest) > 0, "rest")
 	for _, feed := range o.Feeds {
 		c.memo.Feeds = []*order.Feed{feed}

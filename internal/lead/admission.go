@@ -43,10 +43,11 @@ import (
 //     not fit. Then the next is first. Others may have lost work any number of times by
 //     then, but nothing bounds their tries.
 //
-// Only the last case fails a job, once its driver has tried reducing elsewhere (job/disk.go);
-// or else map output that has been measured to be larger than the disks (oversize.go). If
-// nodes are down or something else has filled them, the site is at fault and not the job,
-// which then waits and goes last as in 2.
+// Only the last case fails a job, once its driver has tried reducing elsewhere, and
+// beginning again if other jobs or faults had a say in its placement (job/disk.go); or else map
+// output that has been measured to be larger than the disks (oversize.go). If nodes are down
+// or something else has filled them, the site is at fault and not the job, which then waits
+// and goes last as in 2.
 //
 // A first job that hangs does not end. Its reservation lapses, but it keeps the files that it
 // has until its limit on running time (limits.go), since it cannot be told from one with long tasks.
@@ -105,7 +106,7 @@ type tenure struct {
 	mayProbe bool // though it is held back
 	evicted  bool // as well as held back
 	trimmed  bool // its last plan lost work for that
-	shunned  bool // as its driver's orders say
+	purges   int  // as its driver's orders say
 	// blocked says that it needs space which the site has lost. It lasts until the site is
 	// mended, or the attempt makes something.
 	blocked bool

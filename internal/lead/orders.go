@@ -81,10 +81,11 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 		return
 	}
 	a.rank, a.dirty, a.disk.heardAt = o.Rank, true, l.now
-	if o.Shunned && !a.disk.shunned {
-		a.disk.shunned, a.disk.starvation = true, starvation{}
+	if o.Purges > a.disk.purges {
+		a.disk.starvation = starvation{}
 		survey{Lead: l}.discardScratch(a.owner)
 	}
+	a.disk.purges = o.Purges // a new driver counts from 0
 	a.meter.ordered(o)
 	if o.Fresh || len(o.Feeds)+len(o.Layouts) > 0 {
 		a.standsUntil = 0

@@ -30,9 +30,9 @@ type Orders struct {
 	// Recall comes from a driver that has taken over. It keeps the feeds and
 	// layouts of the driver before, and asks for them.
 	Recall bool `cbor:",omitempty"`
-	// Shunned says that the attempt has exhausted the site's disks, and will reduce elsewhere.
-	// When a lead first hears so it deletes the attempt's scratch, most of which is of no more use.
-	Shunned bool `cbor:",omitempty"`
+	// Purges rises when the attempt has exhausted some site's disks, and will place its groups afresh.
+	// When it does, the lead deletes the attempt's scratch, most of which is of no more use.
+	Purges int `cbor:",omitempty"`
 
 	Memo
 	Steps []Steps `cbor:",omitempty"`
