@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +20,7 @@ const firstTight = 4 * firstCramped
 
 // margin is how many times its peak a job is given. It may be placed worse than it was alone, and
 // after a fault it may hold two layouts' files.
-const margin = 2
+var margin = flag.Float64("margin", 2, "how many times the largest peak the tight seeds' disks have room for")
 
 func (w *trial) tight() {
 	w.drawCluster()
@@ -32,7 +33,7 @@ func (w *trial) tight() {
 	for i, s := range w.sites {
 		for _, n := range s.nodes {
 			// A site that did little for any job alone may be given some of its groups among others.
-			room := margin*max(peaks[i], slices.Max(peaks)/4) + int64(len(jobs))*slices.Max(outputs)
+			room := int64(*margin*float64(max(peaks[i], slices.Max(peaks)/4))) + int64(len(jobs))*slices.Max(outputs)
 			// With less than an eighth free, a disk would count as full whatever jobs do.
 			n.size = n.disk.used() + max(room/int64(len(s.nodes))+w.largestFile, n.disk.used()/8)
 		}
