@@ -2,9 +2,12 @@ package job_test
 
 import (
 	"testing"
+	"time"
 
+	"braid/internal/job"
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/place"
 	"braid/internal/sample"
 )
 
@@ -26,5 +29,28 @@ func TestFewSlotsAreNotSpentOnFineGroupsAmongRivals(t *testing.T) {
 	}
 	if alone, among := groups(false), groups(true); 2*among > alone {
 		t.Errorf("slow links and three slots gave %d groups alone, and %d among rivals; want far fewer", alone, among)
+	}
+}
+
+// Site c has told nothing, so it is taken to be like a, whose keys are all in the first half.
+func TestADarkSitesBandsDoNotFollowAnotherSitesKeys(t *testing.T) {
+	c := newConversation()
+	c.driver = job.New(job.Config{Self: "a", Atlas: c.atlas, Options: job.Options{Rule: place.Priced}, Holders: map[string][]piece.Site{"t": sites}}, c.now)
+	c.decide()
+	for half, site := range sites[:2] {
+		share := sample.Share{{Rows: 1e6, Bytes: 1000 << 20, Mapped: 1000 << 20}}
+		for key := 1000 * half; key < 1000*(half+1); key++ {
+			share[0].Marks = append(share[0].Marks, sample.Mark{Key: piece.Key{byte(key >> 8), byte(key)}, Rows: 1, Bytes: 1 << 20})
+		}
+		c.driver.Reported(site, order.Report{Progress: []order.Progress{{Feed: c.memo.Feeds[0].ID, Mapped: 8, Batches: 8, Sample: share}}})
+	}
+	c.tell(t, "dark", []string{"c"})
+	c.now += 5 * time.Second
+	c.decide()
+	layout := c.memo.Layouts[0]
+	for band := range len(layout.Bands[2]) + 1 {
+		if lo, hi := layout.Span(2, band); hi-lo > layout.Groups()/10 {
+			t.Errorf("one task at c would combine groups %d to %d of %d", lo, hi, layout.Groups())
+		}
 	}
 }

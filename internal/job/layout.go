@@ -93,12 +93,31 @@ func (d *Driver) cut(st *stage, open piece.Cover) {
 	layout.Bounds = d.bounds(st, samples)
 	held := sample.Held(samples, layout.Bounds)
 	for i, sh := range st.shares {
-		edges := bands(samples[i].Mapped(), sh.Batches, d.Atlas.bulletin(st.feed.Sites[i]).Slots, held, i)
+		guide, column, batches := held, i, sh.Batches
+		if open.Contains(piece.Share(i)) && sh.foresight == nil {
+			// Its sample is another site's, and its own keys may crowd into any range. So its bands
+			// go by all shares' bytes, and are not made as large as its many batches would call for.
+			const finer = 4
+			guide, column, batches = totals(held), 0, batches/finer
+		}
+		edges := bands(samples[i].Mapped(), batches, d.Atlas.bulletin(st.feed.Sites[i]).Slots, guide, column)
 		layout.Runs = append(layout.Runs, sh.Run)
 		layout.Bands = append(layout.Bands, edges)
 	}
 	d.chooseHeads(st, layout, samples, held)
 	d.setLayout(st, d.identified(layout), st.guesses(layout, held))
+}
+
+// totals adds up each group's bytes, as if one share held them all.
+func totals(held [][]int64) [][]int64 {
+	sums := make([][]int64, len(held))
+	for g, group := range held {
+		sums[g] = []int64{0}
+		for _, h := range group {
+			sums[g][0] += h
+		}
+	}
+	return sums
 }
 
 // identified gives a new layout its ID (rule 4).
@@ -135,12 +154,8 @@ func (d *Driver) name(st *stage, open piece.Cover) {
 func (d *Driver) amiss(st *stage, samples []sample.Share, held [][]int64) bool {
 	const beyondChance = 6
 	largest := func(held [][]int64) (most int64) {
-		for _, group := range held {
-			var size int64
-			for _, h := range group {
-				size += h
-			}
-			most = max(most, size)
+		for _, group := range totals(held) {
+			most = max(most, group[0])
 		}
 		return most
 	}
