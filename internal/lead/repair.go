@@ -22,6 +22,9 @@ const (
 	// down to one node. The others wait for costlyRepairAfter, which is long enough for a reboot.
 	costlyRepair      = 16
 	costlyRepairAfter = 10 * time.Minute
+	// A lead that sees no more than half of the site's nodes is more likely one of two leads, or
+	// cut off, than left with the last copies. So then all of a costly repair waits, but only this long.
+	splitRepairAfter = time.Minute
 )
 
 // repairs tracks synced files that may be on too few nodes.
@@ -71,7 +74,7 @@ func (l *Lead) repair() {
 			due = append(due, key)
 		}
 	}
-	if len(due) > 0 && len(l.attempts) > 0 {
+	if len(due) > 0 {
 		if s, known := l.surveyDisks(); known && lacking > s.room/costlyRepair {
 			due = slices.DeleteFunc(due, l.canWait)
 		}
@@ -89,7 +92,14 @@ func (l *Lead) repair() {
 
 // canWait reports whether a costly repair may leave a file as it is for now.
 func (l *Lead) canWait(key holdKey) bool {
-	return l.byOwner[key.owner] == nil && len(l.catalog.keepers(key)) > 1 && l.now < l.repairs.due[key]+costlyRepairAfter
+	switch waited := l.now - l.repairs.due[key]; {
+	case l.byOwner[key.owner] != nil:
+		return false
+	case len(l.attempts) > 0 && len(l.catalog.keepers(key)) > 1:
+		return waited < costlyRepairAfter
+	default:
+		return 2*len(l.nodes) <= len(l.roster) && waited < splitRepairAfter
+	}
 }
 
 // sources lists the nodes that a file can be copied from. A running job's part

@@ -10,20 +10,24 @@ import (
 )
 
 func TestARepairThatWouldTakeJobsRoomWaitsForTheNodeToReturn(t *testing.T) {
-	const soon, late = 10 * time.Second, 11 * time.Minute
+	const soon, late = 10 * time.Second, 610 * time.Second
 	for name, c := range map[string]struct {
 		keepers int
 		free    int64
 		busy    bool
+		absent  int
 		within  time.Duration
 	}{
 		"small beside the room": {keepers: 2, free: 1000 * mb, busy: true, within: soon},
 		"no job runs":           {keepers: 2, free: 200 * mb, within: soon},
 		"the last copy":         {keepers: 1, free: 200 * mb, busy: true, within: soon},
+		"half the site is away": {keepers: 1, free: 200 * mb, absent: 3, within: 70 * time.Second},
 		"costly":                {keepers: 2, free: 200 * mb, busy: true, within: late},
 	} {
 		l := lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 3 }})
-		for i, node := range []piece.Node{"a/0", "a/1", "a/2"} {
+		roster := []piece.Node{"a/0", "a/1", "a/2", "a/3", "a/4", "a/5"}
+		l.Members(roster[:3+c.absent], nil, nil)
+		for i, node := range roster[:3] {
 			news := lead.News{Slots: 1, Disk: &lead.Disk{Free: c.free, Size: 2000 * mb}}
 			if i < c.keepers {
 				news.Gained = []lead.Hold{{Owner: "load", File: piece.File{Hash: piece.Hash{1}, Size: 100 * mb}, Durable: true}}
@@ -33,7 +37,7 @@ func TestARepairThatWouldTakeJobsRoomWaitsForTheNodeToReturn(t *testing.T) {
 		if c.busy {
 			l.Ordered("b", order.Orders{Attempt: "job", Fresh: true})
 		}
-		if at := firstTask(l, late); at >= c.within || at < c.within-2*time.Minute {
+		if at := firstTask(l, late); at >= c.within || at < c.within-soon {
 			t.Errorf("%s: the file was copied after %v, want shortly before %v", name, at, c.within)
 		}
 	}
