@@ -252,7 +252,7 @@ func (r *run) reduceStage(stage *piece.Stage, last bool) {
 		bounds = append(bounds, m.keys[r.random.IntN(len(m.keys))])
 	}
 	if r.steady && !stage.Single {
-		bounds = sample.Cut(m.samples, slices.Repeat([]int64{1}, sample.Groups(m.bytes)))
+		bounds = sample.Cut(m.samples, sample.Groups(m.bytes))
 	}
 	slices.SortFunc(bounds, func(a, b piece.Key) int { return bytes.Compare(a, b) })
 	bounds = slices.CompactFunc(bounds, func(a, b piece.Key) bool { return bytes.Equal(a, b) })
