@@ -20,7 +20,10 @@ func (l *Lead) markDraining() {
 		if draining := staying && slices.Contains(l.draining, n.name); draining != n.draining {
 			n.draining = draining
 			for key := range n.holds {
-				l.suspect(key)
+				// A copy is synced, and so cannot be evicted. Scratch is made again instead, if it is still needed.
+				if slices.Contains(l.catalog.keepers(key), n) {
+					l.suspect(key)
+				}
 			}
 			l.touchAll()
 		}

@@ -43,6 +43,19 @@ func TestARepairThatWouldTakeJobsRoomWaitsForTheNodeToReturn(t *testing.T) {
 	}
 }
 
+func TestDrainingANodeDoesNotCopyItsScratch(t *testing.T) {
+	for _, synced := range []bool{true, false} {
+		l := lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }})
+		l.Heard("a/0", lead.News{Slots: 1, Gained: []lead.Hold{{Owner: "job", File: splits[0].File, Durable: synced}}})
+		l.Heard("a/1", lead.News{Slots: 1})
+		l.Ordered("b", order.Orders{Attempt: "job", Fresh: true})
+		l.Drain([]piece.Node{"a/0"})
+		if copied := firstTask(l, time.Minute) < time.Minute; copied != synced {
+			t.Errorf("a file that is synced (%t) was copied (%t)", synced, copied)
+		}
+	}
+}
+
 // firstTask is when the lead first starts a task, or else the limit.
 func firstTask(l *lead.Lead, limit time.Duration) (now time.Duration) {
 	for ; now < limit; now += time.Second {
