@@ -85,7 +85,7 @@ func (a *attempt) prepare(recall bool) {
 		return
 	}
 	query := Query(a.record.Spec, tables)
-	query.Program, query.Forgo = program, config.Forgo
+	query.Program, query.Forgo = program, config.Forgone(a.term.Mesh.Rules())
 	first, ok := a.planned(query)
 	if !ok || !a.term.policy.await(a.ctx) {
 		return

@@ -9,6 +9,7 @@ import (
 
 	"braid/internal/fair"
 	"braid/internal/ledger"
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -85,7 +86,7 @@ func (t *term) takeUp(ticked bool) {
 func (t *term) isHeir(j ledger.Job, heard []piece.Site) bool {
 	silent := min(t.atlas.Silent(j.Driver, t.now()), t.now()-t.outnumbered)
 	me := slices.Index(heard, t.self)
-	if silent < claimAfter || me < 0 {
+	if silent < claimAfter || me < 0 || t.atlas.Rules.Ask(j.Data(), t.self, permit.Work) == permit.No {
 		return false
 	}
 	lot := fnv.New32a()

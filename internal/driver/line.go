@@ -27,6 +27,7 @@ func (t *term) connect() (changed <-chan struct{}) {
 	changed = t.Mesh.Changed()
 	sites := t.Mesh.Sites()
 	t.with(func() {
+		t.atlas.Rules = t.Mesh.Rules()
 		if len(t.lines) == 1 && len(sites) > 1 {
 			t.startOver()
 		}
@@ -48,7 +49,6 @@ func (t *term) connect() (changed <-chan struct{}) {
 				t.atlas.Add(site, t.now())
 				t.work.Go(func() { t.hold(ctx, site, l) })
 			}
-			t.atlas.Drain(site, t.Mesh.SiteStanding(site) != mesh.Serving)
 		}
 	})
 	return changed

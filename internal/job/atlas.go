@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/gauge"
 	"braid/internal/order"
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -17,6 +18,9 @@ const darkAfter = 4 * time.Second
 
 // An Atlas is what the drivers at one site know of all sites and links.
 type Atlas struct {
+	// Rules say where data may go. They may be replaced at any time, and apply from the next decision.
+	Rules permit.Rules
+
 	sites       map[piece.Site]*atlasSite
 	connections int
 	gauge       gauge.Gauge
@@ -25,7 +29,6 @@ type Atlas struct {
 type atlasSite struct {
 	connection int           // 0 while there is none
 	since      time.Duration // when the last one broke
-	draining   bool
 	order.Bulletin
 }
 
@@ -38,9 +41,6 @@ func (a *Atlas) Add(name piece.Site, now time.Duration) {
 		a.sites[name] = &atlasSite{since: now}
 	}
 }
-
-// Drain says whether an added site is leaving. Jobs that begin meanwhile use it only for its input.
-func (a *Atlas) Drain(name piece.Site, draining bool) { a.sites[name].draining = draining }
 
 // Remove forgets a site that has left the cluster.
 func (a *Atlas) Remove(name piece.Site) { delete(a.sites, name) }
@@ -84,14 +84,6 @@ func (a *Atlas) UsualRate() int64 {
 // Sites lists the sites by name.
 func (a *Atlas) Sites() []piece.Site { return slices.Sorted(maps.Keys(a.sites)) }
 
-// staying leaves the draining sites out, unless one is needed for the second copy.
-func (a *Atlas) staying() []piece.Site {
-	if sites := slices.DeleteFunc(a.Sites(), a.draining); len(sites) >= 2 {
-		return sites
-	}
-	return a.Sites()
-}
-
 // Silent says for how long a site has been out of touch, or 0.
 func (a *Atlas) Silent(name piece.Site, now time.Duration) time.Duration {
 	switch s := a.sites[name]; {
@@ -104,8 +96,6 @@ func (a *Atlas) Silent(name piece.Site, now time.Duration) time.Duration {
 }
 
 func (a *Atlas) live(name piece.Site, now time.Duration) bool { return a.Silent(name, now) < darkAfter }
-
-func (a *Atlas) draining(name piece.Site) bool { return a.sites[name] != nil && a.sites[name].draining }
 
 func (a *Atlas) connection(name piece.Site) int {
 	if s := a.sites[name]; s != nil {

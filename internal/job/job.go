@@ -22,6 +22,7 @@
 package job
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -101,12 +102,7 @@ type Driver struct {
 // New returns a driver that has ordered nothing yet.
 func New(c Config, now time.Duration) *Driver {
 	d := &Driver{Config: c, now: now, began: now, rank: c.Rank, observed: map[piece.ID]piece.Observed{}, replan: true}
-	names := append(c.Atlas.staying(), c.Self)
-	for _, holders := range c.Holders {
-		names = append(names, holders...)
-	}
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
+	for _, name := range c.chooseSites() {
 		d.sites = append(d.sites, &site{name: name})
 	}
 	d.owed = newMatrix(len(d.sites))
@@ -171,6 +167,7 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 		d.Unpublished()
 	}
 	d.now, d.net = now, nil
+	d.askRules()
 	review := d.watchSites() || now >= d.reviewAt
 	if review {
 		d.reviewAt = now + reviewEvery
@@ -182,6 +179,7 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 		d.publish()
 		if review {
 			d.giveUp()
+			d.out.Fail = cmp.Or(d.out.Fail, d.forbidden())
 		}
 	}
 	if d.replan && !d.planning && (d.recall == nil || d.recall.over) {

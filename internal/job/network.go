@@ -35,7 +35,7 @@ func (d *Driver) newNetwork() *network {
 	var measured []float64
 	for _, from := range d.sites {
 		b := d.Atlas.bulletin(from.name)
-		site := place.Site{Up: from.live, Leaving: d.Atlas.draining(from.name)}
+		site := place.Site{Up: from.live, Leaving: from.lastResort, Barred: from.barred}
 		if d.hasRoom(from) && !from.shunned {
 			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate, max(0, b.Queue-usualQueue)
 		}
@@ -69,7 +69,7 @@ func (d *Driver) newNetwork() *network {
 }
 
 func (d *Driver) canSend(from, to *site) bool {
-	return from != to && from.live && to.live && !d.Atlas.bulletin(from.name).Links[to.name].Down && d.hasRoom(to)
+	return from != to && from.live && to.live && !to.barred && !d.Atlas.bulletin(from.name).Links[to.name].Down && d.hasRoom(to)
 }
 
 // median sorts the rates. It is 0 if there are none.

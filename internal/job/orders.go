@@ -11,6 +11,9 @@ import (
 
 // A site is one end of the driver's conversation.
 type site struct {
+	// barred and lastResort are what package permit says of it.
+	barred, lastResort bool
+
 	name piece.Site
 	live bool
 	// told is the connection on which the site has all orders so far, or 0.

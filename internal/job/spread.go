@@ -15,7 +15,7 @@ func (d *Driver) wanted(st *stage, g *group) (sites siteSet) {
 			sites |= 1 << later.shares[later.feed.Source(st.spec.ID).Homes[g.number]].site
 		}
 	}
-	return sites & d.liveSites()
+	return sites & d.liveSites() &^ d.barredSites()
 }
 
 // spread returns the hops that take a group's part to a second site, if it is

@@ -13,6 +13,7 @@ import (
 
 	"braid/internal/ledger"
 	"braid/internal/mesh"
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -96,7 +97,7 @@ func (t *term) survey(ctx context.Context, policy Policy) map[piece.Site]peer {
 	sites := map[piece.Site]peer{}
 	for i, site := range names {
 		s := peer{
-			serving: t.Mesh.SiteStanding(site) == mesh.Serving, linked: site != t.site && t.Mesh.LinkUp(site),
+			linked: site != t.site && t.Mesh.LinkUp(site),
 			silent: slices.Contains(silent, site), lost: t.silent.length(now, site) >= policy.DarkSite, lacks: map[piece.Hash]bool{},
 		}
 		for _, hash := range answers[i] {
@@ -115,6 +116,11 @@ func (t *term) mend(ctx context.Context, policy Policy) error {
 	err := t.outputs(ctx, func(j ledger.Job, m piece.Manifest) error {
 		if sites == nil { // so a site with no output sends nothing over its links
 			sites = t.survey(ctx, policy)
+		}
+		rules := t.Mesh.Rules()
+		for name, s := range sites {
+			s.serving = rules.Ask(j.Data(), name, permit.Output) == permit.Yes
+			sites[name] = s
 		}
 		if due := repairs(t.site, sites, m); len(due) > 0 {
 			mending.Go(func() error { return t.copyParts(ctx, j, due) })

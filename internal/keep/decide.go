@@ -13,7 +13,7 @@ import (
 
 // A peer is what one lead knows of a site, which may be its own.
 type peer struct {
-	serving bool // it is not being drained
+	serving bool // package permit lets it keep the output
 	linked  bool // the direct link to it works
 	silent  bool // its lead did not answer just now
 	lost    bool // nor for as long as the policy allows

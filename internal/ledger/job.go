@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -56,6 +57,9 @@ type Spec struct {
 	// Warnings tell of input that seemed to be missing at submission, and is not waited for.
 	Warnings []string `cbor:"32,keyasint,omitempty"`
 }
+
+// Data describes what the job computes, for package permit.
+func (s Spec) Data() permit.Data { return permit.Data{Tables: s.Tables} }
 
 // A Pin fixes one table's input.
 type Pin struct {

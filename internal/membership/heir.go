@@ -17,6 +17,7 @@ import (
 	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
+	"braid/internal/permit"
 	"braid/internal/piece"
 	"braid/internal/pki"
 	"braid/internal/site"
@@ -88,8 +89,8 @@ func weight(load ledger.Load) int64 {
 // it fails, the heir gives the new load up as it would any whose loader has gone.
 func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir piece.Site) error {
 	heirsLead, ok := d.Mesh.Lead(heir)
-	if !ok || !d.Mesh.LinkUp(heir) || d.Mesh.SiteStanding(heir) != mesh.Serving {
-		return fmt.Errorf("site %s is not in service, or the link to it is down", heir)
+	if !ok || !d.Mesh.LinkUp(heir) || d.Mesh.Rules().Ask(permit.Data{Tables: []string{table}}, heir, permit.Input) != permit.Yes {
+		return fmt.Errorf("site %s may not take rows of %s, or the link to it is down", heir, table)
 	}
 	splits, err := d.Ledger.Splits(ctx, load)
 	if err != nil {

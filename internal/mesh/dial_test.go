@@ -10,6 +10,7 @@ import (
 
 	"braid/internal/mesh"
 	"braid/internal/mesh/meshtest"
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -78,6 +79,21 @@ func TestACutLinkIsGoneAroundAndReturnedTo(t *testing.T) {
 	awaitBreak(t, detour)
 	c.Stop("c/0")
 	reach(t, c.Mesh("a/1"), "b/0")
+}
+
+func TestNoDetourPassesASiteThatARuleBars(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "b/0", "c/0", "d/0")
+	c.Restart("a/0", func(config *mesh.Config) {
+		config.Rules = permit.Rules{func(_ permit.Data, site piece.Site, _ permit.Use) permit.Verdict {
+			return map[piece.Site]permit.Verdict{"c": permit.No}[site]
+		}}
+	})
+	c.Settle()
+	c.Block(func(x, y piece.Node) bool { return y == "b/0" && (x == "a/0" || x == "d/0") })
+	meshtest.Eventually(t, "b is out of reach for a, and in reach through c for d", func() bool {
+		return !c.Mesh("a/0").Reachable("b") && !c.Mesh("d/0").LinkUp("b") && c.Mesh("d/0").Reachable("b")
+	})
 }
 
 func TestAChainOfSitesIsEnough(t *testing.T) {

@@ -27,6 +27,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"braid/internal/permit"
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -59,6 +60,8 @@ type Config struct {
 	Peers []Member
 	// PeersFile keeps the peers learned, for the next start. It may be empty.
 	PeersFile string
+	// Rules restrict where data may go, beyond what the standings of sites do.
+	Rules permit.Rules
 	// DialTCP replaces the network in tests.
 	DialTCP func(ctx context.Context, addr string) (net.Conn, error)
 	Log     *slog.Logger

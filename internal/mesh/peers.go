@@ -37,6 +37,7 @@ func (m *Mesh) firstView() *view {
 		older, newer = newer, older
 	}
 	v := newView(m.config.Self, older, newer)
+	v.restrictions = m.config.Rules
 	v.putDecrees(saved.Decrees)
 	return v
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -34,7 +35,7 @@ func (v *view) detour(to piece.Site) (via []piece.Site, found bool) {
 		return nil, true
 	}
 	routes := map[piece.Site][]piece.Site{v.site: nil}
-	sites := v.sites()
+	sites := v.rules().Sites(permit.Data{}, v.sites(), permit.Transit)
 	for queue := []piece.Site{v.site}; len(queue) > 0; queue = queue[1:] {
 		from := queue[0]
 		if v.linked(from, to) {

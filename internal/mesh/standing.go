@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -74,6 +75,23 @@ func (m *Mesh) Standing(node piece.Node) Standing {
 
 // SiteStanding is the standing of a site as a whole.
 func (m *Mesh) SiteStanding(site piece.Site) Standing { return m.Standing(piece.Node(site)) }
+
+// Rules returns the present rules on where data may go. Changed signals new ones.
+func (m *Mesh) Rules() permit.Rules {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	return m.view.rules()
+}
+
+func (v *view) rules() permit.Rules {
+	sites := map[Standing][]piece.Site{}
+	for name, d := range v.decrees {
+		if site := piece.Node(name).Site(); string(site) == name {
+			sites[d.Standing] = append(sites[d.Standing], site)
+		}
+	}
+	return append(permit.Rules{permit.Membership(sites[Draining], sites[Removed])}, v.restrictions...)
+}
 
 func (v *view) standing(node piece.Node) Standing {
 	return max(v.decrees[string(node)].Standing, v.decrees[string(node.Site())].Standing)

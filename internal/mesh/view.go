@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"braid/internal/permit"
 	"braid/internal/piece"
 	"braid/internal/pki"
 )
@@ -49,6 +50,8 @@ func (v version) next() version { return version{Count: v.Count + 1, Draw: rand.
 type view struct {
 	self Member
 	site piece.Site
+	// restrictions are Config.Rules.
+	restrictions permit.Rules
 
 	mu      sync.Mutex
 	changed chan struct{}

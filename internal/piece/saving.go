@@ -15,3 +15,6 @@ const (
 
 // Savings lists them all.
 var Savings = []Saving{Copies, Sieves, EarlySums, LateColumns, KeyOrder, Bars}
+
+// Broadcasts are the savings that send some rows to every site.
+var Broadcasts = []Saving{Copies, Sieves, LateColumns, Bars}

@@ -40,6 +40,7 @@ type network struct {
 	n       int
 	up      siteSet
 	leaving siteSet
+	barred  siteSet
 	live    []siteSet // by site: where its working links go
 	reach   []siteSet // by site: where it can send, through other sites too
 	keys    []keySet  // by site; nil if merging saves nothing
@@ -66,6 +67,9 @@ func newNetwork(p *Problem) *network {
 		if site.Up {
 			net.up |= only(s)
 		}
+		if site.Barred {
+			net.barred |= only(s)
+		}
 		if site.Leaving {
 			net.leaving |= only(s)
 		}
@@ -73,7 +77,7 @@ func newNetwork(p *Problem) *network {
 		net.backlog[net.compute(s)] = site.Queue.Seconds() * site.Compute
 	}
 	for from := range net.up.all() {
-		for to := range (net.up &^ only(from)).all() {
+		for to := range (net.up &^ net.barred &^ only(from)).all() {
 			net.connect(from, to, p.Links[from][to])
 		}
 	}

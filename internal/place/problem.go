@@ -70,6 +70,8 @@ type Site struct {
 	Up bool
 	// Leaving says that no output should be kept there, if another site can take it.
 	Leaving bool
+	// Barred says that it sends what it holds, but neither reduces, relays nor takes a copy.
+	Barred  bool
 	Compute float64 // bytes of pieces that it reduces in a second
 	// Queue is how much longer than other sites it needs for the tasks that it has already.
 	Queue time.Duration

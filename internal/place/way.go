@@ -19,7 +19,7 @@ func (net *network) demands() []demand {
 		}
 	}
 	for g, group := range net.Groups {
-		d := demand{held: slab[g*net.n:][:net.n], choices: net.up, was: group.Was}
+		d := demand{held: slab[g*net.n:][:net.n], choices: net.up &^ net.barred, was: group.Was}
 		for s, bytes := range group.Held {
 			if bytes > 0 {
 				d.held[s] = float64(bytes)

@@ -19,7 +19,7 @@ import (
 
 // Attach has this site list a location as a table's files. Nothing is attached until all are read.
 func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.AttachResponse, error) {
-	if err := cmp.Or(s.checkSite(req.Site), s.checkServing(), s.checkTableName(ctx, req.Table)); err != nil {
+	if err := cmp.Or(s.checkSite(req.Site), s.checkTakesRows(req.Table), s.checkTableName(ctx, req.Table)); err != nil {
 		return nil, err
 	}
 	location, err := origin.Clean(req.Location)

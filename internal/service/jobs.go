@@ -85,9 +85,9 @@ func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Chang
 			return j, err
 		}
 		if req.AllowPartial {
-			return s.Ledger.RetryPartial(ctx, j.Attempt, s.driverSite())
+			return s.Ledger.RetryPartial(ctx, j.Attempt, s.driverSite(j.Spec))
 		}
-		return s.Ledger.Retry(ctx, j.Attempt, s.driverSite())
+		return s.Ledger.Retry(ctx, j.Attempt, s.driverSite(j.Spec))
 	})
 }
 

@@ -17,7 +17,7 @@ import (
 	"braid/internal/keep"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
-	"braid/internal/mesh"
+	"braid/internal/permit"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
 )
@@ -43,7 +43,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
-	offer := ledger.Offer{Sources: sources, Intent: intent, OnlyHeal: s.checkServing(), Present: req.Present, Lost: s.lostHere}
+	offer := ledger.Offer{Sources: sources, Intent: intent, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Lost: s.lostHere}
 	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err
@@ -230,9 +230,9 @@ func (s *Service) parseColumns(ctx context.Context, given []*api.Column) (column
 	return columns, err
 }
 
-// checkServing refuses new rows at a site that is leaving.
-func (s *Service) checkServing() error {
-	if s.Mesh.SiteStanding(s.site) != mesh.Serving {
+// checkTakesRows refuses new rows at a site that may not keep them.
+func (s *Service) checkTakesRows(table string) error {
+	if s.Mesh.Rules().Ask(permit.Data{Tables: []string{table}}, s.site, permit.Input) != permit.Yes {
 		return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("site %s is being drained; load at another", s.site))
 	}
 	return nil

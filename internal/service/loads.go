@@ -186,7 +186,7 @@ func (s *Service) mayHaveRead(ctx context.Context, j ledger.Job, table string, s
 // Revert undoes a replacement at this site.
 func (s *Service) Revert(ctx context.Context, req *api.RevertRequest) (_ *api.RevertResponse, err error) {
 	defer func() { auth.Audit(ctx, "revert a replacement", err, "table", req.Table, "load", req.Load) }()
-	if err := cmp.Or(s.checkSite(req.Site), s.checkServing()); err != nil {
+	if err := cmp.Or(s.checkSite(req.Site), s.checkTakesRows(req.Table)); err != nil {
 		return nil, err
 	}
 	if req.Load == "" {

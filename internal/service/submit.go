@@ -16,7 +16,7 @@ import (
 	"braid/internal/crash"
 	"braid/internal/driver"
 	"braid/internal/keep"
-	"braid/internal/mesh"
+	"braid/internal/permit"
 	"braid/internal/piece"
 
 	"braid/internal/fair"
@@ -175,7 +175,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	defer cancel()
 	spec.Tables, spec.Inputs = query.names, query.inputs
 	spec.Warnings = slices.Compact(slices.Sorted(slices.Values(append(query.warnings, late.Warnings...))))
-	j, err = s.Ledger.Submit(writing, spec, s.driverSite(), query.tables, judged && late.Why() == "")
+	j, err = s.Ledger.Submit(writing, spec, s.driverSite(spec), query.tables, judged && late.Why() == "")
 	crash.JobSubmitted.Reach()
 	if j.State == ledger.Waiting && j.Now.Equal(spec.Now) && !j.AllowPartial && late.Why() != "" {
 		j.Reason = late.Why() + "\n" + late.Remedy(j.ID) // only for this answer: the driver has the last word
@@ -232,10 +232,11 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 
 func needsSeals(t ledger.Table) bool { return len(t.SealBy) > 0 }
 
-// driverSite is where a new job is driven: here, unless this site is draining.
-func (s *Service) driverSite() piece.Site {
-	for _, site := range append([]piece.Site{s.site}, s.Mesh.Sites()...) {
-		if s.Mesh.SiteStanding(site) == mesh.Serving && s.Mesh.Reachable(site) {
+// driverSite is where a new job is driven: here, unless the rules prefer another site.
+// A driver sees samples of the job's keys.
+func (s *Service) driverSite(spec ledger.Spec) piece.Site {
+	for _, site := range s.Mesh.Rules().Sites(spec.Data(), append([]piece.Site{s.site}, s.Mesh.Sites()...), permit.Work) {
+		if s.Mesh.Reachable(site) {
 			return site
 		}
 	}

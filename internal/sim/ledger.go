@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -52,7 +53,11 @@ func (w *world) cancel(q *query) {
 	}
 }
 
+// retry passes over a site that may not drive the job, as a node's service does.
 func (w *world) retry(q *query, driver *site) {
+	for w.rules.Ask(q.Data(), driver.name, permit.Work) == permit.No {
+		driver = w.sites[(driver.number+1)%len(w.sites)]
+	}
 	if j, err := q.Retry(driver.name, "sim", epoch.Add(w.now)); err == nil {
 		w.record(q, j)
 	}

@@ -8,6 +8,7 @@ import (
 	"braid/internal/job"
 	"braid/internal/ledger"
 	"braid/internal/order"
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -49,6 +50,7 @@ type line struct {
 
 func newOffice(t *term) *office {
 	o := &office{term: t, atlas: job.NewAtlas(), lines: make([]*line, len(t.sites))}
+	o.atlas.Rules = t.rules
 	for _, s := range t.sites {
 		o.atlas.Add(s.name, 0)
 	}
@@ -177,7 +179,7 @@ func (o *office) decide(ticked bool) {
 func (o *office) isHeir(j ledger.Job, heard []*site) bool {
 	silent := min(o.atlas.Silent(j.Driver, o.clock()), o.clock()-o.outnumbered)
 	me := slices.Index(heard, o.site)
-	return me >= 0 && silent >= claimAfter+time.Duration((me+int(j.Seq))%len(heard))*heirGap
+	return me >= 0 && o.rules.Ask(j.Data(), o.site.name, permit.Work) != permit.No && silent >= claimAfter+time.Duration((me+int(j.Seq))%len(heard))*heirGap
 }
 
 func (o *office) claim(e *entry) {

@@ -89,6 +89,8 @@ func (w *world) checkFailure(a *attempt, reason string) {
 		cause = "its size"
 	case w.namesLostSplit(reason):
 		cause = "a lost split"
+	case w.rules != nil && strings.Contains(reason, "its data may"):
+		cause = "a rule on where data may go"
 	case w.namesOwnLimit(a, reason):
 		cause = "a limit"
 	default:

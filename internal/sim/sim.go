@@ -22,6 +22,7 @@ import (
 
 	"braid/internal/ledger"
 	"braid/internal/order"
+	"braid/internal/permit"
 	"braid/internal/piece"
 )
 
@@ -67,6 +68,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 type settings struct {
 	pace   pace
 	limits order.Limits
+	rules  permit.Rules
 	// crowded has every node say that it is short of disk.
 	crowded bool
 	// reckless lets a fault destroy the last copy of a split.

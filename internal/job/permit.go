@@ -1,0 +1,85 @@
+package job
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"braid/internal/permit"
+	"braid/internal/piece"
+)
+
+// This file is all that a driver asks of package permit. Every piece and part of a job
+// counts as data of all the tables that the job reads.
+
+func (c Config) data() permit.Data {
+	return permit.Data{Tables: slices.Sorted(maps.Keys(c.Versions))}
+}
+
+// chooseSites lists the sites that the job uses: its driver's, those that hold its input,
+// and those that are open to its work. The sites of last resort are added only if the
+// second copy of the output needs one.
+func (c Config) chooseSites() []piece.Site {
+	names := c.Atlas.Rules.Sites(c.data(), c.Atlas.Sites(), permit.Work)
+	if len(names) < 2 {
+		names = c.Atlas.Sites()
+	}
+	names = append(names, c.Self)
+	for _, holders := range c.Holders {
+		names = append(names, holders...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+// Forgone lists the savings that the job's plan must do without: those that were turned
+// off, and all that broadcast if a site that holds input may not receive the job's data.
+func (c Config) Forgone(rules permit.Rules) []piece.Saving {
+	barred := func(site piece.Site) bool { return rules.Ask(c.data(), site, permit.Work) == permit.No }
+	for _, holders := range c.Holders {
+		if slices.ContainsFunc(holders, barred) {
+			return slices.Concat(c.Forgo, piece.Broadcasts)
+		}
+	}
+	return c.Forgo
+}
+
+// askRules notes, for this decision, what each site may be sent. A site that may not keep
+// the output is sent nothing at all, since any reducer of the last stage keeps its part.
+func (d *Driver) askRules() {
+	data := d.data()
+	for _, s := range d.sites {
+		output := d.Atlas.Rules.Ask(data, s.name, permit.Output)
+		s.barred = max(output, d.Atlas.Rules.Ask(data, s.name, permit.Work)) == permit.No
+		s.lastResort = output == permit.LastResort
+	}
+}
+
+func (d *Driver) barredSites() (sites siteSet) {
+	for i, s := range d.sites {
+		if s.barred {
+			sites |= 1 << i
+		}
+	}
+	return sites
+}
+
+// forbidden says why the rules leave the job no way to finish, or is empty.
+func (d *Driver) forbidden() string {
+	barred := d.barredSites()
+	if barred&d.liveSites() == 0 {
+		return "" // a removed site is never live, and the job waits for it as for a dark one
+	}
+	if open := len(d.sites) - barred.count(); open < d.copies() {
+		return fmt.Sprintf("its output must be kept at %d sites, and its data may go to only %d", d.copies(), open)
+	}
+	for _, st := range d.stages {
+		broadcasts := slices.ContainsFunc(st.spec.Sides, func(side piece.Side) bool { return len(side.Wholes) > 0 })
+		for _, sh := range st.shares {
+			if broadcasts && barred.has(sh.site) {
+				return fmt.Sprintf("it must broadcast a table to site %s, where its data may not go; rewrite the subquery or join as a join on equal keys", d.sites[sh.site].name)
+			}
+		}
+	}
+	return ""
+}
