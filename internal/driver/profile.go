@@ -26,6 +26,6 @@ func (a *attempt) profileMemo(memo order.Memo) {
 		}{feed.Stage.ID, feed.Sites})
 	}
 	for _, layout := range memo.Layouts {
-		a.profile("layout", order.Layout{ID: layout.ID, Stage: layout.Stage, Heads: layout.Heads, Overlaps: layout.Overlaps})
+		a.profile("layout", order.Layout{ID: layout.ID, Stage: layout.Stage, Overlaps: layout.Overlaps})
 	}
 }

@@ -9,26 +9,20 @@ import (
 	"braid/internal/sample"
 )
 
-// This file keeps the links from waiting for the map. A stage may be cut before
-// every share is mapped. A group may then take a route for only some of its cover,
-// and is matched again afterwards from wherever that left its pieces. What goes ahead
-// is either a head (heads.go), or all but the shares that are dark or far behind.
+// This file keeps the links from waiting for a site that is dark or far behind. The stage
+// is cut without its share, and each group takes a route for the others' pieces. The group
+// is matched again afterwards, from wherever that left them.
 //
 // That sends more bytes in all, so it is only for links that would be idle: with no
 // rival job, or while a dark site holds all up.
 
-const (
-	// lateBy is how far behind a share must be for others to go without it.
-	lateBy = 4 * time.Second
-	// headHorizon is short, lest whole groups queue behind heads.
-	headHorizon = 1500 * time.Millisecond
-)
+// lateBy is how far behind a share must be for others to go without it.
+const lateBy = 4 * time.Second
 
 // early is what a stage's shares have to do with going ahead.
 type early struct {
-	late    piece.Cover // others do not wait for them
-	begun   piece.Cover // they have made a piece, and so are late no more
-	pressed piece.Cover // their heads are worth sending
+	late  piece.Cover // others do not wait for them
+	begun piece.Cover // they have made a piece, and so are late no more
 }
 
 // eager reports whether the stage may start early at all.
@@ -38,13 +32,7 @@ func (d *Driver) eager(st *stage) bool {
 
 // ripe reports whether to lay out a stage though some shares are open.
 func (d *Driver) ripe(st *stage, open piece.Cover) bool {
-	unknown := open
-	for i, sh := range st.shares {
-		if sh.foresight != nil {
-			unknown &^= piece.Share(i)
-		}
-	}
-	if !d.eager(st) || !d.lagging(st, open).Contains(unknown) || d.readWhole(st) {
+	if !d.eager(st) || !d.lagging(st, open).Contains(open) || d.readWhole(st) {
 		return false
 	}
 	samples := st.samples(open)
@@ -83,46 +71,32 @@ func (d *Driver) lagging(st *stage, open piece.Cover) (late piece.Cover) {
 func (st *stage) samples(open piece.Cover) []sample.Share {
 	samples, largest := make([]sample.Share, len(st.shares)), 0
 	for i, sh := range st.shares {
-		if samples[i] = sh.sample; open.Contains(piece.Share(i)) {
-			samples[i] = sh.foresight
+		if !open.Contains(piece.Share(i)) {
+			samples[i] = sh.sample
 		}
 		if samples[largest] == nil || samples[i].Bytes() > samples[largest].Bytes() {
 			largest = i
 		}
 	}
 	for i := range open.Shares() {
-		switch batches := st.shares[i].Batches; {
-		case samples[i] != nil:
-		case batches > 0:
+		samples[i] = samples[largest]
+		if batches := st.shares[i].Batches; batches > 0 {
 			samples[i] = samples[largest].Times(float64(batches) / float64(max(st.shares[largest].Batches, 1)))
-		default:
-			samples[i] = samples[largest]
 		}
 	}
 	return samples
 }
 
-// commitEarly sends ahead what it can of groups that lack some piece: all the others
-// if only late shares are missing, or else those of the pressed sites that have heads.
+// commitEarly sends ahead the pieces of groups that lack only late shares.
 func (d *Driver) commitEarly(st *stage) {
-	late, pressed := d.earlyCovers(st)
-	if late|pressed == 0 || st.layout.HasFewGroups() || !d.eager(st) {
+	late := d.lateShares(st)
+	if late == 0 || st.layout.HasFewGroups() || !d.eager(st) {
 		return
 	}
-	ahead := headHorizon
-	if late != 0 {
-		ahead = horizon
-	}
-	admit, whole := d.gate(ahead), st.layout.Whole()
+	admit, whole := d.gate(horizon), st.layout.Whole()
 	st.matching.queue = slices.DeleteFunc(st.matching.queue, func(g *group) bool {
 		cover := g.seen & g.offer.cover()
-		if cover == whole {
-			return false
-		}
-		if cover|late != whole {
-			cover &= pressed
-		}
-		if g.gathered.Contains(cover) {
+		if cover == whole || cover|late != whole || g.gathered.Contains(cover) {
 			return false
 		}
 		some := d.narrow(g.offer, cover)
@@ -130,19 +104,17 @@ func (d *Driver) commitEarly(st *stage) {
 	})
 }
 
-// earlyCovers returns all that lies at the late or dark sites, and at the pressed ones that have heads.
-func (d *Driver) earlyCovers(st *stage) (late, pressed piece.Cover) {
+// lateShares returns the shares that are far behind or dark.
+func (d *Driver) lateShares(st *stage) piece.Cover {
 	e := &st.early
 	e.late = (e.late | d.lagging(st, st.layout.Open)) &^ e.begun
+	late := e.late
 	for i, sh := range st.shares {
-		if e.late.Contains(piece.Share(i)) || !d.sites[sh.site].live {
-			late |= st.layout.Own(i)
-		}
-		if _, has := st.layout.Head(i); has && e.pressed.Contains(piece.Share(i)) {
-			pressed |= st.layout.Own(i)
+		if !d.sites[sh.site].live {
+			late |= piece.Share(i)
 		}
 	}
-	return late, pressed
+	return late
 }
 
 // narrow returns the offer for only the tiles within a cover. They make no part, so no copy.

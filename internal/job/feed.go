@@ -34,11 +34,11 @@ func (d *Driver) feed(st *stage) {
 	if st.feed != nil && slices.ContainsFunc(sites, func(name piece.Site) bool { return !d.sites[d.number(name)].live }) {
 		return
 	}
-	feed := &order.Feed{Stage: st.spec, Versions: d.Versions, Sites: sites, Publish: st.last, Waves: d.waves(st, sites), Limits: d.Limits}
+	feed := &order.Feed{Stage: st.spec, Versions: d.Versions, Sites: sites, Publish: st.last, Limits: d.Limits}
 	for _, earlier := range sources {
 		feed.Sources = append(feed.Sources, d.source(st, earlier, sites))
 	}
-	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Waves, feed.Limits)
+	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Limits)
 	d.reset(st)
 	d.setFeed(st, feed)
 }

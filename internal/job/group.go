@@ -2,7 +2,6 @@ package job
 
 import (
 	"math/bits"
-	"slices"
 	"time"
 
 	"braid/internal/order"
@@ -78,11 +77,7 @@ func (st *stage) hold(g *group, site int, h order.Holding) {
 		if g.seen |= p.Cover; p.Cover&^st.own(site) != 0 {
 			g.visited |= 1 << site
 		}
-		if !slices.Contains(st.pieces(site, g), p.Cover) {
-			continue
-		}
-		// A share that is combined at once goes under its own number, which is lower than its head's.
-		if share := bits.TrailingZeros64(uint64(p.Cover)); g.real[share] == 0 {
+		if share := st.shareAt(site); share >= 0 && p.Cover == piece.Share(share) && g.real[share] == 0 {
 			g.real[share], st.early.begun = p.Size, st.early.begun|piece.Share(share)
 			st.sizes.pieces.add(p.Size, g.guess[share])
 		}

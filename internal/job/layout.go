@@ -94,7 +94,7 @@ func (d *Driver) cut(st *stage, open piece.Cover) {
 	held := sample.Held(samples, layout.Bounds)
 	for i, sh := range st.shares {
 		guide, column, batches := held, i, sh.Batches
-		if open.Contains(piece.Share(i)) && sh.foresight == nil {
+		if open.Contains(piece.Share(i)) {
 			// Its sample is another site's, and its own keys may crowd into any range. So its bands
 			// go by all shares' bytes, and are not made as large as its many batches would call for.
 			const finer = 4
@@ -104,8 +104,7 @@ func (d *Driver) cut(st *stage, open piece.Cover) {
 		layout.Runs = append(layout.Runs, sh.Run)
 		layout.Bands = append(layout.Bands, edges)
 	}
-	d.chooseHeads(st, layout, samples, held)
-	d.setLayout(st, d.identified(layout), st.guesses(layout, held))
+	d.setLayout(st, d.identified(layout), held)
 }
 
 // totals adds up each group's bytes, as if one share held them all.
@@ -122,7 +121,7 @@ func totals(held [][]int64) [][]int64 {
 
 // identified gives a new layout its ID (rule 4).
 func (d *Driver) identified(layout *order.Layout) *order.Layout {
-	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands, layout.Heads)
+	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands)
 	if layout.Open != 0 {
 		d.opened++
 		layout.ID = piece.Name(layout.ID, d.Lot, d.opened)
@@ -146,7 +145,7 @@ func (d *Driver) name(st *stage, open piece.Cover) {
 	}
 	layout.Open, layout.Overlaps = open, sample.Overlaps(st.spec, samples)
 	st.layout = &layout
-	st.sizes.revise(&layout, st.groups, st.guesses(&layout, held))
+	st.sizes.revise(&layout, st.groups, held)
 	d.tellAll(func(o *order.Orders) { o.Layouts = append(o.Layouts, &layout) })
 }
 
@@ -162,16 +161,13 @@ func (d *Driver) amiss(st *stage, samples []sample.Share, held [][]int64) bool {
 	return largest(held) > beyondChance*max(sample.Smallest, largest(sample.Held(samples, d.bounds(st, samples))))
 }
 
-// layAgain makes a new layout if a share or a head that was named has been mapped
+// layAgain makes a new layout if a share that was named has been mapped
 // anew, with a different result.
 func (d *Driver) layAgain(st *stage) {
 	runs := slices.Clone(st.layout.Runs)
 	for i, sh := range st.shares {
 		if sh.mapped() && !st.layout.Open.Contains(piece.Share(i)) {
 			runs[i] = sh.Run
-		}
-		if head, has := st.layout.Head(i); has && sh.Head != nil {
-			runs[head] = *sh.Head
 		}
 	}
 	if slices.Equal(runs, st.layout.Runs) {
@@ -187,7 +183,7 @@ func (d *Driver) layAgain(st *stage) {
 	d.setLayout(st, d.identified(&layout), guesses)
 }
 
-// setLayout takes the bytes that each share and head is expected to hold of each group.
+// setLayout takes the bytes that each share is expected to hold of each group.
 func (d *Driver) setLayout(st *stage, layout *order.Layout, guesses [][]int64) {
 	st.layout, st.sizes = layout, newSizes(layout, st.spec)
 	for i := range layout.Groups() {

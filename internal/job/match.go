@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/piece"
 	"braid/internal/place"
 )
 
@@ -51,7 +52,6 @@ func (d *Driver) rematch(st *stage) {
 	if len(groups) == 0 {
 		return
 	}
-	d.notePressed(st)
 	placement := place.Solve(problem)
 	m.planned, m.left = placement.Load, placement.Time
 	if m.market == nil && placement.Market != nil {
@@ -158,7 +158,7 @@ func (d *Driver) chores(st *stage) []int64 {
 			continue
 		}
 		for i, sh := range st.shares {
-			chores[sh.site] += st.sizes.apart(g, st.layout.Own(i)&^g.seen)
+			chores[sh.site] += st.sizes.apart(g, piece.Share(i)&^g.seen)
 		}
 		for _, h := range g.spread {
 			if h.packed {

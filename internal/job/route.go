@@ -66,10 +66,8 @@ func (d *Driver) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 		return cmp.Or(b.cover.Len()-a.cover.Len(), count(b.site == g.toward)-count(a.site == g.toward), count(atOrigin(a))-count(atOrigin(b)))
 	})
 	for i, s := range d.sites {
-		for _, own := range st.pieces(i, g) {
-			if s.live {
-				all = append(all, tile{i, own, st.sizes.apart(g, own)})
-			}
+		if own := st.own(i); own != 0 && s.live {
+			all = append(all, tile{i, own, st.sizes.apart(g, own)})
 		}
 	}
 	covers, reach := make([]piece.Cover, len(all)), piece.Cover(0)
@@ -96,10 +94,6 @@ func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
 			if t.site == site {
 				carried = append(carried, t)
 			}
-		}
-		// A head that has not left yet is merged with the rest of its share.
-		if own := st.own(site); len(carried) == 2 && carried[0].cover|carried[1].cover == own && isRollup(st.spec) {
-			carried = []tile{{site, own, st.sizes.apart(g, own)}}
 		}
 		for from, to := range o.Next {
 			if to != site {
@@ -131,7 +125,7 @@ func (d *Driver) unmade(st *stage, g *group) (hops []hop, sound bool) {
 		if !d.sites[site].live {
 			return false
 		}
-		covers := append(g.covers(site), st.pieces(site, g)...)
+		covers := append(g.covers(site), st.own(site))
 		here := len(covers)
 		if _, ok := cover.Tile(covers); ok {
 			return true

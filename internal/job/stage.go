@@ -45,12 +45,11 @@ type exchange struct {
 type share struct {
 	site int
 	order.Progress
-	// sample is of its whole map. Until then the layout goes by foresight.
-	sample, foresight sample.Share
-	glimpse           sample.Share       // until it has been looked at
-	firstRun          *piece.Fingerprint // of a program, whose reruns may not differ
-	fed               time.Duration      // when it was
-	missing           time.Duration      // since when Missing has been as it is
+	sample   sample.Share       // of its whole map
+	glimpse  sample.Share       // until it has been looked at
+	firstRun *piece.Fingerprint // of a program, whose reruns may not differ
+	fed      time.Duration      // when it was
+	missing  time.Duration      // since when Missing has been as it is
 }
 
 func (sh *share) mapped() bool { return sh.Feed != piece.ID{} && sh.Mapped == sh.Batches }
@@ -106,17 +105,9 @@ func (st *stage) shareAt(site int) int {
 // own is the cover of a site's own share, which is empty if it has none.
 func (st *stage) own(site int) piece.Cover {
 	if i := st.shareAt(site); i >= 0 {
-		return st.layout.Own(i)
+		return piece.Share(i)
 	}
 	return 0
-}
-
-// pieces lists the covers of the pieces that a site makes of a group.
-func (st *stage) pieces(site int, g *group) []piece.Cover {
-	if i := st.shareAt(site); i >= 0 {
-		return st.layout.Pieces(i, g.number)
-	}
-	return nil
 }
 
 func (st *stage) hear(site int, r order.Report, now time.Duration) {
@@ -155,8 +146,6 @@ func (sh *share) hear(feed *order.Feed, r order.Report, now time.Duration) {
 		}
 		if p.Sample != nil {
 			sh.sample = p.Sample
-		} else if len(p.Foresight) == 1 && feed.Waves != nil {
-			sh.foresight = p.Foresight
 		}
 	}
 }

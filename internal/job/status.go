@@ -153,7 +153,7 @@ func (d *Driver) stageStatus(st *stage, withGroups bool) StageStatus {
 	for _, g := range st.groups {
 		gs := GroupStatus{Range: st.layout.Bounds.Range(g.number), Held: make([]int64, len(d.sites)), Why: g.why, Moves: g.moves, Detour: g.detour, Done: g.done}
 		for i, sh := range st.shares {
-			gs.Held[sh.site] = st.sizes.apart(g, st.layout.Own(i))
+			gs.Held[sh.site] = st.sizes.apart(g, piece.Share(i))
 			status.Sites[sh.site].Held += gs.Held[sh.site]
 		}
 		reducer := g.reducer

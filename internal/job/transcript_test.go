@@ -131,10 +131,6 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 			p.Mapped, p.Batches, p.Sample = 8, 8, shareOf(largeGroups, largePiece)
 		}
 		return order.Report{Progress: []order.Progress{p}}
-	case "head": // RUN [PERCENT that combining takes off it], of a large share
-		p := order.Progress{Feed: c.memo.Feeds[0].ID, Mapped: 1, Batches: 8, Head: new(piece.Fingerprint(number(words[0]))), Foresight: shareOf(largeGroups, largePiece)}
-		p.Foresight[0].Mapped = p.Foresight[0].Bytes * 100 / int64(100-number(append(words, "0")[1]))
-		return order.Report{Progress: []order.Progress{p}}
 	case "glimpses": // PERCENT of its rows on one key
 		share := sample.Share{{Rows: 100, Bytes: 1e9, Marks: []sample.Mark{{Key: piece.Key("k"), Rows: int64(number(words[0]))}}}}
 		return order.Report{Progress: []order.Progress{{Feed: c.memo.Feeds[0].ID, Mapped: 2, Batches: 9, Glimpse: share}}}
@@ -187,9 +183,6 @@ func (c *conversation) holdings(words []string) (all []order.Holding) {
 		p := order.HeldPiece{Size: size}
 		for _, share := range word {
 			p.Cover |= piece.Share(int(share - '0'))
-		}
-		if p.Cover == piece.Share(2) { // a head
-			p.Size /= 8
 		}
 		h.Pieces = append(h.Pieces, p)
 	}
@@ -247,9 +240,6 @@ func (c *conversation) describe(o order.Orders) (said []string) {
 		}
 		say(true, "layout %d of runs %v", slices.Index(c.layouts, layout.ID)+1, layout.Runs)
 		say(layout.Open != 0, "open %v", layout.Open)
-		for _, h := range layout.Heads {
-			say(true, "a head of share %d in bands %v", h.Share, h.Bands)
-		}
 	}
 	for _, s := range o.Steps {
 		from := len(said)

@@ -131,7 +131,7 @@ func (d *Driver) onlyAt(st *stage, share int) (what string) {
 	}
 	lacking := 0
 	for _, g := range st.groups {
-		lacking += count(g.holders == 0 && !d.reach(g).Contains(st.layout.Own(share)))
+		lacking += count(g.holders == 0 && !d.reach(g).Contains(piece.Share(share)))
 	}
 	if lacking == 0 {
 		return ""

@@ -35,7 +35,7 @@ func TestSkewOverfillsNoGroup(t *testing.T) {
 	// Each hot key and the hot range have 800,000 rows or more, with 8 bytes of noise in each.
 	const hot = 800_000 * 8
 
-	// The hot range is in a's last splits, and so not in its head.
+	// The hot range is in a's last splits, which are mapped last.
 	for i, site := range c.Sites {
 		for n := range 4 {
 			c.Load(site.Name, "readings", fmt.Sprintf("SELECT hash(range, %d, %d) AS k, hash(-range, %[1]d, %[2]d) AS v FROM range(300000)", i, n))

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"braid/internal/order"
+	"braid/internal/piece"
 )
 
 // A job gives up its own scratch files once they have served: a cut's inputs when
@@ -20,11 +21,11 @@ func (p planner) discardSpent(groups []int) {
 		case !st.feed.Publish:
 			// Such a part is on one node only. Without the site's own piece and slices,
 			// losing it would have the whole share mapped again.
-			p.discard(p.label(Piece, g), func(q *Product) bool { return st.share >= 0 && st.layout.Own(st.share).Contains(q.Label.Cover) })
+			p.discard(p.label(Piece, g), func(q *Product) bool { return st.share >= 0 && piece.Share(st.share).Contains(q.Label.Cover) })
 		default:
 			p.discard(p.label(Piece, g), nil)
 			p.discard(p.label(Packed, g), nil)
-			if len(st.piles) > 0 && st.layout.Band(st.share, g) != cleared {
+			if len(st.rounds) > 0 && st.layout.Band(st.share, g) != cleared {
 				cleared = st.layout.Band(st.share, g)
 				p.discardBand(cleared)
 			}
@@ -45,11 +46,9 @@ func (p planner) discardBand(band int) {
 			return
 		}
 	}
-	for _, pl := range st.piles {
-		last := len(pl.rounds) - 1
-		for s := range pl.rounds[last].sheaves {
-			p.discard(p.place(pl, last, s, band), nil)
-		}
+	last := len(st.rounds) - 1
+	for s := range st.rounds[last].sheaves {
+		p.discard(p.place(last, s, band), nil)
 	}
 }
 

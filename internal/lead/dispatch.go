@@ -116,16 +116,13 @@ func (l *Lead) offer(to *turn, choose func(work) *node) bool {
 	return false
 }
 
-// localNode picks a free node that holds the task's largest input. Eager work takes any other.
-func (l *Lead) localNode(w work, free []*node) *node {
+// localNode picks a free node that holds the task's largest input.
+func (l *Lead) localNode(w work, _ []*node) *node {
 	t := w.tries
-	if len(t.runs) > 0 || len(w.inputs) == 0 || !w.readsBatches() && !w.eager {
+	if len(t.runs) > 0 || len(w.inputs) == 0 || !w.readsBatches() {
 		return nil
 	}
-	if n := l.idlest(l.catalog.holders(w.largest().Hash), t.failedOn); n != nil || !w.eager {
-		return n
-	}
-	return l.idlest(free, t.failedOn)
+	return l.idlest(l.catalog.holders(w.largest().Hash), t.failedOn)
 }
 
 // anyNode picks any free node, once the task has waited long enough for a local one.

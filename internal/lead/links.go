@@ -113,7 +113,7 @@ func (st *stage) toExchange(sites int) (size int64) {
 	if st.layout != nil {
 		return max(size, st.layout.Bytes()/int64(max(sites, 1)), 1) // a site with little of its own may relay much
 	}
-	if st.resolved && st.headBatches() > 0 || st.widest > probeAbove {
+	if st.widest > probeAbove {
 		return max(size, 1)
 	}
 	return 0

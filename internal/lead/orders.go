@@ -58,7 +58,7 @@ type exchange struct {
 	unreported    map[int]bool
 	unreportedAll bool
 
-	piles []pile
+	rounds []*round
 	// made has the bands that were whole once. They are made again only if a
 	// step needs them, so that a lost node costs only what is still wanted.
 	made []bool

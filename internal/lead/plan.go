@@ -30,7 +30,6 @@ type work struct {
 	stage  *stage
 	inputs []piece.File
 	fill   func(*Task)
-	eager  bool   // all else waits for it, so it does not wait for a node that has its input
 	done   func() // if it is set, follows a task that succeeds
 	tries  *tries
 }
@@ -43,7 +42,7 @@ type workKey struct {
 	round int      // of a cut
 	run   piece.Fingerprint
 	cover piece.Cover // of the piece that a step makes or sends
-	own   piece.Cover // the piles that a cut or a band reads
+	own   piece.Cover // of the pieces that a band makes
 	file  piece.Hash
 	to    piece.Site
 }
@@ -67,7 +66,7 @@ func (w work) isBand() bool { return w.key.op == Combine && w.key.own != 0 }
 func (w work) readsBatches() bool { return w.key.op == Map || w.key.op == Cut }
 
 // isStep reports whether a group that is under way waits for it.
-func (w work) isStep() bool { return !w.readsBatches() && (!w.isBand() || w.eager) }
+func (w work) isStep() bool { return !w.readsBatches() && !w.isBand() }
 
 // load is the slot time that the work stands for. A batch is mapped, cut and combined, each
 // wanted only when the step before has ended, and each is taken to be as long as the map.

@@ -11,19 +11,12 @@ import (
 // driver is given a glimpse of the share by them.
 
 // pickProbes takes them from all over each side, since logs lie in order of time.
-// A head is such a pick already, and nothing should go before it.
 func (st *stage) pickProbes() {
-	if head := st.headBatches(); head > 1 {
-		for _, b := range st.batches[:head] {
-			b.probe = true
-		}
-		return
-	}
 	for s := range st.feed.Stage.Sides {
 		batches := st.batchesOf(s)
 		n := min(len(batches), max(2, int(math.Sqrt(float64(len(batches))))))
-		for _, b := range spreadHead(batches, n)[:n] {
-			b.probe = true
+		for i := range n {
+			batches[(2*i+1)*len(batches)/(2*n)].probe = true
 		}
 	}
 }

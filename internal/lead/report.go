@@ -51,7 +51,7 @@ func (a *attempt) reportUsage(now order.Usage) {
 	}
 }
 
-// reportProgress tells at once of a run, a head or a missing split, and now and then of more batches.
+// reportProgress tells at once of a run or a missing split, and now and then of more batches.
 func (l *Lead) reportProgress(a *attempt, st *stage) {
 	p := &st.progress
 	if !p.begun {
@@ -64,10 +64,6 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 	switch {
 	case sampling && (p.told.Sample == nil || p.told.Run != now.Run):
 		now.Sample = st.sample()
-	case now.Head != nil && (p.told.Head == nil || *p.told.Head != *now.Head):
-		if st.layout == nil && !mapped && !now.Rivals {
-			now.Foresight = st.foresee()
-		}
 	case !sameMissing(now.Missing, p.told.Missing):
 		if sampling {
 			now.Sample = p.told.Sample
@@ -93,9 +89,6 @@ func (l *Lead) progressOf(a *attempt, st *stage) order.Progress {
 	}
 	now.Run, _ = st.run()
 	now.Took = st.took[Map].median
-	if st.headBatches() > 0 && st.head.unmapped == 0 {
-		now.Head = new(st.head.run)
-	}
 	if now.Missing != nil {
 		now.Missing.Absent = l.Absent()
 	}
@@ -115,16 +108,6 @@ func (st *stage) sample() sample.Share {
 		share[s] = sample.Merge(sampled(st.batches, s), side.Combine != "")
 	}
 	return share
-}
-
-// foresee returns the sample to expect of the whole share, unless its head
-// is too small for that to be of use, or no guide to the rest.
-func (st *stage) foresee() sample.Share {
-	files := sampled(st.batches[:st.headBatches()], 0)
-	if st.head.bytes < st.feed.Limited().Early/128 || !sample.Alike(files) {
-		return nil
-	}
-	return sample.Share{sample.Merge(files, st.feed.Stage.Sides[0].Combine != "")}.Times(float64(len(st.batches)) / float64(len(files)))
 }
 
 func sampled(batches []*batch, side int) (files []sample.File) {

@@ -1,8 +1,6 @@
 package lead
 
-import (
-	"braid/internal/piece"
-)
+import "braid/internal/piece"
 
 // This file is the shape of the way from a share's batches to one piece for each group:
 //
@@ -14,36 +12,7 @@ import (
 // enough, another round of cuts reads more batches and fewer bands. Every task
 // handles about one band's bytes, and two rounds make 2·K·√K files for K bands.
 
-// A pile is batches that are cut together: the whole share, or else its head and
-// its rest, which a band may combine apart.
-type pile struct {
-	cover       piece.Cover
-	first, size int // in batches
-	rounds      []*round
-}
-
-func (st *stage) newPiles() (piles []pile) {
-	add := func(share, first, end int) {
-		piles = append(piles, pile{piece.Share(share), first, end - first, newRounds(st.batches[first:end], len(st.made), st.feed.Limited().Fan)})
-	}
-	rest := 0
-	if head, has := st.layout.Head(st.share); has {
-		rest = st.headBatches()
-		add(head, 0, rest)
-	}
-	add(st.share, rest, len(st.batches))
-	return piles
-}
-
-func (pl pile) replace(batch int, was, now *Product) {
-	if batch -= pl.first; batch >= 0 && batch < pl.size {
-		for _, r := range pl.rounds {
-			r.replace(batch, was, now)
-		}
-	}
-}
-
-// A round is the files that one pass over a pile writes: one for each sheaf
+// A round is the files that one pass over a share writes: one for each sheaf
 // and span. The map is round 0, with a sheaf for each batch and one span.
 type round struct {
 	width, span int // batches in a sheaf, and bands in a span
@@ -101,12 +70,10 @@ func (r *round) replace(batch int, was, now *Product) {
 
 // doubt has a slice looked up again.
 func (st *stage) doubt(slice Label) {
-	for _, pl := range st.piles {
-		if s := slice.Batch - pl.first; slice.Round > 0 && slice.Round < len(pl.rounds) && s >= 0 && s < pl.size {
-			r := pl.rounds[slice.Round]
-			if at := slice.Group*len(r.sheaves) + s; at >= 0 && at < len(r.held) {
-				r.held[at] = false
-			}
+	if slice.Round > 0 && slice.Round < len(st.rounds) && slice.Batch >= 0 && slice.Batch < len(st.batches) {
+		r := st.rounds[slice.Round]
+		if at := slice.Group*len(r.sheaves) + slice.Batch; at >= 0 && at < len(r.held) {
+			r.held[at] = false
 		}
 	}
 }

@@ -52,7 +52,6 @@ type mapping struct {
 	// measuring says that the outputs look too large for the disks, and tooLarge that they are (oversize.go).
 	measuring, tooLarge bool
 	all                 sheaf // of every batch
-	head                sheaf // of the first few
 }
 
 // A sheaf sums up some batches that follow each other.
@@ -87,9 +86,8 @@ func (st *stage) divide(splits [][]piece.Split) {
 			st.batchParts(s, st.feed.Source(side.From))
 		}
 	}
-	st.batches = spreadHead(st.batches, st.headBatches())
 	st.pickProbes()
-	st.resolved, st.all, st.head = true, sheaf{unmapped: len(st.batches)}, sheaf{unmapped: st.headBatches()}
+	st.resolved, st.all = true, sheaf{unmapped: len(st.batches)}
 }
 
 func (st *stage) batchSplits(side int, splits []piece.Split) {
@@ -136,27 +134,9 @@ func (st *stage) batcher(side int, total int64) func(rows int64) *batch {
 	}
 }
 
-func (st *stage) headBatches() int { return st.feed.Head(st.share, len(st.batches)) }
-
-// spreadHead brings batches from all over the share to the front, since logs lie in order of time.
-func spreadHead(batches []*batch, n int) []*batch {
-	var head, rest []*batch
-	for i, b := range batches {
-		if len(head) < n && i == (2*len(head)+1)*len(batches)/(2*n) {
-			head = append(head, b)
-		} else {
-			rest = append(rest, b)
-		}
-	}
-	return append(head, rest...)
-}
-
 // strays reports whether the site goes by another run than the layout names.
 func (st *stage) strays() bool {
 	l := st.layout
-	if head, has := l.Head(st.share); has && st.head.unmapped == 0 && !l.Names(head, st.head.run) {
-		return true
-	}
 	run, known := st.run()
 	return known && !l.Open.Contains(piece.Share(st.share)) && !l.Names(st.share, run)
 }
@@ -202,7 +182,7 @@ func (p planner) adoptOutputs() {
 func (p planner) mapAll() {
 	for _, first := range []bool{true, false} {
 		for i, b := range p.stage.batches {
-			if first == (b.probe || i < p.stage.headBatches()) && p.mapped(i) == nil {
+			if first == b.probe && p.mapped(i) == nil {
 				p.stage.effort++
 				p.planMap(i)
 			}
@@ -235,11 +215,8 @@ func (st *stage) adopt(i int, output *Product) {
 	}
 	output.Sample = sample.Thin(output.Sample, max(leastMarks, shareMarks/len(st.batches)))
 	st.all.replace(b.output, output)
-	if i < st.headBatches() {
-		st.head.replace(b.output, output)
-	}
-	for _, pl := range st.piles {
-		pl.replace(i, b.output, output)
+	for _, r := range st.rounds {
+		r.replace(i, b.output, output)
 	}
 	if st.written += output.File.Size; b.output != nil {
 		st.written -= b.output.File.Size
@@ -279,5 +256,5 @@ func (p planner) planMap(i int) {
 		t.InPlace, t.Hidden = b.inPlace, b.hidden
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
 		t.Outputs = []Label{p.mappedLabel(i)}
-	}).eager = i < st.headBatches()
+	})
 }

@@ -36,9 +36,8 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 	gather := func(cover piece.Cover) ([]*Product, bool) {
 		tiles, ok := tile(pieces, cover)
 		if !ok && st.share >= 0 {
-			lacksOwn = lacksOwn || slices.ContainsFunc(st.layout.Pieces(st.share, steps.Group), func(own piece.Cover) bool {
-				return cover.Contains(own) && !slices.ContainsFunc(pieces, covering(own))
-			})
+			own := piece.Share(st.share)
+			lacksOwn = lacksOwn || cover.Contains(own) && !slices.ContainsFunc(pieces, covering(own))
 		}
 		return tiles, ok
 	}

@@ -139,11 +139,7 @@ func (s *scene) made(durable bool, sum piece.Fingerprint, labels ...lead.Label) 
 func (s *scene) fromDriver(command string, words []string) (known bool) {
 	o := order.Orders{Attempt: s.job}
 	switch command {
-	case "feed": // [early] [unresolved]
-		feed := new(*feed)
-		if slices.Contains(words, "early") {
-			feed.Waves = []int{1, 1}
-		}
+	case "feed": // [unresolved]
 		if !slices.Contains(words, "unresolved") {
 			defer s.Resolved(lead.Resolve{Attempt: s.job, Feed: feed}, [][]piece.Split{splits}, nil)
 		}
@@ -167,15 +163,12 @@ func (s *scene) fromDriver(command string, words []string) (known bool) {
 }
 
 // layOut gives a layout of the run in which each batch's fingerprint is 1. It has one
-// group, or two in "bands" of their own. If it is "open" or "named", the head is share 2.
+// group, or two in "bands" of their own. If it is "open", it does not name the run of share 0.
 func layOut(words []string) *order.Layout {
 	l := new(*layout)
 	switch strings.Join(words, " ") {
 	case "open":
-		l.Open = piece.Share(0)
-		fallthrough
-	case "named":
-		l.Runs, l.Heads = []piece.Fingerprint{2, 9, 1}, []order.Head{{Bands: []int{0}}}
+		l.Open, l.Runs = piece.Share(0), []piece.Fingerprint{0, 9}
 	case "bands":
 		l.Bounds, l.Bands = piece.Bounds{piece.Key("m")}, [][]int{{1}, {1}}
 	}

@@ -51,9 +51,6 @@ func (f *Feed) sound() bool {
 	if l := f.Limits; l != (Limits{}) && (l.Batches < 1 || l.Fan < 2 || l.Effort < 1 || l.Window < 1) {
 		return false
 	}
-	if len(f.Waves) > 0 && (len(f.Waves) != len(f.Sites) || slices.Min(f.Waves) < 1 || len(f.Stage.Sides) != 1) {
-		return false
-	}
 	read := slices.Clone(f.Stage.Wholes)
 	for _, side := range f.Stage.Sides {
 		if read = append(read, side.Wholes...); side.Scan == nil {
@@ -69,15 +66,8 @@ func (f *Feed) sound() bool {
 }
 
 func (l *Layout) sound() bool {
-	if len(l.Runs) > piece.MaxShares || len(l.Bands)+len(l.Heads) != len(l.Runs) || !piece.Whole(len(l.Bands)).Contains(l.Open) {
+	if len(l.Runs) > piece.MaxShares || len(l.Bands) != len(l.Runs) || !piece.Whole(len(l.Bands)).Contains(l.Open) {
 		return false
-	}
-	least := 0
-	for _, h := range l.Heads {
-		if h.Share < least || h.Share >= len(l.Bands) || !rises(h.Bands, 0, len(l.Bands[h.Share])+1) {
-			return false
-		}
-		least = h.Share + 1
 	}
 	for _, edges := range l.Bands {
 		if !rises(edges, 1, l.Groups()) {

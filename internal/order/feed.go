@@ -17,10 +17,7 @@ type Feed struct {
 	Sources []Source `cbor:",omitempty"`
 	// Publish marks the last stage, whose parts are the job's output.
 	Publish bool
-	// Waves, if set, asks each site to map its head first, and to say what that foretells.
-	// It has, by share, the batches that the site can map at once.
-	Waves  []int  `cbor:",omitempty"`
-	Limits Limits `cbor:",omitzero"` // zero for the usual ones
+	Limits  Limits `cbor:",omitzero"` // zero for the usual ones
 }
 
 // Source finds what the feed reads of an earlier stage.
@@ -31,16 +28,6 @@ func (f *Feed) Source(stage piece.ID) *Source {
 		}
 	}
 	return nil
-}
-
-// Head says how many of a share's batches are its head: about an eighth in whole
-// waves, and never more than a quarter.
-func (f *Feed) Head(share, batches int) int {
-	if len(f.Waves) == 0 {
-		return 0
-	}
-	wave := f.Waves[share]
-	return min(max(1, batches/8/wave)*wave, (batches+2)/4)
 }
 
 // A Source is one run of an earlier stage's output.

@@ -18,27 +18,16 @@ type Layout struct {
 	Stage  piece.ID
 	Feed   piece.ID
 	Bounds piece.Bounds
-	// Runs has, by share and then by head, the fingerprint of all that its map wrote.
+	// Runs has, by share, the fingerprint of all that its map wrote.
 	Runs []piece.Fingerprint
 	// Open has the shares whose run is not named yet. They may be cut, but not combined.
-	Open  piece.Cover `cbor:",omitempty"`
-	Heads []Head      `cbor:",omitempty"`
+	Open piece.Cover `cbor:",omitempty"`
 	// Bands has, for each share, the first group of each combine task but the first.
 	Bands    [][]int
 	Overlaps []sample.Overlap `cbor:",omitempty"`
 	// Again says that a rerun has differed. No file is then discarded early, or
 	// making it again could change the layout for ever.
 	Again bool `cbor:",omitempty"`
-}
-
-// A Head is the first batches of a share, counted apart so that they can leave
-// while the others are mapped. In covers the heads follow the shares, and a share's
-// own number then stands for the rest of it.
-type Head struct {
-	Share int
-	// Bands lists those in which it makes pieces of its own. In the others the
-	// site combines its whole share at once.
-	Bands []int
 }
 
 // Groups counts the groups.
@@ -62,23 +51,9 @@ func (l *Layout) Bytes() (size int64) {
 	return size
 }
 
-// Names reports whether pieces of this run of a share or a head belong to the layout.
+// Names reports whether pieces of this run of a share belong to the layout.
 func (l *Layout) Names(share int, run piece.Fingerprint) bool {
 	return !l.Open.Contains(piece.Share(share)) && l.Runs[share] == run
-}
-
-// Head returns the number in covers of a share's head, if it has one.
-func (l *Layout) Head(share int) (number int, has bool) {
-	at := slices.IndexFunc(l.Heads, func(h Head) bool { return h.Share == share })
-	return len(l.Bands) + at, at >= 0
-}
-
-// Own is the cover of all that lies at a share's site.
-func (l *Layout) Own(share int) piece.Cover {
-	if head, has := l.Head(share); has {
-		return piece.Share(share) | piece.Share(head)
-	}
-	return piece.Share(share)
 }
 
 // Band finds the combine task that makes a share's pieces of a group.
@@ -97,14 +72,4 @@ func (l *Layout) Span(share, band int) (lo, hi int) {
 		hi = edges[band]
 	}
 	return lo, hi
-}
-
-// Pieces lists the covers of the pieces that a share's site makes of a group.
-func (l *Layout) Pieces(share, group int) []piece.Cover {
-	if head, has := l.Head(share); has {
-		if _, apart := slices.BinarySearch(l.Heads[head-len(l.Bands)].Bands, l.Band(share, group)); apart {
-			return []piece.Cover{piece.Share(head), piece.Share(share)}
-		}
-	}
-	return []piece.Cover{l.Own(share)}
 }

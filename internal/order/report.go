@@ -100,10 +100,6 @@ type Progress struct {
 	// Run and Sample are set once all batches are mapped.
 	Run    piece.Fingerprint `cbor:",omitempty"`
 	Sample sample.Share      `cbor:",omitempty"`
-	// Head is the head's run once that is mapped, if it has one. Foresight,
-	// sent once, is the sample that the head leads the site to expect.
-	Head      *piece.Fingerprint `cbor:",omitempty"`
-	Foresight sample.Share       `cbor:",omitempty"`
 	// Glimpse, sent once, is what a few batches from all over the share say of its hot keys.
 	Glimpse sample.Share `cbor:",omitempty"`
 	Missing *Missing     `cbor:",omitempty"`

@@ -125,11 +125,3 @@ func TestAGlimpseShowsOnlyAKeyThatIsHotThroughout(t *testing.T) {
 		t.Errorf("of all the files of a side it made %+v (%v), want both hot keys", side, ok)
 	}
 }
-
-func TestFilesThatEachHaveAStretchOfKeysForetellNothing(t *testing.T) {
-	byTime := []sample.File{span(0, 10_000), span(10_000, 20_000), span(20_000, 30_000)}
-	mixed := []sample.File{span(0, 30_000), span(1000, 31_000), span(2000, 32_000)}
-	if sample.Alike(byTime) || !sample.Alike(mixed) {
-		t.Errorf("files in order of time are alike: %v; files over the same keys: %v", sample.Alike(byTime), sample.Alike(mixed))
-	}
-}

@@ -75,23 +75,6 @@ func (w *trial) checkNaming(was, now *order.Layout) {
 	}
 }
 
-// stretch says which batches a number in a cover stands for, and what their runs add up to.
-func (w *trial) stretch(layout *order.Layout, number int) (share, from, before int, run piece.Fingerprint) {
-	if share = number; number >= len(layout.Bands) {
-		share = layout.Heads[number-len(layout.Bands)].Share
-	}
-	all := w.audit.batches[shareOf{layout.Feed, share}]
-	edge := w.audit.feeds[layout.Feed].Head(share, all)
-	switch head, has := layout.Head(share); {
-	case !has:
-		return share, 0, all, layout.Runs[share]
-	case number == head:
-		return share, 0, edge, layout.Runs[head]
-	default:
-		return share, edge, all, layout.Runs[share] - layout.Runs[head]
-	}
-}
-
 // share finds the one run of each batch that the layout's fingerprint names.
 func (w *trial) share(layout *order.Layout, share int) []row {
 	if rows, known := w.audit.runs[shareOf{layout.ID, share}]; known {
@@ -100,11 +83,11 @@ func (w *trial) share(layout *order.Layout, share int) []row {
 	if layout.Open.Contains(piece.Share(share)) {
 		w.violate("rule 4: share %d was combined before layout %v named its run", share, layout.ID)
 	}
-	of, from, before, run := w.stretch(layout, share)
-	batches := w.audit.mapped[shareOf{layout.Feed, of}]
+	of := shareOf{layout.Feed, share}
+	batches := w.audit.mapped[of]
 	var search func(batch int, left piece.Fingerprint) ([]row, bool)
 	search = func(batch int, left piece.Fingerprint) ([]row, bool) {
-		if batch == before {
+		if batch == w.audit.batches[of] {
 			return nil, left == 0
 		}
 		for _, run := range batches[batch] {
@@ -114,7 +97,7 @@ func (w *trial) share(layout *order.Layout, share int) []row {
 		}
 		return nil, false
 	}
-	rows, ok := search(from, run)
+	rows, ok := search(0, layout.Runs[share])
 	if !ok {
 		w.violate("rule 4: layout %v names a run of share %d that never was", layout.ID, share)
 	}

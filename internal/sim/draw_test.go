@@ -45,7 +45,7 @@ func (w *trial) drawSplit(t *table, at *site) {
 	for range 1 + w.rng.IntN(10) {
 		rows = append(rows, row{key: w.rng.Uint32N(40), value: w.rng.Uint64()})
 	}
-	if w.hasty && w.chance(10) { // a hot range, which a head is likely to miss
+	if w.hasty && w.chance(10) { // a hot range, which a layout that is cut without this site misses
 		for key := range uint32(30) {
 			rows = append(rows, row{key: 1000 + key, value: w.rng.Uint64()})
 		}
@@ -68,7 +68,7 @@ func (w *trial) drawStorm() {
 		s.kinds, s.aims, s.until = []fault{pick(w.rng, hiding), pick(w.rng, hiding), s.kinds[0]}, []string{"reread", s.aims[0]}, s.until+30*time.Second
 	}
 	if w.hasty {
-		s.aims = append(s.aims, "head")
+		s.aims = append(s.aims, "early")
 	}
 	for range w.rng.IntN(8) {
 		w.after(w.between(0, s.until), func() { s.strike(pick(w.rng, pick(w.rng, w.sites).nodes)) })

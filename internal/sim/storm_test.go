@@ -81,7 +81,7 @@ func (s *storm) moment(n *node, name string) {
 	if !s.raging() || !slices.Contains(s.aims, name) {
 		return
 	}
-	if rare := name == "confirm" || name == "publish" || name == "relay" || name == "reread" || name == "head"; s.w.chance(4) || rare && s.w.chance(30) {
+	if rare := name == "confirm" || name == "publish" || name == "relay" || name == "reread" || name == "early"; s.w.chance(4) || rare && s.w.chance(30) {
 		s.w.reach("aimed at: " + name)
 		s.w.after(s.w.between(0, pick(s.w.rng, []time.Duration{0, 5 * time.Millisecond, 200 * time.Millisecond})), func() { s.strike(n) })
 	}

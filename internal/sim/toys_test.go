@@ -18,7 +18,7 @@ func (w *trial) duration(r *run) time.Duration {
 	rate := [...]float64{lead.Map: 8e6, lead.Cut: 30e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
 	least := 30 * time.Millisecond
 	if w.hasty && r.Op == lead.Map && r.Stage.Sides[r.Side].Scan != nil {
-		least = 500 * time.Millisecond // so that a head has time to cross a link
+		least = 500 * time.Millisecond // so that some sites fall far behind
 	}
 	var size float64
 	for _, in := range r.allInputs() {

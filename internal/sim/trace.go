@@ -33,7 +33,7 @@ func describeOrders(o order.Orders) string {
 		fmt.Fprintf(&b, " | feed %v of %v (%s) at %v", f.ID, f.Stage.ID, f.Stage.Title, f.Sites)
 	}
 	for _, l := range o.Layouts {
-		fmt.Fprintf(&b, " | layout %v of feed %v, %d groups, open %v, heads %v", l.ID, l.Feed, l.Groups(), l.Open, l.Heads)
+		fmt.Fprintf(&b, " | layout %v of feed %v, %d groups, open %v", l.ID, l.Feed, l.Groups(), l.Open)
 	}
 	for _, s := range o.Steps {
 		fmt.Fprintf(&b, " | %v/%d send=%v reduce=%t part=%v standing=%d", s.Stage, s.Group, s.Sends, s.Reduce, s.PartTo, s.Standing)

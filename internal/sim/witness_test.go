@@ -99,18 +99,15 @@ func (w *trial) relays(r *run) bool {
 	label := r.Product.Label
 	layout := w.audit.layouts[label.Of]
 	own := slices.Index(w.audit.feeds[layout.Feed].Sites, r.site.name)
-	return label.Kind == lead.Piece && (own < 0 || !layout.Own(own).Contains(label.Cover))
+	return label.Kind == lead.Piece && (own < 0 || label.Cover != piece.Share(own))
 }
 
 func (w *trial) delivered(r *run, to *node) {
 	label := r.Product.Label
 	layout := w.audit.layouts[label.Of]
-	if layout.Open != 0 && label.Cover>>len(layout.Bands) != 0 {
-		w.reach("a head arrived before all was mapped")
-		w.storm.moment(pick(w.rng, pick(w.rng, []*site{r.site, to.site}).nodes), "head")
-	}
-	if layout.Open != 0 && label.Cover&piece.Whole(len(layout.Bands)) != 0 {
+	if layout.Open != 0 {
 		w.reach("a share arrived before another was mapped")
+		w.storm.moment(pick(w.rng, pick(w.rng, []*site{r.site, to.site}).nodes), "early")
 	}
 	if w.relays(r) {
 		w.reach("a piece was relayed")

@@ -128,7 +128,7 @@ func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
 }
 
 // repeats is how much more than its share of a site's keys is in some of its
-// batches, such as its head, because each key is in several.
+// batches, because each key is in several.
 func (st *Stage) repeats(c content, site int) float64 {
 	if len(st.Sides) != 1 || st.Spec.Sides[0].Scan == nil || c.sites != piece.Share(site) || c.apart == 0 {
 		return 1
