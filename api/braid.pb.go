@@ -4970,7 +4970,9 @@ type Node struct {
 	Alive       bool   `protobuf:"varint,4,opt,name=alive,proto3" json:"alive,omitempty"`
 	Draining    bool   `protobuf:"varint,5,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Any of lead, gateway, voter, lost-voter, learner and signer.
-	Duties        []string `protobuf:"bytes,6,rep,name=duties,proto3" json:"duties,omitempty"`
+	Duties []string `protobuf:"bytes,6,rep,name=duties,proto3" json:"duties,omitempty"`
+	// Empty if it names none.
+	Rack          string `protobuf:"bytes,7,opt,name=rack,proto3" json:"rack,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5045,6 +5047,13 @@ func (x *Node) GetDuties() []string {
 		return x.Duties
 	}
 	return nil
+}
+
+func (x *Node) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
 }
 
 type NodesRequest struct {
@@ -6111,14 +6120,15 @@ const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"token_hash\x18\x02 \x01(\tR\ttokenHash\"'\n" +
 	"\x11RevokeUserRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xa1\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xb5\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
 	"\fwide_address\x18\x03 \x01(\tR\vwideAddress\x12\x14\n" +
 	"\x05alive\x18\x04 \x01(\bR\x05alive\x12\x1a\n" +
 	"\bdraining\x18\x05 \x01(\bR\bdraining\x12\x16\n" +
-	"\x06duties\x18\x06 \x03(\tR\x06duties\"\x0e\n" +
+	"\x06duties\x18\x06 \x03(\tR\x06duties\x12\x12\n" +
+	"\x04rack\x18\a \x01(\tR\x04rack\"\x0e\n" +
 	"\fNodesRequest\"T\n" +
 	"\rNodesResponse\x12$\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x0e.braid.v1.NodeR\x05nodes\x12\x1d\n" +

@@ -38,6 +38,7 @@ from its cluster exits with code 3.`,
 		}
 		c.Address, c.WideAddress = cmp.Or(flags.Address, c.Address), cmp.Or(flags.WideAddress, c.WideAddress)
 		c.Listen, c.Data = cmp.Or(flags.Listen, c.Listen), cmp.Or(flags.Data, c.Data)
+		c.Rack = cmp.Or(flags.Rack, c.Rack)
 		c.Slots, c.Memory = cmp.Or(flags.Slots, c.Slots), cmp.Or(flags.Memory, c.Memory)
 		if err := startLog(os.Getenv("BRAID_LOG"), c.Name); err != nil {
 			return err
@@ -74,6 +75,7 @@ func nodeFlags(cmd *cobra.Command, data string) (path *string, c *node.Config) {
 	flags.StringVar(&c.WideAddress, "wide-address", "", "the HOST:PORT that other sites dial, if that differs")
 	flags.StringVar(&c.Listen, "listen", "", "the HOST:PORT to bind, if not the address")
 	flags.StringVar(&c.Data, "data", data, "the folder for splits, outputs and the ledger")
+	flags.StringVar(&c.Rack, "rack", "", "a name shared by the machines that can fail together; a file's copies avoid sharing one")
 	flags.IntVar(&c.Slots, "slots", 0, "how many tasks run at once (default one a core)")
 	flags.Var(&c.Memory, "memory", "memory for all tasks together, such as 32GiB (default 2GiB a slot)")
 	return path, c

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -24,7 +25,7 @@ certificates. It fails, after listing the rest, if a site does not answer.`,
 		if err != nil {
 			return err
 		}
-		err = list(s, res.Nodes, []string{"NODE", "STATE", "ADDRESS", "FROM OTHER SITES", "DUTIES"}, nodeRows)
+		err = list(s, res.Nodes, []string{"NODE", "STATE", "ADDRESS", "FROM OTHER SITES", "RACK", "DUTIES"}, nodeRows)
 		if err == nil && len(res.DarkSites) > 0 {
 			return exitError{exitUnavailable, fmt.Errorf("no answer from %s", strings.Join(res.DarkSites, ", "))}
 		}
@@ -46,5 +47,5 @@ func nodeRows(n *api.Node) [][]string {
 	case n.Address:
 		wide = "the same"
 	}
-	return [][]string{{n.Name, state, n.Address, wide, strings.Join(n.Duties, ", ")}}
+	return [][]string{{n.Name, state, n.Address, wide, cmp.Or(n.Rack, "-"), strings.Join(n.Duties, ", ")}}
 }

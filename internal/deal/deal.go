@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -29,21 +30,21 @@ const Copies = 3
 // them. A node that fails is passed over for the next. If too few could store it,
 // the error's code says whether another try may do better.
 func Split(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, index uint32, file io.ReaderAt) (holders []piece.Node, err error) {
-	next := turn(m.Live(), hold.Owner, index)
-	slices.SortStableFunc(next, func(a, b piece.Node) int { return cmp.Compare(m.Standing(a), m.Standing(b)) }) // draining nodes last
+	next := turn(slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !n.Alive && n.Node != m.Self() }), hold.Owner, index)
+	var took []mesh.Member
 	var failures []error
 	for len(holders) < Copies && len(next) > 0 {
-		round := next[:min(Copies-len(holders), len(next))]
-		next = next[len(round):]
+		var round []mesh.Member
+		round, next = pick(next, took, Copies-len(took))
 		errs := make([]error, len(round))
 		var pushing sync.WaitGroup
 		for i, node := range round {
-			pushing.Go(func() { errs[i] = push(ctx, m, own, node, hold, io.NewSectionReader(file, 0, hold.Size)) })
+			pushing.Go(func() { errs[i] = push(ctx, m, own, node.Node, hold, io.NewSectionReader(file, 0, hold.Size)) })
 		}
 		pushing.Wait()
 		for i, err := range errs {
 			if err == nil {
-				holders = append(holders, round[i])
+				took, holders = append(took, round[i]), append(holders, round[i].Node)
 			} else {
 				failures = append(failures, err)
 			}
@@ -65,11 +66,38 @@ func Split(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold,
 // and no more: a node that is cut off sees only itself alive, and must not trust that.
 func enough(live, all int) int { return max(min(Copies, live), min(Copies, all)-1) }
 
-// turn orders the nodes so that a load's splits go round them evenly, whichever
-// node deals each, and different loads begin at different nodes.
-func turn(nodes []piece.Node, load piece.Owner, index uint32) []piece.Node {
-	first := (uint64(crc32.ChecksumIEEE([]byte(load))) + uint64(index)*Copies) % uint64(len(nodes))
-	return slices.Concat(nodes[first:], nodes[:first])
+// turn orders the nodes so that a load's splits go round them evenly, whichever node deals
+// each. The order is drawn afresh for each load and each time round. Otherwise a node would
+// share its files with a few neighbours only, which often share its rack too, and they alone
+// would have to serve the repair when it is lost.
+func turn(nodes []mesh.Member, load piece.Owner, index uint32) []mesh.Member {
+	dealt, count := uint64(index)*Copies, uint64(len(nodes))
+	shuffle := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(load))), dealt/count))
+	shuffle.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return slices.Concat(nodes[dealt%count:], nodes[:dealt%count])
+}
+
+// pick takes the first few of the nodes, but passes over those that are draining, and then
+// those in a rack that has a copy, for as long as there are others.
+func pick(nodes, holders []mesh.Member, few int) (picked, rest []mesh.Member) {
+	rest = slices.Clone(nodes)
+	for len(picked) < few && len(rest) > 0 {
+		chosen := slices.Concat(holders, picked)
+		drawback := func(n mesh.Member) (points int) {
+			for _, c := range chosen {
+				if n.Rack != "" && n.Rack == c.Rack {
+					points++
+				}
+			}
+			if n.Draining {
+				points += Copies
+			}
+			return points
+		}
+		best := slices.MinFunc(rest, func(a, b mesh.Member) int { return cmp.Compare(drawback(a), drawback(b)) })
+		picked, rest = append(picked, best), slices.DeleteFunc(rest, func(n mesh.Member) bool { return n == best })
+	}
+	return picked, rest
 }
 
 func push(ctx context.Context, m *mesh.Mesh, own *store.Store, to piece.Node, hold store.Hold, file io.Reader) error {

@@ -236,3 +236,6 @@ func compareKeys(a, b holdKey) int {
 }
 
 func compareHashes(a, b piece.Hash) int { return slices.Compare(a[:], b[:]) }
+
+// Losses changes whenever a synced copy goes.
+func (l *Lead) Losses() int { return l.catalog.era }

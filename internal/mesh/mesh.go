@@ -40,6 +40,8 @@ type Member struct {
 	// WideAddr is the host:port that other sites dial. A node without one is
 	// private: its wide-area traffic passes a gateway, both ways.
 	WideAddr string `cbor:",omitempty"`
+	// Rack is shared by the nodes that can fail together. A node without one fails alone.
+	Rack string `cbor:",omitempty" json:",omitempty"`
 	// Voter marks a founding voter of the ledger. It leads only if no other
 	// node can, so that one failure does not take both.
 	Voter bool `cbor:",omitempty"`

@@ -29,6 +29,8 @@ type Peer struct {
 	WideAddress string `json:"wide_address,omitempty"`
 	// Private says that the node has no way to or from other sites but its site's gateways.
 	Private bool `json:"private,omitempty"`
+	// Rack is shared by the nodes that can fail together. A file's copies avoid sharing one.
+	Rack string `json:"rack,omitempty"`
 	// Voter says that the node founded the ledger, so that another should lead its site.
 	Voter bool `json:"voter,omitempty"`
 }
@@ -191,7 +193,7 @@ func checkAddress(field, address string) error {
 }
 
 func (p Peer) member() mesh.Member {
-	m := mesh.Member{Node: p.Name, Addr: p.Address, Voter: p.Voter}
+	m := mesh.Member{Node: p.Name, Addr: p.Address, Rack: p.Rack, Voter: p.Voter}
 	if !p.Private {
 		m.WideAddr = cmp.Or(p.WideAddress, p.Address)
 	}

@@ -9,6 +9,9 @@ type Split struct {
 	Partition string  // such as "day=2027-01-04/region=eu", or empty
 	Stats     []Stats // for the columns that have them
 	Origin    *Origin `cbor:",omitempty"` // if it is from an attached file
+	// Owner holds it on its site's nodes: its load, or the attempt whose output it is a part of.
+	// Whoever gives a lead the split sets this, so that the lead can ask its nodes where it lies.
+	Owner Owner `cbor:"-" json:"-"`
 	// Hidden names, in lower case, the columns that were dropped after it was loaded. They read as NULL.
 	Hidden []string `cbor:"-" json:"-"`
 	// Meets has a bit for each of one scan's Terms that all its rows meet. Pruning sets it.

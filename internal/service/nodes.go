@@ -19,7 +19,7 @@ func (s *Service) Nodes(ctx context.Context, _ *api.NodesRequest) (*api.NodesRes
 	nodes, dark := s.Desk.Nodes(ctx)
 	return &api.NodesResponse{DarkSites: each(dark, text), Nodes: each(nodes, func(n membership.Node) *api.Node {
 		return &api.Node{
-			Name: string(n.Node), Address: n.Addr, WideAddress: n.WideAddr,
+			Name: string(n.Node), Address: n.Addr, WideAddress: n.WideAddr, Rack: legible(n.Rack),
 			Alive: n.Alive, Draining: n.Standing == mesh.Draining, Duties: n.Duties,
 		}
 	})}, nil

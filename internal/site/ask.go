@@ -57,6 +57,18 @@ func (o *Office) Ship(ctx context.Context, owner piece.Owner, file piece.File, t
 	}
 }
 
+// Losses returns a number that changes whenever a synced copy may have gone from the site,
+// and with each term as its lead. Until it does, what was found at the site is still there.
+func (o *Office) Losses() int64 {
+	t := o.term.Load()
+	if t == nil {
+		return 0
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.began.UnixNano() + int64(t.decider.Losses())
+}
+
 func (o *Office) serveQuestions() {
 	answer(o, locateMethod, func(l *lead.Lead, files []piece.Hash) [][]piece.Node {
 		holders := make([][]piece.Node, len(files))

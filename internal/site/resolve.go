@@ -71,7 +71,10 @@ func (t *term) pinnedSplits(attempt piece.Owner, pin ledger.Pin) (all []piece.Sp
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, splits...)
+		for _, split := range splits {
+			split.Owner = load.ID
+			all = append(all, split)
+		}
 	}
 	return all, nil
 }
