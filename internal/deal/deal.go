@@ -67,14 +67,25 @@ func Split(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold,
 func enough(live, all int) int { return max(min(Copies, live), min(Copies, all)-1) }
 
 // turn orders the nodes so that a load's splits go round them evenly, whichever node deals
-// each. The order is drawn afresh for each load and each time round. Otherwise a node would
-// share its files with a few neighbours only, which often share its rack too, and they alone
-// would have to serve the repair when it is lost.
+// each. Every load has an order of its own. Otherwise a node would share its files with a few
+// neighbours only, and they alone would have to serve the repair when it is lost.
 func turn(nodes []mesh.Member, load piece.Owner, index uint32) []mesh.Member {
-	dealt, count := uint64(index)*Copies, uint64(len(nodes))
-	shuffle := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(load))), dealt/count))
+	shuffle := rand.New(rand.NewPCG(uint64(crc32.ChecksumIEEE([]byte(load))), 0))
 	shuffle.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	return slices.Concat(nodes[dealt%count:], nodes[:dealt%count])
+	// Each rack's nodes are spaced equally round the circle, so that pick seldom has to skip one.
+	size, seen, place := map[string]float64{}, map[string]float64{}, map[piece.Node]float64{}
+	for _, n := range nodes {
+		size[n.Rack]++
+	}
+	for _, n := range nodes {
+		place[n.Node] = (seen[n.Rack] + 0.5) / size[n.Rack]
+		seen[n.Rack]++
+	}
+	slices.SortFunc(nodes, func(a, b mesh.Member) int {
+		return cmp.Or(cmp.Compare(place[a.Node], place[b.Node]), cmp.Compare(a.Rack, b.Rack))
+	})
+	first := (shuffle.Uint64N(uint64(len(nodes))) + uint64(index)*Copies) % uint64(len(nodes))
+	return slices.Concat(nodes[first:], nodes[:first])
 }
 
 // pick takes the first few of the nodes, but passes over those that are draining, and then

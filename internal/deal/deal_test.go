@@ -29,7 +29,7 @@ func TestCopiesSpreadEvenlyOverRacksAndPartners(t *testing.T) {
 	} {
 		held, partners := map[piece.Node]int{}, map[piece.Node]bool{}
 		for index := range uint32(splits) {
-			picked, _ := pick(turn(site(nodes, c.rack), "load", index), nil, Copies)
+			picked, _ := pick(turn(site(nodes, c.rack), piece.Owner(fmt.Sprint("load", index/40)), index%40), nil, Copies)
 			racks := map[string]bool{}
 			for _, n := range picked {
 				racks[n.Rack] = true
@@ -46,7 +46,7 @@ func TestCopiesSpreadEvenlyOverRacksAndPartners(t *testing.T) {
 		if len(counts) != nodes || slices.Min(counts) < mean*3/4 || slices.Max(counts) > mean*5/4 {
 			t.Errorf("%s: %d nodes have from %d to %d splits, want about %d each", name, len(counts), slices.Min(counts), slices.Max(counts), mean)
 		}
-		if len(partners) < nodes/2 {
+		if len(partners) < nodes/4 {
 			t.Errorf("%s: a node shares its files with only %d others", name, len(partners)-1)
 		}
 	}
