@@ -12,18 +12,13 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"braid/api"
 )
 
-const (
-	// partsAtOnce is enough streams to fill a long link, and to use several.
-	partsAtOnce = 12
-	// confirmLimit outlasts an election and the replacing of a voter, but not
-	// the command line's usual patience.
-	confirmLimit = 50 * time.Second
-)
+// confirmLimit outlasts an election and the replacing of a voter, but not
+// the command line's usual patience.
+const confirmLimit = 50 * time.Second
 
 // Output describes a finished job's output. A name means its newest job, and is
 // refused unless that has finished.
@@ -60,7 +55,7 @@ func (c *Client) Get(ctx context.Context, job, dir string) (*api.Output, error) 
 
 // Save puts an output in a new folder, as Parquet files whose name order is
 // their row order. The folder appears whole or not at all. If it exists
-// already, it must be empty.
+// already, it must be empty. After a failure, saving to it again resumes.
 func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	dir = filepath.Clean(dir)
 	if err := checkFolder(dir); err != nil {
@@ -69,53 +64,60 @@ func (c *Client) Save(ctx context.Context, out *api.Output, dir string) error {
 	if err := os.MkdirAll(filepath.Dir(dir), 0o777); err != nil {
 		return err
 	}
-	hidden, err := os.MkdirTemp(filepath.Dir(dir), ".braid-get-")
+	d, err := c.Download(ctx, out, filepath.Dir(dir), filepath.Base(dir))
 	if err != nil {
 		return err
 	}
-	defer os.RemoveAll(hidden)
-	parts := filepath.Join(hidden, "parts") // unlike hidden, it has the usual permissions
-	if err := os.Mkdir(parts, 0o777); err != nil {
-		return err
+	parts, err := d.Folder()
+	if err == nil {
+		_ = syscall.Rmdir(dir) // never a file; if something stays, Rename says so
+		err = os.Rename(parts, dir)
 	}
-	if _, err := c.SaveParts(ctx, out, parts); err != nil {
-		return err
-	}
-	_ = syscall.Rmdir(dir) // never a file; if something stays, Rename says so
-	return os.Rename(parts, dir)
-}
-
-// SaveParts saves all of an output's parts in a folder, and lists them in order.
-func (c *Client) SaveParts(ctx context.Context, out *api.Output, dir string) ([]string, error) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(partsAtOnce)
-	paths := make([]string, len(out.Parts))
-	for i := range out.Parts {
-		paths[i] = filepath.Join(dir, fmt.Sprintf("part-%07d.parquet", i))
-		group.Go(func() error { return c.SavePart(ctx, out, i, paths[i]) })
-	}
-	return paths, group.Wait()
+	return d.Close(err)
 }
 
 // SavePart saves one part of an output, and checks it against its hash.
 func (c *Client) SavePart(ctx context.Context, out *api.Output, index int, path string) error {
-	file, err := os.Create(path)
+	if err := os.WriteFile(path, nil, 0o666); err != nil {
+		return err
+	}
+	return c.resumePart(ctx, out, index, path)
+}
+
+// resumePart is SavePart, but takes what is in the file already for the part's first bytes.
+// If they were not, the hash shows it, and the part is fetched again from its beginning.
+func (c *Client) resumePart(ctx context.Context, out *api.Output, index int, path string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	want, sum := out.Parts[index].File, sha256.New()
 	req := &api.ReadPartRequest{Job: out.Job.Id, Index: int32(index)}
-	sum := sha256.New()
+	if req.Offset, err = io.Copy(sum, file); err != nil || bytes.Equal(sum.Sum(nil), want.Hash) {
+		return err
+	}
+	startOver := func() error {
+		req.Offset = 0
+		sum.Reset()
+		return file.Truncate(0)
+	}
+	if req.Offset >= want.Size {
+		if err := startOver(); err != nil {
+			return err
+		}
+	}
 	read := func(node api.BraidClient) error {
 		if err := readPart(ctx, node, req, io.MultiWriter(file, sum)); err != nil {
 			return err
 		}
-		if bytes.Equal(sum.Sum(nil), out.Parts[index].File.Hash) {
+		if bytes.Equal(sum.Sum(nil), want.Hash) {
 			return nil
 		}
-		req.Offset = 0
-		sum.Reset()
-		if _, err := file.Seek(0, io.SeekStart); err != nil {
+		if err := startOver(); err != nil {
 			return err
 		}
 		return connect.NewError(connect.CodeUnavailable, fmt.Errorf("its bytes do not match its hash"))
@@ -129,9 +131,6 @@ func (c *Client) SavePart(ctx context.Context, out *api.Output, index int, path 
 	}
 	if err != nil {
 		return fmt.Errorf("read part %d of job %s: %w", index, out.Job.Id, err)
-	}
-	if err := file.Truncate(req.Offset); err != nil {
-		return err
 	}
 	return file.Close()
 }

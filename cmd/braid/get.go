@@ -36,7 +36,11 @@ the older output.
 A folder gets Parquet files whose name order is their row order; the default is
 a new folder named JOB. A path that ends in .parquet, .csv or .jsonl gets one
 file, and - prints CSV. Every byte is checked against its hash, and nothing
-appears until all of it is there.
+appears until all of it is there. After a failure or an interrupt, what has
+arrived stays in a hidden folder, and the same command resumes from it.
+
+In JSON lines, floats that are not finite are the strings "NaN", "Infinity" and
+"-Infinity".
 
 The ledger confirms that the output is still kept, which takes most of its
 voters. While they are out of reach, --unconfirmed fetches the output all the
@@ -107,18 +111,17 @@ func (s *session) save(ctx context.Context, out *api.Output, to string, format k
 	if !oneFile {
 		return s.Save(ctx, out, to)
 	}
-	near := filepath.Dir(to) // so that the file can be renamed into place
+	near, destination := filepath.Dir(to), filepath.Base(to) // so that the file can be renamed into place
 	if to == "-" {
-		near = ""
+		near, destination = "", out.Job.Id
 	} else if err := client.CheckFile(to); err != nil {
 		return fmt.Errorf("save the output: %w", err)
 	}
-	d, err := s.download(ctx, out, near)
+	d, err := s.download(ctx, out, near, destination)
 	if err != nil {
 		return err
 	}
-	defer d.close()
-	return d.export(ctx, format, to)
+	return d.close(d.export(ctx, format, to))
 }
 
 // saveToStore has the whole output, checked, before it writes any of it.
@@ -127,55 +130,54 @@ func (s *session) saveToStore(ctx context.Context, out *api.Output, to string, f
 	if err != nil {
 		return usageError("%v", err)
 	}
-	d, err := s.download(ctx, out, "")
+	d, err := s.download(ctx, out, "", to)
 	if err != nil {
 		return err
 	}
-	defer d.close()
 	if !oneFile {
-		return bucket.PutFolder(ctx, d.parts)
+		if _, err = d.Folder(); err == nil {
+			err = bucket.PutFolder(ctx, d.Parts)
+		}
+		return d.close(err)
 	}
-	file := filepath.Join(d.dir, "output."+string(format))
-	if err := d.export(ctx, format, file); err != nil {
-		return err
+	file := filepath.Join(d.Dir, "output."+string(format))
+	if err = d.export(ctx, format, file); err == nil {
+		err = bucket.PutFile(ctx, file)
 	}
-	return bucket.PutFile(ctx, file)
+	return d.close(err)
 }
 
-// A download is an output whose parts are in a temporary folder.
+// A download is an output whose parts have been fetched, with the means to read them.
 type download struct {
-	*api.Output
-	dir     string
-	parts   []string
+	*client.Download
+	job     *api.Job
 	columns []piece.Column
 	pool    *kernel.Pool
 }
 
-func (s *session) download(ctx context.Context, out *api.Output, near string) (_ *download, err error) {
-	d := &download{Output: out, pool: kernel.NewPool(kernel.Config{})}
-	d.columns = api.Columns(out.Columns)
-	if d.dir, err = os.MkdirTemp(near, ".braid-get-"); err == nil {
-		d.parts, err = s.SaveParts(ctx, out, d.dir)
-	}
+func (s *session) download(ctx context.Context, out *api.Output, near, destination string) (*download, error) {
+	fetched, err := s.Download(ctx, out, near, destination)
 	if err != nil {
-		d.close()
 		return nil, err
 	}
-	return d, nil
+	return &download{fetched, out.Job, api.Columns(out.Columns), kernel.NewPool(kernel.Config{})}, nil
 }
 
-func (d *download) close() {
+func (d *download) close(failure error) error {
 	d.pool.Close()
-	os.RemoveAll(d.dir)
+	return d.Close(failure)
 }
 
 // export writes all the rows as one file, or for - to standard output.
 func (d *download) export(ctx context.Context, format kernel.Format, to string) error {
-	whole := filepath.Join(d.dir, "whole")
-	if err := d.pool.Export(ctx, d.parts, d.columns, format, whole); err != nil {
+	whole := filepath.Join(d.Dir, "whole")
+	if err := d.pool.Export(ctx, d.Parts, d.columns, format, whole); err != nil {
 		return err
 	}
 	if to != "-" {
+		if err := client.SyncFile(whole); err != nil {
+			return err
+		}
 		return os.Rename(whole, to)
 	}
 	file, err := os.Open(whole)
@@ -183,7 +185,7 @@ func (d *download) export(ctx context.Context, format kernel.Format, to string) 
 		return err
 	}
 	defer file.Close()
-	if err := os.RemoveAll(d.dir); err != nil { // now, since a closed pipe kills the process
+	if err := os.RemoveAll(d.Dir); err != nil { // now, since a closed pipe kills the process
 		return err
 	}
 	_, err = io.Copy(os.Stdout, file)

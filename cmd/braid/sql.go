@@ -95,7 +95,7 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	}
 	if err == nil {
 		defer warnOfInput(out.Job)
-		d, err = q.download(ctx, out, "")
+		d, err = q.download(ctx, out, "", "")
 	}
 	if err != nil && ctx.Err() == nil {
 		return fmt.Errorf("%w\n%s has finished, so `braid get %s -` can try again", err, label(job), job.Id)
@@ -108,7 +108,7 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
-	defer d.close()
+	defer d.close(nil)
 	if q.format != tableFormat {
 		return d.export(ctx, q.format, "-")
 	}

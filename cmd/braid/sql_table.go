@@ -35,7 +35,7 @@ func printTable(ctx context.Context, d *download, maxRows int) error {
 	}
 	box.Headers(header...)
 	shown := 0
-	err := d.pool.Read(ctx, d.parts, d.columns, func(row []*string) error {
+	err := d.pool.Read(ctx, d.Parts, d.columns, func(row []*string) error {
 		if shown == maxRows {
 			return errEnough
 		}
@@ -53,11 +53,11 @@ func printTable(ctx context.Context, d *download, maxRows int) error {
 	if width, _, err := term.GetSize(int(os.Stdout.Fd())); err == nil && width > 0 && lipgloss.Width(box.String()) > width {
 		box.Width(width)
 	}
-	footer := count(d.Job.Rows, "row")
-	if int64(shown) < d.Job.Rows {
+	footer := count(d.job.Rows, "row")
+	if int64(shown) < d.job.Rows {
 		footer += fmt.Sprintf(" (the first %d shown; see --max-rows)", shown)
 	}
-	_, err = fmt.Printf("%s\n%s; %s took %v\n", box, footer, label(d.Job), age(d.Job))
+	_, err = fmt.Printf("%s\n%s; %s took %v\n", box, footer, label(d.job), age(d.job))
 	return err
 }
 

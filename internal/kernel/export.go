@@ -98,7 +98,10 @@ func (c clerk) export(x *export) error {
 	case CSV:
 		return write(x.Columns, "FORMAT csv, HEADER true")
 	case JSONLines:
-		return write(x.Columns, "FORMAT json")
+		if err := write(x.Columns, "FORMAT json"); err != nil || !mayHoldFloats(x.Columns) {
+			return err
+		}
+		return quoteNonFiniteIn(path)
 	}
 	return errorf(Query, "cannot write %q; choose %s, %s or %s", x.Format, Parquet, CSV, JSONLines)
 }

@@ -149,6 +149,14 @@ func TestExportAndReadGiveTheJobsTypes(t *testing.T) {
 	}
 }
 
+func TestFloatsThatAreNotFiniteAreExportedAsJSONStrings(t *testing.T) {
+	r := newRig(t, Config{})
+	rows := r.literal(`SELECT 'nan'::DOUBLE AS a, ['inf'::FLOAT, '-inf', -1.5] AS b, {'NaN': '-nan'::DOUBLE} AS c, 'x\" NaN \' AS d, -1e300::DOUBLE AS e, NULL::DOUBLE AS f`)
+	path := filepath.Join(r.dir, "out.jsonl")
+	check(t, r.pool.Export(t.Context(), paths(r.through(rows, true)), rows.Columns, JSONLines, path))
+	equal(t, string(r.read(path)), `{"a":"NaN","b":["Infinity","-Infinity",-1.5],"c":{"NaN":"NaN"},"d":"x\\\" NaN \\","e":-1e300,"f":null}`+"\n")
+}
+
 func TestAForgedManifestsTypesRunNoSQLWhereItIsExported(t *testing.T) {
 	r := newRig(t, Config{})
 	rows := r.literal(`SELECT 'a' COLLATE de.nocase AS a, {"it's (": 'b'::ENUM('b', 'x''s )')} AS b`)

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -153,7 +155,7 @@ func TestANameGivesAnOlderOutputOnlyIfAsked(t *testing.T) {
 	}
 }
 
-func TestAGetThatCannotFinishLeavesNothing(t *testing.T) {
+func TestAGetThatCannotFinishShowsNothing(t *testing.T) {
 	c := start(t, "a/0", "b/0")
 	j := c.submit(c.admin("a"), "x")
 	manifest := c.publish(j, c.nodes, []byte("first"), []byte("second"))
@@ -166,12 +168,57 @@ func TestAGetThatCannotFinishLeavesNothing(t *testing.T) {
 	if _, err := hasty.Get(c.ctx, "x", filepath.Join(parent, "out")); !client.IsUnavailable(err) {
 		t.Errorf("got %v, want it unavailable", err)
 	}
-	if left := must(os.ReadDir(parent)); len(left) > 0 {
-		t.Errorf("%v is left", left)
-	}
+	must(0, filepath.WalkDir(parent, func(path string, _ fs.DirEntry, err error) error {
+		hidden, name := filepath.Split(strings.TrimPrefix(path, parent))
+		if path != parent && !strings.HasPrefix(hidden+name, "/.braid-get-") || strings.HasSuffix(name, ".parquet") {
+			t.Errorf("%s is left", path)
+		}
+		return err
+	}))
 
 	out := must(c.admin("a").Output(c.ctx, "x"))
 	must(0, c.admin("b").Drop(c.ctx, &api.DropRequest{Subject: &api.DropRequest_Output{Output: "x"}}))
-	_, err := c.admin("a").SaveParts(c.ctx, out, t.TempDir())
-	wantCode(t, "a download whose output is dropped", err, connect.CodeNotFound)
+	wantCode(t, "a download whose output is dropped", c.admin("a").Save(c.ctx, out, filepath.Join(parent, "out")), connect.CodeNotFound)
+	if left := must(os.ReadDir(parent)); len(left) > 0 {
+		t.Errorf("%v is left, and can never be resumed", left)
+	}
+}
+
+func TestAGetResumesAndNeverMixesTwoOutputs(t *testing.T) {
+	c := start(t, "a/0", "b/0")
+	admin, parent := c.admin("a"), t.TempDir()
+	interrupt := func(contents ...[]byte) (piece.Owner, piece.Manifest, []string) {
+		j := c.submit(admin, "x")
+		manifest := c.publish(j, c.nodes, contents...)
+		d := must(admin.Download(c.ctx, must(admin.Output(c.ctx, "x")), parent, "out"))
+		if err := d.Close(context.Canceled); !strings.Contains(err.Error(), d.Dir) {
+			t.Errorf("the error does not say what is kept: %v", err)
+		}
+		return piece.Owner(j.Attempt), manifest, d.Parts
+	}
+	want := func(contents ...[]byte) {
+		t.Helper()
+		must(admin.Get(c.ctx, "x", filepath.Join(parent, "out")))
+		var got [][]byte
+		for _, path := range must(filepath.Glob(filepath.Join(parent, "*", "*"))) { // hidden folders too
+			got = append(got, must(os.ReadFile(path)))
+		}
+		if !slices.EqualFunc(got, contents, bytes.Equal) {
+			t.Errorf("got %q, want %q", got, contents)
+		}
+		must(0, os.RemoveAll(filepath.Join(parent, "out")))
+	}
+	contents := [][]byte{[]byte("whole"), []byte("half there"), []byte("spoiled"), []byte("half spoiled"), []byte("too long")}
+	owner, manifest, kept := interrupt(contents...)
+	for i, text := range []string{"whole", "half", "SPOILED", "HALF", "too long by far"} {
+		must(0, os.WriteFile(kept[i], []byte(text), 0o600))
+	}
+	for _, s := range c.stores { // so the first part can come only from the earlier try
+		must(0, s.Release(owner, func(h store.Hold) bool { return h.File != manifest.Parts[0].File }))
+	}
+	want(contents...)
+
+	interrupt([]byte("last"), []byte("night's"), []byte("rows"))
+	c.publish(c.submit(admin, "x"), c.nodes, []byte("last"), []byte("night's rows are gone"))
+	want([]byte("last"), []byte("night's rows are gone"))
 }
