@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"runtime/pprof"
 	"time"
 
@@ -99,7 +98,7 @@ func (a *attempt) prepare(recall bool) {
 func (a *attempt) configure(tables []ledger.Table, recall bool) (*job.Config, error) {
 	j := a.record
 	c := &job.Config{
-		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall, Lot: rand.Uint64(),
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall,
 		Holders: map[string][]piece.Site{}, Versions: map[string]int64{},
 		Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User},
 	}

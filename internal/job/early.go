@@ -70,6 +70,7 @@ func (d *Driver) lagging(st *stage, open piece.Cover) (late piece.Cover) {
 // taken to be like the largest of the others.
 func (st *stage) samples(open piece.Cover) []sample.Share {
 	samples, largest := make([]sample.Share, len(st.shares)), 0
+	open |= st.lackSample()
 	for i, sh := range st.shares {
 		if !open.Contains(piece.Share(i)) {
 			samples[i] = sh.sample

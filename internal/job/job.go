@@ -39,8 +39,6 @@ type Config struct {
 	Attempt piece.Owner
 	Epoch   int64
 	Self    piece.Site
-	// Lot is a random number. It tells this driver from any other, even of the same epoch.
-	Lot uint64
 	// Recall says that another driver may have begun this attempt.
 	Recall bool
 	Atlas  *Atlas
@@ -91,7 +89,6 @@ type Driver struct {
 
 	owed       matrix // committed bytes that have yet to cross each link
 	committed  int64  // groups so far
-	opened     int    // layouts so far that left a run open
 	reviewAt   time.Duration
 	publishing publishing
 	disks      diskWatch

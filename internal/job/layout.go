@@ -41,11 +41,20 @@ func (d *Driver) lay(st *stage) {
 func (st *stage) unsampled() (open piece.Cover) {
 	for i, sh := range st.shares {
 		named := st.layout != nil && !st.layout.Open.Contains(piece.Share(i))
-		if !named && (!sh.mapped() || len(sh.sample) != len(st.spec.Sides)) {
+		if !named && (!sh.mapped() || sh.sample == nil) {
 			open |= piece.Share(i)
 		}
 	}
 	return open
+}
+
+func (st *stage) lackSample() (shares piece.Cover) {
+	for i, sh := range st.shares {
+		if sh.sample == nil {
+			shares |= piece.Share(i)
+		}
+	}
+	return shares
 }
 
 // observeSides has the plan made again with the stage's whole sample, once.
@@ -104,7 +113,8 @@ func (d *Driver) cut(st *stage, open piece.Cover) {
 		layout.Runs = append(layout.Runs, sh.Run)
 		layout.Bands = append(layout.Bands, edges)
 	}
-	d.setLayout(st, d.identified(layout), held)
+	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Bands)
+	d.setLayout(st, layout, held)
 }
 
 // totals adds up each group's bytes, as if one share held them all.
@@ -119,22 +129,13 @@ func totals(held [][]int64) [][]int64 {
 	return sums
 }
 
-// identified gives a new layout its ID (rule 4).
-func (d *Driver) identified(layout *order.Layout) *order.Layout {
-	layout.ID = piece.Name(layout.Feed, layout.Bounds, layout.Runs, layout.Bands)
-	if layout.Open != 0 {
-		d.opened++
-		layout.ID = piece.Name(layout.ID, d.Lot, d.opened)
-	}
-	return layout
-}
-
 // name closes the shares that have been mapped since, unless their samples show
 // that the layout was cut amiss. Then all that was done under it is given up.
 func (d *Driver) name(st *stage, open piece.Cover) {
 	layout, samples := *st.layout, st.samples(open)
 	held := sample.Held(samples, layout.Bounds)
-	if d.amiss(st, samples, held) {
+	// A driver that has taken over may lack the samples that the stage was cut by, and cannot judge it without.
+	if st.lackSample()&^open == 0 && d.amiss(st, samples, held) {
 		d.unlay(st)
 		d.lay(st)
 		return
@@ -161,7 +162,7 @@ func (d *Driver) amiss(st *stage, samples []sample.Share, held [][]int64) bool {
 	return largest(held) > beyondChance*max(sample.Smallest, largest(sample.Held(samples, d.bounds(st, samples))))
 }
 
-// layAgain makes a new layout if a share that was named has been mapped
+// layAgain names the new run if a share that was named has been mapped
 // anew, with a different result.
 func (d *Driver) layAgain(st *stage) {
 	runs := slices.Clone(st.layout.Runs)
@@ -180,7 +181,7 @@ func (d *Driver) layAgain(st *stage) {
 		guesses = append(guesses, g.guess)
 	}
 	d.unlay(st)
-	d.setLayout(st, d.identified(&layout), guesses)
+	d.setLayout(st, &layout, guesses)
 }
 
 // setLayout takes the bytes that each share is expected to hold of each group.

@@ -54,6 +54,8 @@ func (d *Driver) adopt() {
 	}
 	d.recall = nil
 	d.startOver()
+	// A site that fell out of touch may not have heard of the last runs to be named.
+	slices.SortStableFunc(r.Layouts, func(a, b *order.Layout) int { return a.Open.Len() - b.Open.Len() })
 	for _, st := range d.stages {
 		at := slices.IndexFunc(r.Feeds, func(f *order.Feed) bool { return d.fits(st, f) })
 		if at < 0 {
@@ -66,8 +68,7 @@ func (d *Driver) adopt() {
 				g.part = &order.HeldPart{Sum: source.Sums[i]}
 			}
 		}
-		// Only the driver that left a run open may name it (rule 4).
-		if at = slices.IndexFunc(r.Layouts, func(l *order.Layout) bool { return l.Cuts(feed) && l.Open == 0 }); at >= 0 {
+		if at = slices.IndexFunc(r.Layouts, func(l *order.Layout) bool { return l.Cuts(feed) }); at >= 0 {
 			d.setLayout(st, new(*r.Layouts[at]), evenly(r.Layouts[at]))
 			st.matching.due = d.now + matchEvery // sites are about to say what they hold
 		}

@@ -123,7 +123,7 @@ func (st *stage) hear(site int, r order.Report, now time.Duration) {
 		}
 	}
 	for _, h := range r.Holdings {
-		if h.Layout == st.layout.ID && h.Group >= 0 && h.Group < len(st.groups) {
+		if h.Layout == st.layout.ID && h.Group >= 0 && h.Group < len(st.groups) && st.layout.Accepts(h.Cover(st.layout.Whole()), h.Run) {
 			st.hold(st.groups[h.Group], site, h)
 		}
 	}
@@ -144,7 +144,7 @@ func (sh *share) hear(feed *order.Feed, r order.Report, now time.Duration) {
 		if len(p.Glimpse) == len(feed.Stage.Sides) {
 			sh.glimpse = p.Glimpse
 		}
-		if p.Sample != nil {
+		if len(p.Sample) == len(feed.Stage.Sides) {
 			sh.sample = p.Sample
 		}
 	}

@@ -136,6 +136,10 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 		return order.Report{Progress: []order.Progress{{Feed: c.memo.Feeds[0].ID, Mapped: 2, Batches: 9, Glimpse: share}}}
 	case "holds": // covers such as 01, and parts such as part1 [of GROUP]
 		return order.Report{Holdings: c.holdings(words)}
+	case "held": // the same, but said of an earlier run
+		stale := c.holdings(words)
+		stale[0].Run--
+		return order.Report{Holdings: stale}
 	case "confirms", "denies":
 		return order.Report{Confirmed: &order.Confirmed{Round: c.round, All: command == "confirms"}}
 	case "exhausted": // its disks, with nobody else in the way
@@ -173,7 +177,7 @@ func (c *conversation) holdings(words []string) (all []order.Holding) {
 	h := order.Holding{Layout: layout.ID}
 	for i, word := range words {
 		if word == "of" {
-			h.Group = number(words[i+1])
+			h.Group, h.Run = number(words[i+1]), layout.Run(h.Cover(layout.Whole()))
 			return []order.Holding{h}
 		}
 		if hash, isPart := strings.CutPrefix(word, "part"); isPart {
@@ -186,6 +190,7 @@ func (c *conversation) holdings(words []string) (all []order.Holding) {
 		}
 		h.Pieces = append(h.Pieces, p)
 	}
+	h.Run = layout.Run(h.Cover(layout.Whole()))
 	for h.Group = 0; h.Group < layout.Groups(); h.Group++ {
 		all = append(all, h)
 	}

@@ -48,7 +48,7 @@ func (p planner) planBand(band int, needed bool, lacking *[]cut) {
 	// Rule 2 inside a site: every batch once. Rule 4: the run that the layout names.
 	last := len(st.rounds) - 1
 	files, whole := p.gather(last, band, 0, len(st.rounds[last].sheaves), lacking)
-	if run, known := st.run(); whole && known && st.layout.Names(st.share, run) {
+	if run, known := st.run(); whole && known && st.layout.Accepts(piece.Share(st.share), run) {
 		p.planCombine(band, slices.Clone(files))
 	}
 }
@@ -69,12 +69,10 @@ func (p planner) planCombine(band int, inputs []piece.File) {
 	st := p.stage
 	lo, hi := st.band(band)
 	cover := piece.Share(st.share)
-	p.want(workKey{op: Combine, of: st.layout.ID, index: band, own: cover}, inputs, func(t *Task) {
+	p.want(workKey{op: Combine, of: st.layout.ID, index: band, own: cover, run: st.layout.Run(cover)}, inputs, func(t *Task) {
 		t.Bounds = st.layout.Bounds[lo : hi-1]
 		for g := lo; g < hi; g++ {
-			label := p.label(Piece, g)
-			label.Cover = cover
-			t.Outputs = append(t.Outputs, label)
+			t.Outputs = append(t.Outputs, p.output(Piece, g, cover))
 		}
 	})
 }

@@ -192,7 +192,8 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 
 func (st *stage) lay(layout *order.Layout) {
 	if st.isUnder(layout.ID) {
-		st.layout = layout // with more runs named
+		// It names more runs. Pieces of those may have come already, from a site that heard sooner.
+		st.layout, st.unreportedAll = layout, true
 		return
 	}
 	st.resting = false

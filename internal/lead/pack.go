@@ -28,7 +28,7 @@ func (p planner) planDelivery(steps order.Steps, part *Product, pieces []*Produc
 
 // packed returns the packed part, or wants it made.
 func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Product {
-	label, recipe := p.label(Packed, steps.Group), []piece.File{part.File}
+	label, recipe := p.output(Packed, steps.Group, 0), []piece.File{part.File}
 	for _, cover := range steps.Bases {
 		label.Cover |= cover
 		if at := slices.IndexFunc(pieces, covering(cover)); at >= 0 {
@@ -41,7 +41,7 @@ func (p planner) packed(steps order.Steps, part *Product, pieces []*Product) *Pr
 		}
 	}
 	if !p.stage.plain[steps.Group] {
-		p.want(workKey{op: Pack, of: label.Of, index: label.Group, cover: label.Cover, file: part.File.Hash}, recipe, func(t *Task) {
+		p.want(workKey{op: Pack, of: label.Of, index: label.Group, cover: label.Cover, run: label.Run, file: part.File.Hash}, recipe, func(t *Task) {
 			t.Product, t.Outputs = part, []Label{label}
 		})
 	}
@@ -56,9 +56,10 @@ func (p planner) planUnpack(group int, parts []*Product) {
 		case slices.ContainsFunc(bases, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }):
 			p.stage.goPlain(group)
 		default:
-			key := workKey{op: Unpack, of: packed.Label.Of, index: group, file: packed.File.Hash}
+			label := p.output(Part, group, 0)
+			key := workKey{op: Unpack, of: label.Of, index: group, run: label.Run, file: packed.File.Hash}
 			p.want(key, append([]piece.File{packed.File}, bases...), func(t *Task) {
-				t.Product, t.Durable, t.Outputs = packed, true, []Label{p.label(Part, group)}
+				t.Product, t.Durable, t.Outputs = packed, true, []Label{label}
 			})
 		}
 	}

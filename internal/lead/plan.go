@@ -171,5 +171,29 @@ func (p planner) label(kind Kind, group int) Label {
 	return Label{Attempt: p.attempt.owner, Kind: kind, Of: p.stage.layout.ID, Group: group}
 }
 
-// held lists the site's files of one kind for a group.
-func (p planner) held(kind Kind, group int) []*Product { return p.catalog.held(p.label(kind, group)) }
+// output labels a piece, or else a part or a packed part, of the runs that the layout names.
+func (p planner) output(kind Kind, group int, cover piece.Cover) Label {
+	label := p.label(kind, group)
+	label.Cover = cover
+	label.Run = p.stage.layout.Run(p.sumsUp(label))
+	return label
+}
+
+// sumsUp is the shares whose rows are in a piece, a part or a packed part.
+func (p planner) sumsUp(label Label) piece.Cover {
+	if label.Kind == Piece {
+		return label.Cover
+	}
+	return p.stage.layout.Whole()
+}
+
+// held lists the site's files of one kind for a group. It is the only way to them, and it
+// passes over those of any run that the layout does not name (rule 4).
+func (p planner) held(kind Kind, group int) []*Product {
+	all := p.catalog.held(p.label(kind, group))
+	stray := func(q *Product) bool { return !p.stage.layout.Accepts(p.sumsUp(q.Label), q.Label.Run) }
+	if !slices.ContainsFunc(all, stray) {
+		return all
+	}
+	return slices.DeleteFunc(slices.Clone(all), stray)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"braid/internal/order"
+	"braid/internal/piece"
 	"braid/internal/sample"
 )
 
@@ -59,8 +60,8 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 	}
 	now := l.progressOf(a, st)
 	mapped := now.Mapped == now.Batches
-	// A layout that names this run has no more use for the sample.
-	sampling := mapped && (st.layout == nil || !st.layout.Names(st.share, now.Run))
+	// A layout that names this run and all others has no more use for the sample.
+	sampling := mapped && (st.layout == nil || st.layout.Open != 0 || !st.layout.Accepts(piece.Share(st.share), now.Run))
 	switch {
 	case sampling && (p.told.Sample == nil || p.told.Run != now.Run):
 		now.Sample = st.sample()
@@ -158,5 +159,6 @@ func (l *Lead) holding(p planner, group int) order.Holding {
 	if packed := p.held(Packed, group); len(packed) > 0 {
 		h.Packed = packed[0].File.Size
 	}
+	h.Run = st.layout.Run(h.Cover(st.layout.Whole()))
 	return h
 }

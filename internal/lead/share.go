@@ -138,7 +138,7 @@ func (st *stage) batcher(side int, total int64) func(rows int64) *batch {
 func (st *stage) strays() bool {
 	l := st.layout
 	run, known := st.run()
-	return known && !l.Open.Contains(piece.Share(st.share)) && !l.Names(st.share, run)
+	return known && !l.Open.Contains(piece.Share(st.share)) && !l.Accepts(piece.Share(st.share), run)
 }
 
 // run fingerprints the whole share, if every batch has been mapped.

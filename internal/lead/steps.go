@@ -85,46 +85,46 @@ func tile(pieces []*Product, cover piece.Cover) ([]*Product, bool) {
 }
 
 // sum applies rule 2 to pieces that are about to be merged.
-func sum(tiles []*Product) (cover piece.Cover, files []piece.File) {
+func sum(tiles []*Product) (merged piece.Piece, files []piece.File) {
 	if len(tiles) == 0 {
-		return 0, nil
+		return merged, nil
 	}
 	pieces := make([]piece.Piece, len(tiles))
 	for i, t := range tiles {
-		pieces[i] = piece.Piece{Layout: t.Label.Of, Group: t.Label.Group, Cover: t.Label.Cover}
+		pieces[i] = piece.Piece{Layout: t.Label.Of, Group: t.Label.Group, Cover: t.Label.Cover, Run: t.Label.Run}
 		files = append(files, t.File)
 	}
 	merged, err := piece.Merge(pieces...)
 	if err != nil {
 		panic(fmt.Sprintf("tiling broke rule 2: %v", err))
 	}
-	return merged.Cover, files
+	return merged, files
 }
 
 func (p planner) planMerge(tiles []*Product) {
 	label := tiles[0].Label
-	cover, files := sum(tiles)
-	label.Cover = cover
-	p.want(workKey{op: Combine, of: label.Of, index: label.Group, cover: cover}, files, func(t *Task) {
+	merged, files := sum(tiles)
+	label.Cover, label.Run = merged.Cover, merged.Run
+	p.want(workKey{op: Combine, of: label.Of, index: label.Group, cover: label.Cover, run: label.Run}, files, func(t *Task) {
 		t.Outputs = []Label{label}
 	})
 }
 
 func (p planner) planReduce(group int, tiles []*Product) {
-	st := p.stage
-	cover, files := sum(tiles)
-	if cover != st.layout.Whole() {
-		panic(fmt.Sprintf("group %d of %v would be final with shares %v of %v", group, st.layout.ID, cover, st.layout.Whole()))
+	st, label := p.stage, p.output(Part, group, 0)
+	merged, files := sum(tiles)
+	if merged.Cover != st.layout.Whole() || merged.Run != label.Run {
+		panic(fmt.Sprintf("%v of run %x would be final, though all shares are %v of run %x", merged, merged.Run, st.layout.Whole(), label.Run))
 	}
-	p.want(workKey{op: Reduce, of: st.layout.ID, index: group}, files, func(t *Task) {
+	p.want(workKey{op: Reduce, of: st.layout.ID, index: group, run: label.Run}, files, func(t *Task) {
 		t.Wholes, t.Durable = p.wholes(st.feed.Stage.Wholes), st.feed.Publish
-		t.Outputs = []Label{p.label(Part, group)}
+		t.Outputs = []Label{label}
 	})
 }
 
 func (p planner) planSend(product *Product, to piece.Site, seq int64) {
 	label := product.Label
-	key := workKey{op: Send, of: label.Of, index: label.Group, cover: label.Cover, file: product.File.Hash, to: to}
+	key := workKey{op: Send, of: label.Of, index: label.Group, cover: label.Cover, run: label.Run, file: product.File.Hash, to: to}
 	p.want(key, []piece.File{product.File}, func(t *Task) {
 		t.Product, t.To, t.Seq = product, to, seq
 		t.Durable = label.Kind == Part && p.stage.feed.Publish

@@ -24,7 +24,7 @@ type Label struct {
 	Of      piece.ID          // the feed for Mapped, otherwise the layout
 	Round   int               // Slice: the cuts that its rows have been through
 	Batch   int               // Mapped; for a Slice, its sheaf
-	Run     piece.Fingerprint // Slice: of its sheaf's Mapped files
+	Run     piece.Fingerprint // of the Mapped files that it descends from: a Slice's sheaf, a Piece's cover, or every share
 	Group   int               // Piece, Part, Packed; for a Slice, its span
 	Cover   piece.Cover       // Piece
 }

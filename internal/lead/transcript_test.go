@@ -1,6 +1,7 @@
 package lead_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -103,8 +104,10 @@ func (s *scene) fromNodes(command string, words []string) (known bool) {
 		}
 	case "lose":
 		s.Left(piece.Node(words[0]))
-	case "arrives": // COVER, as a number
-		s.Heard("a/0", s.made(false, 0, lead.Label{Attempt: s.job, Kind: lead.Piece, Of: s.layout.ID, Cover: piece.Cover(number(words[0]))}))
+	case "arrives": // COVER, as a number [RUN, if not the one named]
+		cover := piece.Cover(number(words[0]))
+		run := cmp.Or(piece.Fingerprint(number(append(words, "0")[1])), layout.Run(cover))
+		s.Heard("a/0", s.made(false, 0, lead.Label{Attempt: s.job, Kind: lead.Piece, Of: s.layout.ID, Cover: cover, Run: run}))
 	case "end": // TASK [FINGERPRINT]
 		task := s.tasks[uint64(number(words[0]))]
 		news := s.made(task.Durable, piece.Fingerprint(number(append(words, "1")[1])), task.Outputs...)

@@ -7,12 +7,12 @@ import (
 	"braid/internal/sample"
 )
 
-// A Layout cuts one run of a feed into groups.
+// A Layout cuts a feed into groups, and names the run of each share that counts.
 //
-// Its ID stands for one run of each share, so pieces of different runs never meet
-// (rule 4). If all runs are known when it is cut, the ID is derived from them. If
-// some are open, the ID is one that only its driver can have made. That driver
-// names each run once, by sending the layout again, and no other driver ever does.
+// Its ID is derived from the feed and the cuts alone, so it stays the same as runs are named or
+// replaced. Runs are kept apart by the files themselves (rule 4): each piece and part carries
+// the fingerprint of the mapped rows that it sums up, and leads and drivers pass over any that
+// the layout does not accept. So any driver may take up any layout, and name any run in it.
 type Layout struct {
 	ID     piece.ID
 	Stage  piece.ID
@@ -51,9 +51,17 @@ func (l *Layout) Bytes() (size int64) {
 	return size
 }
 
-// Names reports whether pieces of this run of a share belong to the layout.
-func (l *Layout) Names(share int, run piece.Fingerprint) bool {
-	return !l.Open.Contains(piece.Share(share)) && l.Runs[share] == run
+// Run is the fingerprint of all that these shares' maps wrote, in the runs that the layout names.
+func (l *Layout) Run(cover piece.Cover) (sum piece.Fingerprint) {
+	for share := range (cover & l.Whole()).Shares() {
+		sum += l.Runs[share]
+	}
+	return sum
+}
+
+// Accepts reports whether a file that sums up these shares, in this run, counts under the layout.
+func (l *Layout) Accepts(cover piece.Cover, run piece.Fingerprint) bool {
+	return (l.Whole() &^ l.Open).Contains(cover) && l.Run(cover) == run
 }
 
 // Band finds the combine task that makes a share's pieces of a group.

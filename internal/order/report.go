@@ -120,6 +120,8 @@ type Holding struct {
 	_      struct{} `cbor:",toarray"`
 	Layout piece.ID
 	Group  int
+	// Run is that of the shares in Cover. The layout may name others by the time that the driver hears this.
+	Run    piece.Fingerprint
 	Pieces []HeldPiece
 	Parts  []HeldPart
 	// Packed is the size of a packed part that it holds, or 0.
@@ -128,12 +130,23 @@ type Holding struct {
 	Plain bool
 }
 
-// SaysTheSame reports whether a driver that knows this holding need not be told the other.
-func (h Holding) SaysTheSame(k Holding) bool {
-	return h.Packed == k.Packed && h.Plain == k.Plain && slices.Equal(h.Pieces, k.Pieces) && slices.Equal(h.Parts, k.Parts)
+// Cover is the shares that the holding's files sum up between them, given all of the layout's.
+func (h Holding) Cover(whole piece.Cover) (cover piece.Cover) {
+	if len(h.Parts) > 0 || h.Packed > 0 {
+		return whole
+	}
+	for _, p := range h.Pieces {
+		cover |= p.Cover
+	}
+	return cover
 }
 
-// A HeldPiece needs no hash: any two with one cover are as good as each other.
+// SaysTheSame reports whether a driver that knows this holding need not be told the other.
+func (h Holding) SaysTheSame(k Holding) bool {
+	return h.Run == k.Run && h.Packed == k.Packed && h.Plain == k.Plain && slices.Equal(h.Pieces, k.Pieces) && slices.Equal(h.Parts, k.Parts)
+}
+
+// A HeldPiece needs no hash: any two with one cover and run are as good as each other.
 type HeldPiece struct {
 	_     struct{} `cbor:",toarray"`
 	Cover piece.Cover

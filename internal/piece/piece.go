@@ -15,11 +15,13 @@ import "fmt"
 // A Piece is an immutable partial result: one group of one layout, summed over
 // a cover. An empty piece is still a piece; absent never means empty.
 type Piece struct {
-	// Layout names the plan, the ranges, the shares and the run of each share,
-	// so pieces of different runs can never be taken for each other.
+	// Layout names the plan, the input and the ranges.
 	Layout ID
 	Group  int
 	Cover  Cover
+	// Run is the fingerprint of all that the cover's shares mapped, in every group. A map that is
+	// run again may write other rows, and its pieces can then never be taken for these.
+	Run Fingerprint
 }
 
 // Merge returns the piece that the given ones add up to. It refuses a set that
@@ -36,7 +38,7 @@ func Merge(pieces ...Piece) (Piece, error) {
 		if twice := sum.Cover & p.Cover; twice != 0 {
 			return Piece{}, fmt.Errorf("merge: %v would count shares %v twice", p, twice)
 		}
-		sum.Cover |= p.Cover
+		sum.Cover, sum.Run = sum.Cover|p.Cover, sum.Run+p.Run
 	}
 	return sum, nil
 }

@@ -17,8 +17,10 @@ type audit struct {
 	// mapped has every run of every batch, by share and then batch.
 	mapped  map[shareOf]map[int][][]row
 	batches map[shareOf]int // as leads count them
-	// runs has the combined rows of each share that a layout names.
-	runs map[shareOf][]row
+	// namings has every form in which a layout was sent, since its runs are named and replaced under one ID.
+	namings map[piece.ID][]*order.Layout
+	// runs has the combined rows of each run that a layout has named.
+	runs map[runOf][]row
 	// wholes has the pieces and parts of the steps that a later one reads whole.
 	wholes map[ownedFile]bool
 	// laid has the last layout that each driver sent.
@@ -28,8 +30,13 @@ type audit struct {
 }
 
 type shareOf struct {
-	id    piece.ID // of a feed, or of a layout
+	id    piece.ID // of the feed
 	share int
+}
+
+type runOf struct {
+	shareOf
+	run piece.Fingerprint
 }
 
 type ownedFile struct {
@@ -39,11 +46,12 @@ type ownedFile struct {
 
 func newAudit() audit {
 	return audit{
+		namings:  map[piece.ID][]*order.Layout{},
 		wholes:   map[ownedFile]bool{},
 		steps:    map[piece.ID]*step{},
 		glimpsed: map[*attempt]piece.ID{},
 		layouts:  map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
-		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[shareOf][]row{}, laid: map[*attempt]*order.Layout{},
+		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[runOf][]row{}, laid: map[*attempt]*order.Layout{},
 	}
 }
 
@@ -66,24 +74,12 @@ func (w *trial) checkMapped(r *run, rows []row) {
 	w.audit.mapped[share][label.Batch] = append(runs, rows)
 }
 
-// checkNaming is rule 4 for a layout that is sent more than once.
-func (w *trial) checkNaming(was, now *order.Layout) {
-	for share := range (was.Whole() &^ was.Open &^ now.Open).Shares() {
-		if was.Runs[share] != now.Runs[share] {
-			w.violate("rule 4: layout %v names two runs of share %d", was.ID, share)
-		}
-	}
-}
-
 // share finds the one run of each batch that the layout's fingerprint names.
 func (w *trial) share(layout *order.Layout, share int) []row {
-	if rows, known := w.audit.runs[shareOf{layout.ID, share}]; known {
+	of := shareOf{layout.Feed, share}
+	if rows, known := w.audit.runs[runOf{of, layout.Runs[share]}]; known {
 		return rows
 	}
-	if layout.Open.Contains(piece.Share(share)) {
-		w.violate("rule 4: share %d was combined before layout %v named its run", share, layout.ID)
-	}
-	of := shareOf{layout.Feed, share}
 	batches := w.audit.mapped[of]
 	var search func(batch int, left piece.Fingerprint) ([]row, bool)
 	search = func(batch int, left piece.Fingerprint) ([]row, bool) {
@@ -102,13 +98,28 @@ func (w *trial) share(layout *order.Layout, share int) []row {
 		w.violate("rule 4: layout %v names a run of share %d that never was", layout.ID, share)
 	}
 	rows = combine(rows)
-	w.audit.runs[shareOf{layout.ID, share}] = rows
+	w.audit.runs[runOf{of, layout.Runs[share]}] = rows
 	return rows
+}
+
+// naming finds a form of the layout that named the run which a label claims.
+func (w *trial) naming(label lead.Label, cover piece.Cover) *order.Layout {
+	for _, layout := range w.audit.namings[label.Of] {
+		var run piece.Fingerprint
+		for share := range cover.Shares() {
+			run += layout.Runs[share]
+		}
+		if layout.Open&cover == 0 && run == label.Run {
+			return layout
+		}
+	}
+	w.violate("rule 4: shares %v were combined in a run that layout %v has never named", cover, label.Of)
+	return w.audit.layouts[label.Of]
 }
 
 // checkCover holds rows against what a group and a cover mean.
 func (w *trial) checkCover(r *run, label lead.Label, cover piece.Cover, rows []row) {
-	layout := w.audit.layouts[label.Of]
+	layout := w.naming(label, cover)
 	var want []row
 	for share := range cover.Shares() {
 		want = append(want, within(w.share(layout, share), layout.Bounds.Range(label.Group))...)

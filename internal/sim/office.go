@@ -233,9 +233,8 @@ func (a *attempt) persist(write func(ledger.Job) (ledger.Job, error), then func(
 
 func (a *attempt) start(pins []ledger.Pin, recall bool) {
 	j := a.record
-	a.lots++
 	c := job.Config{
-		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Options: job.Options{Limits: a.limits}, Lot: a.lots,
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Options: job.Options{Limits: a.limits},
 		Allowance: piece.Allowance{Own: j.Limits},
 		Holders:   map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User, Turn: epoch.Add(a.now).UnixMilli()},
 	}

@@ -47,7 +47,6 @@ type world struct {
 	byID    map[ledger.JobID]*query
 	log     []ledger.Job    // every version of every record
 	logged  []time.Duration // when each was written
-	lots    uint64          // drawn so far, one for each driver
 
 	// violation is the first rule that was broken, or empty.
 	violation string

@@ -162,7 +162,7 @@ func (w *trial) repack(r *run) lead.Fault {
 // and bases save in proportion to their share of the group's rows.
 func (w *trial) packedShare(r *run) float64 {
 	label := r.Outputs[0]
-	layout := w.audit.layouts[label.Of]
+	layout := w.naming(label, w.audit.layouts[label.Of].Whole())
 	var known, all float64
 	for share := range layout.Runs {
 		rows := float64(len(within(w.share(layout, share), layout.Bounds.Range(label.Group))))

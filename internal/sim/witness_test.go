@@ -29,15 +29,17 @@ func (w *trial) ordered(a *attempt, o job.Orders) {
 
 func (w *trial) noteLayout(a *attempt, layout *order.Layout) {
 	if last := w.audit.laid[a]; last != nil && last.Open != 0 && last.Feed == layout.Feed && last.ID != layout.ID {
-		w.reach(map[bool]string{false: "an early layout missed a hot range", true: "a rerun differed under an early layout"}[layout.Again])
+		w.reach("an early layout missed a hot range")
+	} else if last != nil && last.Open != 0 && last.ID == layout.ID && layout.Again && !last.Again {
+		w.reach("a rerun differed under an early layout")
+	} else if last == nil && a.entry.claimed == a.record.Epoch && layout.Open != 0 && w.audit.layouts[layout.ID] != nil {
+		w.reach("a new driver took up a layout with a run left open")
 	}
 	w.audit.laid[a] = layout
-	if was := w.audit.layouts[layout.ID]; was != nil {
-		if w.checkNaming(was, layout); was.Open.Contains(layout.Open) {
-			w.audit.layouts[layout.ID] = layout
-		}
+	if slices.ContainsFunc(w.audit.namings[layout.ID], func(was *order.Layout) bool { return was.Open == layout.Open && slices.Equal(was.Runs, layout.Runs) }) {
 		return
 	}
+	w.audit.namings[layout.ID] = append(w.audit.namings[layout.ID], layout)
 	if layout.Again {
 		w.reach("a rerun differed, and its stage was laid out again")
 	}
