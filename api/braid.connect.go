@@ -57,6 +57,8 @@ const (
 	BraidReadPartProcedure = "/braid.v1.Braid/ReadPart"
 	// BraidTablesProcedure is the fully-qualified name of the Braid's Tables RPC.
 	BraidTablesProcedure = "/braid.v1.Braid/Tables"
+	// BraidCatalogProcedure is the fully-qualified name of the Braid's Catalog RPC.
+	BraidCatalogProcedure = "/braid.v1.Braid/Catalog"
 	// BraidDeclareProcedure is the fully-qualified name of the Braid's Declare RPC.
 	BraidDeclareProcedure = "/braid.v1.Braid/Declare"
 	// BraidSealProcedure is the fully-qualified name of the Braid's Seal RPC.
@@ -127,6 +129,8 @@ type BraidClient interface {
 	ReadPart(context.Context, *ReadPartRequest) (*connect.ServerStreamForClient[Chunk], error)
 	// Tables lists the tables, with their rows and bytes by site.
 	Tables(context.Context, *TablesRequest) (*TablesResponse, error)
+	// Catalog lists what a query can read, as the nearest voter knows it.
+	Catalog(context.Context, *CatalogRequest) (*CatalogResponse, error)
 	// Declare says which sites a table has, and whether its partitions need seals.
 	Declare(context.Context, *DeclareRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
@@ -250,6 +254,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+BraidTablesProcedure,
 			connect.WithSchema(braidMethods.ByName("Tables")),
+			connect.WithClientOptions(opts...),
+		),
+		catalog: connect.NewClient[CatalogRequest, CatalogResponse](
+			httpClient,
+			baseURL+BraidCatalogProcedure,
+			connect.WithSchema(braidMethods.ByName("Catalog")),
 			connect.WithClientOptions(opts...),
 		),
 		declare: connect.NewClient[DeclareRequest, Done](
@@ -400,6 +410,7 @@ type braidClient struct {
 	getOutput  *connect.Client[OutputRequest, Output]
 	readPart   *connect.Client[ReadPartRequest, Chunk]
 	tables     *connect.Client[TablesRequest, TablesResponse]
+	catalog    *connect.Client[CatalogRequest, CatalogResponse]
 	declare    *connect.Client[DeclareRequest, Done]
 	seal       *connect.Client[SealRequest, Done]
 	drop       *connect.Client[DropRequest, Done]
@@ -505,6 +516,15 @@ func (c *braidClient) ReadPart(ctx context.Context, req *ReadPartRequest) (*conn
 // Tables calls braid.v1.Braid.Tables.
 func (c *braidClient) Tables(ctx context.Context, req *TablesRequest) (*TablesResponse, error) {
 	response, err := c.tables.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Catalog calls braid.v1.Braid.Catalog.
+func (c *braidClient) Catalog(ctx context.Context, req *CatalogRequest) (*CatalogResponse, error) {
+	response, err := c.catalog.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -725,6 +745,8 @@ type BraidHandler interface {
 	ReadPart(context.Context, *ReadPartRequest, *connect.ServerStream[Chunk]) error
 	// Tables lists the tables, with their rows and bytes by site.
 	Tables(context.Context, *TablesRequest) (*TablesResponse, error)
+	// Catalog lists what a query can read, as the nearest voter knows it.
+	Catalog(context.Context, *CatalogRequest) (*CatalogResponse, error)
 	// Declare says which sites a table has, and whether its partitions need seals.
 	Declare(context.Context, *DeclareRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
@@ -844,6 +866,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		BraidTablesProcedure,
 		svc.Tables,
 		connect.WithSchema(braidMethods.ByName("Tables")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidCatalogHandler := connect.NewUnaryHandlerSimple(
+		BraidCatalogProcedure,
+		svc.Catalog,
+		connect.WithSchema(braidMethods.ByName("Catalog")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidDeclareHandler := connect.NewUnaryHandlerSimple(
@@ -1002,6 +1030,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidReadPartHandler.ServeHTTP(w, r)
 		case BraidTablesProcedure:
 			braidTablesHandler.ServeHTTP(w, r)
+		case BraidCatalogProcedure:
+			braidCatalogHandler.ServeHTTP(w, r)
 		case BraidDeclareProcedure:
 			braidDeclareHandler.ServeHTTP(w, r)
 		case BraidSealProcedure:
@@ -1097,6 +1127,10 @@ func (UnimplementedBraidHandler) ReadPart(context.Context, *ReadPartRequest, *co
 
 func (UnimplementedBraidHandler) Tables(context.Context, *TablesRequest) (*TablesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Tables is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Catalog(context.Context, *CatalogRequest) (*CatalogResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Catalog is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Declare(context.Context, *DeclareRequest) (*Done, error) {

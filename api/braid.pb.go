@@ -84,6 +84,55 @@ func (State) EnumDescriptor() ([]byte, []int) {
 	return file_braid_proto_rawDescGZIP(), []int{0}
 }
 
+type Relation_Kind int32
+
+const (
+	Relation_KIND_UNSPECIFIED Relation_Kind = 0
+	Relation_TABLE            Relation_Kind = 1
+	Relation_OUTPUT           Relation_Kind = 2
+)
+
+// Enum value maps for Relation_Kind.
+var (
+	Relation_Kind_name = map[int32]string{
+		0: "KIND_UNSPECIFIED",
+		1: "TABLE",
+		2: "OUTPUT",
+	}
+	Relation_Kind_value = map[string]int32{
+		"KIND_UNSPECIFIED": 0,
+		"TABLE":            1,
+		"OUTPUT":           2,
+	}
+)
+
+func (x Relation_Kind) Enum() *Relation_Kind {
+	p := new(Relation_Kind)
+	*p = x
+	return p
+}
+
+func (x Relation_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Relation_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_braid_proto_enumTypes[1].Descriptor()
+}
+
+func (Relation_Kind) Type() protoreflect.EnumType {
+	return &file_braid_proto_enumTypes[1]
+}
+
+func (x Relation_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Relation_Kind.Descriptor instead.
+func (Relation_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{35, 0}
+}
+
 type Done struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -154,7 +203,9 @@ type Job struct {
 	// Input that seemed to be missing at submission, and that the job does not wait for.
 	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// A table that the job read, and that has changed in any way since. Only a repeated Submit says so.
-	ChangedInput  string `protobuf:"bytes,21,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
+	ChangedInput string `protobuf:"bytes,21,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
+	// Empty for UTC.
+	TimeZone      string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -350,6 +401,13 @@ func (x *Job) GetChangedInput() string {
 	return ""
 }
 
+func (x *Job) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
 // A Shortfall says that a site was behind with a table.
 type Shortfall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -440,7 +498,9 @@ type SubmitRequest struct {
 	// job's partial says so.
 	AllowPartial bool `protobuf:"varint,30,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	// None may be above the policy's.
-	Limits        *Limits `protobuf:"bytes,12,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *Limits `protobuf:"bytes,12,opt,name=limits,proto3" json:"limits,omitempty"`
+	// The zone in which the SQL computes, such as Europe/Berlin. Empty is UTC.
+	TimeZone      string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -550,6 +610,13 @@ func (x *SubmitRequest) GetLimits() *Limits {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *SubmitRequest) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
 }
 
 // Limits end a job that uses too much. Where neither the job nor the policy sets
@@ -2579,6 +2646,198 @@ func (x *Chunk) GetData() []byte {
 	return nil
 }
 
+type CatalogRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If any are given, the answer has just these, in order, as a query would find them.
+	// That includes jobs that have not finished, and a name that is unknown is an error.
+	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogRequest) Reset() {
+	*x = CatalogRequest{}
+	mi := &file_braid_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogRequest) ProtoMessage() {}
+
+func (x *CatalogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogRequest.ProtoReflect.Descriptor instead.
+func (*CatalogRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *CatalogRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type CatalogResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Relations     []*Relation            `protobuf:"bytes,1,rep,name=relations,proto3" json:"relations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CatalogResponse) Reset() {
+	*x = CatalogResponse{}
+	mi := &file_braid_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CatalogResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CatalogResponse) ProtoMessage() {}
+
+func (x *CatalogResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CatalogResponse.ProtoReflect.Descriptor instead.
+func (*CatalogResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *CatalogResponse) GetRelations() []*Relation {
+	if x != nil {
+		return x.Relations
+	}
+	return nil
+}
+
+// A Relation is anything that a query can read by name.
+type Relation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Schema  string                 `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
+	Name    string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Kind    Relation_Kind          `protobuf:"varint,3,opt,name=kind,proto3,enum=braid.v1.Relation_Kind" json:"kind,omitempty"`
+	Columns []*Column              `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
+	Rows    int64                  `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
+	Bytes   int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	// Of an output: its job's id and user.
+	Job           string `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
+	Owner         string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relation) Reset() {
+	*x = Relation{}
+	mi := &file_braid_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relation) ProtoMessage() {}
+
+func (x *Relation) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relation.ProtoReflect.Descriptor instead.
+func (*Relation) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Relation) GetSchema() string {
+	if x != nil {
+		return x.Schema
+	}
+	return ""
+}
+
+func (x *Relation) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Relation) GetKind() Relation_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Relation_KIND_UNSPECIFIED
+}
+
+func (x *Relation) GetColumns() []*Column {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Relation) GetRows() int64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *Relation) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *Relation) GetJob() string {
+	if x != nil {
+		return x.Job
+	}
+	return ""
+}
+
+func (x *Relation) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
 type TablesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2587,7 +2846,7 @@ type TablesRequest struct {
 
 func (x *TablesRequest) Reset() {
 	*x = TablesRequest{}
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2599,7 +2858,7 @@ func (x *TablesRequest) String() string {
 func (*TablesRequest) ProtoMessage() {}
 
 func (x *TablesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[33]
+	mi := &file_braid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2612,7 +2871,7 @@ func (x *TablesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesRequest.ProtoReflect.Descriptor instead.
 func (*TablesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{33}
+	return file_braid_proto_rawDescGZIP(), []int{36}
 }
 
 type TablesResponse struct {
@@ -2624,7 +2883,7 @@ type TablesResponse struct {
 
 func (x *TablesResponse) Reset() {
 	*x = TablesResponse{}
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2636,7 +2895,7 @@ func (x *TablesResponse) String() string {
 func (*TablesResponse) ProtoMessage() {}
 
 func (x *TablesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[34]
+	mi := &file_braid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2649,7 +2908,7 @@ func (x *TablesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TablesResponse.ProtoReflect.Descriptor instead.
 func (*TablesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{34}
+	return file_braid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *TablesResponse) GetTables() []*Table {
@@ -2675,7 +2934,7 @@ type Table struct {
 
 func (x *Table) Reset() {
 	*x = Table{}
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2946,7 @@ func (x *Table) String() string {
 func (*Table) ProtoMessage() {}
 
 func (x *Table) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[35]
+	mi := &file_braid_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2959,7 @@ func (x *Table) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Table.ProtoReflect.Descriptor instead.
 func (*Table) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{35}
+	return file_braid_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Table) GetName() string {
@@ -2769,7 +3028,7 @@ type TableSite struct {
 
 func (x *TableSite) Reset() {
 	*x = TableSite{}
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2781,7 +3040,7 @@ func (x *TableSite) String() string {
 func (*TableSite) ProtoMessage() {}
 
 func (x *TableSite) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[36]
+	mi := &file_braid_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2794,7 +3053,7 @@ func (x *TableSite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableSite.ProtoReflect.Descriptor instead.
 func (*TableSite) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{36}
+	return file_braid_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TableSite) GetSite() string {
@@ -2865,7 +3124,7 @@ type AttachRequest struct {
 
 func (x *AttachRequest) Reset() {
 	*x = AttachRequest{}
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3136,7 @@ func (x *AttachRequest) String() string {
 func (*AttachRequest) ProtoMessage() {}
 
 func (x *AttachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[37]
+	mi := &file_braid_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3149,7 @@ func (x *AttachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachRequest.ProtoReflect.Descriptor instead.
 func (*AttachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{37}
+	return file_braid_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *AttachRequest) GetTable() string {
@@ -2959,7 +3218,7 @@ type TextOptions struct {
 
 func (x *TextOptions) Reset() {
 	*x = TextOptions{}
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3230,7 @@ func (x *TextOptions) String() string {
 func (*TextOptions) ProtoMessage() {}
 
 func (x *TextOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[38]
+	mi := &file_braid_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3243,7 @@ func (x *TextOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextOptions.ProtoReflect.Descriptor instead.
 func (*TextOptions) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{38}
+	return file_braid_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TextOptions) GetDelimiter() string {
@@ -3060,7 +3319,7 @@ type AttachResponse struct {
 
 func (x *AttachResponse) Reset() {
 	*x = AttachResponse{}
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3331,7 @@ func (x *AttachResponse) String() string {
 func (*AttachResponse) ProtoMessage() {}
 
 func (x *AttachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[39]
+	mi := &file_braid_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3344,7 @@ func (x *AttachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttachResponse.ProtoReflect.Descriptor instead.
 func (*AttachResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{39}
+	return file_braid_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AttachResponse) GetTicket() int64 {
@@ -3142,7 +3401,7 @@ type DetachRequest struct {
 
 func (x *DetachRequest) Reset() {
 	*x = DetachRequest{}
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3413,7 @@ func (x *DetachRequest) String() string {
 func (*DetachRequest) ProtoMessage() {}
 
 func (x *DetachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[40]
+	mi := &file_braid_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3426,7 @@ func (x *DetachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DetachRequest.ProtoReflect.Descriptor instead.
 func (*DetachRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{40}
+	return file_braid_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *DetachRequest) GetTable() string {
@@ -3205,7 +3464,7 @@ type DeclareRequest struct {
 
 func (x *DeclareRequest) Reset() {
 	*x = DeclareRequest{}
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3476,7 @@ func (x *DeclareRequest) String() string {
 func (*DeclareRequest) ProtoMessage() {}
 
 func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[41]
+	mi := &file_braid_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3489,7 @@ func (x *DeclareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareRequest.ProtoReflect.Descriptor instead.
 func (*DeclareRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{41}
+	return file_braid_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *DeclareRequest) GetTable() string {
@@ -3274,7 +3533,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3545,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[42]
+	mi := &file_braid_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3558,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{42}
+	return file_braid_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -3347,7 +3606,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3359,7 +3618,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[43]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3372,7 +3631,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{43}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -3468,7 +3727,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3480,7 +3739,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[44]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3493,7 +3752,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{44}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -3543,7 +3802,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3555,7 +3814,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3568,7 +3827,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -3609,7 +3868,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3621,7 +3880,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3634,7 +3893,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TableLoad) GetId() string {
@@ -3734,7 +3993,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3746,7 +4005,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3759,7 +4018,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -3795,7 +4054,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3807,7 +4066,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3820,7 +4079,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -3853,7 +4112,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3865,7 +4124,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3878,7 +4137,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Source) GetId() []byte {
@@ -3932,7 +4191,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3944,7 +4203,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3957,7 +4216,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -4038,7 +4297,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4050,7 +4309,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4063,7 +4322,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -4154,7 +4413,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4166,7 +4425,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4179,7 +4438,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -4284,7 +4543,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4296,7 +4555,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4309,7 +4568,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *Load) GetId() string {
@@ -4347,7 +4606,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4618,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4631,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -4413,7 +4672,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4425,7 +4684,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4438,7 +4697,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -4461,7 +4720,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4473,7 +4732,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4486,7 +4745,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -4526,7 +4785,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4538,7 +4797,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4551,7 +4810,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -4573,7 +4832,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4585,7 +4844,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4598,7 +4857,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Split) GetFile() *File {
@@ -4645,7 +4904,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4916,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4929,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -4735,7 +4994,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4747,7 +5006,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4760,7 +5019,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *User) GetName() string {
@@ -4792,7 +5051,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4804,7 +5063,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4817,7 +5076,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 type UsersResponse struct {
@@ -4829,7 +5088,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4841,7 +5100,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4854,7 +5113,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -4875,7 +5134,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4887,7 +5146,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4900,7 +5159,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -4926,7 +5185,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4938,7 +5197,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4951,7 +5210,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -4979,7 +5238,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4991,7 +5250,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5004,7 +5263,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Node) GetName() string {
@@ -5064,7 +5323,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5076,7 +5335,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5089,7 +5348,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 type NodesResponse struct {
@@ -5103,7 +5362,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5115,7 +5374,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5128,7 +5387,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -5153,7 +5412,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5165,7 +5424,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5178,7 +5437,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 type DoctorResponse struct {
@@ -5191,7 +5450,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5462,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5475,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -5241,7 +5500,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5253,7 +5512,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5266,7 +5525,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Finding) GetCheck() string {
@@ -5308,7 +5567,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5320,7 +5579,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5333,7 +5592,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -5362,7 +5621,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5374,7 +5633,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5387,7 +5646,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Invitation) GetToken() string {
@@ -5425,7 +5684,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5437,7 +5696,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5450,7 +5709,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -5484,7 +5743,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5496,7 +5755,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5509,7 +5768,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -5531,7 +5790,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +5802,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +5815,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -5597,7 +5856,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5609,7 +5868,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5622,7 +5881,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -5689,7 +5948,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5960,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5973,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -5722,7 +5981,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xe6\x05\n" +
+	"\x04Done\"\x83\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -5749,11 +6008,12 @@ const file_braid_proto_rawDesc = "" +
 	"\x0ereplaced_input\x18\x12 \x01(\tR\rreplacedInput\x12\"\n" +
 	"\rname_taken_by\x18\x13 \x01(\tR\vnameTakenBy\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12#\n" +
-	"\rchanged_input\x18\x15 \x01(\tR\fchangedInput\"G\n" +
+	"\rchanged_input\x18\x15 \x01(\tR\fchangedInput\x12\x1b\n" +
+	"\ttime_zone\x18( \x01(\tR\btimeZone\"G\n" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xe0\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\xfd\x03\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -5766,7 +6026,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x0eclient_refusal\x18\x15 \x01(\tR\rclientRefusal\x12+\n" +
 	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x12#\n" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12(\n" +
-	"\x06limits\x18\f \x01(\v2\x10.braid.v1.LimitsR\x06limits\x1a9\n" +
+	"\x06limits\x18\f \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12\x1b\n" +
+	"\ttime_zone\x18( \x01(\tR\btimeZone\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +
@@ -5924,7 +6185,25 @@ const file_braid_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"\x0f\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"&\n" +
+	"\x0eCatalogRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"C\n" +
+	"\x0fCatalogResponse\x120\n" +
+	"\trelations\x18\x01 \x03(\v2\x12.braid.v1.RelationR\trelations\"\x96\x02\n" +
+	"\bRelation\x12\x16\n" +
+	"\x06schema\x18\x01 \x01(\tR\x06schema\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
+	"\x04kind\x18\x03 \x01(\x0e2\x17.braid.v1.Relation.KindR\x04kind\x12*\n" +
+	"\acolumns\x18\x04 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x12\n" +
+	"\x04rows\x18\x05 \x01(\x03R\x04rows\x12\x14\n" +
+	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x10\n" +
+	"\x03job\x18\a \x01(\tR\x03job\x12\x14\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\"3\n" +
+	"\x04Kind\x12\x14\n" +
+	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
+	"\x05TABLE\x10\x01\x12\n" +
+	"\n" +
+	"\x06OUTPUT\x10\x02\"\x0f\n" +
 	"\rTablesRequest\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
 	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xea\x01\n" +
@@ -6176,7 +6455,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xa8\x0e\n" +
+	"\tCANCELLED\x10\x052\xe8\x0e\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -6188,7 +6467,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05Retry\x12\x17.braid.v1.ChangeRequest\x1a\x10.braid.v1.Change\x126\n" +
 	"\tGetOutput\x12\x17.braid.v1.OutputRequest\x1a\x10.braid.v1.Output\x128\n" +
 	"\bReadPart\x12\x19.braid.v1.ReadPartRequest\x1a\x0f.braid.v1.Chunk0\x01\x12;\n" +
-	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x123\n" +
+	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x12>\n" +
+	"\aCatalog\x12\x18.braid.v1.CatalogRequest\x1a\x19.braid.v1.CatalogResponse\x123\n" +
 	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Seal\x12\x15.braid.v1.SealRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x128\n" +
@@ -6226,243 +6506,252 @@ func file_braid_proto_rawDescGZIP() []byte {
 	return file_braid_proto_rawDescData
 }
 
-var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
-	(*Done)(nil),                  // 1: braid.v1.Done
-	(*Job)(nil),                   // 2: braid.v1.Job
-	(*Shortfall)(nil),             // 3: braid.v1.Shortfall
-	(*SubmitRequest)(nil),         // 4: braid.v1.SubmitRequest
-	(*Limits)(nil),                // 5: braid.v1.Limits
-	(*Program)(nil),               // 6: braid.v1.Program
-	(*JobRequest)(nil),            // 7: braid.v1.JobRequest
-	(*JobsRequest)(nil),           // 8: braid.v1.JobsRequest
-	(*WatchRequest)(nil),          // 9: braid.v1.WatchRequest
-	(*ChangeRequest)(nil),         // 10: braid.v1.ChangeRequest
-	(*Change)(nil),                // 11: braid.v1.Change
-	(*JobStatus)(nil),             // 12: braid.v1.JobStatus
-	(*LastLoad)(nil),              // 13: braid.v1.LastLoad
-	(*StageStatus)(nil),           // 14: braid.v1.StageStatus
-	(*Market)(nil),                // 15: braid.v1.Market
-	(*Bid)(nil),                   // 16: braid.v1.Bid
-	(*Seats)(nil),                 // 17: braid.v1.Seats
-	(*Prices)(nil),                // 18: braid.v1.Prices
-	(*SiteProgress)(nil),          // 19: braid.v1.SiteProgress
-	(*Group)(nil),                 // 20: braid.v1.Group
-	(*Move)(nil),                  // 21: braid.v1.Move
-	(*ExplainRequest)(nil),        // 22: braid.v1.ExplainRequest
-	(*Explanation)(nil),           // 23: braid.v1.Explanation
-	(*ExpectedTraffic)(nil),       // 24: braid.v1.ExpectedTraffic
-	(*Stage)(nil),                 // 25: braid.v1.Stage
-	(*Side)(nil),                  // 26: braid.v1.Side
-	(*Column)(nil),                // 27: braid.v1.Column
-	(*OutputRequest)(nil),         // 28: braid.v1.OutputRequest
-	(*Output)(nil),                // 29: braid.v1.Output
-	(*File)(nil),                  // 30: braid.v1.File
-	(*Part)(nil),                  // 31: braid.v1.Part
-	(*ReadPartRequest)(nil),       // 32: braid.v1.ReadPartRequest
-	(*Chunk)(nil),                 // 33: braid.v1.Chunk
-	(*TablesRequest)(nil),         // 34: braid.v1.TablesRequest
-	(*TablesResponse)(nil),        // 35: braid.v1.TablesResponse
-	(*Table)(nil),                 // 36: braid.v1.Table
-	(*TableSite)(nil),             // 37: braid.v1.TableSite
-	(*AttachRequest)(nil),         // 38: braid.v1.AttachRequest
-	(*TextOptions)(nil),           // 39: braid.v1.TextOptions
-	(*AttachResponse)(nil),        // 40: braid.v1.AttachResponse
-	(*DetachRequest)(nil),         // 41: braid.v1.DetachRequest
-	(*DeclareRequest)(nil),        // 42: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 43: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 44: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 45: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 46: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 47: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 48: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 49: braid.v1.RevertResponse
-	(*Source)(nil),                // 50: braid.v1.Source
-	(*Fingerprint)(nil),           // 51: braid.v1.Fingerprint
-	(*BeginLoadRequest)(nil),      // 52: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 53: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 54: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 55: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 56: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 57: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 58: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 59: braid.v1.Split
-	(*ColumnStats)(nil),           // 60: braid.v1.ColumnStats
-	(*User)(nil),                  // 61: braid.v1.User
-	(*UsersRequest)(nil),          // 62: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 63: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 64: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 65: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 66: braid.v1.Node
-	(*NodesRequest)(nil),          // 67: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 68: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 69: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 70: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 71: braid.v1.Finding
-	(*InviteRequest)(nil),         // 72: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 73: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 74: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 75: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 76: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 77: braid.v1.Policy
-	(*BackupRequest)(nil),         // 78: braid.v1.BackupRequest
-	nil,                           // 79: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 80: braid.v1.Program.FilesEntry
-	nil,                           // 81: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 82: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 83: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 84: google.protobuf.Duration
+	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
+	(*Done)(nil),                  // 2: braid.v1.Done
+	(*Job)(nil),                   // 3: braid.v1.Job
+	(*Shortfall)(nil),             // 4: braid.v1.Shortfall
+	(*SubmitRequest)(nil),         // 5: braid.v1.SubmitRequest
+	(*Limits)(nil),                // 6: braid.v1.Limits
+	(*Program)(nil),               // 7: braid.v1.Program
+	(*JobRequest)(nil),            // 8: braid.v1.JobRequest
+	(*JobsRequest)(nil),           // 9: braid.v1.JobsRequest
+	(*WatchRequest)(nil),          // 10: braid.v1.WatchRequest
+	(*ChangeRequest)(nil),         // 11: braid.v1.ChangeRequest
+	(*Change)(nil),                // 12: braid.v1.Change
+	(*JobStatus)(nil),             // 13: braid.v1.JobStatus
+	(*LastLoad)(nil),              // 14: braid.v1.LastLoad
+	(*StageStatus)(nil),           // 15: braid.v1.StageStatus
+	(*Market)(nil),                // 16: braid.v1.Market
+	(*Bid)(nil),                   // 17: braid.v1.Bid
+	(*Seats)(nil),                 // 18: braid.v1.Seats
+	(*Prices)(nil),                // 19: braid.v1.Prices
+	(*SiteProgress)(nil),          // 20: braid.v1.SiteProgress
+	(*Group)(nil),                 // 21: braid.v1.Group
+	(*Move)(nil),                  // 22: braid.v1.Move
+	(*ExplainRequest)(nil),        // 23: braid.v1.ExplainRequest
+	(*Explanation)(nil),           // 24: braid.v1.Explanation
+	(*ExpectedTraffic)(nil),       // 25: braid.v1.ExpectedTraffic
+	(*Stage)(nil),                 // 26: braid.v1.Stage
+	(*Side)(nil),                  // 27: braid.v1.Side
+	(*Column)(nil),                // 28: braid.v1.Column
+	(*OutputRequest)(nil),         // 29: braid.v1.OutputRequest
+	(*Output)(nil),                // 30: braid.v1.Output
+	(*File)(nil),                  // 31: braid.v1.File
+	(*Part)(nil),                  // 32: braid.v1.Part
+	(*ReadPartRequest)(nil),       // 33: braid.v1.ReadPartRequest
+	(*Chunk)(nil),                 // 34: braid.v1.Chunk
+	(*CatalogRequest)(nil),        // 35: braid.v1.CatalogRequest
+	(*CatalogResponse)(nil),       // 36: braid.v1.CatalogResponse
+	(*Relation)(nil),              // 37: braid.v1.Relation
+	(*TablesRequest)(nil),         // 38: braid.v1.TablesRequest
+	(*TablesResponse)(nil),        // 39: braid.v1.TablesResponse
+	(*Table)(nil),                 // 40: braid.v1.Table
+	(*TableSite)(nil),             // 41: braid.v1.TableSite
+	(*AttachRequest)(nil),         // 42: braid.v1.AttachRequest
+	(*TextOptions)(nil),           // 43: braid.v1.TextOptions
+	(*AttachResponse)(nil),        // 44: braid.v1.AttachResponse
+	(*DetachRequest)(nil),         // 45: braid.v1.DetachRequest
+	(*DeclareRequest)(nil),        // 46: braid.v1.DeclareRequest
+	(*SealRequest)(nil),           // 47: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 48: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 49: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 50: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 51: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 52: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 53: braid.v1.RevertResponse
+	(*Source)(nil),                // 54: braid.v1.Source
+	(*Fingerprint)(nil),           // 55: braid.v1.Fingerprint
+	(*BeginLoadRequest)(nil),      // 56: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 57: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 58: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 59: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 60: braid.v1.PutSplitResponse
+	(*CommitLoadRequest)(nil),     // 61: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 62: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 63: braid.v1.Split
+	(*ColumnStats)(nil),           // 64: braid.v1.ColumnStats
+	(*User)(nil),                  // 65: braid.v1.User
+	(*UsersRequest)(nil),          // 66: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 67: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 68: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 69: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 70: braid.v1.Node
+	(*NodesRequest)(nil),          // 71: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 72: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 73: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 74: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 75: braid.v1.Finding
+	(*InviteRequest)(nil),         // 76: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 77: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 78: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 79: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 80: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 81: braid.v1.Policy
+	(*BackupRequest)(nil),         // 82: braid.v1.BackupRequest
+	nil,                           // 83: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 84: braid.v1.Program.FilesEntry
+	nil,                           // 85: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 86: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 87: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 88: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	83,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	83,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	83,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
-	3,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	84,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	79,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
-	6,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
-	5,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	84,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	80,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	84,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
-	2,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
-	2,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	84,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
-	14,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	84,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
-	13,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	83,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
-	19,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
-	20,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
-	15,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
-	16,  // 22: braid.v1.Market.bids:type_name -> braid.v1.Bid
-	17,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
-	18,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
-	21,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	84,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
-	25,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
-	27,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
-	12,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
-	24,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	84,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
-	26,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
-	2,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
-	27,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
-	31,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
-	30,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
-	36,  // 37: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
-	27,  // 38: braid.v1.Table.columns:type_name -> braid.v1.Column
-	37,  // 39: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	81,  // 40: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	82,  // 41: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
-	39,  // 42: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	47,  // 43: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
-	2,   // 44: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	83,  // 45: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	83,  // 46: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
-	2,   // 47: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
-	51,  // 48: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	50,  // 49: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	54,  // 50: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	50,  // 51: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
-	27,  // 52: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	50,  // 53: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	54,  // 54: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	30,  // 55: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	54,  // 56: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	50,  // 57: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	27,  // 58: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	59,  // 59: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	54,  // 60: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	30,  // 61: braid.v1.Split.file:type_name -> braid.v1.File
-	60,  // 62: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	61,  // 63: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	61,  // 64: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	66,  // 65: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	71,  // 66: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	84,  // 67: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	83,  // 68: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	84,  // 69: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	84,  // 70: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	84,  // 71: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	84,  // 72: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	84,  // 73: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	84,  // 74: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	5,   // 75: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	4,   // 76: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	8,   // 77: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	7,   // 78: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	7,   // 79: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	9,   // 80: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	22,  // 81: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	10,  // 82: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	10,  // 83: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	28,  // 84: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	32,  // 85: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	34,  // 86: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	42,  // 87: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	43,  // 88: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	44,  // 89: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	45,  // 90: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	48,  // 91: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	38,  // 92: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	41,  // 93: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	52,  // 94: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	55,  // 95: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	57,  // 96: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	54,  // 97: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	58,  // 98: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	77,  // 99: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	78,  // 100: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	62,  // 101: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	64,  // 102: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	65,  // 103: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	67,  // 104: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	69,  // 105: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	72,  // 106: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	74,  // 107: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	76,  // 108: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	2,   // 109: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	2,   // 110: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	2,   // 111: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	12,  // 112: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	12,  // 113: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	23,  // 114: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	11,  // 115: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	11,  // 116: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	29,  // 117: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	33,  // 118: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	35,  // 119: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	1,   // 120: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	1,   // 121: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	1,   // 122: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	46,  // 123: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	49,  // 124: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	40,  // 125: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	1,   // 126: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	53,  // 127: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	56,  // 128: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	1,   // 129: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	1,   // 130: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	1,   // 131: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	77,  // 132: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	33,  // 133: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	63,  // 134: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	1,   // 135: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	1,   // 136: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	68,  // 137: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	70,  // 138: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	73,  // 139: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	75,  // 140: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	1,   // 141: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	109, // [109:142] is the sub-list for method output_type
-	76,  // [76:109] is the sub-list for method input_type
-	76,  // [76:76] is the sub-list for extension type_name
-	76,  // [76:76] is the sub-list for extension extendee
-	0,   // [0:76] is the sub-list for field type_name
+	87,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	87,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	87,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
+	88,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	83,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
+	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
+	88,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	84,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	88,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
+	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
+	88,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
+	88,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
+	87,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
+	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
+	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
+	17,  // 22: braid.v1.Market.bids:type_name -> braid.v1.Bid
+	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
+	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
+	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
+	88,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
+	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
+	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
+	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
+	88,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
+	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
+	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
+	32,  // 35: braid.v1.Output.parts:type_name -> braid.v1.Part
+	31,  // 36: braid.v1.Part.file:type_name -> braid.v1.File
+	37,  // 37: braid.v1.CatalogResponse.relations:type_name -> braid.v1.Relation
+	1,   // 38: braid.v1.Relation.kind:type_name -> braid.v1.Relation.Kind
+	28,  // 39: braid.v1.Relation.columns:type_name -> braid.v1.Column
+	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
+	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
+	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
+	85,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	86,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
+	51,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
+	87,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	87,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
+	55,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	54,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	58,  // 53: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	54,  // 54: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	28,  // 55: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
+	54,  // 56: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	58,  // 57: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	31,  // 58: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	58,  // 59: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	54,  // 60: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
+	28,  // 61: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	63,  // 62: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	58,  // 63: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	31,  // 64: braid.v1.Split.file:type_name -> braid.v1.File
+	64,  // 65: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	65,  // 66: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	65,  // 67: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	70,  // 68: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	75,  // 69: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	88,  // 70: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	87,  // 71: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	88,  // 72: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	88,  // 73: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	88,  // 74: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	88,  // 75: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	88,  // 76: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	88,  // 77: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	6,   // 78: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	5,   // 79: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	9,   // 80: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	8,   // 81: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	8,   // 82: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	10,  // 83: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	23,  // 84: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	11,  // 85: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	11,  // 86: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	29,  // 87: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	33,  // 88: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	38,  // 89: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	35,  // 90: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	46,  // 91: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	47,  // 92: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	48,  // 93: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	49,  // 94: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	52,  // 95: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	42,  // 96: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	45,  // 97: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	56,  // 98: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	59,  // 99: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	61,  // 100: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	58,  // 101: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	62,  // 102: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	81,  // 103: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	82,  // 104: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	66,  // 105: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	68,  // 106: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	69,  // 107: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	71,  // 108: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	73,  // 109: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	76,  // 110: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	78,  // 111: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	80,  // 112: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	3,   // 113: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 114: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 115: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 116: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 117: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 118: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 119: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 120: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 121: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 122: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 123: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 124: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 125: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 126: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 127: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	50,  // 128: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	53,  // 129: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 130: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 131: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	57,  // 132: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	60,  // 133: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	2,   // 134: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 135: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 136: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	81,  // 137: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 138: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	67,  // 139: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 140: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 141: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	72,  // 142: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	74,  // 143: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	77,  // 144: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	79,  // 145: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 146: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	113, // [113:147] is the sub-list for method output_type
+	79,  // [79:113] is the sub-list for method input_type
+	79,  // [79:79] is the sub-list for extension type_name
+	79,  // [79:79] is the sub-list for extension extendee
+	0,   // [0:79] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -6479,7 +6768,7 @@ func file_braid_proto_init() {
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[43].OneofWrappers = []any{
+	file_braid_proto_msgTypes[46].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -6488,8 +6777,8 @@ func file_braid_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   82,
+			NumEnums:      2,
+			NumMessages:   85,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -147,3 +147,9 @@ func (l *Load) Hold(ctx context.Context) {
 		}
 	}
 }
+
+// Catalog lists the tables and named outputs that a query can read, or describes the given ones.
+func (c *Client) Catalog(ctx context.Context, names ...string) ([]*api.Relation, error) {
+	res, err := ask(ctx, c, api.BraidClient.Catalog, &api.CatalogRequest{Names: names})
+	return res.GetRelations(), err
+}

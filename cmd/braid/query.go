@@ -21,6 +21,7 @@ import (
 // jobFlags are how a job is to be run.
 type jobFlags struct {
 	name, requestID, placement string
+	timeZone                   string
 	priority                   int32
 	deadline                   time.Duration
 	retry                      bool
@@ -36,6 +37,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.DurationVar(&f.deadline, "deadline", 0, "when the job is due, such as 6h; it goes before later ones, and stops waiting for late sites then, in place of after 6h")
 	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
 	flags.StringVar(&f.requestID, "request-id", "", "the same submission with the same id gives the first one's job")
+	flags.StringVar(&f.timeZone, "time-zone", "", "the zone in which the SQL computes, such as Europe/Berlin (default UTC)")
 	addLimitFlags(flags, &f.limits)
 	addPartialFlag(flags, &f.allowPartial)
 	f.params.addFlag(cmd)
@@ -46,7 +48,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
 	req := &api.SubmitRequest{Sql: sql, Name: cmp.Or(f.name, name), RequestId: f.requestID, Priority: f.priority, Placement: f.placement}
 	req.Limits = api.LimitsOf(f.limits)
-	req.AllowPartial = f.allowPartial
+	req.AllowPartial, req.TimeZone = f.allowPartial, f.timeZone
 	if f.deadline != 0 {
 		req.Deadline = durationpb.New(f.deadline)
 	}

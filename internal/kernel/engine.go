@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -26,6 +27,7 @@ type engine struct {
 	tasks  int
 	// disabled lists those of DuckDB's optimizers that are off.
 	disabled string
+	zone     string // empty for UTC
 }
 
 func (w *worker) openEngine() (*engine, error) {
@@ -34,7 +36,7 @@ func (w *worker) openEngine() (*engine, error) {
 		return nil, err
 	}
 	db, err := duck.Open(w.settings(filepath.Join(w.dir, "spill")) +
-		"SET allowed_directories = " + sqltext.List([]string{jail}) + "; SET allowed_configs = ['disabled_optimizers'];" + lockDown)
+		"SET allowed_directories = " + sqltext.List([]string{jail}) + ";" + lockDown)
 	if err != nil {
 		return nil, errorf(Crash, "%v", err)
 	}
@@ -66,6 +68,11 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 	if t.Stage != nil && t.Stage.Program != nil {
 		e.hidden = hidden
 		defer os.Remove(t.programRows())
+	}
+	if t.Stage != nil {
+		if err := e.setTimeZone(t.Stage.TimeZone); err != nil {
+			return Result{}, err
+		}
 	}
 	switch {
 	case t.Stage == nil:
@@ -107,6 +114,17 @@ func (e *engine) setJoinOrder(query string) error {
 		return errorf(Crash, "%s: %v", setting, err)
 	}
 	e.disabled = disabled
+	return nil
+}
+
+func (e *engine) setTimeZone(zone string) error {
+	if zone == e.zone {
+		return nil
+	}
+	if err := e.db.Exec("SET TimeZone = " + sqltext.Quote(cmp.Or(zone, "UTC"))); err != nil {
+		return err
+	}
+	e.zone = zone
 	return nil
 }
 

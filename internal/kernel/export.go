@@ -108,6 +108,9 @@ func (c clerk) export(x *export) error {
 
 // read sends the rows as text, a chunk at a time.
 func (e *engine) read(x *export, send func(reply) error) error {
+	if err := e.setTimeZone(""); err != nil {
+		return err
+	}
 	parts, err := e.admit(x.Parts)
 	if err != nil {
 		return err

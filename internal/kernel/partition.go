@@ -77,6 +77,13 @@ func (c clerk) partitionValues(sources []Source, columns []piece.Column) (map[st
 			if err := checkPartitionValue(row[2], columns[i]); err != nil {
 				return nil, errorf(Input, "%s: in the folder %s, %v", sources[0].Path, partition, err)
 			}
+			if columns[i].Type == "TIMESTAMP WITH TIME ZONE" { // spell out its zone, or a job would read it in its own
+				exact, err := c.db.Texts("SELECT " + cast(values[row[0]], columns[i].Type))
+				if err != nil {
+					return nil, err
+				}
+				values[row[0]] = sqltext.Quote(exact[0][0])
+			}
 		}
 	}
 	if err == nil && len(values) != strings.Count(partition, "/")+1 {

@@ -146,8 +146,9 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 	return err
 }
 
-// lockDown ends a set-up script. After it, SQL reaches only the allowed folders.
-const lockDown = "SET enable_external_access = false; SET lock_configuration = true;"
+// lockDown ends a set-up script. After it, SQL reaches only the allowed folders. The
+// settings that stay open are for braid's own statements, since a user's SQL is a SELECT.
+const lockDown = "SET allowed_configs = ['disabled_optimizers', 'TimeZone']; SET enable_external_access = false; SET lock_configuration = true;"
 
 // settings begins every set-up script.
 func (w *worker) settings(spill string) string {

@@ -63,7 +63,7 @@ func (w work) recipe() piece.ID {
 		}
 	}
 	// Statistics are their loader's word, which must count for no other table that has the same file.
-	return piece.Name(t.Side, sql, side.Scan.Table, side.Scan.Columns, t.Hidden, side.Key, side.Columns, side.Wholes, files)
+	return piece.Name(t.Side, sql, side.Scan.Table, side.Scan.Columns, t.Hidden, side.Key, side.Columns, side.Wholes, files, spec.TimeZone)
 }
 
 // noteTerms keeps, for each side, the terms that each of its splits meets.

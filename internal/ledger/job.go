@@ -54,6 +54,8 @@ type Spec struct {
 	Limits piece.Limits `cbor:"45,keyasint,omitzero"`
 	// AllowPartial runs the job on what is there, without waiting for late sites.
 	AllowPartial bool `cbor:"60,keyasint,omitempty"`
+	// TimeZone names the zone in which the SQL computes. Empty is UTC.
+	TimeZone string `cbor:"70,keyasint,omitempty"`
 	// Warnings tell of input that seemed to be missing at submission, and is not waited for.
 	Warnings []string `cbor:"32,keyasint,omitempty"`
 }

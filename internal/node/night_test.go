@@ -53,6 +53,15 @@ func TestJobsShareTheMapsOfSplitsThatTheirFiltersPassWhole(t *testing.T) {
 	ask("sum(v)", "hour >= 5 AND hour < 25 AND v % 2 = 0", 0)
 	c.Load("a", "t", "SELECT 12 AS hour, range % 7 AS k, range AS v FROM range(300000)")
 	ask("sum(v)", "hour >= 5 AND hour < 25", 3)
+
+	// The same SQL is other work in another time zone.
+	c.Load("a", "z", "SELECT TIMESTAMPTZ '2027-01-04 20:00+00' AS seen FROM range(300000)")
+	for _, in := range [][2]string{{"", "2027-01-04"}, {"Asia/Tokyo", "2027-01-05"}, {"", "2027-01-04"}} {
+		got := c.Do("b", "sql", "--time-zone", in[0], "SELECT seen::DATE AS day, count(*) AS n FROM z GROUP BY 1")
+		if !strings.Contains(got, in[1]+",300000") {
+			t.Errorf("in the time zone %q: %s", in[0], got)
+		}
+	}
 }
 
 func TestABurstQueues(t *testing.T) {

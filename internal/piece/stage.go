@@ -24,6 +24,8 @@ type Stage struct {
 	Columns []Column // of Reduce
 	// Program, if set, runs between the stage's rows and its SQL.
 	Program *Program `json:",omitempty"`
+	// TimeZone names the zone in which all of the stage's SQL computes. Empty is UTC.
+	TimeZone string `json:",omitempty"`
 	// Single keeps all rows in one group, whatever their size.
 	Single bool
 	// Yield guesses the bytes that Reduce writes for each byte that it reads.
@@ -63,6 +65,8 @@ type Scan struct {
 	Keep string
 	// Terms are conditions of Map's filter on the table. There are at most 64.
 	Terms []Term `json:",omitempty"`
+	// TimeZone is the stage's, in which Keep and the terms must be judged too.
+	TimeZone string `json:",omitempty"`
 }
 
 // A Term is a condition that statistics can settle for a whole split. Jobs that

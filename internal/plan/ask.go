@@ -7,6 +7,7 @@ import (
 
 	"braid/internal/kernel"
 	"braid/internal/piece"
+	"braid/internal/sqltext"
 )
 
 // A Breakdown is the Refusal of a query on which the planner crashed, or passed
@@ -51,10 +52,23 @@ var memo struct {
 
 // A duck answers the planner's questions.
 type duck struct {
-	db *kernel.Database
+	db   *kernel.Database
+	zone string // empty for UTC
 	// trouble is the first error that was not the SQL's fault. Once it is set no
 	// plan counts, since a lesser one may have been made for want of an answer.
 	trouble error
+}
+
+// setTimeZone has DuckDB fold constants as the job's tasks will. It lasts for this call only.
+func (d *duck) setTimeZone(zone string) error {
+	if d.zone = zone; zone == "" {
+		return nil
+	}
+	err := d.db.Exec("SET TimeZone = " + sqltext.Quote(zone))
+	if err != nil && kernel.ClassOf(err) != kernel.Query {
+		d.trouble = err
+	}
+	return err
 }
 
 func (d *duck) ask(sql string, args ...string) ([][]string, error) {
@@ -63,7 +77,7 @@ func (d *duck) ask(sql string, args ...string) ([][]string, error) {
 
 // askAfter asks a question that needs a script to have run first.
 func (d *duck) askAfter(script, sql string, args ...string) ([][]string, error) {
-	return d.recall(piece.Name(script, sql, args), func() ([][]string, error) {
+	return d.recall(piece.Name(script, sql, args, d.zone), func() ([][]string, error) {
 		if script != "" {
 			if err := d.db.Exec(script); err != nil {
 				return nil, err

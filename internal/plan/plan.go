@@ -35,6 +35,8 @@ type Query struct {
 	SQL    string
 	Now    time.Time
 	Tables []Table
+	// TimeZone is the name of the zone in which the SQL computes, or empty for UTC.
+	TimeZone string
 	// Program, if set, runs over the only table, in place of the SQL.
 	Program *piece.Program
 	// Observed must keep the stages that later plans dropped: they are the
@@ -67,7 +69,7 @@ func Tables(ctx context.Context, pool *kernel.Pool, sql string) ([]string, error
 }
 
 var listTables = contained("plan.Tables", func(d *duck, sql string) ([]string, error) {
-	tree, err := parse(d, sql)
+	tree, _, err := parse(d, sql)
 	return tableNames(tree), err
 })
 
@@ -82,7 +84,10 @@ func Make(ctx context.Context, pool *kernel.Pool, q Query) (*Plan, error) {
 var makePlan = contained("plan.Make", (*duck).plan)
 
 func (d *duck) plan(q Query) (*Plan, error) {
-	tree, err := parse(d, q.SQL)
+	if err := d.setTimeZone(q.TimeZone); err != nil {
+		return nil, err
+	}
+	tree, sql, err := parse(d, q.SQL)
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +96,7 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	columns, err := describe(d, q.SQL, tables)
+	columns, err := describe(d, sql, tables)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +104,7 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	if err := syntax.NestModifiers(d.ask, tree); err != nil {
 		return nil, err
 	}
-	if err := syntax.FixClock(d.ask, tree, q.Now, columnNames(tables)); err != nil {
+	if err := syntax.FixClock(d.ask, tree, q.Now, q.TimeZone, columnNames(tables)); err != nil {
 		return nil, err
 	}
 	b := builder{duck: d, Query: q, tree: tree, columns: columns}
@@ -107,12 +112,20 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	return b.build()
 }
 
-func parse(d *duck, sql string) (syntax.Node, error) {
-	tree, err := syntax.Parse(d.ask, sql)
-	if err != nil {
-		return nil, err
+// parse gives a checked tree, and SQL for it that DuckDB can bind: the user's own, if that will do.
+func parse(d *duck, sql string) (tree syntax.Node, _ string, err error) {
+	if tree, err = syntax.Parse(d.ask, sql); err != nil {
+		return nil, "", err
 	}
-	return tree, syntax.Check(sql, tree)
+	renamed := syntax.RenameSchema(tree)
+	if err = syntax.Check(sql, tree); err != nil || !renamed {
+		return tree, sql, err
+	}
+	if err := syntax.NestModifiers(d.ask, tree); err != nil {
+		return nil, "", err
+	}
+	sql, err = syntax.Print(d.ask, tree)
+	return tree, sql, err
 }
 
 func tableNames(tree syntax.Node) (names []string) {

@@ -28,8 +28,12 @@ func TestRefusals(t *testing.T) {
 		"":                                "0 statements",
 		"SELECT 1; SELECT 2":              "2 statements",
 		"COPY logs TO 'x'":                "one SELECT",
-		"SET threads = 9":                 "one SELECT",
-		"DESCRIBE logs":                   "one SELECT",
+		"/* x */ create or replace view v AS SELECT 1":    "CREATE OR REPLACE VIEW is not supported, as a job is one SELECT; keep a query's rows",
+		"GRANT ALL ON logs TO ada":                        "GRANT is not supported",
+		"PIVOT logs ON code":                              "lists its values with IN",
+		"FROM other.public.logs":                          "no schema",
+		"SET threads = 9":                                 "one SELECT",
+		"DESCRIBE logs":                                   "one SELECT",
 		"WITH d AS (DELETE FROM logs RETURNING *) FROM d": "may not change anything",
 		"FROM '/etc/passwd'":                              "does not exist",
 		"FROM duckdb_tables":                              "does not exist",
@@ -179,5 +183,35 @@ func TestPartitionsThatNeedSeals(t *testing.T) {
 		if got := slices.Compact(slices.Sorted(slices.Values(slices.Concat(answers[0]...)))); strings.Join(got, " ") != c.want {
 			t.Errorf("%s: got %v; want %s", c.sql, got, c.want)
 		}
+	}
+}
+
+func TestTablesAreInTheSchemaPublic(t *testing.T) {
+	want := must(planLogs(t, "SELECT code, hour FROM logs WHERE hour > 1"))
+	for _, sql := range []string{
+		"SELECT code, logs.hour FROM public.logs WHERE public.logs.hour > 1",
+		`SELECT braid.public.logs.code, hour FROM "braid"."PUBLIC".logs WHERE hour > 1`,
+		"WITH logs AS (SELECT 1) SELECT code, hour FROM public.logs WHERE hour > 1",
+	} {
+		got, err := planLogs(t, sql)
+		if check(t, err); show(got) != show(want) {
+			t.Errorf("%s has the plan\n%s", sql, show(got))
+		}
+	}
+}
+
+// Berlin's clocks went from 02:00 to 03:00 that night, so DuckDB reads 02:30 as 03:30.
+func TestPruneAllowsForAChangeOfClocks(t *testing.T) {
+	table := plan.Table{Name: "t", Columns: []piece.Column{{Name: "seen", Type: "TIMESTAMP"}}}
+	p, err := plan.Make(t.Context(), pool, plan.Query{Now: now, TimeZone: "Europe/Berlin", Tables: []plan.Table{table},
+		SQL: "FROM t WHERE seen > TIMESTAMPTZ '2027-03-28 03:20'"})
+	check(t, err)
+	between := func(low, high string) piece.Split {
+		return piece.Split{Rows: 2, Stats: []piece.Stats{{Column: "seen", Min: low, Max: high}}}
+	}
+	kept, err := plan.Prune(t.Context(), pool, p.Stages[0].Sides[0].Scan,
+		[]piece.Split{between("2027-03-20 00:00:00", "2027-03-26 00:00:00"), between("2027-03-28 02:30:00", "2027-03-28 03:10:00")})
+	if check(t, err); len(kept) != 1 || kept[0].Stats[0].Min != "2027-03-28 02:30:00" {
+		t.Errorf("kept %v, want only the split of that night", kept)
 	}
 }

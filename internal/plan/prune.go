@@ -22,7 +22,7 @@ func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []pi
 		return splits, nil
 	}
 	ask := func(sql string, args ...string) (rows [][]string, _ error) {
-		rows, err = askOfSplits(ctx, pool, statement{sql, args})
+		rows, err = askOfSplits(ctx, pool, statement{sql, args, scan.TimeZone})
 		return rows, err
 	}
 	for some := range slices.Chunk(splits, splitsAtOnce) {
@@ -38,13 +38,17 @@ func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []pi
 const splitsAtOnce = 4096
 
 type statement struct {
-	SQL  string
-	Args []string
+	SQL      string
+	Args     []string
+	TimeZone string
 }
 
 // askOfSplits evaluates the user's filter, which is all of pruning that a query can
 // make go wrong. It gives no rows if the filter is in error.
 var askOfSplits = contained("plan.Prune", func(d *duck, s statement) ([][]string, error) {
+	if err := d.setTimeZone(s.TimeZone); err != nil {
+		return nil, err
+	}
 	rows, _ := d.ask(s.SQL, s.Args...)
 	return rows, nil
 })
@@ -65,12 +69,17 @@ func survivors(ask syntax.Ask, scan *piece.Scan, splits []piece.Split) (kept []p
 	})
 	selected := []string{"place"}
 	for _, c := range columns {
+		single := fmt.Sprintf("facts[%d]::BOOLEAN", len(selected)+slices.Index(statistics, "single"))
 		for _, statistic := range statistics {
 			typ := "BOOLEAN"
 			if statistic == "min" || statistic == "max" {
 				typ = c.Type
 			}
-			selected = append(selected, fmt.Sprintf("TRY_CAST(facts[%d] AS %s) AS %s", len(selected), typ, split.Bound(statistic, c.Name)))
+			value := fmt.Sprintf("TRY_CAST(facts[%d] AS %s)", len(selected), typ)
+			if scan.TimeZone != "" && typ == "TIMESTAMP" {
+				value = pastClockChange(value, statistic, single)
+			}
+			selected = append(selected, value+" AS "+split.Bound(statistic, c.Name))
 		}
 	}
 	facts, _ := json.Marshal(rel.Each(splits, func(s piece.Split) []*string { // strings cannot fail
@@ -92,6 +101,14 @@ func survivors(ask syntax.Ask, scan *piece.Scan, splits []piece.Split) (kept []p
 		}
 	}
 	return kept
+}
+
+// pastClockChange moves a bound of local times outwards by a day, if the zone's clocks change within
+// a day of it. Compared with an instant, local times lose their order there: 02:30 on the night that
+// skips it is read as 03:30, which is after 03:10. A split of one value has no order to lose.
+func pastClockChange(bound, statistic, single string) string {
+	return strings.NewReplacer("@", bound, "±", map[string]string{"min": "-", "max": "+"}[statistic]).Replace(
+		"CASE WHEN " + single + " OR epoch((@ + INTERVAL 1 DAY)::TIMESTAMPTZ) - epoch((@ - INTERVAL 1 DAY)::TIMESTAMPTZ) = 2 * 86400 THEN @ ELSE @ ± INTERVAL 1 DAY END")
 }
 
 // bounds gives a split's statistics of a column as piece.Scan.Keep reads them.

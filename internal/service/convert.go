@@ -40,7 +40,7 @@ func jobOf(j ledger.Job) *api.Job {
 		Reason: legible(j.Reason + j.Output.Dropped), Priority: int32(j.Priority), Placement: j.Placement,
 		Driver: string(j.Driver), Attempt: string(j.Attempt), IsProgram: j.Program != ledger.Blob{}, Rows: j.Output.Rows, Bytes: j.Output.Bytes,
 		Submitted: timeOf(j.Now), Deadline: timeOf(j.Deadline), Ended: timeOf(j.Ended),
-		AllowPartial: j.AllowPartial, Partial: each(j.Partial, shortfallOf), Warnings: each(j.Warnings, legible),
+		TimeZone: j.TimeZone, AllowPartial: j.AllowPartial, Partial: each(j.Partial, shortfallOf), Warnings: each(j.Warnings, legible),
 	}
 }
 

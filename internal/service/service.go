@@ -66,6 +66,7 @@ type Service struct {
 	site      piece.Site
 	farAsks   *rate.Limiter
 	manifests *lru.Cache[ledger.JobID, piece.Manifest]
+	outputs   *lru.Cache[ledger.JobID, *api.Relation]
 }
 
 // Register serves the API on the node's port.
@@ -76,6 +77,7 @@ func Register(config Config) {
 		farAsks: rate.NewLimiter(farAsksPerSecond, farAsksPerSecond),
 	}
 	s.manifests, _ = lru.New[ledger.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
+	s.outputs, _ = lru.New[ledger.JobID, *api.Relation](cachedOutputs)
 	for procedure, role := range roles {
 		limit := maxRequest
 		switch {
@@ -100,6 +102,7 @@ var roles = map[string]auth.Role{
 	api.BraidGetOutputProcedure:  auth.Read,
 	api.BraidReadPartProcedure:   auth.Read,
 	api.BraidTablesProcedure:     auth.Read,
+	api.BraidCatalogProcedure:    auth.Read,
 	api.BraidLoadsProcedure:      auth.Read,
 	api.BraidSubmitProcedure:     auth.Submit,
 	api.BraidCancelProcedure:     auth.Submit,

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -27,6 +28,9 @@ import (
 )
 
 const maxRequestID = 256
+
+// zoneName is the form of a time zone's name. The planner finds out whether there is such a zone.
+var zoneName = regexp.MustCompile(`^[A-Za-z][\w/+-]{0,63}$`)
 
 // Submit costs one round of consensus: it plans against the nearest voter's
 // tables, and the write that records the job proves that they were current.
@@ -88,6 +92,8 @@ func checkRepeat(first ledger.Job, spec ledger.Spec, program *piece.Program) err
 		other = "another program"
 	case sqltext.OneLine(first.SQL) != sqltext.OneLine(spec.SQL):
 		other = "other SQL or parameters"
+	case first.TimeZone != spec.TimeZone:
+		other = "another time zone"
 	case first.State == ledger.Failed && (first.Limits != spec.Limits || timeAllowed(first) < timeAllowed(ledger.Job{Spec: spec})):
 		other = "other limits or a shorter deadline, which a retry would keep"
 	case other == "":
@@ -204,7 +210,7 @@ func (s *Service) checkLimits(ctx context.Context, own piece.Limits) error {
 func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
 		Priority: int(req.Priority), Placement: req.Placement, Now: time.Now().UTC(), Inputs: map[string]ledger.JobID{}}
-	spec.AllowPartial = req.AllowPartial
+	spec.AllowPartial, spec.TimeZone = req.AllowPartial, req.TimeZone
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())
 	}
@@ -222,6 +228,8 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 		return spec, invalid("a request id must have 1 to %d bytes", maxRequestID)
 	case req.Deadline != nil && req.Deadline.AsDuration() <= 0:
 		return spec, invalid("the deadline must be in the future")
+	case req.TimeZone != "" && (req.Program != nil || !zoneName.MatchString(req.TimeZone)):
+		return spec, invalid("only SQL can have a time zone, which is a name such as Europe/Berlin")
 	case isJobID(req.Name):
 		return spec, invalid("the name %s would be taken for a job's id; choose another", req.Name)
 	case req.Name != "":

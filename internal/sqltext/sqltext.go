@@ -160,3 +160,32 @@ func Guess(value string) string {
 	}
 	return Quote(value)
 }
+
+// Words gives each word, whole number, string, quoted name, parameter and sign, with
+// the offset at which it begins. It leaves out spaces and comments.
+func Words(sql string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		start, end := 0, 0 // of the word that has not been given yet
+		for k, token := range tokens(sql) {
+			if start < end && (k == blank || !continues(sql[start:end], token)) {
+				if !yield(start, sql[start:end]) {
+					return
+				}
+				start = end
+			}
+			if end += len(token); k == blank {
+				start = end
+			}
+		}
+		if start < end {
+			yield(start, sql[start:end])
+		}
+	}
+}
+
+// continues joins what tokens gives in pieces: digits, and the halves around a doubled quote.
+func continues(word, token string) bool {
+	isDigit := func(c byte) bool { return '0' <= c && c <= '9' }
+	next := token[0]
+	return isDigit(word[0]) && isDigit(next) || (next == '\'' || next == '"') && word[len(word)-1] == next
+}

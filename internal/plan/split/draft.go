@@ -216,7 +216,7 @@ func (s *splitter) settled(f flow) flow {
 func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	d, b := f.draft, f.branches[0]
 	c := closed{sides: d.sides, output: f.likelyBytes(), warning: d.warning}
-	c.Stage = piece.Stage{Reduce: b.sql(), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0}
+	c.Stage = piece.Stage{Reduce: b.sql(), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0, TimeZone: s.TimeZone}
 	read := 1.0
 	for i, side := range d.sides {
 		c.Sides, read = append(c.Sides, d.finish(side)), read+side.likely

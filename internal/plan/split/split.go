@@ -30,6 +30,7 @@ type Job struct {
 	Observed map[piece.ID]piece.Observed
 	Forgo    []piece.Saving
 	Rate     int64 // of a usual link, in bytes a second; 0 if unknown
+	TimeZone string
 	// KeySQL gives the SQL for a row's piece.Key.
 	KeySQL func(piece.Side) string
 }
@@ -123,7 +124,7 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 func (s *splitter) flow(n *rel.Node) flow {
 	switch n.Op {
 	case rel.Scan:
-		return scan(n)
+		return s.scan(n)
 	case rel.Inline:
 		return inline(n)
 	case rel.Reuse:
@@ -162,8 +163,8 @@ func (s *splitter) flow(n *rel.Node) flow {
 	return f
 }
 
-func scan(n *rel.Node) flow {
-	source := &piece.Scan{Table: n.Table.Name, Keep: Keep(n)}
+func (s *splitter) scan(n *rel.Node) flow {
+	source := &piece.Scan{Table: n.Table.Name, Keep: Keep(n), TimeZone: s.TimeZone}
 	var renames []string
 	for _, c := range n.Out {
 		source.Columns = append(source.Columns, piece.Column{Name: c.Label, Type: c.Type})

@@ -9,7 +9,7 @@ import (
 )
 
 // clocks gives, for each way to read the clock, what it means at the instant @.
-// Every node computes in UTC.
+// The casts are in the job's time zone.
 var clocks = map[string]string{
 	"now":                      "@::TIMESTAMPTZ",
 	"current_timestamp":        "@::TIMESTAMPTZ",
@@ -37,8 +37,8 @@ var clocksOfOne = map[string]string{
 var clockWords = Set("current_timestamp current_date current_time localtimestamp localtime")
 
 // FixClock replaces every reading of the clock by its value at now. Columns
-// holds the folded names of all columns of the query's tables.
-func FixClock(ask Ask, query Node, now time.Time, columns map[string]bool) error {
+// holds the folded names of all columns of the query's tables. The zone is empty for UTC.
+func FixClock(ask Ask, query Node, now time.Time, zone string, columns map[string]bool) error {
 	var readers []Node
 	query.Walk(func(n Node) bool {
 		if meaning, _ := clockReading(n, columns); meaning != "" {
@@ -47,6 +47,9 @@ func FixClock(ask Ask, query Node, now time.Time, columns map[string]bool) error
 		return true
 	})
 	instant := sqltext.Quote(now.UTC().Format("2006-01-02 15:04:05.999999"))
+	if zone != "" {
+		instant = strings.TrimSuffix(instant, "'") + "+00'::TIMESTAMPTZ"
+	}
 	for i := range readers {
 		n := readers[len(readers)-1-i] // innermost first, as an argument may read the clock too
 		meaning, argument := clockReading(n, columns)

@@ -120,3 +120,35 @@ func Mentions(query Node) func(table, column string) bool {
 		return all || named[Fold(column)]
 	}
 }
+
+// Tables lie in Database.Schema. Those are the names that Postgres clients are shown.
+const Database, Schema = "braid", "public"
+
+// RenameSchema turns public.t and braid.public.t into main.t, which is where DuckDB
+// keeps tables, and does the same in columns' names. It reports whether it changed anything.
+func RenameSchema(query Node) (changed bool) {
+	tables := map[string]bool{}
+	query.Walk(func(n Node) bool {
+		if n.Text("type") != "BASE_TABLE" {
+			return true
+		}
+		tables[Fold(n.Text("table_name"))] = true
+		if database := Fold(n.Text("catalog_name")); Fold(n.Text("schema_name")) == Schema && (database == "" || database == Database) {
+			n["catalog_name"], n["schema_name"], changed = "", "main", true
+			n["qualified_name"] = map[string]any{"path": []any{"main", n["table_name"]}}
+		}
+		return true
+	})
+	query.Walk(func(n Node) bool {
+		path := n.Texts("column_names")
+		if len(path) > 3 && Fold(path[0]) == Database {
+			path = path[1:]
+		}
+		if len(path) > 2 && Fold(path[0]) == Schema && tables[Fold(path[1])] {
+			all := n.List("column_names")
+			n["column_names"], changed = append([]any{"main"}, all[len(all)-len(path)+1:]...), true
+		}
+		return true
+	})
+	return changed
+}

@@ -120,6 +120,9 @@ func Parse(ask Ask, sql string) (Node, error) {
 	if strings.ContainsRune(sql, 0) {
 		return nil, &Refusal{"the SQL holds a NUL byte; write chr(0) instead"}
 	}
+	if err := refuseStatement(sql); err != nil {
+		return nil, err
+	}
 	rows, err := ask("SELECT json_serialize_sql($1::VARCHAR)", sql)
 	if err != nil {
 		return nil, fmt.Errorf("parse the query: %w", err)
@@ -135,7 +138,7 @@ func Parse(ask Ask, sql string) (Node, error) {
 	case reply.Text("error_type") == "parser":
 		return nil, &Refusal{"Parser Error: " + reply.Text("error_message") + point(sql, reply["position"])}
 	case reply.Flag("error"):
-		return nil, &Refusal{"a job is one SELECT and nothing else (a PIVOT must list its values with IN)"}
+		return nil, &Refusal{"a job is one SELECT, and DuckDB reads this as something more. A PIVOT is one SELECT only if it lists its values with IN"}
 	case len(statements) != 1:
 		return nil, &Refusal{fmt.Sprintf("a job is one SELECT, and this is %d statements", len(statements))}
 	}
