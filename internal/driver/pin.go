@@ -80,7 +80,7 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 	tables, err := book.Pinned(ctx, j.Pin...)
 	for i, pin := range j.Pin {
 		if err == nil && pin.Reading == nil {
-			tables[i].Loads = slices.DeleteFunc(tables[i].Loads, func(load ledger.Load) bool {
+			tables[i].Loads = slices.DeleteFunc(slices.Clone(tables[i].Loads), func(load ledger.Load) bool {
 				return slices.ContainsFunc(j.Partial, func(s ledger.Shortfall) bool { return s.LeftOut && s.Site == load.Site })
 			})
 		}

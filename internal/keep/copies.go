@@ -27,7 +27,7 @@ const (
 // outputs visits each kept output that has a part at this site.
 func (k *Keeper) outputs(ctx context.Context, visit func(ledger.Job, piece.Manifest) error) error {
 	l := k.Ledger.Local()
-	jobs, err := l.Jobs(ctx)
+	jobs, err := l.KeptJobs(ctx)
 	records := len(jobs)
 	for _, j := range jobs {
 		if j.Life(j.Attempt) != ledger.Kept || !slices.Contains(j.Output.Sites, k.site) {

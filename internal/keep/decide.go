@@ -135,5 +135,5 @@ func superseded(jobs []ledger.Job, names map[string]ledger.JobID) (ids []ledger.
 func outdates(j ledger.Job, oldestFirst []ledger.Job, names map[string]ledger.JobID) bool {
 	holder, named := names[j.Name]
 	i := slices.IndexFunc(oldestFirst, func(other ledger.Job) bool { return named && other.ID == holder })
-	return i >= 0 && oldestFirst[i].Seq < j.Seq
+	return named && (i < 0 || oldestFirst[i].Seq < j.Seq) // an output that is not listed has only just come
 }

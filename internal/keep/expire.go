@@ -56,20 +56,24 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 		t.replaced = nil
 		return nil
 	}
-	jobs, err := t.Ledger.Local().Jobs(ctx)
+	local, now := t.Ledger.Local(), time.Now()
+	kept, err := local.KeptJobs(ctx)
 	if err != nil {
 		return err
 	}
-	names, err := t.Ledger.Local().Names(ctx) // second, so that it knows of all those jobs
+	old, err := local.JobsWithoutOutput(ctx, now.Add(-policy.History))
 	if err != nil {
 		return err
 	}
-	now := time.Now()
-	t.replaced = t.replaced.see(now, superseded(jobs, names))
+	names, err := local.Names(ctx) // last, so that it knows of all those jobs
+	if err != nil {
+		return err
+	}
+	t.replaced = t.replaced.see(now, superseded(kept, names))
 	var writing errgroup.Group
 	writing.SetLimit(writesAtOnce)
-	for _, j := range jobs {
-		if reason := policy.expiry(j, now, t.replaced.length(now, j.ID)); reason != "" && j.Life(j.Attempt) == ledger.Kept {
+	for _, j := range kept {
+		if reason := policy.expiry(j, now, t.replaced.length(now, j.ID)); reason != "" {
 			writing.Go(func() error {
 				slog.Info("dropping an output", "job", j.ID, "why", reason)
 				_, err := t.Ledger.DropOutput(ctx, j.ID, reason)
@@ -78,7 +82,10 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 				}
 				return err
 			})
-		} else if policy.forgets(j, now) && !outdates(j, jobs, names) {
+		}
+	}
+	for _, j := range old {
+		if policy.forgets(j, now) && !outdates(j, kept, names) {
 			writing.Go(func() error { return t.Ledger.Forget(ctx, j.Attempt) })
 		}
 	}

@@ -212,19 +212,31 @@ func numeric(name string) bool {
 
 // mergeStats sums up the statistics of several files, for estimates only: bounds
 // that are not numbers are compared as text.
-func mergeStats(columns []piece.Column, files [][]piece.Stats) (merged []piece.Stats) {
+func mergeStats(columns []piece.Column, files [][]piece.Stats) []piece.Stats {
+	return withSketchedCounts(sumStats(columns, files))
+}
+
+func withSketchedCounts(stats []piece.Stats) []piece.Stats {
+	stats = slices.Clone(stats)
+	for i, s := range stats {
+		stats[i].Distinct = max(s.Distinct, int64(s.Sketch.Count()))
+	}
+	return stats
+}
+
+// sumStats goes through the files in order. Its result can stand for them in a longer list.
+func sumStats(columns []piece.Column, files [][]piece.Stats) (merged []piece.Stats) {
 	for _, c := range columns {
-		sum, found := piece.Stats{Column: c.Name}, false
+		sum, found, numbers := piece.Stats{Column: c.Name}, false, numeric(c.Type)
 		for _, stats := range files {
 			if i := slices.IndexFunc(stats, func(s piece.Stats) bool { return strings.EqualFold(s.Column, c.Name) }); i >= 0 {
 				if !found {
 					sum.Sketch = stats[i].Sketch
 				}
-				sum, found = addStats(sum, stats[i], numeric(c.Type)), true
+				sum, found = addStats(sum, stats[i], numbers), true
 			}
 		}
 		if found {
-			sum.Distinct = max(sum.Distinct, int64(sum.Sketch.Count()))
 			merged = append(merged, sum)
 		}
 	}
@@ -233,9 +245,12 @@ func mergeStats(columns []piece.Column, files [][]piece.Stats) (merged []piece.S
 
 func addStats(sum, s piece.Stats, numbers bool) piece.Stats {
 	less := func(a, b string) bool {
+		if !numbers {
+			return a < b
+		}
 		x, okX := new(big.Float).SetString(a)
 		y, okY := new(big.Float).SetString(b)
-		if numbers && okX && okY {
+		if okX && okY {
 			return x.Cmp(y) < 0
 		}
 		return a < b

@@ -25,6 +25,9 @@ const (
 type Fate struct {
 	Life  Life
 	Files map[piece.Hash]bool // of a kept owner
+	// Pinned says that some of them are kept only for a running job. That ends without a
+	// change to the owner's record, so FollowFates does not tell of it: ask again.
+	Pinned bool
 }
 
 // Keeps reports whether a file must stay. Once false, it is false for ever.
@@ -88,6 +91,7 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fa
 		return Fate{}, err
 	}
 	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
+	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p Partition) bool { return p.hasEnded() && !p.isReplaced() })
 	for _, s := range splits {
 		fate.Files[s.Hash] = true
 	}
@@ -109,20 +113,23 @@ func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 	if load.Since == 0 {
 		return load, Alive, nil
 	}
-	if !slices.ContainsFunc(load.Partitions, func(p Partition) bool { return p.Until != 0 }) {
+	if !slices.ContainsFunc(load.Partitions, Partition.hasEnded) {
 		return load, Kept, nil
 	}
 	versions, err := t.versionsInUse(h)
 	if err != nil {
 		return load, Unknown, err
 	}
-	load = load.Only(func(p Partition) bool {
-		return p.isReplaced() || slices.ContainsFunc(versions, func(v int64) bool { return load.had(p, v) })
-	})
-	if len(load.Partitions) == 0 {
+	if load = load.neededBy(versions); len(load.Partitions) == 0 {
 		return load, Dead, nil
 	}
 	return load, Kept, nil
+}
+
+func (l Load) neededBy(versions []int64) Load {
+	return l.Only(func(p Partition) bool {
+		return p.isReplaced() || slices.ContainsFunc(versions, func(v int64) bool { return l.had(p, v) })
+	})
 }
 
 func (t *txn) versionsInUse(h history) ([]int64, error) {

@@ -25,26 +25,35 @@ type fixture struct {
 	kv  *flakyKV
 	// at has a handle for each site. The fixture's own is a's.
 	at func(piece.Site) *ledger.Ledger
+	// near gives a fixture on the same ledger whose calls are counted, and fail, apart from this one's.
+	near func() fixture
 }
 
 func setUp(t *testing.T) fixture {
 	t.Parallel()
 	client := ledgertest.Client(t)
-	kv := &flakyKV{KV: client.KV}
-	client.KV = kv
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	authority := ok(pki.NewAuthority())
-	at := func(site piece.Site) *ledger.Ledger {
-		return ledgertest.Open(client, ok(authority.Issue(piece.Node(site+"/0"))), 2)
+	var connect func() fixture
+	connect = func() fixture {
+		kv, own := &flakyKV{KV: client.KV}, clientv3.NewCtxClient(ctx)
+		own.KV, own.Watcher, own.Maintenance = kv, client.Watcher, client.Maintenance
+		at := func(site piece.Site) *ledger.Ledger {
+			return ledgertest.Open(own, ok(authority.Issue(piece.Node(site+"/0"))), 2)
+		}
+		return fixture{at("a"), t, ctx, kv, at, connect}
 	}
-	return fixture{at("a"), t, ctx, kv, at}
+	return connect()
 }
 
 type flakyKV struct {
 	clientv3.KV
 	calls  atomic.Int64
 	rounds atomic.Int64 // calls that need the leader
+	read   atomic.Int64 // bytes of values
+	// overtake, if set, runs before each write is sent, as others would while it crossed a link.
+	overtake atomic.Pointer[func()]
 	// lose, if set, runs after the next write has applied, whose answer is then lost.
 	lose atomic.Pointer[func()]
 	// stale, if set, answers the next read, as a voter that is behind would.
@@ -75,11 +84,24 @@ func (t *flakyTxn) Then(ops ...clientv3.Op) clientv3.Txn {
 	return t
 }
 
+func (t *flakyTxn) Else(ops ...clientv3.Op) clientv3.Txn {
+	t.Txn = t.Txn.Else(ops...)
+	return t
+}
+
 func (t *flakyTxn) Commit() (*clientv3.TxnResponse, error) {
 	if stale := t.kv.stale.Swap(nil); stale != nil {
 		return stale, nil
 	}
+	if others := t.kv.overtake.Load(); others != nil && t.writes {
+		(*others)()
+	}
 	resp, err := t.Txn.Commit()
+	for i := 0; err == nil && i < len(resp.Responses); i++ {
+		for _, kv := range resp.Responses[i].GetResponseRange().GetKvs() {
+			t.kv.read.Add(int64(len(kv.Value)))
+		}
+	}
 	t.kv.last.Store(resp)
 	t.kv.calls.Add(1)
 	if t.round {

@@ -14,18 +14,24 @@ import (
 	"braid/internal/piece"
 )
 
-// key moves when a job ends, so that leads list open jobs without the history.
+// key moves as a job ends and as its output goes, so that open jobs and outputs are each listed without the rest.
 func (j Job) key() string {
-	if j.State.Ended() {
-		return overPrefix + string(j.ID)
+	switch {
+	case !j.State.Ended():
+		return openPrefix + string(j.ID)
+	case j.Life(j.Attempt) == Kept:
+		return keptPrefix + string(j.ID)
 	}
-	return openPrefix + string(j.ID)
+	return overPrefix + string(j.ID)
 }
 
-// jobKeys are the places where a job may be. It is in one at most.
+// jobKeys are the places where a job may be. It is in one at most. The first recordPlaces
+// hold its record, and the last says that it has been forgotten.
 func jobKeys(id JobID) []string {
-	return []string{openPrefix + string(id), overPrefix + string(id), gonePrefix + string(id)}
+	return []string{openPrefix + string(id), keptPrefix + string(id), overPrefix + string(id), gonePrefix + string(id)}
 }
+
+const recordPlaces = 3
 
 // nameValue sorts by age, so that etcd can tell the newer job without a read.
 func (j Job) nameValue() string { return string(summed(fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))) }
@@ -52,9 +58,9 @@ func (t *txn) findJob(id JobID) (j Job, found, expired bool, err error) {
 	if err != nil {
 		return Job{}, false, false, err
 	}
-	kv := cmp.Or(kvs[0], kvs[1])
+	kv := cmp.Or(kvs[:recordPlaces]...)
 	if kv == nil {
-		return Job{}, false, kvs[2] != nil, nil
+		return Job{}, false, kvs[recordPlaces] != nil, nil
 	}
 	t.guard(string(kv.Key), kv.ModRevision)
 	j, err = decodeJob(kv)
@@ -69,8 +75,8 @@ func (t *txn) job(id JobID) (Job, error) {
 	return j, err
 }
 
-func (t *txn) jobs(prefix string, opts ...clientv3.OpOption) ([]Job, error) {
-	kvs, err := t.list(prefix, opts...)
+func (t *txn) jobs(prefix string) ([]Job, error) {
+	kvs, err := t.list(prefix)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +86,7 @@ func (t *txn) jobs(prefix string, opts ...clientv3.OpOption) ([]Job, error) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Compare(a.Seq, b.Seq) })
+	slices.SortFunc(jobs, bySeq)
 	return jobs, nil
 }
 
@@ -99,24 +105,9 @@ func (l *Ledger) Job(ctx context.Context, id JobID) (Job, error) {
 	})
 }
 
-// Jobs lists all jobs that have not expired, the oldest first.
-func (l *Ledger) Jobs(ctx context.Context) ([]Job, error) {
-	return view(ctx, l, func(t *txn) ([]Job, error) { return t.jobs(jobPrefix) })
-}
-
-// JobsSince lists the jobs whose records were written after a revision, and
-// gives the revision to ask with next time. Begin with 0.
-func (l *Ledger) JobsSince(ctx context.Context, revision int64) (jobs []Job, next int64, err error) {
-	jobs, err = view(ctx, l, func(t *txn) ([]Job, error) {
-		jobs, err := t.jobs(jobPrefix, clientv3.WithMinModRev(revision+1))
-		next = t.revision
-		return jobs, err
-	})
-	if err != nil {
-		return nil, revision, err
-	}
-	return jobs, max(revision, next), nil
-}
+// Jobs lists all jobs that have not expired, the oldest first. It reads the whole history, so
+// what is done often uses OpenJobs, KeptJobs, RecentJobs or FindJobs.
+func (l *Ledger) Jobs(ctx context.Context) ([]Job, error) { return l.FindJobs(ctx, JobSearch{}) }
 
 // JobToRead reads a job in order to give out its output, and so must know of any
 // drop. But one of two sites may take the majority with it, and output has to
@@ -178,7 +169,7 @@ func (l *Ledger) WaitJob(ctx context.Context, id JobID) (Job, error) {
 			return j, err
 		}
 		// The end that wakes it may be an earlier attempt's, so the job is read again.
-		l.watch(ctx, overPrefix+string(id), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.PUT })
+		l.watch(ctx, openPrefix+string(id), seen, func(e *clientv3.Event) bool { return e.Type == mvccpb.DELETE })
 	}
 }
 

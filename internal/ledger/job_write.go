@@ -78,7 +78,7 @@ func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, ap
 		if job.State == Running {
 			t.guardTables(tables)
 		}
-		t.put(job.key(), job)
+		t.putJob(Job{}, job)
 		resp, err := t.commit()
 		if applied = err == nil && resp.Succeeded; applied {
 			job.Seq = resp.Header.Revision
@@ -114,10 +114,7 @@ func (l *Ledger) change(ctx context.Context, id JobID, step func(*txn, Job) (Job
 			t.writes = nil
 			return err
 		}
-		if before.key() != after.key() {
-			t.delete(before.key())
-		}
-		t.put(after.key(), after)
+		t.putJob(before, after)
 		return nil
 	})
 	return after, err

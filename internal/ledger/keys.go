@@ -13,10 +13,14 @@ import (
 // The keys, in full:
 //
 //	job/open/<job>                 a job that is waiting or running
-//	job/over/<job>                 a job that has ended
+//	job/kept/<job>                 a job that has an output
+//	job/over/<job>                 a job that has ended, and has none
+//	named/..., ended/...           indexes of jobs; see job_index.go
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     written by each pin of a job's output
-//	table/<table>                  a table's head; every change to the table writes it
+//	version/<table>                written by every change to a table; its revision is the table's version
+//	table/<table>                  a table's head; written by every change but those that commute
+//	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
 //	seal/<table>/<site>/<part>     a seal
@@ -26,7 +30,12 @@ import (
 const (
 	jobPrefix     = "job/"
 	openPrefix    = "job/open/"
+	keptPrefix    = "job/kept/"
 	overPrefix    = "job/over/"
+	namedPrefix   = "named/"
+	endedPrefix   = "ended/"
+	versionPrefix = "version/"
+	turnPrefix    = "turn/"
 	namePrefix    = "name/"
 	readPrefix    = "read/"
 	tablePrefix   = "table/"

@@ -85,8 +85,8 @@ func (t Table) OlderThan(j Job) bool { return t.reading == nil && t.readAt < j.r
 func (t *txn) checkPin(j Job, table Table) error {
 	id, changed := tableID(table.Name), fmt.Errorf("pin table %s: %w", table.Name, ErrChanged)
 	if table.OlderThan(j) {
-		var now head
-		if _, err := t.get(tablePrefix+id, &now); err != nil || now.Version == table.Version {
+		kvs, err := t.peek(versionPrefix + id)
+		if t.guard(versionPrefix+id, table.Version); err != nil || kvs[0].GetModRevision() == table.Version {
 			return err
 		}
 		return changed

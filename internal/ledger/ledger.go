@@ -55,7 +55,10 @@ const (
 	// of a burst waits here, where it delays no publishing write, and no other user.
 	submitWindow = 96
 	cachedBlobs  = 1024
-	cachedTables = 64
+	// A table's mirror takes about 4 KB for each load. Most tables have few, and a node that
+	// lists the tables needs them all.
+	cachedTables = 4096
+	cachedSums   = 4096
 	cachedProofs = 1 << 16
 )
 
@@ -78,16 +81,22 @@ type Ledger struct {
 	idle    bool // nobody waits for its reads
 	submits *fair.Semaphore
 	blobs   *lru.Cache[piece.Hash, []byte]
-	tables  *lru.Cache[string, history]
+	tables  *lru.Cache[string, *tableMirror]
+	sums    *statSums
+	kept    *digest[Job, []Job]
+	names   *digest[JobID, map[string]JobID]
 	proven  *lru.Cache[pki.Statement, struct{}]
 }
 
 // New makes a node's handle. Sites counts the cluster's sites, for Manifest.Check.
 func New(voters Voters, self *pki.Identity, sites func() int) *Ledger {
 	blobs, _ := lru.New[piece.Hash, []byte](cachedBlobs) // fails only for a size below 1
-	tables, _ := lru.New[string, history](cachedTables)
+	tables, _ := lru.New[string, *tableMirror](cachedTables)
 	proven, _ := lru.New[pki.Statement, struct{}](cachedProofs)
-	return &Ledger{voters: voters, self: self, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, tables: tables, proven: proven}
+	return &Ledger{
+		voters: voters, self: self, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
+		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(),
+	}
 }
 
 // Local returns a handle whose reads come from the nearest voter alone. They

@@ -131,7 +131,7 @@ func (l *Ledger) BeginEmpty(ctx context.Context, table string, loader piece.Node
 func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(history, Load) error) error {
 	id := tableID(table)
 	return l.update(ctx, func(t *txn) error {
-		h, err := t.history(id)
+		h, err := t.peekHistory(id)
 		if _, found := h.load(load.ID); err != nil || found {
 			return err
 		}
@@ -141,9 +141,14 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 		if err := t.refuseGone(load.ID); err != nil {
 			return err
 		}
-		h.Name = cmp.Or(h.Name, table)
+		// Beginnings commute with each other: none writes the head, unless the table is new.
+		t.guard(tablePrefix+id, h.headRevision)
+		t.guard(loadKey(id, load.ID), 0)
+		if h.Name == "" {
+			t.put(tablePrefix+id, head{Name: table})
+		}
 		t.put(loadKey(id, load.ID), load)
-		t.extend(h.head)
+		t.touch(h.head)
 		return nil
 	})
 }
@@ -152,12 +157,14 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 func (l *Ledger) Load(ctx context.Context, id piece.Owner) (Load, error) {
 	table, _ := parseLoad(id)
 	return view(ctx, l, func(t *txn) (Load, error) {
-		h, err := t.history(table)
-		load, found := h.load(id)
-		if err == nil && !found {
-			err = fmt.Errorf("load %q: %w; it may have been given up", id, ErrNotFound)
+		kvs, err := t.peek(loadKey(table, id))
+		if err != nil {
+			return Load{}, err
 		}
-		return load, err
+		if kvs[0] == nil {
+			return Load{}, fmt.Errorf("load %q: %w; it may have been given up", id, ErrNotFound)
+		}
+		return decodeLoad(kvs[0])
 	})
 }
 
@@ -182,7 +189,7 @@ func partitionsOf(sources []Source, splits []piece.Split) (partitions []Partitio
 }
 
 func (h history) load(id piece.Owner) (Load, bool) {
-	if i := slices.IndexFunc(h.loads, func(l Load) bool { return l.ID == id }); i >= 0 {
+	if i, ok := h.places[id]; ok {
 		return h.loads[i], true
 	}
 	return Load{}, false
@@ -325,6 +332,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	if err != nil {
 		return load, err
 	}
+	shapes := len(h.Shapes)
 	if h.head, err = h.agreed(without(columns, load.hidden), load.Stats); err != nil {
 		return load, err
 	}
@@ -332,8 +340,10 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	load = t.putCommitted(tableID(begun.Table), load) // not by the head's name, which nobody has signed
 	if len(p.Heals)+len(p.Replace) > 0 {
 		t.advance(h.head)
-	} else {
+	} else if len(h.Shapes) > shapes {
 		t.extend(h.head)
+	} else {
+		t.touch(h.head)
 	}
 	return load, nil
 }
@@ -429,7 +439,7 @@ func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
 
 // bury deletes a load's records, and leaves the proof that it is dead.
 func (t *txn) bury(h history, load piece.Owner) {
-	t.delete(loadKey(tableID(h.Name), load))
+	t.delete(loadKey(h.id, load))
 	t.deleteBlobs(load)
 	t.put(gonePrefix+string(load), true)
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -33,7 +32,7 @@ type Table struct {
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
 
-	revision int64 // of the head
+	sums     *statSums
 	setbacks map[piece.Site]Setback
 	reading  *Reading // if it is a job's output
 	readAt   int64    // the revision of the ledger, if it was read as the latest version
@@ -133,37 +132,6 @@ func (l Load) Only(keep func(Partition) bool) Load {
 
 func (l Load) first() int64 { return cmp.Or(l.First, l.Since) }
 
-// A Holding sums up what one site has of a table.
-type Holding struct {
-	Site        piece.Site
-	Rows, Bytes int64
-	Stats       []piece.Stats
-	Partitions  []Partition // by name
-}
-
-// Holdings lists the sites that have input, by name.
-func (t Table) Holdings() []Holding {
-	bySite := map[piece.Site][]Load{}
-	for _, load := range t.Loads {
-		bySite[load.Site] = append(bySite[load.Site], load)
-	}
-	var holdings []Holding
-	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		h := Holding{Site: site}
-		var stats [][]piece.Stats
-		for _, load := range bySite[site] {
-			stats = append(stats, load.Stats)
-			for _, p := range load.Partitions {
-				h.Rows, h.Bytes = h.Rows+p.Rows, h.Bytes+p.Bytes
-				h.Partitions = addPartition(h.Partitions, p)
-			}
-		}
-		h.Stats = mergeStats(t.Columns, stats)
-		holdings = append(holdings, h)
-	}
-	return holdings
-}
-
 // addPartition adds p into a list that is sorted by name.
 func addPartition(sums []Partition, p Partition) []Partition {
 	i, found := findPartition(sums, p.Name)
@@ -242,10 +210,14 @@ func selects(selector, partition string) bool {
 	return true
 }
 
-// head is the record that every change to a table rewrites.
+// head is the record of all that a table has besides its loads and seals.
 type head struct {
-	Name    string
-	Version int64
+	id   string // from its key, and not from its name, which nobody has signed
+	Name string
+	// Version is the ledger's revision at the table's last change, and is not stored. A change that
+	// guards it cannot know its own revision, and marks what it adds or ends with Version+1: no
+	// version of the table lies between the two.
+	Version int64   `cbor:"-"`
 	Shapes  []shape // the oldest first
 	Declaration
 	Attachments    []Attachment           `cbor:",omitempty"`
@@ -262,23 +234,40 @@ type shape struct {
 	Columns []piece.Column
 }
 
-// history holds every version of a table that a job may have pinned.
+// history holds every version of a table that a job may have pinned. All who read one version
+// share its slices.
 type history struct {
 	head
-	revision int64
-	loads    []Load
-	seals    []Seal
+	headRevision int64
+	loads        []Load // by Since
+	places       map[piece.Owner]int
+	seals        []Seal
+	// present has the latest version's lists of loads, since nearly every reader wants those.
+	present *Table
+	sums    *statSums
 }
 
 func (h history) latest() Table { return h.at(h.Version) }
 
 func (h history) at(version int64) Table {
-	t := Table{Name: h.Name, Version: version, Declaration: h.Declaration, Seals: h.seals, LastDropped: h.LastDropped, setbacks: h.Setbacks, Attachments: h.Attachments, revision: h.revision}
+	var t Table
+	if h.present != nil && h.present.Version == version {
+		t = *h.present
+	} else {
+		t = h.loadsAt(version)
+	}
+	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
+	t.LastDropped, t.setbacks, t.sums = h.LastDropped, h.Setbacks, h.sums
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns
 		}
 	}
+	return t
+}
+
+func (h history) loadsAt(version int64) Table {
+	t := Table{Version: version, Loads: make([]Load, 0, len(h.loads))}
 	for _, load := range h.loads {
 		if load.Since == 0 {
 			t.Loading = append(t.Loading, load)
@@ -291,8 +280,11 @@ func (h history) at(version int64) Table {
 			t.Loads = append(t.Loads, h.hideDropped(load, version))
 		}
 	}
+	t.Loads, t.Loading, t.Replaced = slices.Clip(t.Loads), slices.Clip(t.Loading), slices.Clip(t.Replaced)
 	return t
 }
+
+func (p Partition) hasEnded() bool { return p.Until != 0 }
 
 func (p Partition) isReplaced() bool { return p.Replaced != nil }
 
@@ -303,6 +295,9 @@ func (l Load) had(p Partition, version int64) bool {
 
 // in keeps the partitions of a committed load that a version has.
 func (l Load) in(version int64) Load {
+	if !slices.ContainsFunc(l.Partitions, func(p Partition) bool { return p.hasEnded() || max(l.Since, p.Since) > version }) {
+		return l
+	}
 	l = l.Only(func(p Partition) bool { return l.had(p, version) })
 	for i := range l.Partitions {
 		l.Partitions[i].Until, l.Partitions[i].Replaced = 0, nil // a later drop must not change what a pin shows

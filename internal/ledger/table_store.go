@@ -6,44 +6,99 @@ import (
 	"fmt"
 	"slices"
 
+	"go.etcd.io/etcd/api/v3/mvccpb"
+
 	"braid/internal/piece"
 )
 
-// history reads a table and guards its head. A table that does not exist has version 0.
-func (t *txn) history(id string) (h history, err error) {
-	kvs, err := t.peek(tablePrefix + id)
-	if err != nil {
-		return h, err
-	}
-	h.revision = kvs[0].GetModRevision()
-	t.guard(tablePrefix+id, h.revision)
-	if kvs[0] == nil {
-		return h, nil
-	}
-	if cached, ok := t.tables.Get(id); ok && cached.revision == h.revision {
-		return cached, nil
-	}
-	if err := decode(kvs[0].Value, &h.head); err != nil {
-		return h, err
-	}
-	if h.loads, err = t.loads(id); err != nil {
-		return h, err
-	}
-	if h.seals, err = listOf[Seal](t, sealPrefix+id+"/"); err != nil {
-		return h, err
-	}
-	slices.SortStableFunc(h.loads, func(a, b Load) int { return cmp.Compare(a.Since, b.Since) })
-	t.tables.Add(id, h)
-	return h, nil
+// A tableMirror is what this node has read of a table.
+type tableMirror struct {
+	latch latch
+	loads *mirror[Load]
+	seals *mirror[Seal]
+	last  history
+	// lastRead is a revision at which last was the table's latest version.
+	lastRead int64
 }
 
-func (t *txn) loads(table string) ([]Load, error) {
-	kvs, err := t.list(loadPrefix + table + "/")
-	loads := make([]Load, len(kvs))
-	for i := 0; i < len(kvs) && err == nil; i++ {
-		loads[i].key, err = string(kvs[i].Key), decode(kvs[i].Value, &loads[i])
+func (l *Ledger) mirrorOf(id string) *tableMirror {
+	if m, ok := l.tables.Get(id); ok {
+		return m
 	}
-	return loads, err
+	m := &tableMirror{latch: newLatch(), loads: newMirror(loadPrefix+id+"/", decodeLoad), seals: newMirror(sealPrefix+id+"/", decodeSeal)}
+	if earlier, ok, _ := l.tables.PeekOrAdd(id, m); ok {
+		return earlier
+	}
+	return m
+}
+
+func decodeLoad(kv *mvccpb.KeyValue) (load Load, err error) {
+	err = decode(kv.Value, &load)
+	load.key = string(kv.Key)
+	return load, err
+}
+
+func decodeSeal(kv *mvccpb.KeyValue) (seal Seal, err error) { return seal, decode(kv.Value, &seal) }
+
+// history reads a table, and guards all of it. A table that does not exist has version 0.
+func (t *txn) history(id string) (history, error) {
+	h, err := t.peekHistory(id)
+	t.guard(versionPrefix+id, h.Version)
+	return h, err
+}
+
+// peekHistory reads a table, and guards none of it.
+func (t *txn) peekHistory(id string) (h history, err error) {
+	first := t.revision == 0
+	t.table, h.id = id, id
+	kvs, err := t.peek(versionPrefix + id)
+	if err != nil || kvs[0] == nil {
+		return h, err
+	}
+	version, m := kvs[0].ModRevision, t.mirrorOf(id)
+	if err := m.latch.lock(t.ctx); err != nil {
+		return h, err
+	}
+	defer m.latch.unlock()
+	if first && m.last.Version > version {
+		// Another reader has meanwhile seen a later version. That serves as well, and saves taking the mirror back.
+		t.revision = m.lastRead
+	} else if m.last.Version != version {
+		if h, err = m.read(t, id, version); err != nil {
+			return h, err
+		}
+		m.last, m.lastRead = h, t.revision
+	}
+	return m.last, nil
+}
+
+func (m *tableMirror) read(t *txn, id string, version int64) (history, error) {
+	kvs, err := t.peek(tablePrefix + id)
+	if err != nil {
+		return history{}, err
+	}
+	h := history{head: head{id: id}, headRevision: kvs[0].GetModRevision(), sums: t.sums}
+	if kvs[0] != nil {
+		if err := decode(kvs[0].Value, &h.head); err != nil {
+			return history{}, err
+		}
+	}
+	if _, err := m.loads.sync(t); err != nil {
+		return history{}, err
+	}
+	if _, err := m.seals.sync(t); err != nil {
+		return history{}, err
+	}
+	h.Version, h.loads = version, m.loads.sorted(bySince)
+	h.seals = m.seals.sorted(func(a, b *Seal) int {
+		return cmp.Or(cmp.Compare(a.Site, b.Site), cmp.Compare(a.Partition, b.Partition))
+	})
+	h.places = make(map[piece.Owner]int, len(h.loads))
+	for i := len(h.loads) - 1; i >= 0; i-- {
+		h.places[h.loads[i].ID] = i
+	}
+	h.present = new(h.loadsAt(version))
+	return h, nil
 }
 
 func listOf[T any](t *txn, prefix string) ([]T, error) {
@@ -62,16 +117,19 @@ func listOf[T any](t *txn, prefix string) ([]T, error) {
 
 // advance writes the head of the table's next version.
 func (t *txn) advance(h head) {
-	t.put(revisedPrefix+tableID(h.Name), true)
+	t.put(revisedPrefix+h.id, true)
 	t.extend(h)
 }
 
 // extend is advance for a change that takes no row, column or seal away. It does
 // not stop a job from pinning the version before it (see checkPin).
 func (t *txn) extend(h head) {
-	h.Version++
-	t.put(tablePrefix+tableID(h.Name), h)
+	t.put(tablePrefix+h.id, h)
+	t.touch(h)
 }
+
+// touch makes a new version of a table whose head stays as it is.
+func (t *txn) touch(h head) { t.put(versionPrefix+h.id, true) }
 
 // reshaped is the head with other columns from its next version on.
 func (h head) reshaped(columns []piece.Column) head {
@@ -81,7 +139,7 @@ func (h head) reshaped(columns []piece.Column) head {
 
 func (t *txn) guardTables(tables []Table) {
 	for _, table := range tables {
-		t.guard(tablePrefix+tableID(table.Name), table.revision)
+		t.guard(versionPrefix+tableID(table.Name), table.Version)
 	}
 }
 
@@ -140,27 +198,25 @@ func (l *Ledger) Tables(ctx context.Context) ([]Table, error) {
 // Pinned reads the tables that a running job pinned. Their columns and loads are
 // the same on every node, until the attempt ends.
 func (l *Ledger) Pinned(ctx context.Context, pins ...Pin) ([]Table, error) {
-	return view(ctx, l.Local(), func(t *txn) ([]Table, error) {
-		tables := make([]Table, len(pins))
-		for i, pin := range pins {
-			if pin.Reading != nil {
-				var err error
-				if tables[i], err = l.readingTable(ctx, pin); err != nil {
-					return nil, err
+	tables := make([]Table, len(pins))
+	for i, pin := range pins {
+		var err error
+		if pin.Reading != nil {
+			tables[i], err = l.readingTable(ctx, pin)
+		} else {
+			tables[i], err = view(ctx, l.Local(), func(t *txn) (Table, error) {
+				h, err := t.history(tableID(pin.Table))
+				if err == nil && h.Version < pin.Version {
+					err = fmt.Errorf("version %d of table %s: %w", pin.Version, pin.Table, ErrNotFound)
 				}
-				continue
-			}
-			h, err := t.history(tableID(pin.Table))
-			if err != nil {
-				return nil, err
-			}
-			if h.Version < pin.Version {
-				return nil, fmt.Errorf("version %d of table %s: %w", pin.Version, pin.Table, ErrNotFound)
-			}
-			tables[i] = h.at(pin.Version)
+				return h.at(pin.Version), err
+			})
 		}
-		return tables, nil
-	})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return tables, nil
 }
 
 // Splits lists the splits of a load's partitions, always in the same order.

@@ -25,10 +25,14 @@ type txn struct {
 	revision int64
 	guards   []clientv3.Cmp
 	writes   []clientv3.Op
+	// otherwise is written if a guard fails.
+	otherwise []clientv3.Op
+	// table is the one that it has read, whose writers take turns.
+	table string
 }
 
 // fetch runs reads, all in one request.
-func (t *txn) fetch(gets ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
+func (t *txn) fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 	resp, err := t.client.Txn(t.ctx).Then(gets...).Commit()
 	if err != nil {
 		return nil, unanswered{err}
@@ -36,9 +40,9 @@ func (t *txn) fetch(gets ...clientv3.Op) ([][]*mvccpb.KeyValue, error) {
 	if t.revision == 0 {
 		t.revision = resp.Header.Revision
 	}
-	found := make([][]*mvccpb.KeyValue, len(gets))
+	found := make([]*clientv3.GetResponse, len(gets))
 	for i, r := range resp.Responses {
-		found[i] = r.GetResponseRange().Kvs
+		found[i] = (*clientv3.GetResponse)(r.GetResponseRange())
 	}
 	return found, nil
 }
@@ -62,8 +66,8 @@ func (t *txn) peek(keys ...string) ([]*mvccpb.KeyValue, error) {
 	}
 	kvs := make([]*mvccpb.KeyValue, len(keys))
 	for i, f := range found {
-		if len(f) > 0 {
-			kvs[i] = f[0]
+		if len(f.Kvs) > 0 {
+			kvs[i] = f.Kvs[0]
 		}
 	}
 	return kvs, nil
@@ -85,6 +89,16 @@ func (t *txn) get(key string, into any) (found bool, err error) {
 // list reads all keys with a prefix, in order. It guards none.
 func (t *txn) list(prefix string, opts ...clientv3.OpOption) ([]*mvccpb.KeyValue, error) {
 	found, err := t.fetch(t.reading(prefix, append(opts, clientv3.WithPrefix())...))
+	if err != nil {
+		return nil, err
+	}
+	return found[0].Kvs, nil
+}
+
+// keys lists the keys with a prefix, and their revisions, without the values. The voter
+// answers from memory. Count is of all keys with the prefix, whatever the options filter out.
+func (t *txn) keys(prefix string, opts ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	found, err := t.fetch(t.reading(prefix, append(opts, clientv3.WithPrefix(), clientv3.WithKeysOnly())...))
 	if err != nil {
 		return nil, err
 	}
@@ -110,7 +124,7 @@ func (t *txn) delete(key string, opts ...clientv3.OpOption) {
 
 // commit returns the answer of etcd, whether or not the guards held.
 func (t *txn) commit() (*clientv3.TxnResponse, error) {
-	resp, err := t.client.Txn(t.ctx).If(t.guards...).Then(t.writes...).Commit()
+	resp, err := t.client.Txn(t.ctx).If(t.guards...).Then(t.writes...).Else(t.otherwise...).Commit()
 	switch {
 	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):
 		return nil, fmt.Errorf("write to the ledger: %w", err)
@@ -139,8 +153,9 @@ func view[T any](ctx context.Context, l *Ledger, read func(*txn) (T, error)) (re
 // read. The change must recognise its own effect, and then write nothing.
 func (l *Ledger) update(ctx context.Context, change func(*txn) error) error {
 	var fresh, unsure bool
+	var place turn
 	for {
-		done := false
+		done, due := false, true
 		err := l.try(ctx, func(ctx context.Context, client *clientv3.Client) error {
 			t := &txn{Ledger: l, ctx: ctx, client: client, fresh: fresh, unsure: unsure}
 			err := change(t)
@@ -151,15 +166,25 @@ func (l *Ledger) update(ctx context.Context, change func(*txn) error) error {
 				done, fresh = fresh, true
 				return err
 			}
+			if due, err = place.take(t); !due {
+				done = false
+				return err
+			}
 			resp, err := t.commit()
 			if err != nil {
-				unsure, done = true, true
+				unsure, done, place.queued = true, true, place.ticket != ""
 				return err
 			}
 			// The voter that refused the swap has applied what made it fail.
-			done, fresh = resp.Succeeded, false
+			done, fresh, place.queued = resp.Succeeded, false, !resp.Succeeded && place.ticket != ""
 			return nil
 		})
+		if !due && err == nil {
+			fresh, err = false, place.await(ctx, l)
+		}
+		if done && place.queued {
+			_ = l.leaveQueue(ctx, place.ticket) // or else the next writer does it
+		}
 		if done || errors.Is(err, ErrUnavailable) {
 			return err
 		}

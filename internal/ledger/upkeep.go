@@ -3,10 +3,9 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"path"
 	"slices"
 	"strings"
-
-	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"braid/internal/piece"
 )
@@ -60,7 +59,7 @@ func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {
 		if j.Attempt != attempt || j.Life(attempt) != Dead {
 			return fmt.Errorf("job %s %w", id, ErrChanged)
 		}
-		t.delete(j.key())
+		t.deleteJob(j)
 		t.deleteProgram(j)
 		t.deleteBlobs(attempt)
 		t.put(gonePrefix+string(id), true)
@@ -68,36 +67,118 @@ func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {
 	})
 }
 
+// buriedAtOnce keeps a write that buries loads to some 30 KB.
+const buriedAtOnce = 200
+
 // Tidy deletes what no reader can need: loads that were dropped and that no job
 // pins, and the blobs of dead owners. It returns how many owners it cleared.
 func (l *Ledger) Tidy(ctx context.Context) (cleared int, err error) {
-	owners, err := view(ctx, l.Local(), (*txn).blobOwners)
+	tables, err := view(ctx, l.Local(), (*txn).histories)
 	if err != nil {
 		return 0, err
 	}
-	for _, owner := range owners {
-		due, err := view(ctx, l.Local(), func(t *txn) (bool, error) {
-			err := t.clear(owner)
-			return len(t.writes) > 0, err
-		})
-		if due && err == nil {
-			cleared++
-			err = l.update(ctx, func(t *txn) error { return t.clear(owner) })
+	for _, h := range tables {
+		for more := slices.ContainsFunc(h.loads, Load.hasEnded); more; {
+			var buried int
+			if err := l.updateIfDue(ctx, func(t *txn) (err error) {
+				buried, err = t.buryDead(h.id)
+				return err
+			}); err != nil {
+				return cleared, fmt.Errorf("clear away the dropped loads of table %s: %w", h.Name, err)
+			}
+			cleared, more = cleared+buried, buried == buriedAtOnce
 		}
-		if err != nil {
+	}
+	owners, err := view(ctx, l.Local(), (*txn).doubtfulOwners)
+	if err != nil {
+		return cleared, err
+	}
+	for _, owner := range owners {
+		var dead bool
+		if err := l.updateIfDue(ctx, func(t *txn) error {
+			err := t.clear(owner)
+			dead = len(t.writes) > 0
+			return err
+		}); err != nil {
 			return cleared, fmt.Errorf("clear away %s: %w", owner, err)
+		}
+		if dead {
+			cleared++
 		}
 	}
 	return cleared, nil
 }
 
-func (t *txn) blobOwners() (owners []piece.Owner, err error) {
-	kvs, err := t.list(blobPrefix, clientv3.WithKeysOnly())
-	for _, kv := range kvs {
-		owner, _, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), blobPrefix), "/")
-		owners = append(owners, piece.Owner(owner))
+// updateIfDue is update for upkeep, which usually has nothing to write, and need not have the leader confirm that.
+func (l *Ledger) updateIfDue(ctx context.Context, change func(*txn) error) error {
+	due, err := view(ctx, l.Local(), func(t *txn) (bool, error) {
+		err := change(t)
+		return len(t.writes) > 0, err
+	})
+	if err != nil || !due {
+		return err
 	}
-	return slices.Compact(owners), err
+	return l.update(ctx, change)
+}
+
+// hasEnded reports whether a load is committed, and none of its rows are in the table or can be brought back.
+func (l Load) hasEnded() bool {
+	return l.Since != 0 && len(l.Partitions) > 0 && !slices.ContainsFunc(l.Partitions, func(p Partition) bool { return !p.hasEnded() || p.isReplaced() })
+}
+
+func (t *txn) buryDead(table string) (buried int, err error) {
+	h, err := t.history(table)
+	if err != nil {
+		return 0, err
+	}
+	versions, err := t.versionsInUse(h)
+	if err != nil {
+		return 0, err
+	}
+	for _, load := range h.loads {
+		if buried < buriedAtOnce && load.hasEnded() && len(load.neededBy(versions).Partitions) == 0 {
+			t.bury(h, load.ID)
+			buried++
+		}
+	}
+	if buried > 0 {
+		t.advance(h.head)
+	}
+	return buried, nil
+}
+
+// doubtfulOwners lists those owners of blobs that may be dead. Nearly all are finished attempts
+// or loads that have a record, and the keys alone show that.
+func (t *txn) doubtfulOwners() (owners []piece.Owner, err error) {
+	settled := map[piece.Owner]bool{}
+	endings, err := t.keys(endedPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range endings.Kvs {
+		if outcome, attempt := parseEnded(kv); outcome == Finished || outcome == dropped {
+			settled[attempt] = true
+		} else if id, ok := JobOf(attempt); ok {
+			settled[programOwner(id)] = true // for a retry
+		}
+	}
+	loads, err := t.keys(loadPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range loads.Kvs {
+		settled[piece.Owner(path.Base(string(kv.Key)))] = true
+	}
+	blobs, err := t.keys(blobPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range blobs.Kvs {
+		if owner, _, _ := strings.Cut(strings.TrimPrefix(string(kv.Key), blobPrefix), "/"); !settled[piece.Owner(owner)] {
+			owners = append(owners, piece.Owner(owner))
+		}
+	}
+	return slices.Compact(owners), nil
 }
 
 // clear deletes an owner's blobs if it is dead. A finished job keeps its story.
@@ -125,12 +206,8 @@ func (t *txn) clear(owner piece.Owner) error {
 		if err != nil {
 			return err
 		}
-		if _, listed := h.load(owner); listed && life == Dead {
-			t.bury(h, owner)
-			t.advance(h.head)
-			return nil
-		}
-		dead = life == Dead
+		_, listed := h.load(owner)
+		dead = life == Dead && !listed
 	}
 	if dead {
 		t.deleteBlobs(owner)
@@ -145,16 +222,4 @@ func (l *Ledger) OpenLoads(ctx context.Context) (open []Load, err error) {
 		open = append(open, h.latest().Loading...)
 	}
 	return open, err
-}
-
-// Names says which job's output has each name.
-func (l *Ledger) Names(ctx context.Context) (map[string]JobID, error) {
-	return view(ctx, l, func(t *txn) (map[string]JobID, error) {
-		kvs, err := t.list(namePrefix)
-		names := map[string]JobID{}
-		for _, kv := range kvs {
-			names[strings.TrimPrefix(string(kv.Key), namePrefix)] = named(kv.Value)
-		}
-		return names, err
-	})
 }

@@ -172,7 +172,7 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		}
 	}
 	if name.isSite() && standing == mesh.Draining {
-		jobs, err := d.Ledger.Jobs(ctx)
+		jobs, err := d.Ledger.FindJobs(ctx, ledger.JobSearch{Limit: 1})
 		if err != nil {
 			return err
 		}

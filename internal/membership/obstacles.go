@@ -103,13 +103,17 @@ func tablesAt(at piece.Site, tables []ledger.Table) (names []string) {
 }
 
 func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (found notes, err error) {
-	jobs, err := d.Ledger.Jobs(ctx)
+	open, err := d.Ledger.OpenJobs(ctx)
+	if err != nil {
+		return nil, err
+	}
+	kept, err := d.Ledger.KeptJobs(ctx) // second, so that a job which finishes meanwhile is not missed
 	if err != nil {
 		return nil, err
 	}
 	var running, unread int
 	var outputs [][]piece.Part // each with only its parts at the site
-	for _, j := range jobs {
+	for _, j := range slices.Concat(open, kept) {
 		if !j.State.Ended() {
 			pinned, err := d.Ledger.Pinned(ctx, j.Pin...)
 			if err != nil || j.Seq <= lastJob || j.Driver == at || len(tablesAt(at, pinned)) > 0 {

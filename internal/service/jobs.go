@@ -13,6 +13,7 @@ import (
 	"braid/internal/auth"
 	"braid/internal/crash"
 	"braid/internal/ledger"
+	"braid/internal/plan/syntax"
 )
 
 var isJobID = regexp.MustCompile(fmt.Sprintf("^[0-9a-f]{%d}$", len(ledger.IDOf("", "")))).MatchString
@@ -22,23 +23,36 @@ func (s *Service) find(ctx context.Context, ref string) (ledger.Job, error) {
 	return s.findWhere(ctx, ref, func(name string) bool { return name == ref })
 }
 
+// findWhere is find where matches says which spellings of the name will do.
 func (s *Service) findWhere(ctx context.Context, ref string, matches func(name string) bool) (ledger.Job, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	if isJobID(ref) {
 		return s.Ledger.Job(ctx, ledger.JobID(ref))
 	}
-	jobs, err := s.Ledger.Jobs(ctx)
-	if err != nil {
-		return ledger.Job{}, err
+	j, found, err := newestNamed(ctx, s.Ledger, ref, func(j ledger.Job) bool { return matches(j.Name) })
+	if err == nil && !found {
+		err = fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
 	}
-	for _, j := range slices.Backward(jobs) {
-		if j.Name != "" && matches(j.Name) {
-			return j, nil
-		}
-	}
-	return ledger.Job{}, fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
+	return j, err
 }
+
+// newestNamed finds the newest job that has a name, in any case, and passes a test.
+func newestNamed(ctx context.Context, from *ledger.Ledger, name string, passes func(ledger.Job) bool) (_ ledger.Job, found bool, err error) {
+	if name == "" {
+		return ledger.Job{}, false, nil
+	}
+	jobs, err := from.FindJobs(ctx, ledger.JobSearch{Name: name, Limit: 1, Where: func(j ledger.Job) bool {
+		return syntax.Fold(j.Name) == syntax.Fold(name) && passes(j)
+	}})
+	if err != nil || len(jobs) == 0 {
+		return ledger.Job{}, false, err
+	}
+	return jobs[0], true, nil
+}
+
+// mayHaveOutput reports whether a job has an output, or may yet have one.
+func mayHaveOutput(j ledger.Job) bool { return j.Life(j.Attempt) != ledger.Dead }
 
 // GetJob gives a job as the ledger has it.
 func (s *Service) GetJob(ctx context.Context, req *api.JobRequest) (*api.Job, error) {
@@ -50,18 +64,19 @@ func (s *Service) GetJob(ctx context.Context, req *api.JobRequest) (*api.Job, er
 func (s *Service) Jobs(ctx context.Context, req *api.JobsRequest, stream *connect.ServerStream[api.Job]) error {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	jobs, err := s.Ledger.Jobs(ctx)
+	search := ledger.JobSearch{Limit: int(max(req.Limit, 0)), Where: func(j ledger.Job) bool { return !req.OwnOnly || j.User == auth.From(ctx).Name }}
+	var jobs []ledger.Job
+	var err error
+	if req.UnfinishedOnly {
+		jobs, err = s.Ledger.OpenJobs(ctx)
+		if jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return !search.Where(j) }); search.Limit > 0 {
+			jobs = jobs[max(0, len(jobs)-search.Limit):]
+		}
+	} else {
+		jobs, err = s.Ledger.FindJobs(ctx, search)
+	}
 	if err != nil {
 		return err
-	}
-	if req.UnfinishedOnly {
-		jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return j.State.Ended() })
-	}
-	if req.OwnOnly {
-		jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return j.User != auth.From(ctx).Name })
-	}
-	if req.Limit > 0 {
-		jobs = jobs[max(0, len(jobs)-int(req.Limit)):]
 	}
 	for _, j := range jobs {
 		if err := stream.Send(jobOf(j)); err != nil {

@@ -67,12 +67,15 @@ func (s *Service) lastLoads(ctx context.Context, j ledger.Job) (all []*api.LastL
 // allSealed reports whether every site with rows has sealed every partition that any has.
 func allSealed(table ledger.Table) bool {
 	holdings := table.Holdings()
-	for _, site := range holdings {
-		sealed := table.SealedAt(site.Site)
-		for _, h := range holdings {
-			if slices.ContainsFunc(h.Partitions, func(p ledger.Partition) bool { return !sealed(p.Name) }) {
-				return false
-			}
+	var partitions []string
+	for _, h := range holdings {
+		partitions = append(partitions, table.PartitionsAt(h.Site)...)
+	}
+	partitions = slices.Compact(slices.Sorted(slices.Values(partitions)))
+	for _, h := range holdings {
+		sealed := table.SealedAt(h.Site)
+		if slices.ContainsFunc(partitions, func(name string) bool { return !sealed(name) }) {
+			return false
 		}
 	}
 	return true

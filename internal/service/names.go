@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"unicode/utf8"
 
 	"braid/internal/auth"
@@ -40,17 +39,15 @@ func (s *Service) checkTableName(ctx context.Context, name string) error {
 	if exists, err := s.Ledger.Local().HasTable(ctx, name); exists || err != nil {
 		return err
 	}
-	jobs, err := s.Ledger.Jobs(ctx)
-	for _, j := range slices.Backward(jobs) {
-		if syntax.Fold(j.Name) == syntax.Fold(name) && j.Life(j.Attempt) != ledger.Dead {
-			remedy := "cancel"
-			if j.State == ledger.Finished {
-				remedy = "drop"
-			}
-			return invalid("a table named %s would hide the output of job %s (%s) from queries; choose another name, or first run `braid %s %[2]s`", name, j.ID, j.Name, remedy)
-		}
+	j, found, err := newestNamed(ctx, s.Ledger, name, mayHaveOutput)
+	if !found {
+		return err
 	}
-	return err
+	remedy := "cancel"
+	if j.State == ledger.Finished {
+		remedy = "drop"
+	}
+	return invalid("a table named %s would hide the output of job %s (%s) from queries; choose another name, or first run `braid %s %[2]s`", name, j.ID, j.Name, remedy)
 }
 
 // checkJobName refuses a job whose output a table would hide. Only a refusal
@@ -76,13 +73,15 @@ func refuseAmbiguous(ctx context.Context, from *ledger.Ledger, tables []string) 
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	outputs, err := from.Names(ctx)
-	for name, id := range outputs {
-		if slices.Contains(tables, syntax.Fold(name)) {
-			return &plan.Refusal{Reason: fmt.Sprintf("%s is both a table and the output of job %s; remove one, with `braid drop %[2]s` or `braid drop --table %[1]s`", name, id)}
+	for _, table := range tables {
+		j, found, err := newestNamed(ctx, from, table, func(j ledger.Job) bool { return j.Life(j.Attempt) == ledger.Kept })
+		if err != nil {
+			return err
+		} else if found {
+			return &plan.Refusal{Reason: fmt.Sprintf("%s is both a table and the output of job %s; remove one, with `braid drop %[2]s` or `braid drop --table %[1]s`", j.Name, j.ID)}
 		}
 	}
-	return err
+	return nil
 }
 
 // claimName keeps a user from replacing another's output. A name is its
@@ -116,17 +115,11 @@ func (s *Service) claimName(ctx context.Context, name string) error {
 // firstUser says whose a name without an output is, and claims it if it is
 // free. SQL ignores case, so a job of the name in any case holds it.
 func (s *Service) firstUser(ctx context.Context, name, user string) (owner string, err error) {
-	jobs, err := s.Ledger.Jobs(ctx)
-	if err != nil {
-		return "", err
+	other, found, err := newestNamed(ctx, s.Ledger, name, func(j ledger.Job) bool { return j.User != user && mayHaveOutput(j) })
+	if err != nil || found {
+		return other.User, err
 	}
-	name = syntax.Fold(name)
-	for _, j := range jobs {
-		if j.User != user && syntax.Fold(j.Name) == name && j.Life(j.Attempt) != ledger.Dead {
-			return j.User, nil
-		}
-	}
-	err = s.claims().Update(ctx, name, func(first *string) (*string, error) {
+	err = s.claims().Update(ctx, syntax.Fold(name), func(first *string) (*string, error) {
 		if owner = user; first != nil {
 			owner = *first
 		}

@@ -27,10 +27,8 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job) (_ *api.Job,
 	if job.ChangedInput, err = findInput(searching, s.Ledger, j, hasChanged); err != nil || j.Name == "" {
 		return job, err
 	}
-	jobs, err := s.Ledger.Jobs(searching)
-	later := slices.DeleteFunc(jobs, func(other ledger.Job) bool {
-		return other.Seq <= j.Seq || syntax.Fold(other.Name) != syntax.Fold(j.Name)
-	})
+	jobs, err := s.Ledger.FindJobs(searching, ledger.JobSearch{Name: j.Name, Limit: 2, Where: func(other ledger.Job) bool { return syntax.Fold(other.Name) == syntax.Fold(j.Name) }})
+	later := slices.DeleteFunc(jobs, func(other ledger.Job) bool { return other.Seq <= j.Seq })
 	switch {
 	case err != nil || len(later) == 0:
 	case len(later) == 1 && later[0].Refused && later[0].User == j.User:

@@ -16,7 +16,6 @@ import (
 	"braid/internal/crash"
 	"braid/internal/ledger"
 	"braid/internal/piece"
-	"braid/internal/plan/syntax"
 	"braid/internal/store"
 )
 
@@ -62,16 +61,13 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 			return j, err
 		}
 	}
-	jobs, err := from.Jobs(ctx)
+	// SQL ignores case, so a job of the name in any case is a newer run of it.
+	newest, found, err := newestNamed(ctx, from, ref, func(ledger.Job) bool { return true })
 	if err != nil {
 		return ledger.Job{}, err
-	}
-	// SQL ignores case, so a job of the name in any case is a newer run of it.
-	jobs = slices.DeleteFunc(jobs, func(j ledger.Job) bool { return j.Name == "" || syntax.Fold(j.Name) != syntax.Fold(ref) })
-	if len(jobs) == 0 {
+	} else if !found {
 		return ledger.Job{}, fmt.Errorf("job %q: %w; `braid jobs` lists them", ref, ledger.ErrNotFound)
 	}
-	newest := jobs[len(jobs)-1]
 	why := whyUnfinished(newest)
 	if newest.State == ledger.Finished {
 		if newest.Name == ref {
@@ -79,11 +75,12 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 		}
 		why = fmt.Sprintf("job %s spells it %s", newest.ID, newest.Name)
 	}
-	for _, older := range slices.Backward(jobs) {
-		if older.Name == ref && older.Life(older.Attempt) == ledger.Kept {
-			return newest, noOutput("the name %s means its newest job, and %s\nan older output, of %s, is still kept: give its id, %s, or pass --last-finished to `braid get`",
-				ref, why, older.Ended.Format(time.DateTime+" MST"), older.ID)
-		}
+	older, found, err := newestNamed(ctx, from, ref, func(j ledger.Job) bool { return j.Name == ref && j.Life(j.Attempt) == ledger.Kept })
+	if err != nil {
+		return newest, err
+	} else if found {
+		return newest, noOutput("the name %s means its newest job, and %s\nan older output, of %s, is still kept: give its id, %s, or pass --last-finished to `braid get`",
+			ref, why, older.Ended.Format(time.DateTime+" MST"), older.ID)
 	}
 	return newest, noOutput("%s", why)
 }

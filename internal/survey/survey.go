@@ -183,7 +183,7 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 		p.Unread = err.Error()
 	}
 	if dark := p.dark(); len(dark) > 0 {
-		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ int) (int, error) { return s.countThin(ctx, past, dark) })
+		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ int) (int, error) { return s.countThin(ctx, dark) })
 	}
 	p.Now, p.Mismatched = time.Now(), s.Mesh.Mismatched()
 	for _, site := range p.Sites {
@@ -253,7 +253,7 @@ func (p *Picture) addJobs(past history, reports []report) {
 	}
 }
 
-// A history is the ledger's jobs up to a revision. It is never changed.
+// A history is the ledger's recent jobs up to a revision. It is never changed.
 type history struct {
 	jobs     map[ledger.JobID]ledger.Job
 	revision int64
@@ -261,7 +261,7 @@ type history struct {
 
 // readHistory reads only what is new, since the nearest voter may be over a link.
 func (s *Surveyor) readHistory(ctx context.Context, old history) (history, error) {
-	changed, revision, err := s.Ledger.Local().JobsSince(ctx, old.revision)
+	changed, revision, err := s.Ledger.Local().RecentJobs(ctx, time.Now().Add(-night), old.revision)
 	if err != nil || len(changed) == 0 {
 		return old, err
 	}
@@ -270,9 +270,7 @@ func (s *Surveyor) readHistory(ctx context.Context, old history) (history, error
 	for _, j := range changed {
 		now.jobs[j.ID] = j
 	}
-	maps.DeleteFunc(now.jobs, func(_ ledger.JobID, j ledger.Job) bool {
-		return j.Life(j.Attempt) == ledger.Dead && time.Since(j.Ended) > night
-	})
+	maps.DeleteFunc(now.jobs, func(_ ledger.JobID, j ledger.Job) bool { return j.State.Ended() && time.Since(j.Ended) > night })
 	return now, nil
 }
 
@@ -284,10 +282,14 @@ func (s *Surveyor) listSeats(ctx context.Context, maxAge time.Duration) (seats [
 	return seats
 }
 
-func (s *Surveyor) countThin(ctx context.Context, past history, dark []piece.Site) (thin int, err error) {
+func (s *Surveyor) countThin(ctx context.Context, dark []piece.Site) (thin int, err error) {
+	kept, err := s.Ledger.Local().KeptJobs(ctx)
+	if err != nil {
+		return 0, err
+	}
 	isDark := func(site piece.Site) bool { return slices.Contains(dark, site) }
-	for _, j := range past.jobs {
-		if j.Life(j.Attempt) != ledger.Kept || !slices.ContainsFunc(j.Output.Sites, isDark) {
+	for _, j := range kept {
+		if !slices.ContainsFunc(j.Output.Sites, isDark) {
 			continue
 		}
 		manifest, err := s.Ledger.Local().Manifest(ctx, j)

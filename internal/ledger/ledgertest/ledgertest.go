@@ -27,6 +27,7 @@ func Client(t testing.TB) *clientv3.Client {
 	cfg.Dir = t.TempDir()
 	cfg.ListenPeerUrls, cfg.ListenClientUrls = []url.URL{}, []url.URL{}
 	cfg.TickMs, cfg.ElectionMs = 10, 100
+	cfg.MaxTxnOps = 1 << 16 // as in package voter
 	cfg.UnsafeNoFsync = true
 	cfg.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.NewNop())
 	etcd, err := embed.StartEtcd(cfg)

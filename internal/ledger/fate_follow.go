@@ -1,0 +1,107 @@
+package ledger
+
+import (
+	"context"
+	"path"
+	"strings"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// FollowFates names each owner whose Fate may have changed, until the context ends, so that
+// nobody need ask about all owners again and again. Reset means that changes may have been
+// missed, and any Fate from before it may be out of date; it is called first. The nearest voter
+// has a change by the time that it is told. The callbacks run one at a time, and must not block.
+//
+// Like Shelf.Follow, it does not hurry a node to another site's voter.
+func (l *Ledger) FollowFates(ctx context.Context, changed func(piece.Owner), reset func()) {
+	l = l.Local()
+	l.idle = true
+	for ctx.Err() == nil {
+		from, err := view(ctx, l, func(t *txn) (int64, error) {
+			_, err := t.peek(jobPrefix)
+			return t.revision, err
+		})
+		if err != nil {
+			pause(ctx, rewatchPause)
+			continue
+		}
+		reset()
+		l.watchFates(ctx, from, changed)
+	}
+}
+
+// watchFates returns once it cannot go on where it left off, because that revision has been compacted.
+func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.Owner)) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var telling sync.Mutex
+	var watching sync.WaitGroup
+	for _, prefix := range []string{jobPrefix, loadPrefix} {
+		watching.Go(func() {
+			defer cancel()
+			for seen := from; ctx.Err() == nil; {
+				if compacted := l.watchFrom(ctx, prefix, &seen, func(e *clientv3.Event) {
+					telling.Lock()
+					defer telling.Unlock()
+					for _, owner := range ownersOf(e) {
+						changed(owner)
+					}
+				}); compacted {
+					return
+				}
+				pause(ctx, rewatchPause)
+			}
+		})
+	}
+	watching.Wait()
+}
+
+// watchFrom calls back for each change after a revision, which it keeps current, until the watch breaks.
+func (l *Ledger) watchFrom(ctx context.Context, prefix string, seen *int64, each func(*clientv3.Event)) (compacted bool) {
+	client, err := l.pick(ctx)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for resp := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(*seen+1), clientv3.WithPrevKV(), clientv3.WithProgressNotify()) {
+		if resp.CompactRevision != 0 {
+			return true
+		}
+		if resp.IsProgressNotify() {
+			*seen = max(*seen, resp.Header.Revision)
+		}
+		for _, e := range resp.Events {
+			each(e)
+			*seen = e.Kv.ModRevision
+		}
+	}
+	return false
+}
+
+// ownersOf lists the owners that a write to a job's or a load's record may have ended or cut down.
+func ownersOf(e *clientv3.Event) (owners []piece.Owner) {
+	key := string(e.Kv.Key)
+	if strings.HasPrefix(key, loadPrefix) {
+		return []piece.Owner{piece.Owner(path.Base(key))}
+	}
+	var before, after Job // an unreadable record names no owner, which can only keep too much
+	if e.PrevKv != nil {
+		before, _ = decodeJob(e.PrevKv)
+	}
+	if e.Type == mvccpb.PUT {
+		after, _ = decodeJob(e.Kv)
+	}
+	if after.ID != "" && after.State.Ended() {
+		owners = append(owners, after.Attempt)
+	}
+	if before.ID != "" && after.ID != "" && before.Attempt != after.Attempt { // retried while it ran
+		owners = append(owners, before.Attempt)
+	}
+	return owners
+}

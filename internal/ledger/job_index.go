@@ -1,0 +1,253 @@
+package ledger
+
+// This file finds jobs without reading the whole history. Two indexes are written with the
+// records that they point to, and are read by their keys alone:
+//
+//	named/<hash of name>/<job>           created with the job, so its revision is the job's Seq
+//	ended/<time>/<outcome>/<attempt>     there while the job's last attempt has ended
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// dropped is the outcome of a finished job whose output is gone. The others are States.
+const dropped State = "dropped"
+
+func (j Job) namedKey() string { return namedPrefix + tableID(j.Name) + "/" + string(j.ID) }
+
+func endedFrom(at time.Time) string { return endedPrefix + at.UTC().Format("20060102T150405") }
+
+// endedKey is empty unless the job has ended.
+func (j Job) endedKey() string {
+	if j.ID == "" || !j.State.Ended() {
+		return ""
+	}
+	outcome := j.State
+	if j.Output.Dropped != "" {
+		outcome = dropped
+	}
+	return path.Join(endedFrom(j.Ended), string(outcome), string(j.Attempt))
+}
+
+func parseEnded(kv *mvccpb.KeyValue) (outcome State, attempt piece.Owner) {
+	rest, last := path.Split(string(kv.Key))
+	return State(path.Base(rest)), piece.Owner(last)
+}
+
+// putJob writes a job's record and its entries in the indexes. Before is zero for a new job.
+func (t *txn) putJob(before, after Job) {
+	if before.ID == "" {
+		t.put(after.namedKey(), true)
+	} else if before.key() != after.key() {
+		t.delete(before.key())
+	}
+	if was, is := before.endedKey(), after.endedKey(); was != is {
+		if was != "" {
+			t.delete(was)
+		}
+		if is != "" {
+			t.put(is, true)
+		}
+	}
+	t.put(after.key(), after)
+}
+
+func (t *txn) deleteJob(j Job) {
+	t.delete(j.key())
+	t.delete(j.namedKey())
+	t.delete(j.endedKey())
+}
+
+// jobsByID reads the jobs that exist, in the order given.
+func (t *txn) jobsByID(ids []JobID) (jobs []Job, err error) {
+	for batch := range slices.Chunk(ids, recordsPerRead) {
+		var keys []string
+		for _, id := range batch {
+			keys = append(keys, jobKeys(id)[:recordPlaces]...)
+		}
+		kvs, err := t.peek(keys...)
+		if err != nil {
+			return nil, err
+		}
+		for _, kv := range kvs {
+			if kv == nil {
+				continue
+			}
+			j, err := decodeJob(kv)
+			if err != nil {
+				return nil, err
+			}
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs, nil
+}
+
+func idsOf(kvs []*mvccpb.KeyValue) []JobID {
+	ids := make([]JobID, len(kvs))
+	for i, kv := range kvs {
+		ids[i] = JobID(path.Base(string(kv.Key)))
+	}
+	return ids
+}
+
+func bySeq(a, b Job) int { return cmp.Compare(a.Seq, b.Seq) }
+
+// A JobSearch picks jobs. Its zero value picks all.
+type JobSearch struct {
+	// Name picks the jobs whose names are equal to it in lower case.
+	Name string
+	// Where is tried on the jobs from the newest back, until Limit have passed.
+	Where func(Job) bool
+	Limit int
+}
+
+// FindJobs lists the newest jobs that a search picks, the oldest of them first. It reads no
+// job from before those, so a search that finds its Limit costs the same on any night.
+func (l *Ledger) FindJobs(ctx context.Context, search JobSearch) ([]Job, error) {
+	prefix := namedPrefix
+	if search.Name != "" {
+		prefix += tableID(search.Name) + "/"
+	}
+	return view(ctx, l, func(t *txn) (found []Job, err error) {
+		newestFirst, before := clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortDescend), int64(0)
+		for page := search.Limit; ; page *= 4 {
+			listed, err := t.keys(prefix, newestFirst, clientv3.WithLimit(int64(page)), clientv3.WithMaxCreateRev(before))
+			if err != nil {
+				return nil, err
+			}
+			jobs, err := t.jobsByID(idsOf(listed.Kvs))
+			if err != nil {
+				return nil, err
+			}
+			for _, j := range jobs {
+				if (search.Limit == 0 || len(found) < search.Limit) && (search.Where == nil || search.Where(j)) {
+					found = append(found, j)
+				}
+			}
+			if !listed.More || len(found) == search.Limit {
+				slices.Reverse(found)
+				return found, nil
+			}
+			before = listed.Kvs[len(listed.Kvs)-1].CreateRevision - 1
+		}
+	})
+}
+
+// OpenJobs lists the jobs that are waiting or running, the oldest first.
+func (l *Ledger) OpenJobs(ctx context.Context) ([]Job, error) {
+	return view(ctx, l, func(t *txn) ([]Job, error) { return t.jobs(openPrefix) })
+}
+
+// RecentJobs lists the jobs that are open or have ended since a time. It also gives the revision
+// to ask with next time, and then lists only the jobs whose records were written after that.
+// Begin with 0.
+func (l *Ledger) RecentJobs(ctx context.Context, since time.Time, revision int64) (jobs []Job, next int64, err error) {
+	jobs, err = view(ctx, l, func(t *txn) ([]Job, error) {
+		written := clientv3.WithMinModRev(revision + 1)
+		open, err := t.keys(openPrefix, written)
+		if err != nil {
+			return nil, err
+		}
+		ended, err := t.endings(endedFrom(since), clientv3.GetPrefixRangeEnd(endedPrefix), written)
+		if err != nil {
+			return nil, err
+		}
+		next = t.revision
+		return t.jobsByID(append(idsOf(open.Kvs), jobsThatEnded(ended)...))
+	})
+	if err != nil {
+		return nil, revision, err
+	}
+	return jobs, max(revision, next), nil
+}
+
+func (t *txn) endings(from, to string, opts ...clientv3.OpOption) ([]*mvccpb.KeyValue, error) {
+	found, err := t.fetch(t.reading(from, append(opts, clientv3.WithRange(to), clientv3.WithKeysOnly())...))
+	if err != nil {
+		return nil, err
+	}
+	return found[0].Kvs, nil
+}
+
+func jobsThatEnded(endings []*mvccpb.KeyValue) []JobID {
+	ids := make([]JobID, len(endings))
+	for i, kv := range endings {
+		_, attempt := parseEnded(kv)
+		ids[i], _ = JobOf(attempt)
+	}
+	return ids
+}
+
+// JobsWithoutOutput lists the jobs that ended before a time, and have no output.
+func (l *Ledger) JobsWithoutOutput(ctx context.Context, endedBefore time.Time) ([]Job, error) {
+	return view(ctx, l, func(t *txn) ([]Job, error) {
+		ended, err := t.endings(endedPrefix, endedFrom(endedBefore))
+		if err != nil {
+			return nil, err
+		}
+		return t.jobsByID(jobsThatEnded(slices.DeleteFunc(ended, func(kv *mvccpb.KeyValue) bool {
+			outcome, _ := parseEnded(kv)
+			return outcome == Finished
+		})))
+	})
+}
+
+// A digest is something that is worked out from a mirror, and again only when that has changed.
+type digest[T, D any] struct {
+	latch  latch
+	mirror *mirror[T]
+	work   func(*mirror[T]) D
+	value  D
+}
+
+func (d *digest[T, D]) read(t *txn) (value D, err error) {
+	if err := d.latch.lock(t.ctx); err != nil {
+		return value, err
+	}
+	defer d.latch.unlock()
+	changed, err := d.mirror.sync(t)
+	if err != nil {
+		return value, err
+	}
+	if changed {
+		d.value = d.work(d.mirror)
+	}
+	return d.value, nil
+}
+
+func newKeptJobs() *digest[Job, []Job] {
+	return &digest[Job, []Job]{latch: newLatch(), mirror: newMirror(keptPrefix, decodeJob), work: func(m *mirror[Job]) []Job {
+		return m.sorted(func(a, b *Job) int { return cmp.Compare(a.Seq, b.Seq) })
+	}}
+}
+
+// KeptJobs lists the jobs that have an output, the oldest first. It reads only the records
+// that have changed since this node last asked. Callers share the slice, and must not change it.
+func (l *Ledger) KeptJobs(ctx context.Context) ([]Job, error) { return view(ctx, l, l.kept.read) }
+
+func newNames() *digest[JobID, map[string]JobID] {
+	holder := func(kv *mvccpb.KeyValue) (JobID, error) { return named(kv.Value), nil }
+	return &digest[JobID, map[string]JobID]{latch: newLatch(), mirror: newMirror(namePrefix, holder), work: func(m *mirror[JobID]) map[string]JobID {
+		names := make(map[string]JobID, len(m.records))
+		for key, r := range m.records {
+			names[strings.TrimPrefix(key, namePrefix)] = r.value
+		}
+		return names
+	}}
+}
+
+// Names says which job's output has each name. As with KeptJobs, callers share the map.
+func (l *Ledger) Names(ctx context.Context) (map[string]JobID, error) {
+	return view(ctx, l, l.names.read)
+}

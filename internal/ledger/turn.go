@@ -1,0 +1,95 @@
+package ledger
+
+// This file keeps a far site's change to a table from being overtaken for ever.
+//
+// A compare-and-swap fails if another write came between its read and its arrival at the leader.
+// That is a millisecond for a writer beside the leader and a round trip for one far away, so
+// among many writers the far one loses every time. A writer that loses therefore takes a place
+// in the table's queue, in the very transaction that failed, and every writer waits for those
+// ahead of it before it writes. The queue is only a hint: the swap still decides.
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+const (
+	// longestTurn is how long a writer may be first in a queue before it is taken for dead. It
+	// needs half a round trip to hear that it is, and one to write.
+	longestTurn = 3 * time.Second
+	// A writer looks at the queue again after turnPause for each one ahead of it, which is
+	// about the least time that a write takes.
+	turnPause, longestTurnPause = 5 * time.Millisecond, 250 * time.Millisecond
+)
+
+// A turn is one change's place in a table's queue.
+type turn struct {
+	table, ticket string
+	// came is the revision at which it first looked. Until it has lost a race it is not in
+	// the queue, and waits only for the writers that were there then.
+	came   int64
+	queued bool
+}
+
+// ahead lists the tickets that come before this one, the first first.
+func (u *turn) ahead(t *txn) (tickets []*mvccpb.KeyValue, err error) {
+	queue, err := t.keys(turnPrefix+u.table+"/", clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend))
+	if err != nil {
+		return nil, err
+	}
+	u.came = cmp.Or(u.came, t.revision)
+	if i := slices.IndexFunc(queue.Kvs, func(kv *mvccpb.KeyValue) bool { return string(kv.Key) == u.ticket }); i >= 0 {
+		return queue.Kvs[:i], nil
+	}
+	return slices.DeleteFunc(queue.Kvs, func(kv *mvccpb.KeyValue) bool { return kv.CreateRevision > u.came }), nil
+}
+
+// take reports whether a transaction may be sent now. If so it leaves the queue as it applies, or else joins it.
+func (u *turn) take(t *txn) (bool, error) {
+	if t.table == "" {
+		return true, nil
+	}
+	if u.ticket == "" {
+		u.table, u.ticket = t.table, turnPrefix+t.table+"/"+nonce()
+	}
+	if ahead, err := u.ahead(t); err != nil || len(ahead) > 0 {
+		return false, err
+	}
+	if u.queued {
+		t.delete(u.ticket)
+	}
+	t.otherwise = append(t.otherwise, putting(u.ticket, true))
+	return true, nil
+}
+
+// await returns once nobody is ahead.
+func (u *turn) await(ctx context.Context, l *Ledger) error {
+	var first int64
+	var firstSince time.Time
+	for {
+		ahead, err := view(ctx, l.Local(), u.ahead)
+		switch {
+		case err != nil || len(ahead) == 0:
+			return err
+		case ahead[0].CreateRevision != first:
+			first, firstSince = ahead[0].CreateRevision, time.Now()
+		case time.Since(firstSince) > longestTurn:
+			if err := l.leaveQueue(ctx, string(ahead[0].Key)); err != nil {
+				return err
+			}
+		}
+		pause(ctx, min(time.Duration(len(ahead))*turnPause, longestTurnPause))
+	}
+}
+
+func (l *Ledger) leaveQueue(ctx context.Context, ticket string) error {
+	return l.update(ctx, func(t *txn) error {
+		t.delete(ticket)
+		return nil
+	})
+}
