@@ -144,6 +144,7 @@ func (r *run) play(query string, use func(parts []string) error) (err error) {
 // step plans again, and maps or reduces one of the stages that are ready.
 func (r *run) step() bool {
 	r.plan = must(plan.Make(r.ctx, pool, r.query))
+	record(r.query, r.plan)
 	var ready []*piece.Stage
 	for i, stage := range r.plan.Stages {
 		waits := slices.ContainsFunc(before(stage), func(id piece.ID) bool { return r.parts[id] == nil })
