@@ -1911,7 +1911,9 @@ type Explanation struct {
 	// A guess from statistics, placed on the links as they were last measured.
 	Expected []*ExpectedTraffic `protobuf:"bytes,5,rep,name=expected,proto3" json:"expected,omitempty"`
 	// How long the links would take over that. Unset while any is unmeasured.
-	ExpectedTime  *durationpb.Duration `protobuf:"bytes,6,opt,name=expected_time,json=expectedTime,proto3" json:"expected_time,omitempty"`
+	ExpectedTime *durationpb.Duration `protobuf:"bytes,6,opt,name=expected_time,json=expectedTime,proto3" json:"expected_time,omitempty"`
+	// The planner's rules that shaped the stages, by their names in docs/sql.md.
+	Rules         []string `protobuf:"bytes,7,rep,name=rules,proto3" json:"rules,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1984,6 +1986,13 @@ func (x *Explanation) GetExpected() []*ExpectedTraffic {
 func (x *Explanation) GetExpectedTime() *durationpb.Duration {
 	if x != nil {
 		return x.ExpectedTime
+	}
+	return nil
+}
+
+func (x *Explanation) GetRules() []string {
+	if x != nil {
+		return x.Rules
 	}
 	return nil
 }
@@ -6135,14 +6144,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x0eExplainRequest\x12\x12\n" +
 	"\x03job\x18\x01 \x01(\tH\x00R\x03job\x12\x12\n" +
 	"\x03sql\x18\x02 \x01(\tH\x00R\x03sqlB\t\n" +
-	"\asubject\"\x9c\x02\n" +
+	"\asubject\"\xb2\x02\n" +
 	"\vExplanation\x12'\n" +
 	"\x06stages\x18\x01 \x03(\v2\x0f.braid.v1.StageR\x06stages\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x1a\n" +
 	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12%\n" +
 	"\x03run\x18\x04 \x01(\v2\x13.braid.v1.JobStatusR\x03run\x125\n" +
 	"\bexpected\x18\x05 \x03(\v2\x19.braid.v1.ExpectedTrafficR\bexpected\x12>\n" +
-	"\rexpected_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fexpectedTime\"K\n" +
+	"\rexpected_time\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fexpectedTime\x12\x14\n" +
+	"\x05rules\x18\a \x03(\tR\x05rules\"K\n" +
 	"\x0fExpectedTraffic\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\tR\x02to\x12\x14\n" +

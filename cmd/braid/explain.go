@@ -78,6 +78,9 @@ func explainPlan(plan *api.Explanation) string {
 		}
 		text.WriteString(align(rows))
 	}
+	if len(plan.Rules) > 0 {
+		fmt.Fprintf(&text, "\nrules: %s\n", strings.Join(plan.Rules, ", "))
+	}
 	text.WriteString(explainTraffic(plan))
 	if len(plan.Columns) > 0 {
 		fmt.Fprintf(&text, "\noutput: %s\n", columnList(plan.Columns))

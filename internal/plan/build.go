@@ -15,6 +15,9 @@ import (
 	"braid/internal/sqltext"
 )
 
+// Rules lists all the rules of the planner: the logical ones, and then those that decide what crosses the links.
+var Rules = slices.Concat(rewrite.Rules, split.Rules)
+
 // A builder makes the plan of a query that DuckDB has accepted.
 type builder struct {
 	*duck
@@ -50,7 +53,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 	if !slices.EqualFunc(q.Columns, b.columns, func(got *rel.Column, want piece.Column) bool { return storable(got.Type) == want.Type }) {
 		return nil, fmt.Errorf("the columns came out as %s", rel.Stub(q.Columns))
 	}
-	rewrite.Query(typist, q)
+	applied := rewrite.Query(typist, q)
 	plan := &Plan{Columns: b.columns}
 	q.Walk(func(n *rel.Node) {
 		if n.Op == rel.Scan {
@@ -60,6 +63,8 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 	job := split.Job{Query: q, Columns: b.columns, Rows: rowsBySite(b.Tables), Observed: b.Observed, Forgo: b.Forgo, Rate: b.Rate, KeySQL: b.keySQL, TimeZone: b.TimeZone}
 	made := split.Stages(job)
 	plan.Stages, plan.Warnings, plan.Demands = made.Stages, made.Warnings, made.Demands
+	applied.Add(made.Applied...)
+	plan.Rules = applied.Names(Rules)
 	return plan, b.check(plan.Stages)
 }
 

@@ -2,7 +2,8 @@
 //
 // A query goes one way, through a package for each step: syntax has DuckDB parse
 // it and refuses what a job may not do; bind makes it a tree of rel's operators;
-// rewrite improves the tree; and split cuts it into stages. This package asks
+// rewrite improves the tree; and split cuts it into stages. Those two work by
+// named rules (see Rules, and package rule for how to add one). This package asks
 // DuckDB on their behalf, and has it check the stages. It also says which splits
 // a scan must read (Prune) and which partitions its filters reach (Partitions).
 //
@@ -53,6 +54,8 @@ type Plan struct {
 	Stages   []piece.Stage
 	Columns  []piece.Column
 	Warnings []string
+	// Rules names those of the package's Rules that shaped the plan.
+	Rules []string
 	// Demands has a guess for each stage of a query.
 	Demands []piece.Demand
 

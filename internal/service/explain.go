@@ -56,6 +56,7 @@ func (s *Service) foresee(ctx context.Context, query plan.Query, to *api.Explana
 		return err
 	}
 	to.Stages, to.Columns, to.Warnings = each(p.Stages, stageOf), each(p.Columns, columnOf), p.Warnings
+	to.Rules = p.Rules
 	f := job.Foresee(atlas, s.site, p.Stages, p.Demands)
 	to.ExpectedTime = durationpb.New(f.Time)
 	for i, sender := range f.Sites {

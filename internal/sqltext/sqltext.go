@@ -189,3 +189,11 @@ func continues(word, token string) bool {
 	next := token[0]
 	return isDigit(word[0]) && isDigit(next) || (next == '\'' || next == '"') && word[len(word)-1] == next
 }
+
+// Query makes a query of what could follow FROM: a view's name, or one query in brackets.
+func Query(from string) string {
+	if strings.HasPrefix(from, "(") {
+		return from[1 : len(from)-1]
+	}
+	return "SELECT * FROM " + from
+}

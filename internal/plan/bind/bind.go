@@ -75,10 +75,6 @@ func newBinder(t *rel.Typist, tree syntax.Node, tables []*rel.Table) *binder {
 	return b
 }
 
-// maxSteps bounds the queries and tables that are bound. A short text can ask
-// for very many, as each reader of a WITH entry binds it anew.
-const maxSteps = 3000
-
 var errTooLarge = errors.New("too many tables and subqueries")
 
 func (b *binder) step() {

@@ -66,7 +66,7 @@ func literal(n syntax.Node) *rel.Expr {
 		return rel.Constant("NULL", "")
 	case "STRING":
 		if !strings.Contains(text, rel.Hole) {
-			return rel.Constant(sqltext.Quote(text), text)
+			return rel.Text(text)
 		}
 	case "INTEGER", "NUMERIC", "BOOLEAN":
 		if strings.HasPrefix(text, "-") {

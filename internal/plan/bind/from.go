@@ -9,9 +9,6 @@ import (
 	"braid/internal/plan/syntax"
 )
 
-// inlineRows is the guess at the size of a VALUES list or a table function.
-const inlineRows = 100
-
 func (b *binder) from(ref syntax.Node, ctes *cte) relation {
 	if ref["sample"] != nil {
 		giveUp("a sample")
@@ -19,14 +16,14 @@ func (b *binder) from(ref syntax.Node, ctes *cte) relation {
 	alias, names := ref.Text("alias"), ref.Texts("column_name_alias")
 	switch ref.Text("type") {
 	case "EMPTY":
-		return relation{node: oneRow()}
+		return relation{node: rel.OneRow()}
 	case "BASE_TABLE":
 		return b.named(ref, ctes).renamed(cmp.Or(alias, ref.Text("table_name")), names)
 	case "SUBQUERY":
 		return b.query(ref.Child("subquery").Child("node"), ctes).renamed(alias, names)
 	case "TABLE_FUNCTION", "EXPRESSION_LIST":
 		if isCalendar(ref.Child("function")) {
-			if k := (&block{binder: b, ctes: ctes, node: oneRow()}); k.unnest(ref, rel.Inner) {
+			if k := (&block{binder: b, ctes: ctes, node: rel.OneRow()}); k.unnest(ref, rel.Inner) {
 				return relation{k.node, k.fields}
 			}
 		}
@@ -38,8 +35,6 @@ func (b *binder) from(ref syntax.Node, ctes *cte) relation {
 	}
 	panic(unfollowed("a " + strings.ToLower(ref.Text("type")) + " of this form"))
 }
-
-func oneRow() *rel.Node { return &rel.Node{Op: rel.Inline, Size: rel.Exactly(1)} }
 
 // isCalendar reports whether a call is like generate_series((SELECT min(day) FROM t), ..., INTERVAL 1 DAY).
 // A series without a step may be too long for one list.

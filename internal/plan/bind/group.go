@@ -10,12 +10,6 @@ import (
 	"braid/internal/plan/syntax"
 )
 
-// maxSetKeys is as many keys as GROUPING() has bits for.
-const maxSetKeys = 62
-
-// maxQuantiles of one list are found apart. Each may cost two scans.
-const maxQuantiles = 6
-
 // readGroups reads GROUP BY, and returns its sets as places in k.groups.
 func (k *block) readGroups() (sets [][]int) {
 	if k.groupsByAll() {
@@ -127,12 +121,12 @@ var aggregateMacros = syntax.Set(`geomean geometric_mean wavg weighted_avg
 func (k *block) aggregateMacro(n syntax.Node, name string) *rel.Expr {
 	defer func(was bool) { k.inHaving = was }(k.inHaving)
 	k.inHaving = false
-	args, plain := k.arguments(n)
+	args, _ := k.arguments(n)
 	of := func(function string, arg *rel.Expr) *rel.Expr {
 		return k.register(&rel.Aggregate{Function: function, Args: []*rel.Expr{arg}})
 	}
 	switch {
-	case plain != rel.Holes(len(args), ", "):
+	case slices.ContainsFunc(syntax.Arguments(n), func(argument syntax.Node) bool { return argument.Text("name") != "" }):
 	case name == "geomean", name == "geometric_mean":
 		return rel.Call("exp", of("avg", rel.Call("ln", args[0])))
 	case name == "wavg", name == "weighted_avg":
@@ -246,7 +240,7 @@ func (b *binder) newGroup(input *rel.Node, keys []*rel.Column, aggregates ...*re
 		states = append(states, rel.Each(a.States, func(s rel.State) *rel.Column { return s.Column })...)
 	}
 	must(b.Type(states...))
-	n := &rel.Node{Op: rel.Group, Inputs: []*rel.Node{input}, Keys: keys, Aggregates: aggregates, Out: slices.Concat(keys, values)}
+	n := &rel.Node{Op: rel.Group, Inputs: []*rel.Node{input}, Keys: keys, Out: slices.Concat(keys, values), GroupSpec: &rel.GroupSpec{Aggregates: aggregates}}
 	return n.Sized()
 }
 

@@ -23,7 +23,7 @@ type opaque struct {
 }
 
 func (b *binder) newOpaque(n syntax.Node, ctes *cte) *opaque {
-	o := &opaque{binder: b, tree: n.Clone(), ctes: ctes, node: &rel.Node{Op: rel.Opaque}, mentions: syntax.Mentions(n)}
+	o := &opaque{binder: b, tree: n.Clone(), ctes: ctes, node: &rel.Node{Op: rel.Opaque, SQLSpec: &rel.SQLSpec{}}, mentions: syntax.Mentions(n)}
 	if unknownInTree(n) != "" { // which might read any column
 		o.mentions = func(string, string) bool { return true }
 	}

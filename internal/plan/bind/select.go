@@ -61,16 +61,13 @@ func (b *binder) newBlock(n syntax.Node, ctes *cte, outer *block) *block {
 	return k
 }
 
-// maxItemLength stops items that each read the one before twice.
-const maxItemLength = 1 << 20
-
 func (k *block) selectItem(n syntax.Node) {
 	if n.Text("class") == "STAR" {
 		k.star(n)
 		return
 	}
 	it := item{name: n.Text("alias"), aliased: n.Text("alias") != "", expr: k.expr(n)}
-	if len(it.expr.String()) > maxItemLength {
+	if it.expr.Length() > maxItemLength {
 		giveUp("aliases that expand to very long SQL")
 	}
 	if path := n.Texts("column_names"); len(path) > 0 {
@@ -243,7 +240,7 @@ func (k *block) output(m modifiers) relation {
 		k.node = k.newGroup(k.node, rel.Merge(columns))
 	}
 	if m.order != nil || m.limit != rel.NoLimit || m.offset > 0 {
-		k.node = &rel.Node{Op: rel.Sort, Inputs: []*rel.Node{k.node}, Out: k.node.Out, Order: m.order, Offset: m.offset, Limit: m.limit}
+		k.node = rel.NewSort(k.node, rel.SortSpec{Order: m.order, Offset: m.offset, Limit: m.limit})
 	}
 	r := relation{node: k.node.Sized()}
 	for i, it := range k.items {
@@ -260,7 +257,7 @@ func (k *block) keepFirst(rows int64, on []*rel.Column, order []rel.Order) {
 	if order == nil {
 		order = k.node.RowOrder()
 	}
-	place := k.Column("place", rel.SQL("row_number() OVER (?)", overClause(rel.Refs(on), order)))
+	place := k.Column("place", rel.Over("row_number", rel.Call("row_number"), overClause(rel.Refs(on), order), defaultFrame))
 	must(k.Type(place))
 	ranked := newWindow(k.node, rel.Merge(on), place)
 	ranked.OwnOrder = true

@@ -235,7 +235,7 @@ func (k *block) onlyRow(value *rel.Expr, m modifiers) *rel.Expr {
 	if m.distinct {
 		giveUp("a correlated SELECT DISTINCT")
 	}
-	tooMany := rel.Call("error", rel.Constant("'More than one row returned by a subquery used as an expression'", ""))
+	tooMany := rel.Call("error", rel.Text("More than one row returned by a subquery used as an expression"))
 	return rel.SQL("CASE WHEN ? > 1 THEN ? ELSE ? END", k.register(&rel.Aggregate{Function: "count_star"}), tooMany, k.register(first))
 }
 

@@ -43,7 +43,7 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 	}
 	w.partition, w.order = rel.Each(n.Children("partitions"), k.expr), k.order(n.Children("orders"))
 	w.framed = rel.Aggregators[name] || len(n.List("arg_orders")) > 0
-	if rel.Aggregators[name] && !rel.Orderly[name] && total.Call().Equal(w.call) && len(w.partition)+len(w.order)+len(w.frame.String()) == 0 {
+	if rel.Aggregators[name] && !rel.Orderly[name] && total.Call().Equal(w.call) && len(w.partition)+len(w.order) == 0 && w.frame == defaultFrame {
 		w.total = total
 	}
 	for _, other := range k.windows {
@@ -58,11 +58,11 @@ func (k *block) window(n syntax.Node) *rel.Expr {
 
 // ignoresOrder reports whether a window without ORDER BY gives the same whatever the order of its rows.
 func (w *window) ignoresOrder() bool {
-	return rel.Aggregators[w.name] && !rel.Orderly[w.name] && w.frame.String() == ""
+	return rel.Aggregators[w.name] && !rel.Orderly[w.name] && w.frame == defaultFrame
 }
 
 func (w *window) over(partition []*rel.Expr) *rel.Expr {
-	return rel.Form(w.name, rel.Hole+" OVER ("+rel.Hole+rel.Hole+")", w.call, overClause(partition, w.order), w.frame)
+	return rel.Over(w.name, w.call, overClause(partition, w.order), w.frame)
 }
 
 func overClause(partition []*rel.Expr, order []rel.Order) *rel.Expr {
@@ -76,12 +76,15 @@ func overClause(partition []*rel.Expr, order []rel.Order) *rel.Expr {
 	return rel.Form("", strings.Join(clauses, " "), slices.Concat(partition, rel.Terms(order))...)
 }
 
+// defaultFrame is the frame of a window that names none.
+var defaultFrame = rel.SQL("")
+
 var exclusions = map[string]string{"NO_OTHER": "", "CURRENT_ROW": " EXCLUDE CURRENT ROW", "GROUP": " EXCLUDE GROUP", "TIES": " EXCLUDE TIES"}
 
 func (k *block) frame(n syntax.Node) *rel.Expr {
 	exclusion := exclusions[n.Text("exclude_clause")]
 	if n.Text("start") == "UNBOUNDED_PRECEDING" && n.Text("end") == "CURRENT_ROW_RANGE" && exclusion == "" {
-		return rel.SQL("")
+		return defaultFrame
 	}
 	unit := "ROWS"
 	bound := func(edge string) *rel.Expr {
@@ -147,9 +150,6 @@ func (k *block) placeWindows() {
 	}
 }
 
-// manyRows are more than one reducer should take for the sake of a total.
-const manyRows = 100_000
-
 // joinTotals computes aggregates OVER () by themselves, and adds them to every row.
 func (k *block) joinTotals() {
 	totals, others := rel.Part(k.windows, func(w *window) bool { return w.total != nil })
@@ -178,5 +178,5 @@ func newWindow(input *rel.Node, keys []*rel.Column, columns ...*rel.Column) *rel
 	for _, c := range columns {
 		c.Distinct = rel.Unknown
 	}
-	return (&rel.Node{Op: rel.Window, Inputs: []*rel.Node{input}, Keys: keys, Out: slices.Concat(input.Out, columns)}).Sized()
+	return (&rel.Node{Op: rel.Window, Inputs: []*rel.Node{input}, Keys: keys, Out: slices.Concat(input.Out, columns), WindowSpec: &rel.WindowSpec{}}).Sized()
 }

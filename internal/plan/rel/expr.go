@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"braid/internal/plan/syntax"
+	"braid/internal/sqltext"
 )
 
 // An Expr is an immutable scalar expression. The planner understands a few
@@ -14,6 +15,7 @@ type Expr struct {
 	Column *Column // set if the expression is just this column
 	Args   []*Expr
 	Value  string // of a Literal
+	quoted bool   // it is a Literal of text
 	form   string
 	sql    string
 }
@@ -63,6 +65,27 @@ func Refs(columns []*Column) []*Expr { return Each(columns, Ref) }
 
 // Constant is a literal, given as SQL and as its bare value.
 func Constant(sql, value string) *Expr { return &Expr{Op: Literal, Value: value, form: sql, sql: sql} }
+
+// Text is a string literal.
+func Text(value string) *Expr {
+	e := Constant(sqltext.Quote(value), value)
+	e.quoted = true
+	return e
+}
+
+// IsText reports whether e is a string literal.
+func (e *Expr) IsText() bool { return e.quoted }
+
+// Over is a call of a window function. Its first argument is the call without its OVER.
+func Over(function string, call, clauses, frame *Expr) *Expr {
+	return Form(function, Hole+" OVER ("+Hole+Hole+")", call, clauses, frame)
+}
+
+var rankings = syntax.Set("row_number rank dense_rank rank_dense")
+
+// IsRanking reports whether a window function gives a row's rank in the window's own
+// order, which more rows could only raise. One with an ORDER BY among its arguments does not.
+func (e *Expr) IsRanking() bool { return rankings[e.Op] && len(e.Args[0].Args) == 0 }
 
 // Holes is n holes with a separator between them.
 func Holes(n int, separator string) string {
@@ -119,6 +142,9 @@ func Or(conds ...*Expr) *Expr {
 
 // String is the expression as SQL. Expressions with equal SQL are equal.
 func (e *Expr) String() string { return e.sql }
+
+// Length is the size of the expression, in bytes of SQL.
+func (e *Expr) Length() int { return len(e.sql) }
 
 // Equal reports whether two expressions are the same.
 func (e *Expr) Equal(other *Expr) bool { return e.sql == other.sql }

@@ -35,7 +35,7 @@ const (
 	// each of Sets if there are any.
 	Group
 	// Window computes those of Out that its input lacks, over the rows that
-	// share Keys. If it has a Limit, that is a rank beyond which no row is of use.
+	// share Keys.
 	Window
 	// Sort orders rows by Order, if there is one, then applies Offset and Limit.
 	Sort
@@ -45,45 +45,69 @@ const (
 	Reuse
 )
 
-// A Node is one operator. Op says which fields it uses.
+// A Node is one operator. What only one kind of operator needs is in a spec, which is nil
+// in all others. So code that forgets to check Op panics, and does not read a zero.
 type Node struct {
 	Op     Op
 	Inputs []*Node
 	Out    []*Column
 	Size   Size
 
-	Table *Table
-	Conds []*Expr
-	Keys  []*Column
+	Conds  []*Expr     // of a Scan, a Filter or a Join
+	Keys   []*Column   // of a Group or a Window
+	From   [][]*Column // of a Union or a Reuse
+	Table  *Table      // of a Scan
+	Shared *Shared     // of a Reuse
 
+	*JoinSpec
+	*GroupSpec
+	*WindowSpec
+	*SortSpec
+	*SQLSpec // of an Inline or an Opaque
+}
+
+// A JoinSpec says how a Join pairs rows.
+type JoinSpec struct {
+	Kind  Kind
+	Pairs []Pair  // those of Conds that equate two columns of one type
+	Mark  *Column // of a Mark join
+	// DuplicatesIgnored says that nothing above the join counts how often a row comes.
+	DuplicatesIgnored bool
+}
+
+// A GroupSpec says what a Group computes.
+type GroupSpec struct {
+	Aggregates []*Aggregate
+	Sets       [][]*Column
+	SetID      *Column    // GROUPING() of all Keys
+	Threshold  *Threshold // or nil
+}
+
+// A WindowSpec says what a Window needs of its rows.
+type WindowSpec struct {
+	// OwnOrder says that no function depends on the order of the rows: each
+	// has an ORDER BY, or is a total of its partition.
+	OwnOrder bool
+	// MaxRank, if it is positive, is the rank beyond which no row is of use.
+	MaxRank int64
+}
+
+// A SortSpec is an ORDER BY, an OFFSET and a LIMIT.
+type SortSpec struct {
+	Order         []Order
+	Offset, Limit int64 // Limit is NoLimit if there is none
+	// Together keeps the rows in one place, for an operator above that depends on their order.
+	Together bool
+}
+
+// A SQLSpec is a query that the planner passes on without looking into it.
+type SQLSpec struct {
 	SQL     string
 	Columns []*Column // that SQL gives, of which Out may be only some
 	Views   []View
 	Reason  string // why the node is Opaque
-	// RowByRow says that Opaque SQL may see its one input's rows in any portions.
+	// RowByRow says that the SQL may see its one input's rows in any portions.
 	RowByRow bool
-
-	Kind  Kind
-	Pairs []Pair  // those of Conds that equate two columns of one type
-	Mark  *Column // of a Mark join
-	Set   bool    // nothing that reads the join counts how often a row comes
-
-	Aggregates []*Aggregate
-	Sets       [][]*Column
-	SetID      *Column // GROUPING() of all Keys
-	Bar        *Bar    // or nil
-
-	Order         []Order
-	Offset, Limit int64 // Limit is NoLimit if there is none
-	// Together keeps a Sort's rows in one place, for an operator above it that
-	// depends on their order.
-	Together bool
-	// OwnOrder says that no function of a Window depends on the order of the rows: each
-	// has an ORDER BY, or is a total of its partition.
-	OwnOrder bool
-
-	From   [][]*Column
-	Shared *Shared
 }
 
 // NoLimit is the Limit of a Sort that keeps all rows.
@@ -110,9 +134,9 @@ func (v View) Over(query string) string {
 	return fmt.Sprintf("%s(%s) AS (SELECT %s FROM (%s))", v.Name, names, List(v.Columns), query)
 }
 
-// A Bar says which of a Group's rows are of use: those in which an exact sum or
-// count is at least Least or, if that is nil, among the Top greatest.
-type Bar struct {
+// A Threshold says which of a Group's rows are of use: those in which an exact sum
+// or count is at least Least or, if that is nil, among the Top greatest.
+type Threshold struct {
 	Aggregate *Aggregate
 	Least     *Expr // a positive DOUBLE
 	Top       int64
@@ -197,8 +221,16 @@ func InOrder(input *Node, order []Order) *Node {
 	if len(order) == 0 {
 		return input
 	}
-	return (&Node{Op: Sort, Inputs: []*Node{input}, Out: input.Out, Order: order, Limit: NoLimit}).Sized()
+	return NewSort(input, SortSpec{Order: order, Limit: NoLimit})
 }
+
+// NewSort orders a node's rows, or limits them, or both.
+func NewSort(input *Node, spec SortSpec) *Node {
+	return (&Node{Op: Sort, Inputs: []*Node{input}, Out: input.Out, SortSpec: &spec}).Sized()
+}
+
+// OneRow is a row without columns, as a SELECT without FROM reads.
+func OneRow() *Node { return &Node{Op: Inline, Size: Exactly(1), SQLSpec: &SQLSpec{}} }
 
 // RowOrder gives the order in which DuckDB would give a node's rows, if they have one.
 func (n *Node) RowOrder() []Order {
@@ -213,7 +245,7 @@ func (n *Node) RowOrder() []Order {
 
 // NewJoin joins two nodes. Only a Mark join has a mark.
 func NewJoin(kind Kind, left, right *Node, mark *Column, conds ...*Expr) *Node {
-	n := &Node{Op: Join, Kind: kind, Inputs: []*Node{left, right}, Conds: conds, Mark: mark, Out: left.Out}
+	n := &Node{Op: Join, Inputs: []*Node{left, right}, Conds: conds, Out: left.Out, JoinSpec: &JoinSpec{Kind: kind, Mark: mark}}
 	switch {
 	case kind == Mark:
 		n.Out = slices.Concat(left.Out, []*Column{mark})
@@ -248,13 +280,29 @@ func (n *Node) Position() *Column {
 	return nil
 }
 
-// CommonKeys lists the keys of a Group that all its sets have.
+// CommonKeys lists a Window's keys, or those of a Group that all its sets have.
 func (n *Node) CommonKeys() []*Column {
 	keys := n.Keys
-	for _, set := range n.Sets {
-		keys = Among(keys, set)
+	if n.Op == Group {
+		for _, set := range n.Sets {
+			keys = Among(keys, set)
+		}
 	}
 	return keys
+}
+
+// Controls lists the columns whose values may decide which rows a node gives, or in what order.
+func (n *Node) Controls() []*Column {
+	columns := slices.Concat(Uses(n.Conds...), n.Keys)
+	switch n.Op {
+	case Sort:
+		columns = append(columns, Uses(Terms(n.Order)...)...)
+	case Opaque:
+		for _, view := range n.Views {
+			columns = append(columns, view.Columns...)
+		}
+	}
+	return columns
 }
 
 // Walk visits n and the nodes below it, parents first, but no Shared tree.

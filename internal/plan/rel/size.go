@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -23,12 +22,6 @@ func (s Size) Plus(t Size) Size { return Size{s.Rows + t.Rows, s.Low + t.Low} }
 
 // AtMost caps a size.
 func (s Size) AtMost(rows float64) Size { return Size{min(s.Rows, rows), min(s.Low, rows)} }
-
-// Unknown stands for the distinct values of a column without statistics.
-const Unknown = 1e15
-
-// unforeseen is the share of rows that pass a condition of which nothing is known.
-var unforeseen = Size{0.3, 0.005}
 
 // Sized sets the node's size from those of its inputs.
 func (n *Node) Sized() *Node {
@@ -52,7 +45,7 @@ func (n *Node) SizeFrom(inputs ...Size) (size Size) {
 	case Group:
 		size = Groups(inputs[0], n.Keys)
 		if len(n.Sets) > 0 {
-			size.Rows *= 2
+			size.Rows *= groupingSetsGrowth
 		}
 		return size
 	case Sort:
@@ -77,7 +70,7 @@ func Groups(rows Size, keys []*Column) Size {
 	}
 	drawn := func(rows float64) float64 { return -values * math.Expm1(-rows/values) }
 	if len(keys) > 1 { // columns go together more often than not
-		return Size{drawn(rows.Rows), drawn(rows.Low) / 10}
+		return Size{drawn(rows.Rows), drawn(rows.Low) / keyCorrelation}
 	}
 	if table := keys[0].TableRows; values <= table { // rows of a table are drawn without putting them back
 		drawn = func(rows float64) float64 { return values * (1 - math.Pow(1-min(1, rows/table), table/values)) }
@@ -107,7 +100,7 @@ func (n *Node) joinSize(left, right Size) Size {
 	case Semi:
 		return left.Times(partners.AtMost(1))
 	case Anti:
-		return left.Times(Size{max(0.3, 1-partners.Rows), max(0.01, 1-partners.Rows)})
+		return left.Times(Size{max(leastUnmatched.Rows, 1-partners.Rows), max(leastUnmatched.Low, 1-partners.Rows)})
 	case Left, Full:
 		return left.Times(Size{max(1, partners.Rows), max(1, partners.Low)})
 	}
@@ -139,7 +132,7 @@ func Selectivity(conds []*Expr) Size {
 	}
 	for _, c := range bounded {
 		part := max((spans[c][1]-spans[c][0])/(c.Max-c.Min), 1/max(1, c.Distinct))
-		share = share.Times(Size{part, part * max(part, 0.2)})
+		share = share.Times(Size{part, part * max(part, leastOfRange)})
 	}
 	return share
 }
@@ -152,20 +145,20 @@ func selectivity(cond *Expr) (share Size) {
 			break
 		}
 		part := min(1, float64(len(cond.Args)-1)/distinct)
-		return Size{part, max(part/50, min(part/2, unforeseen.Low))}
+		return Size{part, max(part/rarestValue, min(part/2, unforeseen.Low))}
 	case OrOp:
 		for _, branch := range cond.Args {
 			share = share.Plus(Selectivity(Conjuncts(branch)))
 		}
 		return share.AtMost(1)
 	case "<>", NotOp, "!~~":
-		return Size{0.8, 0.05}
+		return passesNegation
 	case "<", "<=", ">", ">=":
 		if cond.Args[0].Column != nil && cond.Args[1].Column != nil {
-			return Size{0.4, 0.1}
+			return passesColumnComparison
 		}
 	case IsNotNull:
-		return Size{1, 0.5}
+		return passesNotNull
 	}
 	return unforeseen
 }
@@ -193,9 +186,6 @@ func Measure(text string) (float64, bool) {
 	}
 	return 0, false
 }
-
-// fewValued gives the most values that some functions take in practice.
-var fewValued = map[string]float64{"year": 30, "quarter": 4, "month": 12, "day": 31, "hour": 24, "date_part": 100, "date_trunc": 2000}
 
 func shapeOf(e *Expr) Shape {
 	if e.Column != nil {
@@ -228,21 +218,6 @@ func derive(c *Column) Shape {
 		shape.Width = TypeWidth(c.Type)
 	}
 	return shape
-}
-
-// TypeWidth guesses the bytes on a link of a value without statistics.
-func TypeWidth(typ string) float64 {
-	switch {
-	case typ == "BOOLEAN":
-		return 0.2
-	case IsFloat(typ):
-		return 6
-	case family(typ) != "":
-		return 3
-	case strings.HasSuffix(typ, "]"):
-		return 64
-	}
-	return 12 + 4*float64(strings.Count(typ, ","))
 }
 
 // Width guesses the bytes on a link of a row.

@@ -30,6 +30,14 @@ func placesOf(typ string) (places int) {
 // IsFloat reports whether a type is FLOAT or DOUBLE.
 func IsFloat(typ string) bool { return typ == "FLOAT" || typ == "DOUBLE" }
 
+// HoldsFloat reports whether a type is a float, or a nested type that may have one inside.
+func HoldsFloat(typ string) bool {
+	return strings.Contains(typ, "DOUBLE") || strings.Contains(typ, "FLOAT")
+}
+
+// HashesAlike reports whether equal values of a type have equal hashes. Two VARIANTs need not.
+func HashesAlike(typ string) bool { return !strings.Contains(typ, "VARIANT") }
+
 // IsPlain reports whether equal values of a type are the same value. That is
 // not so for 0.0 and -0.0, or for one day and 24 hours.
 func IsPlain(typ string) bool {

@@ -5,12 +5,16 @@ import (
 	"slices"
 
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
 
 // A region is a stretch of inner joins and filters, which may be done in any order.
 type region struct {
+	*rewriter
 	leaves []*rel.Node
 	conds  []*rel.Expr
+	// lowest are those of conds that were written on a leaf, and so have nowhere to move.
+	lowest []*rel.Expr
 	// riders are semi, anti and scalar joins. Each may be done as soon as the
 	// columns that it reads are there.
 	riders []*rel.Node
@@ -20,6 +24,9 @@ type region struct {
 func inRegion(n *rel.Node, conds []*rel.Expr) bool {
 	if slices.ContainsFunc(n.Conds, (*rel.Expr).Raises) || n.Op != rel.Join && n.Op != rel.Filter {
 		return false
+	}
+	if n.Op == rel.Filter {
+		return true
 	}
 	switch n.Kind {
 	case rel.Left:
@@ -34,36 +41,56 @@ func (r *region) add(n *rel.Node) {
 	switch {
 	case !inRegion(n, r.conds):
 		r.leaves = append(r.leaves, n)
-	case n.Kind == rel.Semi || n.Kind == rel.Anti || n.Kind == rel.Scalar:
+	case n.Op == rel.Join && (n.Kind == rel.Semi || n.Kind == rel.Anti || n.Kind == rel.Scalar):
 		r.add(n.Inputs[0])
 		r.riders = append(r.riders, n)
 	default:
-		r.conds = slices.Concat(rel.Conjuncts(rel.And(n.Conds...)), r.conds)
+		conds, before := rel.Conjuncts(rel.And(n.Conds...)), len(r.leaves)+len(r.riders)
+		r.conds = slices.Concat(conds, r.conds)
 		for _, input := range n.Inputs {
 			r.add(input)
+		}
+		if len(r.leaves)+len(r.riders) == before+1 {
+			r.lowest = append(r.lowest, conds...)
+		}
+		if n.Op == rel.Join && n.Kind == rel.Left {
+			r.applied.Add(outerJoinSimplification)
 		}
 	}
 }
 
-// orderJoins rebuilds the region that n heads. It always joins next the two
-// inputs that give the fewest rows, so that small tables meet each other, and
-// filter a large one, before that is exchanged.
+var joinReordering = &rule.Rule{
+	Name: "join-reordering",
+	Why: "Inner joins give the same rows in any order. Always joining next the two inputs that give the fewest rows lets " +
+		"small tables meet each other, and filter a large one, before that is exchanged.",
+	Before: `SELECT sum(amount) FROM bills JOIN orders USING (id) JOIN customers USING (customer) WHERE credit = 7`,
+	After:  `SELECT sum(amount) FROM bills JOIN (orders JOIN (FROM customers WHERE credit = 7) USING (customer)) USING (id)`,
+}
+
+// orderJoins rebuilds the region that n heads, with each condition as low as it can go.
 func (p pusher) orderJoins(n *rel.Node, conds []*rel.Expr) *rel.Node {
-	r := &region{conds: conds}
+	r := &region{rewriter: p.rewriter, conds: conds}
 	r.add(n)
 	r.deduce()
 	for _, rider := range r.riders {
 		var own []*rel.Expr
 		own, rider.Conds = rel.Part(rider.Conds, within(rider.Inputs[1]))
-		own = append(own, carried(r.conds, rider.Conds, rider.Inputs[1].Out)...)
+		own = append(own, r.carried(r.conds, rider.Conds, rider.Inputs[1].Out)...)
 		rider.Inputs[1] = p.push(rider.Inputs[1], own)
 	}
 	for i, leaf := range r.leaves {
-		r.leaves[i] = r.ride(p.push(leaf, r.take(leaf.Out)), false)
+		own := r.take(leaf.Out)
+		if len(rel.Without(own, r.lowest)) > 0 {
+			r.applied.Add(predicatePushdown)
+		}
+		r.leaves[i] = r.ride(p.push(leaf, own), false)
 	}
 	doubtful := r.doubtfulEqualities()
 	for len(r.leaves) > 1 {
 		i, j := r.cheapestPair(doubtful)
+		if j > 1 {
+			r.applied.Add(joinReordering)
+		}
 		left, right := r.leaves[i], r.leaves[j]
 		joined := rel.NewJoin(rel.Inner, left, right, nil, r.take(slices.Concat(left.Out, right.Out))...)
 		r.leaves = slices.Delete(r.leaves, j, j+1)
@@ -85,9 +112,9 @@ func (r *region) deduce() {
 	}
 	for i := 0; i < len(r.conds); i++ {
 		for _, leaf := range r.leaves {
-			add(implied(r.conds[i], leaf))
+			add(r.implied(r.conds[i], leaf))
 		}
-		for _, cond := range carried(r.conds[i:i+1], r.conds, all) {
+		for _, cond := range r.carried(r.conds[i:i+1], r.conds, all) {
 			add(cond)
 		}
 	}
@@ -97,6 +124,14 @@ func (r *region) deduce() {
 func (r *region) take(columns []*rel.Column) (taken []*rel.Expr) {
 	taken, r.conds = rel.Part(r.conds, func(cond *rel.Expr) bool { return cond.Within(columns) })
 	return taken
+}
+
+var semiJoinPushdown = &rule.Rule{
+	Name: "semi-join-pushdown",
+	Why: "IN, EXISTS and a comparison with a scalar subquery only filter rows, so they can move below inner joins as filters " +
+		"do. An IN or EXISTS moves only if its subquery has fewer rows than those that it filters.",
+	Before: `SELECT sum(amount) FROM orders JOIN bills USING (id) WHERE customer IN (SELECT customer FROM customers WHERE credit = 7)`,
+	After:  `SELECT sum(amount) FROM (FROM orders WHERE customer IN (SELECT customer FROM customers WHERE credit = 7)) JOIN bills USING (id)`,
 }
 
 // ride applies to a node the riders that should not wait, or all that are left.
@@ -114,15 +149,15 @@ func (r *region) ride(n *rel.Node, all bool) *rel.Node {
 			waiting = append(waiting, rider)
 			continue
 		}
+		if len(r.leaves) > 1 {
+			r.applied.Add(semiJoinPushdown)
+		}
 		n = rel.NewJoin(rider.Kind, n, right, nil, rider.Conds...)
 		n = rel.NewFilter(n, r.take(n.Out)...)
 	}
 	r.riders = waiting
 	return n
 }
-
-// maxPairs bounds the search in a region of very many tables.
-const maxPairs = 400
 
 // doubtfulEqualities lists the equalities that should only filter rows, and never
 // be the reason to join two leaves. In
@@ -178,15 +213,32 @@ func (r *region) cheapestPair(doubtful []*rel.Expr) (first, second int) {
 	return best.i, best.j
 }
 
+var joinKeyExtraction = &rule.Rule{
+	Name: "join-key-extraction",
+	Why: "Rows are exchanged by the bytes of their key, so both inputs need the key as columns of one type. Each side of an " +
+		"equality is computed, and cast as DuckDB would cast it, before the join.",
+	Before: `SELECT count(*) FROM orders o JOIN bills b ON o.id + 1 = b.id::INTEGER`,
+	After:  `SELECT count(*) FROM (SELECT id + 1 AS k FROM orders) JOIN (SELECT id::INTEGER::BIGINT AS k FROM bills) USING (k)`,
+}
+
+func (w *rewriter) extractJoinKeys() {
+	w.query.Walk(func(n *rel.Node) {
+		if n.Op == rel.Join {
+			w.findKeys(n)
+		}
+	})
+}
+
 // findKeys turns a join's equalities into pairs of columns.
-func findKeys(t *rel.Typist, n *rel.Node) {
+func (w *rewriter) findKeys(n *rel.Node) {
 	n.Conds = slices.Clone(n.Conds)
 	for i, cond := range n.Conds {
 		left, right, ok := cond.Sides(n.Inputs[0].Out, n.Inputs[1].Out)
 		if !ok {
 			continue
 		}
-		if l, r, ok := t.Keys(left, right); ok {
+		if l, r, ok := w.typist.Keys(left, right); ok {
+			w.applied.Add(joinKeyExtraction)
 			n.Inputs[0], n.Inputs[1] = rel.Extend(n.Inputs[0], l), rel.Extend(n.Inputs[1], r)
 			n.Conds[i] = rel.Infix(cond.Op, rel.Ref(l), rel.Ref(r))
 			n.Pairs = append(n.Pairs, rel.Pair{Left: l, Right: r, Nulls: cond.Op == rel.Same})

@@ -2,7 +2,6 @@ package rewrite
 
 import (
 	"slices"
-	"strings"
 
 	"braid/internal/plan/rel"
 )
@@ -13,10 +12,7 @@ func markLoose(q *rel.Query) {
 	sums := map[*rel.Column]bool{}
 	var deciding []*rel.Column
 	q.Walk(func(n *rel.Node) {
-		deciding = slices.Concat(deciding, n.Keys, rel.Uses(n.Conds...), rel.Uses(rel.Terms(n.Order)...))
-		for _, view := range n.Views {
-			deciding = append(deciding, view.Columns...)
-		}
+		deciding = append(deciding, n.Controls()...)
 		for j, c := range n.Out {
 			if c.Def != nil {
 				sources[c] = rel.Merge(sources[c], rel.Uses(c.Def))
@@ -25,7 +21,7 @@ func markLoose(q *rel.Query) {
 				sources[c] = append(sources[c], from[j])
 			}
 			made := n.Op == rel.Opaque || (n.Op == rel.Group || n.Op == rel.Window) && !slices.Contains(n.Inputs[0].Out, c)
-			sums[c] = sums[c] || made && holdsFloat(c) && !isExtreme(c)
+			sums[c] = sums[c] || made && rel.HoldsFloat(c.Type) && !isExtreme(n, c)
 		}
 	})
 	tight := lineage(sources, deciding...)
@@ -33,20 +29,24 @@ func markLoose(q *rel.Query) {
 		for _, c := range n.Out {
 			c.Loose = slices.ContainsFunc(rel.Without(lineage(sources, c), tight), func(s *rel.Column) bool { return sums[s] })
 		}
+		if n.Op != rel.Group {
+			return
+		}
 		for _, a := range n.Aggregates {
 			for _, state := range a.States {
-				state.Loose = a.Out.Loose && holdsFloat(state.Column)
+				state.Loose = a.Out.Loose && rel.HoldsFloat(state.Type)
 			}
 		}
 	})
 }
 
-func holdsFloat(c *rel.Column) bool {
-	return strings.Contains(c.Type, "DOUBLE") || strings.Contains(c.Type, "FLOAT")
-}
-
-func isExtreme(c *rel.Column) bool {
-	return c.Def != nil && (strings.HasPrefix(c.Def.String(), "min(") || strings.HasPrefix(c.Def.String(), "max("))
+// isExtreme reports whether a node makes the column by min or max, which no order of the rows can change.
+func isExtreme(n *rel.Node, c *rel.Column) bool {
+	is := func(function string) bool { return function == "min" || function == "max" }
+	if n.Op == rel.Group {
+		return slices.ContainsFunc(n.Aggregates, func(a *rel.Aggregate) bool { return a.Out == c && is(a.Function) })
+	}
+	return n.Op == rel.Window && is(c.Def.Op)
 }
 
 // lineage lists the columns, and all that they are computed from.

@@ -4,66 +4,82 @@ import (
 	"slices"
 
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
 
-func settleOrders(q *rel.Query) {
-	q.Root = settleOrder(q.Root, true)
-	for _, shared := range q.Shared {
-		shared.Node = settleOrder(shared.Node, false)
-	}
+var orderPropagation = &rule.Rule{
+	Name: "order-propagation",
+	Why: "SQL gives the ORDER BY of a subquery no meaning, but DuckDB keeps the order through filters and select lists, and " +
+		"users rely on that. Braid moves rows between steps, so the LIMIT, aggregate or window that depends on the order is " +
+		"told of it.",
+	Before: `SELECT item, list(id) FROM (FROM orders ORDER BY price, id) GROUP BY item`,
+	After:  `SELECT item, list(id ORDER BY price, id) FROM orders GROUP BY item`,
 }
 
-// settleOrder deals with ORDER BY in subqueries. SQL gives it no meaning, but
-// DuckDB keeps the order through filters and projections, and users rely on
-// that. So the order is handed to whatever depends on it, and else dropped.
-// Kept says that the rows reach the output in their order.
-func settleOrder(n *rel.Node, kept bool) *rel.Node {
-	if kept && restatesOrder(n) {
-		return settleOrder(n.Inputs[0], true)
-	}
-	below := orderedInput(n)
+func (w *rewriter) propagateOrders() {
+	w.query.Walk(func(n *rel.Node) {
+		for _, input := range n.Inputs {
+			if sort := sortOf(input); sort != nil && takeOrder(n, sort) {
+				w.applied.Add(orderPropagation)
+			}
+		}
+	})
+}
+
+// takeOrder reports whether n depends on the order of a sort below it. If so it gives n
+// that order or, where n cannot state one, keeps the sorted rows in one place.
+func takeOrder(n, sort *rel.Node) (depends bool) {
 	switch {
-	case below == nil:
 	case n.Op == rel.Sort && n.Order == nil:
-		n.Order = below.Order
-	case n.Op == rel.Window && !n.OwnOrder, n.Op == rel.Group && slices.ContainsFunc(n.Aggregates, isOrderlyDistinct):
-		below.Together = true
+		n.Order = sort.Order
+		return true
+	case n.Op == rel.Opaque, n.Op == rel.Window && !n.OwnOrder, n.Op == rel.Group && slices.ContainsFunc(n.Aggregates, isOrderlyDistinct):
+		sort.Together = true
+		return true
 	case n.Op == rel.Group:
 		for _, a := range n.Aggregates {
 			if rel.Orderly[a.Function] && len(a.Order) == 0 {
-				a.Order, a.States = below.Order, nil
+				a.Order, a.States, depends = sort.Order, nil, true
 			}
 		}
 	}
-	for i, input := range n.Inputs {
-		if sort := sortOf(input); sort != nil && n.Op == rel.Opaque {
-			sort.Together = true
-		}
-		n.Inputs[i] = settleOrder(input, kept && (n.Op == rel.Project || n.Op == rel.Filter))
+	return depends
+}
+
+var sortElimination = &rule.Rule{
+	Name: "sort-elimination",
+	Why: "A sort exchanges all of its rows. If it has no LIMIT, and its order reaches neither the output nor a step that must " +
+		"see the rows in that order, it has no effect.",
+	Before: `SELECT sum(price) FROM (FROM orders ORDER BY note)`,
+	After:  `SELECT sum(price) FROM orders`,
+}
+
+func (w *rewriter) eliminateSorts() {
+	w.query.Root = w.withoutSorts(w.query.Root, true)
+	for _, shared := range w.query.Shared {
+		shared.Node = w.withoutSorts(shared.Node, false)
 	}
-	if n.Op == rel.Sort && !n.Cuts() && !kept && !n.Together {
-		return n.Inputs[0]
+}
+
+// withoutSorts removes the needless sorts of a tree. Shown says that its rows reach the output in their order.
+func (w *rewriter) withoutSorts(n *rel.Node, shown bool) *rel.Node {
+	if n.Op == rel.Sort && !n.Cuts() && !n.Together && (!shown || restatesOrder(n)) {
+		w.applied.Add(sortElimination)
+		return w.withoutSorts(n.Inputs[0], shown)
+	}
+	for i, input := range n.Inputs {
+		n.Inputs[i] = w.withoutSorts(input, shown && (n.Op == rel.Project || n.Op == rel.Filter))
 	}
 	return n
 }
 
 // restatesOrder reports whether a Sort only puts rows in the order in which its input has just numbered them.
 func restatesOrder(n *rel.Node) bool {
-	if n.Op != rel.Sort || n.Cuts() || n.Together {
-		return false
-	}
 	position := n.Inputs[0].Position()
 	return position != nil && position == n.Order[len(n.Order)-1].Expr.Column
 }
 
 func isOrderlyDistinct(a *rel.Aggregate) bool { return a.Distinct && rel.Orderly[a.Function] }
-
-func orderedInput(n *rel.Node) *rel.Node {
-	if len(n.Inputs) != 1 {
-		return nil
-	}
-	return sortOf(n.Inputs[0])
-}
 
 // sortOf finds the Sort without a limit in whose order a node's rows come.
 func sortOf(n *rel.Node) *rel.Node {

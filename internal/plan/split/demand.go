@@ -46,9 +46,6 @@ func (s *splitter) demands(stages []closed) (all []piece.Demand) {
 	return all
 }
 
-// mostBytes keeps sums of wild guesses from overflowing.
-const mostBytes = 1e15
-
 func (c closed) staysHome() bool {
 	return len(c.sides) > 0 && rel.All(c.sides, func(s side) bool { return len(s.key) > 0 && s.key[0].Local })
 }

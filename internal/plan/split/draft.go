@@ -9,16 +9,8 @@ import (
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
-)
-
-const (
-	// smallBytes cross a slow link in about the time of a stage's round trips,
-	// so it is better to send them to one reducer than to add a stage.
-	smallBytes = 512 << 10
-	// slack is how far a guess may be out before mapping again pays.
-	slack = 4
-	// manyKeys are enough to cut into even groups.
-	manyKeys = 1000
+	"braid/internal/plan/rule"
+	"braid/internal/sqltext"
 )
 
 // A draft is a stage that can still take on more work. Its key may be
@@ -108,7 +100,7 @@ func merge(flows ...flow) (merged flow, rows []string) {
 // together brings all rows of the flows to one reducer.
 func (s *splitter) together(step string, flows ...flow) (merged flow, rows []string) {
 	merged, rows = merge(rel.Each(flows, func(f flow) flow {
-		if f, ok := s.regroup(s.settled(f), nil); ok {
+		if f, ok := s.regrouped(s.settled(f), nil); ok {
 			return f
 		}
 		return s.exchange(f, step, nil, "")
@@ -116,9 +108,38 @@ func (s *splitter) together(step string, flows ...flow) (merged flow, rows []str
 	return merged.doing(step), rows
 }
 
-// regroup makes rows with equal keys meet in the flow's own stage, if it can:
-// by shortening the stage's key, or by dropping it where the stage is small.
+var shuffleReuse = &rule.Rule{
+	Name: "shuffle-reuse",
+	Why: "Rows that were shuffled by a key are together by any part of it. A later join, aggregation, window or sort on that " +
+		"part runs in the same stage, if the part alone still spreads the rows evenly.",
+	Before: `SELECT id, max(note), max(receipt) FROM orders JOIN bills USING (id) GROUP BY id`,
+	After:  `SELECT id, max(note), max(receipt) FROM orders JOIN bills USING (id) GROUP BY id /* in the stage of the join */`,
+}
+
+var singleReducer = &rule.Rule{
+	Name: "single-reducer",
+	Why: "A stage costs several round trips, however few its rows. So a stage with few bytes gets one reducer, which sees all " +
+		"rows and can run the operators above it too.",
+	Before: `SELECT max(total) FROM (SELECT item, sum(price) AS total FROM orders GROUP BY item)`,
+	After:  `SELECT max(total) FROM (SELECT item, sum(price) AS total FROM orders GROUP BY item /* all items at one reducer */)`,
+}
+
+// regroup is regrouped for a caller that is sure to use the result.
 func (s *splitter) regroup(f flow, keys []*rel.Column) (flow, bool) {
+	regrouped, ok := s.regrouped(f, keys)
+	switch {
+	case !ok || f.isTogether():
+	case regrouped.isTogether():
+		s.applied.Add(singleReducer)
+	default:
+		s.applied.Add(shuffleReuse)
+	}
+	return regrouped, ok
+}
+
+// regrouped makes rows with equal keys meet in the flow's own stage, if it can:
+// by shortening the stage's key, or by dropping it where the stage is small.
+func (s *splitter) regrouped(f flow, keys []*rel.Column) (flow, bool) {
 	if f.isTogether() || f.draft == nil {
 		return f, f.isTogether()
 	}
@@ -165,6 +186,11 @@ func (s *splitter) rekey(f flow, columns []*rel.Column) (flow, bool) {
 	return f, false
 }
 
+// detourBytes is stageBytes for the rules that spare the processors nothing, and so must
+// gain on the links all the time that their stages take. A semi-join filter needs no such
+// test: the rows that it drops are not sorted and coded either.
+func (s *splitter) detourBytes() float64 { return max(stageBytes, stageSeconds*float64(s.Rate)) }
+
 // fits reports whether a flow's stage is small enough for one reducer.
 func (s *splitter) fits(f flow) bool {
 	if f.draft == nil {
@@ -181,7 +207,7 @@ func (s *splitter) seenBytes(f flow) (bytes float64) {
 }
 
 func (d *draft) finish(s side) piece.Side {
-	done := piece.Side{Scan: s.scan, From: s.from, Map: s.sql(), Wholes: s.wholes, Combine: s.combine, Columns: declare(s.columns)}
+	done := piece.Side{Scan: s.scan, From: s.from, Map: sqltext.Query(s.rows), Wholes: s.wholes, Combine: s.combine, Columns: declare(s.columns)}
 	for i, t := range d.key {
 		done.Key = append(done.Key, piece.KeyTerm{Expr: s.key[i].Name, Descending: t.descending, NullsFirst: t.nullsFirst})
 	}
@@ -197,7 +223,7 @@ func (s *splitter) close(f flow) flow {
 	if seen := s.Observed[id]; seen.Reduced {
 		f.size = rel.Exactly(float64(seen.Rows))
 	}
-	f.draft, f.branches = nil, []branch{{from: id, rows: "input"}}
+	f.draft, f.branches = nil, []branch{{from: id, rows: "input", asStored: true}}
 	return f
 }
 
@@ -216,14 +242,14 @@ func (s *splitter) settled(f flow) flow {
 func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	d, b := f.draft, f.branches[0]
 	c := closed{sides: d.sides, output: f.likelyBytes(), warning: d.warning}
-	c.Stage = piece.Stage{Reduce: b.sql(), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0, TimeZone: s.TimeZone}
+	c.Stage = piece.Stage{Reduce: sqltext.Query(b.rows), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0, TimeZone: s.TimeZone}
 	read := 1.0
 	for i, side := range d.sides {
 		c.Sides, read = append(c.Sides, d.finish(side)), read+side.likely
 		c.Reduce = strings.ReplaceAll(c.Reduce, side.view, fmt.Sprint("side", i))
 	}
 	c.ID = piece.Name(c.Stage) // before the guesses, which change while the stage does not
-	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(c.output/read, 10)
+	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(c.output/read, maxYield)
 	s.closed = append(s.closed, c)
 	return c.ID
 }

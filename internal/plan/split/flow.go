@@ -27,6 +27,8 @@ type branch struct {
 	from   piece.ID
 	rows   string // a view's name, or a query in brackets
 	wholes []piece.ID
+	// asStored says that the rows are the parts of the stage from, with no SQL to be run on them.
+	asStored bool
 }
 
 func (f flow) isInline() bool {
@@ -43,14 +45,11 @@ func (f flow) likelyBytes() float64 {
 	return math.Sqrt(f.size.Rows*max(f.size.Low, f.size.Rows/maxHope)) * rel.Width(f.columns)
 }
 
-// maxHope bounds how much smaller than the guess a flow is hoped to be.
-const maxHope = 100
-
 // then runs more SQL on every branch.
 func (f flow) then(columns []*rel.Column, sql func(rows string) string) flow {
 	f.columns, f.branches = columns, slices.Clone(f.branches)
 	for i, b := range f.branches {
-		f.branches[i].rows = "(" + sql(b.rows) + ")"
+		f.branches[i].rows, f.branches[i].asStored = "("+sql(b.rows)+")", false
 	}
 	return f
 }
@@ -129,14 +128,6 @@ func (f flow) warn(reason string) flow {
 			d.warning = reason
 		}
 	})
-}
-
-// sql is a branch's rows as a query.
-func (b branch) sql() string {
-	if strings.HasPrefix(b.rows, "(") {
-		return b.rows[1 : len(b.rows)-1]
-	}
-	return "SELECT * FROM " + b.rows
 }
 
 // present stands in where a row has no columns, but its being there counts.

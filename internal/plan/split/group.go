@@ -6,10 +6,8 @@ import (
 	"strings"
 
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
-
-// fewGroups cannot be shared out well among the sites.
-const fewGroups = 64
 
 // A bundle is some of a Group's aggregates, and the rows that they need sent:
 // states if they have them, else their operands, each value once if they are
@@ -47,10 +45,19 @@ func bundles(n *rel.Node, apart bool) (all []bundle) {
 	return all
 }
 
+var partialAggregation = &rule.Rule{
+	Name: "partial-aggregation",
+	Why: "Each site aggregates its own rows, and sends one partial result for each key, which any later site can merge with " +
+		"others. For a DISTINCT aggregate it sends each key and value once.",
+	Before: `SELECT item, avg(price) FROM orders GROUP BY item`,
+	After: `SELECT item, sum(total) / sum(n)
+		FROM (SELECT item, sum(price) AS total, count(price) AS n FROM orders GROUP BY region, item) GROUP BY item`,
+}
+
 // group computes a Group from rows, or from states that something below it made.
 func (s *splitter) group(n *rel.Node, f flow) flow {
 	if len(n.Keys)+len(n.Aggregates) == 0 {
-		return inline(&rel.Node{})
+		return inline(rel.OneRow())
 	}
 	if f, ok := s.regroup(f, n.CommonKeys()); ok && f.holds(statesOf(n.Aggregates)) {
 		return grouped(n, f, (*rel.Aggregate).Merged)
@@ -58,12 +65,15 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 		return grouped(n, f, (*rel.Aggregate).Call)
 	}
 	all := bundles(n, false)
+	if slices.ContainsFunc(all, func(b bundle) bool { return b.summed || b.distinct }) {
+		s.applied.Add(partialAggregation)
+	}
 	if len(all) > 1 {
 		f = s.close(f)
 	}
 	all = rel.Each(all, func(b bundle) bundle { return s.fill(n, b, f) })
 	if len(all) == 1 {
-		if totals, ok := s.contenders(n, all[0]); ok {
+		if totals, ok := s.candidates(n, all[0]); ok {
 			all[0].flow = totals
 		}
 	}
@@ -129,15 +139,23 @@ func (s *splitter) fill(n *rel.Node, b bundle, f flow) bundle {
 	case b.summed && f.holds(statesOf(b.aggregates)):
 		states := statesOf(b.aggregates)
 		f = f.query(slices.Concat(n.Keys, stateColumns(states)), merging(n.Keys, states), groupBy(n.Keys, nil))
-		b.flow, b.combine = s.recondense(f, n.Keys, states)
+		b.flow, b.combine = s.mergePartially(f, n.Keys, states)
 	case b.summed:
-		b.flow, b.combine = s.condense(f, n.Keys, statesOf(b.aggregates))
+		b.flow, b.combine = s.aggregatePartially(f, n.Keys, statesOf(b.aggregates))
 	case b.distinct && len(columns) > 0:
-		b.flow, b.combine = s.condense(f, columns, nil)
+		b.flow, b.combine = s.aggregatePartially(f, columns, nil)
 	default:
 		b.flow = f.pick(columns)
 	}
 	return b
+}
+
+var twoLevelDistinct = &rule.Rule{
+	Name: "two-level-distinct",
+	Why: "With a hot key or few groups, one reducer would get most of the distinct values. They are first shuffled by key and " +
+		"value, so that no two reducers share a pair, and the reducers' counts or sums are then merged.",
+	Before: `SELECT region, count(DISTINCT note) FROM orders GROUP BY region`,
+	After:  `SELECT region, count(note) FROM (SELECT DISTINCT region, note FROM orders) GROUP BY region`,
 }
 
 // spread fills a bundle without sending all the values of one key to one site.
@@ -150,6 +168,7 @@ func (s *splitter) spread(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle
 	if !b.spreads() {
 		return s.fill(n, b, f)
 	}
+	s.applied.Add(twoLevelDistinct)
 	b.distinct, b.summed = false, true
 	return s.fill(n, b, s.distinct(f, s.pairOrder(f, n.Keys, b.operands)))
 }
@@ -176,7 +195,7 @@ func (b bundle) spreads() bool {
 
 // distinct keeps one row for each value of the columns.
 func (s *splitter) distinct(f flow, columns []*rel.Column) flow {
-	n := &rel.Node{Op: rel.Group, Keys: columns, Out: columns}
+	n := &rel.Node{Op: rel.Group, Keys: columns, Out: columns, GroupSpec: &rel.GroupSpec{}}
 	size := n.SizeFrom(f.size)
 	f = s.group(n, f)
 	f.size = size
@@ -204,16 +223,16 @@ func merging(keys []*rel.Column, states []rel.State) string {
 	})
 }
 
-// condense sums up rows by keys as far as that can be done where they lie. It
+// aggregatePartially sums up rows by keys as far as that can be done where they lie. It
 // gives a stored flow, and the SQL that combines its rows further.
-func (s *splitter) condense(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
+func (s *splitter) aggregatePartially(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
 	columns := slices.Concat(keys, stateColumns(states))
 	f = f.query(columns, computing(columns, stateColumns(states)), groupBy(keys, nil))
-	return s.recondense(f, keys, states)
+	return s.mergePartially(f, keys, states)
 }
 
-// recondense is condense for rows that hold states already.
-func (s *splitter) recondense(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
+// mergePartially is aggregatePartially for rows that hold states already.
+func (s *splitter) mergePartially(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
 	sites := float64(s.sites)
 	f.size = rel.Groups(f.size.Times(rel.Exactly(1/sites)), keys).Times(rel.Exactly(sites))
 	if len(keys) == 1 && keys[0].AtSites > 0 && f.branches[0].scan != nil {

@@ -4,19 +4,21 @@ import (
 	"fmt"
 	"slices"
 
-	"braid/internal/piece"
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
 
 // A join is a Join node with the flows of its left and right input.
 type join struct {
 	*rel.Node
 	in      [2]flow
-	combine [2]string // for an input that has been condensed
+	combine [2]string // for an input that has been partially aggregated
 	above   *rel.Node // the Group that reads the join, if one does
 	shrunk  bool      // see shrink
 	// cold says that hot keys were taken out. Among the rest others may seem hot, and so on without end.
 	cold bool
+	// applied has the rules that made the inputs what they are. They count if this join is the one that runs.
+	applied rule.Trace
 }
 
 // keys lists one input's columns of the pairs.
@@ -24,12 +26,14 @@ func keys(pairs []rel.Pair, input int) []*rel.Column {
 	return rel.Each(pairs, func(p rel.Pair) *rel.Column { return [2]*rel.Column{p.Left, p.Right}[input] })
 }
 
-// canCopy reports whether an input may be copied to wherever the other lies,
+// canBroadcast reports whether an input may be copied to wherever the other lies,
 // which needs that none of its rows comes out without a partner.
-func (j join) canCopy(input int) bool { return j.Kind == rel.Inner || input == 1 && j.Kind != rel.Full }
+func (j join) canBroadcast(input int) bool {
+	return j.Kind == rel.Inner || input == 1 && j.Kind != rel.Full
+}
 
 // dropsUnmatched reports whether an input's rows without a partner are of no use.
-func (j join) dropsUnmatched(input int) bool { return j.canCopy(input) || j.Kind.DropsLeft() }
+func (j join) dropsUnmatched(input int) bool { return j.canBroadcast(input) || j.Kind.DropsLeft() }
 
 // treatsAlike reports whether rows of an input that GROUP BY would put together
 // are sure to have the same partners.
@@ -37,8 +41,10 @@ func (j join) treatsAlike(input int) bool {
 	return !rel.And(j.Conds...).TellsApart(j.in[input].columns)
 }
 
-// ignoresRepeats reports whether one of an input's equal rows will do for all.
-func (j join) ignoresRepeats(input int) bool { return input == 1 && j.Kind.Tests() && j.treatsAlike(1) }
+// ignoresDuplicates reports whether one of an input's equal rows will do for all.
+func (j join) ignoresDuplicates(input int) bool {
+	return input == 1 && j.Kind.Tests() && j.treatsAlike(1)
+}
 
 // bySize lists the inputs, the smaller first.
 func (j join) bySize() []int {
@@ -72,32 +78,50 @@ func (j join) sql(left, right string, also ...*rel.Expr) string {
 	return fmt.Sprintf("SELECT %s FROM %s %s JOIN %s ON %s", list(j.Out), left, j.Kind, right, on)
 }
 
+var existsLimit = &rule.Rule{
+	Name:   "exists-limit",
+	Why:    "An EXISTS that reads nothing of the outer row only asks whether there is a row, so each site sends one at most.",
+	Before: `SELECT count(*) FROM customers WHERE EXISTS (FROM bills WHERE batch = 3)`,
+	After:  `SELECT count(*) FROM customers WHERE EXISTS (FROM bills WHERE batch = 3 LIMIT 1)`,
+}
+
 // join gives a Join's rows. For a Group above it, it may give that Group's keys
 // and states instead.
 func (s *splitter) join(n, above *rel.Node) flow {
 	left, right := s.flow(n.Inputs[0]), s.flow(n.Inputs[1])
-	if n.Kind.Tests() && len(right.columns) == 0 { // any one row answers an EXISTS
-		right = s.sort(&rel.Node{Limit: 1}, right)
+	if n.Kind.Tests() && len(right.columns) == 0 {
+		s.applied.Add(existsLimit)
+		right = s.sort(&rel.Node{Op: rel.Sort, SortSpec: &rel.SortSpec{Limit: 1}}, right)
 		right.size = rel.Exactly(1)
 	}
 	j := join{Node: n, in: [2]flow{s.settled(left), s.settled(right)}, above: above}
 	return s.chooseJoin(j)
 }
 
+var inlineJoin = &rule.Rule{
+	Name: "inline-join",
+	Why: "An input that reads no table, such as VALUES, can be computed by every task for itself. The join then runs where " +
+		"the other input lies, and nothing is sent for it.",
+	Before: `SELECT sum(price * rate) FROM orders JOIN (VALUES (1, 10), (2, 20)) v(item, rate) USING (item)`,
+	After:  `SELECT sum(price * rate) FROM orders JOIN /* in each map task */ (VALUES (1, 10), (2, 20)) v(item, rate) USING (item)`,
+}
+
 // chooseJoin picks the way to join that sends the fewest bytes.
 func (s *splitter) chooseJoin(j join) flow {
 	for _, small := range []int{1, 0} {
-		if j.in[small].isInline() && j.canCopy(small) {
+		if j.in[small].isInline() && j.canBroadcast(small) {
+			s.applied.Add(inlineJoin)
 			return j.sized(j.beside(small, j.in[small].branches[0]))
 		}
 	}
 	atOnePlace, rows := s.together(j.step(), j.in[:]...)
 	atOnePlace = j.sized(atOnePlace.reading(j.Out, "("+j.sql(rows[0], rows[1])+")"))
 	if s.fits(atOnePlace) {
+		s.applied.Add(singleReducer)
 		return atOnePlace
 	}
-	j, _ = s.sift(j, true)
-	if f, ok := s.copyOrShuffle(j); ok {
+	j, _ = s.filterBySemiJoin(j, true)
+	if f, ok := s.broadcastOrShuffle(j); ok {
 		return f
 	}
 	if j.in[0].bytes()+j.in[1].bytes() <= smallBytes {
@@ -111,16 +135,19 @@ func (j join) sized(f flow) flow {
 	return f
 }
 
-// copyOrShuffle fails only for a join without a key whose inputs are both large.
-func (s *splitter) copyOrShuffle(j join) (flow, bool) {
-	var copies [2]gathered
-	copiable := rel.Keep(j.bySize(), func(i int) bool { return j.canCopy(i) && (len(j.Pairs) == 0 || !s.forgoes(piece.Copies)) })
+// broadcastOrShuffle fails only for a join without a key whose inputs are both large.
+func (s *splitter) broadcastOrShuffle(j join) (flow, bool) {
+	var copies [2]broadcast
+	// A join without a key has no other way to be split, so the job cannot forgo that one.
+	copiable := rel.Keep(j.bySize(), func(i int) bool { return j.canBroadcast(i) && (len(j.Pairs) == 0 || s.allows(broadcastJoin)) })
 	for _, i := range copiable {
-		copies[i] = s.gather(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.ignoresRepeats(i))
+		copies[i] = s.collect(&j.in[i], source(j.in[i]), keys(j.Pairs, i), j.ignoresDuplicates(i))
 	}
-	sifted, cost := s.sift(j, false)
+	reduced, cost := s.filterBySemiJoin(j, false)
 	for _, i := range copiable {
 		if j.Kind == rel.Scalar || s.wholeCost(copies[i]) < cost {
+			s.applied.Add(j.applied...)
+			s.applied.Add(broadcastJoin)
 			return j.sized(j.beside(i, copies[i].whole)), true
 		}
 	}
@@ -128,21 +155,25 @@ func (s *splitter) copyOrShuffle(j join) (flow, bool) {
 		return flow{}, false
 	}
 	if cost == s.shuffleCost(j) && s.shrink(&j) {
-		return s.copyOrShuffle(j)
+		return s.broadcastOrShuffle(j)
 	}
-	s.sumBelow(&sifted)
-	s.dropRepeats(&sifted)
-	if f, ok := s.narrowFirst(sifted); ok {
+	s.aggregateEagerly(&reduced)
+	s.deduplicateEagerly(&reduced)
+	if f, ok := s.materializeLate(reduced); ok {
+		s.applied.Add(reduced.applied...)
 		return f, true
 	}
 	for _, i := range copiable {
-		if s.meetCost(copies[i], j.in[1-i].bytes()) < min(cost, s.shuffleCost(sifted)) {
-			if f, ok := s.meet(j.in[1-i], copies[i], j.meeting(i)); ok {
+		if s.meetCost(copies[i], j.in[1-i].bytes()) < min(cost, s.shuffleCost(reduced)) {
+			if f, ok := s.meet(j.in[1-i], copies[i], j.meeting(i), &j.applied); ok {
+				s.applied.Add(j.applied...)
+				s.applied.Add(broadcastJoin)
 				return j.sized(f), true
 			}
 		}
 	}
-	return j.sized(s.shuffle(sifted)), true
+	s.applied.Add(reduced.applied...)
+	return j.sized(s.shuffle(reduced)), true
 }
 
 // shrink corrects the size of an input that mapping for a plain exchange has
@@ -236,6 +267,7 @@ func (s *splitter) shuffle(j join) flow {
 	var in [2]flow
 	for i := range in {
 		if kept[i] {
+			s.applied.Add(shuffleReuse)
 			in[i], _ = s.rekey(j.in[i], keys(pairs, i))
 		} else {
 			in[i] = s.joinSide(j, i, pairs)
@@ -263,8 +295,8 @@ func (s *splitter) joinSide(j join, input int, pairs []rel.Pair) flow {
 	if strict := rel.Keep(j.Pairs, func(p rel.Pair) bool { return !p.Nulls }); j.dropsUnmatched(input) && len(strict) > 0 {
 		f = f.where(rel.And(rel.Each(keys(strict, input), func(c *rel.Column) *rel.Expr { return rel.Postfix(rel.Ref(c), rel.IsNotNull) })...))
 	}
-	if j.ignoresRepeats(input) {
-		f, combine = s.condense(f, f.columns, nil)
+	if j.ignoresDuplicates(input) {
+		f, combine = s.aggregatePartially(f, f.columns, nil)
 	}
 	return s.exchange(f, j.step(), keys(pairs, input), combine)
 }

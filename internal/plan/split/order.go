@@ -2,9 +2,11 @@ package split
 
 import (
 	"fmt"
+	"slices"
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
 
 func (s *splitter) window(n *rel.Node, f flow) flow {
@@ -19,14 +21,23 @@ func (s *splitter) window(n *rel.Node, f flow) flow {
 	return f.doing(step).query(n.Out, computing(n.Out, n.Computed()), "")
 }
 
-// partition exchanges a Window's rows. If only the first few of each partition
-// are of use, each site sends only its own first few.
+var rankLimitPushdown = &rule.Rule{
+	Name: "rank-limit-pushdown",
+	Why: "A row that is not among the first n of its partition at its own site is not among the first n overall. So each site " +
+		"sends only its own first n of each partition.",
+	Before: `SELECT item, id FROM orders QUALIFY row_number() OVER (PARTITION BY item ORDER BY id DESC) <= 2`,
+	After: `SELECT item, id FROM (FROM orders QUALIFY row_number() OVER (PARTITION BY region, item ORDER BY id DESC) <= 2)
+		QUALIFY row_number() OVER (PARTITION BY item ORDER BY id DESC) <= 2`,
+}
+
+// partition shuffles a Window's rows.
 func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
 	combine := ""
-	if n.Limit > 0 {
-		first := fmt.Sprintf(" QUALIFY %s <= %d", n.Computed()[0].Def, n.Limit)
+	if n.MaxRank > 0 {
+		s.applied.Add(rankLimitPushdown)
+		first := fmt.Sprintf(" QUALIFY %s <= %d", n.Computed()[0].Def, n.MaxRank)
 		f, combine = s.close(f).query(f.columns, list(f.columns), first), "SELECT * FROM input"+first
-		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.Limit) * float64(s.sites))
+		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.MaxRank) * float64(s.sites))
 	}
 	f = s.exchange(f, step, s.keyOrder(n.Keys), combine)
 	if len(n.Keys) == 0 && !s.fits(f) {
@@ -52,6 +63,7 @@ func (s *splitter) sort(n *rel.Node, f flow) flow {
 	case ok:
 		f = together
 	case n.Limit != rel.NoLimit:
+		s.applied.Add(limitPushdown)
 		f = s.top(f, step, order, n.Limit+n.Offset)
 	case n.Offset > 0:
 		f = s.exchange(f, step, nil, "").warn("an OFFSET without a LIMIT")
@@ -61,6 +73,14 @@ func (s *splitter) sort(n *rel.Node, f flow) flow {
 		f = s.ordered(f, step, n.Order)
 	}
 	return f.doing(step).query(n.Out, list(n.Out), tail)
+}
+
+var limitPushdown = &rule.Rule{
+	Name: "limit-pushdown",
+	Why: "The first n rows overall are among the first n of each site, so only those go to the one reducer that applies the " +
+		"LIMIT.",
+	Before: `SELECT id FROM orders ORDER BY note LIMIT 5`,
+	After:  `SELECT id FROM (FROM orders QUALIFY row_number() OVER (PARTITION BY region ORDER BY note) <= 5) ORDER BY note LIMIT 5`,
 }
 
 // top sends to one reducer only the first rows of each site.
@@ -85,7 +105,9 @@ func (s *splitter) ordered(f flow, step string, order []rel.Order) flow {
 		shared++
 	}
 	f, ok := s.rekey(f, columns[:shared])
-	if !ok {
+	if ok {
+		s.applied.Add(shuffleReuse)
+	} else {
 		f = s.exchange(f, step, columns, "")
 	}
 	return f.edit(func(d *draft) {
@@ -95,12 +117,22 @@ func (s *splitter) ordered(f flow, step string, order []rel.Order) flow {
 	})
 }
 
-// keyOrder puts first the columns whose ranges follow the sites. A group is then
-// mostly at one site already, and can be reduced there.
+var localKeyFirst = &rule.Rule{
+	Name: "local-key-first",
+	Why: "Keys are cut into groups by range. If the column whose ranges follow the sites comes first in the key, most of each " +
+		"group lies at one site already, and can be reduced there.",
+	Before: `SELECT item, region, max(note) FROM orders GROUP BY item, region`,
+	After:  `SELECT item, region, max(note) FROM orders GROUP BY region, item`,
+	Saving: piece.KeyOrder,
+}
+
+// keyOrder gives the order in which a shuffle's key has its columns.
 func (s *splitter) keyOrder(key []*rel.Column) []*rel.Column {
-	if s.forgoes(piece.KeyOrder) {
+	local, others := rel.Part(key, func(c *rel.Column) bool { return c.Local })
+	ordered := slices.Concat(local, others)
+	if !s.allows(localKeyFirst) || slices.Equal(ordered, key) {
 		return key
 	}
-	local, others := rel.Part(key, func(c *rel.Column) bool { return c.Local })
-	return append(local, others...)
+	s.applied.Add(localKeyFirst)
+	return ordered
 }

@@ -6,11 +6,8 @@ import (
 	"strconv"
 
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
-
-// tiles is how many equal runs a batch's values of one key are summed up as.
-// About two runs' worth of the values must then be sent.
-const tiles = 128
 
 // fraction gives the place, from 0 to 1, of the value that an exact quantile picks.
 func fraction(a *rel.Aggregate) (float64, bool) {
@@ -50,11 +47,18 @@ FROM (SELECT *, min(%[1]s) OVER (%[2]s) AS low, max(%[1]s) OVER (%[2]s) AS high
 FROM (SELECT * EXCLUDE (weight), CAST(sum(weight) AS BIGINT) AS weight FROM %[3]s GROUP BY ALL)))`
 )
 
-// clamp fills the bundle of one quantile without sending its values. A first
-// stage finds, for each large key, two values between which the answer must lie.
-// Values outside them are then moved onto them, which changes no rank between,
-// and equal values travel as one with a count.
+var quantileBracketing = &rule.Rule{
+	Name: "quantile-bracketing",
+	Why: "An exact quantile of a large group would send all its values to one reducer. A first stage finds two values between " +
+		"which the answer must lie. Values outside are moved onto those, which changes no rank between them, and equal " +
+		"values travel as one with a count.",
+	Before: `SELECT median(price) FROM orders`,
+	After:  `SELECT median(least(greatest(price, 4800), 5200)) FROM orders -- once a first stage has found those bounds`,
+}
+
+// clamp fills the bundle of one quantile. Large picks the rows of the keys that get brackets.
 func (s *splitter) clamp(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle {
+	s.applied.Add(quantileBracketing)
 	value, partition := b.aggregates[0].Args[0].Column, ""
 	if len(n.Keys) > 0 {
 		partition = "PARTITION BY " + rel.List(n.Keys)
@@ -70,7 +74,7 @@ func (s *splitter) clamp(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle 
 		}), rows, brackets.rows, sameKeys(n.Keys))
 	})
 	weight := &rel.Column{Name: "weight", Type: "BIGINT", Def: rel.Call("count_star")}
-	b.flow, b.combine = s.condense(f, columns, []rel.State{{Column: weight, Merge: rel.SQL("CAST(sum(weight) AS BIGINT)")}})
+	b.flow, b.combine = s.aggregatePartially(f, columns, []rel.State{{Column: weight, Merge: rel.SQL("CAST(sum(weight) AS BIGINT)")}})
 	b.unpack = func(rows string) string {
 		if b.aggregates[0].Function == "median" {
 			rows = fmt.Sprintf(trimSQL, value, partition, rows)
@@ -94,5 +98,5 @@ func (s *splitter) brackets(keys []*rel.Column, a *rel.Aggregate, f flow, partit
 	f = s.exchange(f, "find where the "+a.Function+" of "+value.Label+" lies", keys, "")
 	f = f.then(columns, func(rows string) string { return fmt.Sprintf(bracketSQL, prefix, place, partition, rows) })
 	f.size = f.size.AtMost(fewGroups)
-	return s.gather(&f, "", nil, false).whole
+	return s.collect(&f, "", nil, false).whole
 }

@@ -4,12 +4,21 @@ import (
 	"slices"
 
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
 
-// rollUp computes grouping sets that have no key in common. Each bundle is
-// exchanged once, and each reducer sums its own rows up into every set. A second
-// stage merges those sums.
+var groupingSetsRollup = &rule.Rule{
+	Name: "grouping-sets-rollup",
+	Why: "Grouping sets with no key in common would all meet at one reducer. Instead the finest groups are shuffled once, " +
+		"each reducer rolls its own up into every set, and a second stage merges those far fewer rows.",
+	Before: `SELECT shelf, item, sum(price) FROM orders GROUP BY ROLLUP (shelf, item)`,
+	After: `SELECT shelf, item, sum(part) FROM (SELECT shelf, item, sum(price) AS part FROM orders GROUP BY shelf, item)
+		GROUP BY ROLLUP (shelf, item)`,
+}
+
+// rollUp computes grouping sets that have no key in common, with one shuffle for each bundle.
 func (s *splitter) rollUp(n *rel.Node, all []bundle) flow {
+	s.applied.Add(groupingSetsRollup)
 	keys := append(s.keyOrder(slices.Clone(n.Keys)), n.SetID)
 	f, rows := merge(rel.Each(all, func(b bundle) flow {
 		states := statesOf(b.aggregates)
@@ -19,7 +28,8 @@ func (s *splitter) rollUp(n *rel.Node, all []bundle) flow {
 		f.size = size
 		return s.exchange(f, "merge the grouping sets", keys, "SELECT "+merging(keys, states)+" FROM input"+groupBy(keys, nil))
 	})...)
-	return grouped(&rel.Node{Keys: keys, Aggregates: n.Aggregates, Out: n.Out}, f.reading(nil, unionOf(rows)), (*rel.Aggregate).Merged)
+	merged := &rel.Node{Op: rel.Group, Keys: keys, Out: n.Out, GroupSpec: &rel.GroupSpec{Aggregates: n.Aggregates}}
+	return grouped(merged, f.reading(nil, unionOf(rows)), (*rel.Aggregate).Merged)
 }
 
 // rollsUp reports whether a bundle's sums over some of its rows can be merged.

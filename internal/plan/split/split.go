@@ -6,6 +6,8 @@
 // rows where they lie only adds to that SQL. One that needs equal keys together
 // begins a stage, or joins the stage that is still open if its key will do.
 //
+// The ways in which it sends less than a plain shuffle would are listed in Rules.
+//
 // Sizes steer every choice and never the answer. A stage's SQL depends only on
 // what is known before it starts, or on its own map, so planning again never
 // undoes an exchange that is under way.
@@ -19,6 +21,7 @@ import (
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 	"braid/internal/sqltext"
 )
 
@@ -35,8 +38,6 @@ type Job struct {
 	KeySQL func(piece.Side) string
 }
 
-func (j Job) forgoes(saving piece.Saving) bool { return slices.Contains(j.Forgo, saving) }
-
 type splitter struct {
 	Job
 	sites int // that hold input, but at least two
@@ -45,8 +46,9 @@ type splitter struct {
 	seen map[piece.ID]piece.ObservedSide // by side.name
 	hot  map[piece.ID][]piece.Mark       // by the name of the whole piece.Side
 
-	closed []closed // all that this pass considered, used or not
-	shared map[*rel.Shared]flow
+	closed  []closed // all that this pass considered, used or not
+	shared  map[*rel.Shared]flow
+	applied rule.Trace
 }
 
 type closed struct {
@@ -61,6 +63,7 @@ type Plan struct {
 	Stages   []piece.Stage
 	Warnings []string
 	Demands  []piece.Demand
+	Applied  rule.Trace
 }
 
 // Stages plans a job.
@@ -73,7 +76,7 @@ func Stages(job Job) Plan {
 	s.sites = max(2, len(holders))
 	for {
 		// Retrace the job's earlier plans, until one has nothing more to teach.
-		s.closed, s.shared = nil, map[*rel.Shared]flow{}
+		s.closed, s.shared, s.applied = nil, map[*rel.Shared]flow{}, nil
 		last := s.output(s.flow(job.Query.Root))
 		if !s.learn() {
 			return s.reachable(last)
@@ -116,7 +119,7 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		}
 	}
 	visit(last)
-	plan.Demands = s.demands(stages)
+	plan.Demands, plan.Applied = s.demands(stages), s.applied
 	return plan
 }
 
@@ -165,6 +168,9 @@ func (s *splitter) flow(n *rel.Node) flow {
 
 func (s *splitter) scan(n *rel.Node) flow {
 	source := &piece.Scan{Table: n.Table.Name, Keep: Keep(n), TimeZone: s.TimeZone}
+	if source.Keep != "" {
+		s.applied.Add(splitPruning)
+	}
 	var renames []string
 	for _, c := range n.Out {
 		source.Columns = append(source.Columns, piece.Column{Name: c.Label, Type: c.Type})
@@ -185,10 +191,6 @@ func inline(n *rel.Node) flow {
 	return flow{branches: []branch{{rows: rows}}, columns: n.Out, size: n.Size}
 }
 
-// maxBranches is how many Maps a shared tree may cost each reader. A larger one
-// is stored once.
-const maxBranches = 4
-
 func (s *splitter) reuse(n *rel.Node) flow {
 	f, known := s.shared[n.Shared]
 	if !known {
@@ -205,6 +207,7 @@ func (s *splitter) union(n *rel.Node, inputs []flow) flow {
 		inputs[i] = input.renamed(n.From[i], n.Out)
 	}
 	if f, rows := s.together("put rows together", inputs...); s.fits(f) {
+		s.applied.Add(singleReducer)
 		return f.reading(n.Out, unionOf(rows))
 	}
 	f := flow{columns: n.Out}

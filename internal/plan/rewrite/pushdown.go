@@ -4,22 +4,45 @@ import (
 	"slices"
 
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 	"braid/internal/plan/syntax"
 )
+
+var predicatePushdown = &rule.Rule{
+	Name: "predicate-pushdown",
+	Why: "A row that is dropped where it lies is never sorted or sent. A filter moves below every operator that would give " +
+		"the same rows either way, but not below a LIMIT or to the side of an outer join that is filled with NULLs.",
+	Before: `FROM (SELECT item, sum(price) FROM orders GROUP BY item) WHERE item < 5`,
+	After:  `SELECT item, sum(price) FROM orders WHERE item < 5 GROUP BY item`,
+}
+
+var ctePredicates = &rule.Rule{
+	Name: "cte-predicates",
+	Why: "A WITH entry with several readers is computed once, so no one reader's filter may move into it. But it need not " +
+		"keep a row that every reader drops. Only conditions that cannot fail are used, as they now see other readers' rows.",
+	Before: `WITH c AS (SELECT item, sum(price) AS total FROM orders GROUP BY item)
+		SELECT total FROM c WHERE item = 1 UNION ALL SELECT -total FROM c WHERE item = 2`,
+	After: `WITH c AS (SELECT item, sum(price) AS total FROM orders WHERE item = 1 OR item = 2 GROUP BY item)
+		SELECT total FROM c WHERE item = 1 UNION ALL SELECT -total FROM c WHERE item = 2`,
+}
 
 // A pusher moves filters down. It gathers what each reader of a shared tree
 // wants of it.
 type pusher struct {
+	*rewriter
 	wanted map[*rel.Shared][]*rel.Expr
 }
 
-// pushFilters also orders the joins. A shared tree comes after all its readers, and keeps
+// pushPredicates also orders the joins. A shared tree comes after all its readers, and keeps
 // the rows that any of them wants. One that nothing reads is dropped.
-func pushFilters(q *rel.Query) {
-	p := pusher{wanted: map[*rel.Shared][]*rel.Expr{}}
+func (w *rewriter) pushPredicates() {
+	q, p := w.query, pusher{w, map[*rel.Shared][]*rel.Expr{}}
 	q.Root = p.push(q.Root, nil)
 	for _, shared := range slices.Backward(q.Shared) {
 		if wanted := p.wanted[shared]; len(wanted) > 0 {
+			if !slices.Contains(wanted, rel.True) {
+				p.applied.Add(ctePredicates)
+			}
 			shared.Node = p.push(shared.Node, rel.Conjuncts(rel.Or(wanted...)))
 		}
 	}
@@ -55,9 +78,12 @@ func (p pusher) push(n *rel.Node, conds []*rel.Expr) *rel.Node {
 	case rel.Filter: // one that raises errors, and so stays where it is
 		n.Conds, below[0] = rel.Part(rel.Conjuncts(rel.And(n.Conds...)), (*rel.Expr).Raises)
 	case rel.Join:
-		below[0], below[1], conds = throughJoin(n, conds)
+		below[0], below[1], conds = p.throughJoin(n, conds)
 	}
 	for i, input := range n.Inputs {
+		if len(below[i]) > 0 && n.Op != rel.Filter {
+			p.applied.Add(predicatePushdown)
+		}
 		n.Inputs[i] = p.push(input, below[i])
 	}
 	return rel.NewFilter(n.Sized(), conds...)
@@ -66,10 +92,6 @@ func (p pusher) push(n *rel.Node, conds []*rel.Expr) *rel.Node {
 func rename(conds []*rel.Expr, from, to []*rel.Column) []*rel.Expr {
 	return rel.Each(conds, func(cond *rel.Expr) *rel.Expr { return cond.Rename(from, to) })
 }
-
-// maxSubstituted keeps a chain of projections from doubling a filter's text at
-// each step.
-const maxSubstituted = 4000
 
 func throughProject(n *rel.Node, conds []*rel.Expr) (below, above []*rel.Expr) {
 	computed := n.Computed()
@@ -85,7 +107,7 @@ func throughProject(n *rel.Node, conds []*rel.Expr) (below, above []*rel.Expr) {
 		})
 		// A condition that has become constant would be tried, and might fail, even if there were no rows.
 		risky := lower.IsConstant() && !cond.IsConstant() && !isHarmless(cond)
-		if risky || lower.Expands() || lower.Raises() || len(lower.String()) > max(maxSubstituted, len(cond.String())) {
+		if risky || lower.Expands() || lower.Raises() || lower.Length() > max(maxSubstituted, cond.Length()) {
 			above = append(above, cond)
 		} else {
 			below = append(below, rel.Conjuncts(lower)...)
@@ -95,7 +117,7 @@ func throughProject(n *rel.Node, conds []*rel.Expr) (below, above []*rel.Expr) {
 }
 
 // throughJoin handles the joins that cannot be reordered.
-func throughJoin(n *rel.Node, conds []*rel.Expr) (left, right, above []*rel.Expr) {
+func (p pusher) throughJoin(n *rel.Node, conds []*rel.Expr) (left, right, above []*rel.Expr) {
 	if n.Kind == rel.Full {
 		if rejectsNulls(conds, n.Inputs[1].Out) {
 			slices.Reverse(n.Inputs)
@@ -104,16 +126,25 @@ func throughJoin(n *rel.Node, conds []*rel.Expr) (left, right, above []*rel.Expr
 			return nil, nil, conds
 		}
 		n.Kind = rel.Left
+		p.applied.Add(outerJoinSimplification)
 	}
 	left, above = rel.Part(conds, within(n.Inputs[0]))
 	if n.Kind != rel.AsOf && n.Kind != rel.AsOfLeft {
 		right, n.Conds = rel.Part(n.Conds, within(n.Inputs[1]))
 	}
-	return left, slices.Concat(right, carried(left, n.Conds, n.Inputs[1].Out)), above
+	return left, slices.Concat(right, p.carried(left, n.Conds, n.Inputs[1].Out)), above
 }
 
 func within(n *rel.Node) func(*rel.Expr) bool {
 	return func(cond *rel.Expr) bool { return cond.Within(n.Out) && !cond.Raises() }
+}
+
+var outerJoinSimplification = &rule.Rule{
+	Name: "outer-join-simplification",
+	Why: "If a filter drops every row that an outer join fills with NULLs, the join need not make those rows. As an inner " +
+		"join it can be reordered, and either of its inputs can be filtered or broadcast.",
+	Before: `SELECT count(*) FROM orders LEFT JOIN bills USING (id) WHERE batch = 3`,
+	After:  `SELECT count(*) FROM orders JOIN bills USING (id) WHERE batch = 3`,
 }
 
 // strict operators give NULL for any NULL operand. Plus does not: it joins lists too.
@@ -143,15 +174,23 @@ func isHarmless(cond *rel.Expr) bool {
 	case "=", "<>", "<", "<=", ">", ">=", rel.InOp, rel.Between, rel.IsNull, rel.IsNotNull, "~~":
 		c := cond.Args[0].Column
 		return c != nil && rel.All(cond.Args[1:], func(e *rel.Expr) bool {
-			return e.IsConstant() && (c.Type != "VARCHAR" || e.Op == rel.Literal && e.String()[0] == '\'')
+			return e.IsConstant() && (c.Type != "VARCHAR" || e.IsText())
 		})
 	}
 	return cond.Column != nil && cond.Column.Type == "BOOLEAN"
 }
 
+var transitivePredicates = &rule.Rule{
+	Name: "transitive-predicates",
+	Why: "A filter on one side of a join's equality holds for the other side too, which can then drop rows and skip splits " +
+		"before the join. Both columns must have one type, in which equal values are the same value.",
+	Before: `SELECT sum(price + amount) FROM orders o JOIN bills b ON o.id = b.id WHERE o.id < 100`,
+	After:  `SELECT sum(price + amount) FROM orders o JOIN bills b ON o.id = b.id WHERE o.id < 100 AND b.id < 100`,
+}
+
 // carried restates conditions on a column for the columns among to that the
 // equalities make equal to it.
-func carried(conds, equalities []*rel.Expr, to []*rel.Column) (more []*rel.Expr) {
+func (w *rewriter) carried(conds, equalities []*rel.Expr, to []*rel.Column) (more []*rel.Expr) {
 	for _, cond := range rel.Keep(conds, isHarmless) {
 		from := rel.Uses(cond)
 		for _, equality := range equalities {
@@ -159,14 +198,24 @@ func carried(conds, equalities []*rel.Expr, to []*rel.Column) (more []*rel.Expr)
 			if ok && len(from) == 1 && equality.Op == "=" && l.Column != nil && r.Column != nil &&
 				l.Column.Type == r.Column.Type && rel.IsPlain(l.Column.Type) {
 				more = append(more, cond.Rename(from, []*rel.Column{r.Column}))
+				w.applied.Add(transitivePredicates)
 			}
 		}
 	}
 	return more
 }
 
+var disjunctionPredicates = &rule.Rule{
+	Name: "disjunction-predicates",
+	Why: "An OR that reads two tables cannot move below their join. If each of its branches demands something of one table, a " +
+		"row that meets none of those demands can be dropped before the join all the same.",
+	Before: `SELECT count(*) FROM orders JOIN bills USING (id) WHERE item = 1 AND batch = 2 OR item = 3 AND batch = 4`,
+	After: `SELECT count(*) FROM (FROM orders WHERE item = 1 OR item = 3) JOIN (FROM bills WHERE batch = 2 OR batch = 4) USING (id)
+		WHERE item = 1 AND batch = 2 OR item = 3 AND batch = 4`,
+}
+
 // implied gives what an OR over several tables demands of one of them, or nil.
-func implied(or *rel.Expr, n *rel.Node) *rel.Expr {
+func (w *rewriter) implied(or *rel.Expr, n *rel.Node) *rel.Expr {
 	if or.Op != rel.OrOp || or.Within(n.Out) {
 		return nil
 	}
@@ -178,5 +227,6 @@ func implied(or *rel.Expr, n *rel.Node) *rel.Expr {
 		}
 		branches = append(branches, rel.And(own...))
 	}
+	w.applied.Add(disjunctionPredicates)
 	return rel.Or(branches...)
 }

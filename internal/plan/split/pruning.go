@@ -3,9 +3,18 @@ package split
 import (
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 	"braid/internal/plan/syntax"
 	"braid/internal/sqltext"
 )
+
+var splitPruning = &rule.Rule{
+	Name: "split-pruning",
+	Why: "Each split records the least and greatest value of its columns. If those show that none of its rows passes the " +
+		"filter, it is not read. Floats are left out, because their statistics do not show NaN.",
+	Before: `SELECT sum(price) FROM orders WHERE id < 100`,
+	After:  `SELECT sum(price) FROM orders /* only splits with min(id) < 100 */ WHERE id < 100`,
+}
 
 // Keep writes piece.Scan.Keep for a scan's filter.
 func Keep(scan *rel.Node) string {
@@ -14,9 +23,6 @@ func Keep(scan *rel.Node) string {
 	}
 	return ""
 }
-
-// maxTerms is more than most filters have, and keeps a stage small.
-const maxTerms = 8
 
 // terms picks the conditions that admit one unbroken range of a column. All of a
 // split's rows meet such a one if its least and its greatest do.
@@ -76,9 +82,6 @@ func mayHold(cond *rel.Expr) *rel.Expr {
 	return rel.SQL("(NOT ? OR try(? IS TRUE))", rel.And(single...), at("min", cond))
 }
 
-// maxListed keeps a long IN list from tripling the size of a stage.
-const maxListed = 200
-
 // overlaps compares a column's range with the constants that cond compares the
 // column with. It gives nil if cond is anything else.
 func overlaps(cond *rel.Expr) *rel.Expr {
@@ -108,7 +111,7 @@ func overlaps(cond *rel.Expr) *rel.Expr {
 // values in their order. Text that is compared with a number is cast to one.
 func keepsOrder(c *rel.Column, constant *rel.Expr) bool {
 	if c.Type == "VARCHAR" {
-		return constant.Op == rel.Literal && constant.String()[0] == '\''
+		return constant.IsText()
 	}
 	return constant.IsConstant()
 }

@@ -7,39 +7,40 @@ import (
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
 
-const (
-	// Every map task reads a whole and holds it in memory, so it may not be much
-	// larger than a task's own rows. A larger copy is read by ranges.
-	maxWholeRows, maxWholeBytes = 8e6, 128 << 20
-	// copyPenalty weighs a copied byte against an exchanged one. A copy must reach
-	// the worst connected site too, and all else waits for it.
-	copyPenalty = 2
-	// localPenalty weighs a byte that is sorted within its site against one on a link.
-	localPenalty = 1.0 / 8
-)
+var broadcastJoin = &rule.Rule{
+	Name: "broadcast-join",
+	Why: "A small input is sent to every site, and the large one stays where it lies. The join must not keep the small " +
+		"input's unmatched rows, since no one task knows which those are.",
+	Before: `SELECT max(note || receipt) FROM orders LEFT JOIN (FROM bills WHERE id < 10) b USING (id)`,
+	After:  `SELECT /*+ BROADCAST(b) */ max(note || receipt) FROM orders LEFT JOIN (FROM bills WHERE id < 10) b USING (id)`,
+	Saving: piece.Copies,
+}
 
-func (s *splitter) copyCost(bytes float64) float64 { return bytes * float64(s.sites-1) * copyPenalty }
+func (s *splitter) broadcastCost(bytes float64) float64 {
+	return bytes * float64(s.sites-1) * broadcastPenalty
+}
 
 func (s *splitter) moved(bytes float64) float64 { return bytes * float64(s.sites-1) / float64(s.sites) }
 
-// A gathered flow is the output of a stage, to be copied to every site.
-type gathered struct {
+// A broadcast is the output of a stage, to be copied to every site.
+type broadcast struct {
 	whole branch // reads all of it
 	parts flow   // reads it where it lies
 	bytes float64
 	large bool // for a whole
 }
 
-// gather makes a flow the output of a stage. It corrects the flow's size by what
+// collect makes a flow the output of a stage. It corrects the flow's size by what
 // that stage has shown.
-func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool) gathered {
-	g := gathered{parts: *f}
-	fresh := f.draft == nil && (len(f.branches) > 1 || f.branches[0].rows != "input")
+func (s *splitter) collect(f *flow, what string, key []*rel.Column, distinct bool) broadcast {
+	g := broadcast{parts: *f}
+	fresh := f.draft == nil && (len(f.branches) > 1 || !f.branches[0].asStored)
 	switch {
 	case fresh && distinct && len(f.columns) > 0:
-		rows, combine := s.condense(*f, f.columns, nil)
+		rows, combine := s.aggregatePartially(*f, f.columns, nil)
 		g.parts = alike(s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), ""), key)
 	case fresh:
 		g.parts = alike(s.exchange(*f, "gather "+what, rel.Merge(key), ""), key)
@@ -58,7 +59,7 @@ func (s *splitter) gather(f *flow, what string, key []*rel.Column, distinct bool
 		rows, g.bytes = float64(seen.Rows), float64(seen.Bytes)
 		f.size = rel.Exactly(rows)
 	}
-	g.whole, g.large = branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}, rows > maxWholeRows || g.bytes > maxWholeBytes
+	g.whole, g.large = branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}, rows > maxBroadcastRows || g.bytes > maxBroadcastBytes
 	if stored := g.parts.columns; !slices.Equal(stored, f.columns) {
 		g.whole = flow{branches: []branch{g.whole}}.renamed(stored, f.columns).branches[0]
 		g.parts = g.parts.renamed(stored, f.columns)
@@ -86,19 +87,19 @@ func alike(f flow, key []*rel.Column) flow {
 }
 
 // wholeCost is what it costs to have all of a copy in every task.
-func (s *splitter) wholeCost(g gathered) float64 {
+func (s *splitter) wholeCost(g broadcast) float64 {
 	if g.large {
 		return math.Inf(1)
 	}
-	return s.copyCost(g.bytes)
+	return s.broadcastCost(g.bytes)
 }
 
 // meetCost is what it costs for so many bytes of rows to meet a copy by a key.
-func (s *splitter) meetCost(g gathered, bytes float64) float64 {
+func (s *splitter) meetCost(g broadcast, bytes float64) float64 {
 	if g.large {
-		return s.copyCost(g.bytes) + bytes*localPenalty
+		return s.broadcastCost(g.bytes) + bytes*localPenalty
 	}
-	return s.copyCost(g.bytes)
+	return s.broadcastCost(g.bytes)
 }
 
 // A meeting joins rows, where they lie, to a copy.
@@ -114,11 +115,18 @@ func (m meeting) inEachTask(f flow, whole branch) flow {
 	return f.needing(whole.wholes).then(m.out, func(rows string) string { return m.sql(rows, whole.rows) })
 }
 
-// meet runs a meeting. A copy that no task can hold is read by ranges: the stage's
-// key begins with the site, and the copy is repeated for each. So the rows are
-// sorted within their site, and only the copy crosses the links. That fails if
-// a key is hot.
-func (s *splitter) meet(f flow, g gathered, m meeting) (flow, bool) {
+var partitionedBroadcast = &rule.Rule{
+	Name: "partitioned-broadcast",
+	Why: "A broadcast that no task can hold may still be far smaller than the rows that it meets. It is repeated for each " +
+		"site, and both are shuffled by site and key. The large input is then only sorted within its site.",
+	Before: `SELECT max(note || receipt) FROM orders LEFT JOIN (FROM bills WHERE id < 300) USING (id)`,
+	After: `SELECT max(note || receipt)
+		FROM orders LEFT JOIN (FROM bills, (SELECT DISTINCT region FROM orders) WHERE id < 300) USING (region, id)`,
+}
+
+// meet runs a meeting: in each task if one can hold the broadcast, and else by partitioned-broadcast,
+// which it adds to the trace. That fails if a key is hot.
+func (s *splitter) meet(f flow, g broadcast, m meeting, applied *rule.Trace) (flow, bool) {
 	if !g.large {
 		return m.inEachTask(f, g.whole), true
 	}
@@ -132,8 +140,12 @@ func (s *splitter) meet(f flow, g gathered, m meeting) (flow, bool) {
 		s.exchange(f, m.step+" at each site", slices.Concat([]*rel.Column{site}, m.key), ""),
 		s.exchange(copies, m.step+" at each site", slices.Concat([]*rel.Column{each}, m.copyKey), ""))
 	f = f.reading(m.out, "("+m.sql(rows[0], rows[1], rel.Infix("=", rel.Ref(site), rel.Ref(each)))+")")
+	if s.isSkewed(f) {
+		return f, false
+	}
+	applied.Add(partitionedBroadcast)
 	// A later step that took up a part of the key would bring the sites' rows together.
-	return f.edit(func(d *draft) { d.key = make([]term, len(d.key)) }), !s.isSkewed(f)
+	return f.edit(func(d *draft) { d.key = make([]term, len(d.key)) }), true
 }
 
 // site numbers the site where a row is mapped. The remainder makes sure that there

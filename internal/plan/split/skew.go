@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
+	"braid/internal/plan/rule"
 )
 
 // isSkewed reports whether the flow's stage has been seen to have a hot key.
@@ -38,9 +39,16 @@ func (s *splitter) hasKey(f flow, keys []piece.Key) *rel.Expr {
 	})...)
 }
 
-// aroundHotKeys splits a join in two if one input has hot keys. Its rows with
-// those keys stay where they are, and their partners are copied to them. The
-// rest is exchanged as usual. In holds the inputs as they would be exchanged.
+var skewJoin = &rule.Rule{
+	Name: "skew-join",
+	Why: "A shuffle would send all rows of a hot key to one reducer. So those rows stay where they lie and their few partners " +
+		"are broadcast, while the other keys are shuffled as usual. Each key takes exactly one of the two ways.",
+	Before: `SELECT id, name FROM orders JOIN customers USING (customer) WHERE price > credit`,
+	After: `SELECT id, name FROM orders JOIN customers USING (customer) WHERE price > credit AND customer <> 0 UNION ALL
+		SELECT /*+ BROADCAST(customers) */ id, name FROM orders JOIN customers USING (customer) WHERE price > credit AND customer = 0`,
+}
+
+// aroundHotKeys splits a join in two if one input has hot keys. In holds the inputs as they would be shuffled.
 func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) {
 	// Hot and cold rows are read by different tasks, which would number the items of one list differently.
 	if slices.ContainsFunc(slices.Concat(j.in[0].columns, j.in[1].columns), (*rel.Column).IsPosition) {
@@ -48,7 +56,7 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 	}
 	for x := range in {
 		hot, bytes := s.hotKeys(in[x])
-		if j.cold || len(hot) == 0 || kept[x] || kept[1-x] || !j.canCopy(1-x) && !j.canRecall(1-x) {
+		if j.cold || len(hot) == 0 || kept[x] || kept[1-x] || !j.canBroadcast(1-x) && !j.canRecall(1-x) {
 			continue
 		}
 		cold, warm := j, j
@@ -58,12 +66,13 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 			cold.in[i], warm.in[i] = f.where(rel.Not(isHot)), f.where(isHot)
 		}
 		warm.in[1-x].size = rel.Exactly(float64(len(hot)))
-		partners := s.gather(&warm.in[1-x], "the partners of hot keys", nil, j.ignoresRepeats(1-x))
+		partners := s.collect(&warm.in[1-x], "the partners of hot keys", nil, j.ignoresDuplicates(1-x))
 		if s.wholeCost(partners) > bytes {
 			continue // both inputs are hot, and the join's output dwarfs either
 		}
+		s.applied.Add(skewJoin)
 		f := s.stored(s.shuffle(cold))
-		if j.canCopy(1 - x) {
+		if j.canBroadcast(1 - x) {
 			f.branches = slices.Concat(f.branches, warm.beside(1-x, partners.whole).branches)
 		} else {
 			f.branches = slices.Concat(f.branches, s.recall(warm, 1-x, partners.whole))
@@ -89,7 +98,7 @@ func (s *splitter) recall(j join, small int, copied branch) (branches []branch) 
 		return fmt.Sprintf("SELECT %s FROM %s SEMI JOIN %s ON %s", list(compared), copied.rows, rows, on)
 	})
 	matched.size = own.size
-	found := s.gather(&matched, "the partners that matched", nil, true).whole
+	found := s.collect(&matched, "the partners that matched", nil, true).whole
 	exists := rel.Form("", fmt.Sprintf("EXISTS (FROM %s b WHERE %s)", found.rows, sameKeys(compared)))
 	where := " WHERE NOT " + exists.String()
 	switch j.Kind {

@@ -1,0 +1,17 @@
+package rewrite
+
+// None of these can change an answer. They were set by judgement, not by measurement.
+const (
+	// maxSubstituted, in bytes of SQL, is how large predicate pushdown lets a filter grow. A chain of
+	// select lists that each read a column twice would otherwise double it at every step.
+	maxSubstituted = 4000
+	// maxPairs is how many pairs of tables join reordering weighs for each join that it places. All
+	// pairs of twenty tables fit, and with more the time to plan grows only with their number.
+	maxPairs = 400
+	// maxTop, in rows, is the largest LIMIT that gets a top-k threshold. Every site sends
+	// that many totals to one reducer to find it.
+	maxTop = 100_000
+	// leastCount, in rows, is the lowest HAVING count(*) >= n that gets a threshold. A site names each key
+	// of which it has n/sites rows, so with up to ten sites a lower n would rule out no key.
+	leastCount = 10
+)

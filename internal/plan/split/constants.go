@@ -1,0 +1,83 @@
+package split
+
+// These are all the figures by which a way to send rows is chosen. They steer the bytes and
+// never the answer. Each names the journal entry that measured it; the others were set by
+// judgement, and are checked only by the bytes in journal/sending-less.md.
+
+// What a stage costs.
+const (
+	// smallBytes cross a slow link (40 Mbps) in a tenth of a second, about the time of a
+	// stage's round trips. It is better to send them to one reducer than to add a stage.
+	smallBytes = 512 << 10
+	// stageBytes must be saved to make up for one more stage's round trips and scan.
+	stageBytes = 2 << 20
+	// stageSeconds of a usual link must be saved for each stage of a rule that spares
+	// the processors nothing (journal/cost-of-savings.md).
+	stageSeconds = 2
+	// thresholdStages and lateStages are how many stages' worth a threshold and late
+	// materialization must save. The first adds up to three stages, and the second two, with three scans.
+	thresholdStages, lateStages = 3, 4
+)
+
+// How far guesses are trusted.
+const (
+	// slack is the factor by which a guess may be out before mapping again pays.
+	slack = 4
+	// maxHope is the greatest factor by which rows are hoped to be fewer than the guess.
+	maxHope = 100
+	// mostBytes keeps sums of wild guesses from overflowing an int64.
+	mostBytes = 1e15
+	// maxYield bounds the guess at the bytes that a stage writes for each that it reads.
+	maxYield = 10
+)
+
+// Keys and groups.
+const (
+	// manyKeys are enough distinct keys to cut into even groups.
+	manyKeys = 1000
+	// fewGroups of an aggregation cannot be shared out evenly among the sites.
+	fewGroups = 64
+	// maxBranches is how many Maps a shared tree may cost each reader. A larger one is stored once.
+	maxBranches = 4
+)
+
+// Broadcasts.
+const (
+	// Every map task holds a broadcast in memory, so it may not be much larger than a task's
+	// own rows. A larger one is partitioned (journal/savings-at-size.md).
+	maxBroadcastRows, maxBroadcastBytes = 8e6, 128 << 20
+	// broadcastPenalty weighs a broadcast byte against a shuffled one. A broadcast must
+	// reach the worst connected site too, and all else waits for it.
+	broadcastPenalty = 2
+	// localPenalty weighs a byte that is sorted within its site against one on a link.
+	localPenalty = 1.0 / 8
+)
+
+// Semi-join filters.
+const (
+	// A filter has between so many hash values for each key. One row in that many passes wrongly, and
+	// each key costs about two bits more than the logarithm of it: from 6 to 14 bits.
+	leastHashesPerKey, mostHashesPerKey = 16, 4096
+	// maxPassing is the greatest share of rows that a filter may be expected to pass. Counts
+	// of distinct values are too rough to believe in a smaller gain.
+	maxPassing = 0.6
+)
+
+// The other rules.
+const (
+	// maxAggregatedShare of an input's bytes may be left for aggregating it before a join to pay.
+	maxAggregatedShare = 0.7
+	// trialShare is the share of keys on which late materialization tries a join, as one in so many.
+	trialShare = 256
+	// wideShare is the least share of an input's bytes that late materialization must hold back, as one in so many.
+	wideShare = 3
+	// candidateShare of the keys is taken to clear a threshold, and leastCandidateShare would be no surprise.
+	candidateShare, leastCandidateShare = 0.01, 0.001
+	// tiles is how many equal runs a batch's values of one key are summed up as, to bracket a
+	// quantile. About two runs' worth of the values must then be sent.
+	tiles = 128
+	// maxTerms of a scan's filter are settled by statistics. That is more than most filters have, and keeps a stage small.
+	maxTerms = 8
+	// maxListed constants of an IN are compared with statistics. A longer list would triple the size of a stage.
+	maxListed = 200
+)
