@@ -67,8 +67,10 @@ func (l *Lead) task(a *attempt, w work) Task {
 func (l *Lead) startWork(a *attempt, w work, n *node, task Task) *run {
 	t := w.tries
 	task.Again = t.started > 0 || l.familiar(&task)
-	if t.recipe != nil && *t.recipe != (piece.ID{}) {
-		task.Recipe = t.recipe
+	if w.key.op == Map {
+		if recipe := w.recipe(); recipe != (piece.ID{}) {
+			task.Recipe = &recipe
+		}
 	}
 	t.started++
 	r := l.start(n, task, a, func(r *run, o Outcome) {
