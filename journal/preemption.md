@@ -45,7 +45,7 @@ freezer is tidier than walking `/proc`, but needs a delegated cgroup, and a node
 
 With one slot and no memory to spare, "urgent jobs within 5 s" and "the long task finishes" cannot both hold. So the sixteenth that the oldest job already had
 now also protects a task for a time slice, which doubles whenever an eviction shows it to be too short. A task of 30 s under urgent work without end then finishes
-after 515 s, on its fifth try (`lead/testdata/slots/starving`). This is the one exception to the five seconds.
+after 515 s, on its fifth try (`lead/schedule/testdata/slots/starving`). This is the one exception to the five seconds.
 
 ## What the plain night pays
 

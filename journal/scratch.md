@@ -2,7 +2,7 @@
 
 **Conclusion.** Each lead takes jobs in one order that all sites agree on, and lets them map while their estimated peaks fit. Estimates
 only save time. What makes every job finish is that the first job may evict all others, and that a job which cannot go on is never first.
-A job fails only on what was measured. The argument is at the top of `lead/admission.go` (`79ea4e8`).
+A job fails only on what was measured. The argument is at the top of `lead/schedule/admission.go` (`79ea4e8`).
 
 All real runs here had four cores of a shared machine, with a load of 80 to 130, and were made once. They are `TestSmallDisks`: three sites of two nodes, each on a tmpfs.
 
@@ -44,7 +44,7 @@ older jobs afresh fails too: when the flood's first job ends, its second is as g
 for each of its user's jobs before it.
 
 **Failing without guessing.** If a job looks too large, letting it fill the disks would evict everyone. Instead each batch is mapped once and deleted, and the sizes are added up until they
-pass the disks' (`lead/oversize.go`). Any other job fails only after it has been refused for 8 s with the site to itself.
+pass the disks' (`lead/schedule/oversize.go`). Any other job fails only after it has been refused for 8 s with the site to itself.
 
 **Reducing elsewhere first.** Placement does not know about disks, so a job that fits alone may be placed where it does not. The driver now moves its groups off such a site before it gives up.
 With disks of twice the peak that changed nothing. With 1.25 times, 15 of 400 seeds failed a job without it, and 5 with it. Those five are not mended.

@@ -10,7 +10,7 @@ import (
 
 // This file says which of a site's planned jobs are driven now, and which stay queued. That only
 // bounds the memory and the messages that a burst can take. Whether the disks have space for a
-// job is for each site's lead to say (lead/admission.go), in an order that is fixed here.
+// job is for each site's lead to say (lead/schedule/admission.go), in an order that is fixed here.
 
 const (
 	// places is how many jobs run when all are alike. So many more are for jobs that look small,

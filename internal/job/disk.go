@@ -12,7 +12,7 @@ import (
 )
 
 // This file is the driver's part in sharing disk space. Each site's lead decides who has its
-// disks, and lead/admission.go argues why no job waits for ever. The driver sends nothing to a
+// disks, and lead/schedule/admission.go argues why no job waits for ever. The driver sends nothing to a
 // site that has evicted the job, says why the job waits, and fails it if it cannot fit.
 
 // A diskWatch decides when a job that has exhausted a site's disks will get no further.

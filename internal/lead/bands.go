@@ -29,11 +29,11 @@ func (p planner) planBands(needed []bool) {
 			p.planBand(band, needed[band], &lacking)
 		}
 	}
-	from := len(p.attempt.wanted)
+	from := len(p.attempt.needs)
 	p.planCuts(lacking)
 	// Nothing of an open share can be combined before its last map ends, so the short tasks go last.
 	if st.layout.Open.Contains(piece.Share(st.share)) {
-		slices.SortStableFunc(p.attempt.wanted[from:], func(a, b work) int { return cmp.Compare(a.key.op, b.key.op) })
+		slices.SortStableFunc(p.attempt.needs[from:], func(a, b need) int { return cmp.Compare(a.key.op, b.key.op) })
 	}
 }
 

@@ -142,7 +142,7 @@ func (l *Lead) label(p Product) {
 	known.byFile[p.File.Hash] = append(known.byFile[p.File.Hash], place)
 	l.touch(place, false)
 	if a := l.byOwner[p.Label.Attempt]; a != nil {
-		a.disk.progressed(l.now)
+		l.Scheduler.Hear(FileMade{a})
 	}
 }
 

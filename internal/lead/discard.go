@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"maps"
 	"slices"
 
 	"braid/internal/order"
@@ -72,6 +73,19 @@ func (p planner) discard(place Label, keep func(*Product) bool) {
 		if place.Kind != Mapped {
 			known.forget(place, hash)
 			p.stage.doubt(place)
+		}
+	}
+}
+
+// discardScratch has nodes delete all of an owner's unsynced files.
+func (l *Lead) discardScratch(owner piece.Owner) {
+	for _, hash := range slices.SortedFunc(maps.Keys(l.catalog.owners[owner]), compareHashes) {
+		f := l.catalog.files[hash]
+		for _, h := range f.holders {
+			if h.owner == owner && !h.durable {
+				h.node.directive.Discard = append(h.node.directive.Discard, Hold{Owner: owner, File: piece.File{Hash: hash, Size: f.size}})
+				h.node.fullUntil = min(h.node.fullUntil, l.now+fullAfterDiscard)
+			}
 		}
 	}
 }

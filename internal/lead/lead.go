@@ -22,7 +22,6 @@
 package lead
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -30,14 +29,15 @@ import (
 	"braid/internal/piece"
 )
 
-// Tick is the longest that a caller should leave between decisions.
-const Tick = 50 * time.Millisecond
-
 // Config says who leads.
 type Config struct {
 	Site piece.Site
 	// Copies says on how many nodes an owner's synced files belong.
 	Copies func(piece.Owner) int
+	// Scheduler is schedule.New(), or any other.
+	Scheduler Scheduler
+	// Stalls is explain.Stalls: it names the jobs whose drivers should hear that they get nowhere.
+	Stalls func(View) map[*Job]order.Stall
 }
 
 // Decisions are for the caller to carry out.
@@ -46,6 +46,8 @@ type Decisions struct {
 	Reports    []Report
 	// Resolve lists feeds whose splits the caller must look up, for Resolved.
 	Resolve []Resolve
+	// Refusals says which of the scheduler's proposals were refused, and why. Each is a bug in it, and costs only time.
+	Refusals []string
 }
 
 // A Report goes to the driver at a site.
@@ -60,7 +62,7 @@ type Resolve struct {
 	Feed    *order.Feed
 }
 
-// A Lead is one site's scheduler.
+// A Lead holds one site's state.
 type Lead struct {
 	Config
 	now time.Duration
@@ -74,15 +76,12 @@ type Lead struct {
 	catalog catalog
 	repairs repairs
 	shelf   shelf
-	hints   hints
 
-	nextEviction time.Duration // no job is evicted from the disks before this
-
-	attempts []*attempt // by rank, as of the last decision
-	byOwner  map[piece.Owner]*attempt
-	runs     map[uint64]*run
-	lastRun  uint64
-	shares   shares
+	attempts  []*attempt // by rank, as of the last decision
+	byOwner   map[piece.Owner]*attempt
+	runs      map[uint64]*run
+	lastRun   uint64
+	computing []*run // by id
 }
 
 // New returns a lead that knows of no node and no job.
@@ -101,19 +100,17 @@ func New(c Config) *Lead {
 func (l *Lead) Decide(now time.Duration) Decisions {
 	elapsed := now - l.now
 	l.now = now
-	l.chooseCarriers()
 	l.enforceLimits(elapsed)
 	slices.SortStableFunc(l.attempts, func(a, b *attempt) int { return a.rank.Compare(b.rank) })
-	l.admit()
+	l.Scheduler.Admit(l.View(), Proposals{l}, elapsed)
 	for _, a := range l.attempts {
-		if (a.dirty || now >= a.wake) && now >= a.standsUntil {
+		if a.isDue(now) {
 			l.plan(a)
 			l.report(a)
 		}
 	}
-	l.dispatch(elapsed)
+	l.Scheduler.Dispatch(l.View(), Proposals{l}, elapsed)
 	l.repair()
-	l.probe()
 
 	for _, n := range l.nodes {
 		if d := n.directive; !d.empty() {
@@ -124,16 +121,4 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	out := l.out
 	l.out = Decisions{}
 	return out
-}
-
-// Bulletin describes the site to drivers.
-func (l *Lead) Bulletin() order.Bulletin {
-	b := order.Bulletin{Links: maps.Clone(l.links.measured), Slots: l.slots()}
-	for _, a := range l.attempts {
-		b.Queue += a.load
-	}
-	b.Queue = (b.Queue / time.Duration(max(b.Slots, 1))).Truncate(time.Second)
-	b.Full = b.Slots == 0 && len(l.nodes) > 0
-	b.DiskSize, b.Nodes = l.diskSize(), max(len(l.roster), len(l.nodes))
-	return b
 }

@@ -24,7 +24,7 @@ type watched struct {
 var aMinute = piece.Allowance{Own: piece.Limits{piece.Time: int64(time.Minute)}}
 
 func newWatched(batches int, ran time.Duration) *watched {
-	w := &watched{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }})}
+	w := &watched{Lead: newLead(1)}
 	w.Heard("a/0", lead.News{Slots: 4, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
 	w.feed("job", batches, order.Orders{Allowance: aMinute, Ran: ran, Rank: piece.Rank{Work: 25, Seq: 2}})
 	return w

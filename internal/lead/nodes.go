@@ -6,11 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/order"
 	"braid/internal/piece"
 )
-
-// fullFor is how long a node with a full disk is spared tasks.
-const fullFor = 5 * time.Second
 
 // A node is one that is connected.
 type node struct {
@@ -20,7 +18,6 @@ type node struct {
 	diskSize int64 // in bytes
 	slots    int
 	slotted  []*run // the tasks that hold one
-	long     int    // those of them whose job is not small
 	aside    *run   // one more, beside the slots
 	copying  int    // repairs
 	lastRun  uint64 // the latest to take a slot
@@ -35,7 +32,14 @@ type node struct {
 	draining  bool
 }
 
-func (n *node) idle() int { return n.slots - len(n.slotted) }
+// links has the site's outgoing links. One node carries all of a link's traffic,
+// so that one queue can order it and one pacer can time it.
+type links struct {
+	sites    []piece.Site
+	gateways []piece.Node
+	carriers map[piece.Site]*node
+	measured map[piece.Site]order.Link
+}
 
 // Members gives every node that the site has had, those of them that other
 // sites can reach, and the names of all sites.
@@ -61,8 +65,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	}
 	for _, owner := range news.Refused {
 		if a := l.byOwner[owner]; a != nil {
-			a.disk.refuse(l.now, nil)
-			a.disk.parcel = true
+			l.Scheduler.Hear(ParcelRefused{a})
 		}
 	}
 	for _, p := range news.Products {
@@ -75,13 +78,18 @@ func (l *Lead) Heard(name piece.Node, news News) {
 		}
 	}
 	for _, recipe := range news.Recipes {
-		l.hints.add(recipe, name)
+		l.Scheduler.Hear(RecipeKnown{n, recipe})
 	}
 	n.disk = cmp.Or(news.Disk, n.disk)
 	if news.Full {
 		l.spare(n)
 	}
-	l.links.hear(n, news.Links)
+	for _, to := range slices.Sorted(maps.Keys(news.Links)) {
+		if l.links.carriers[to] == n {
+			l.Scheduler.Hear(LinkMeasured{l.links.measured[to], news.Links[to]})
+			l.links.measured[to] = news.Links[to]
+		}
+	}
 }
 
 func (l *Lead) join(name piece.Node, slots int) {
@@ -137,7 +145,7 @@ func (l *Lead) spare(n *node) {
 	if !l.isFull(n) {
 		l.touchAll()
 	}
-	n.fullUntil, l.shelf = l.now+fullFor, nil
+	n.fullUntil, l.shelf = l.now+FullFor, nil
 }
 
 func (l *Lead) slots() (slots int) {
@@ -152,23 +160,4 @@ func (l *Lead) slots() (slots int) {
 // Absent lists the nodes that the site has had and that are not connected.
 func (l *Lead) Absent() []piece.Node {
 	return slices.DeleteFunc(slices.Clone(l.roster), func(name piece.Node) bool { return l.node(name) != nil })
-}
-
-// A NodeView is one connected node, for people.
-type NodeView struct {
-	Node        piece.Node
-	Slots, Busy int
-	Full        bool
-	Draining    bool
-	// Stranded counts a draining node's files that have yet to be copied.
-	Stranded int
-}
-
-// Nodes lists the connected nodes.
-func (l *Lead) Nodes() []NodeView {
-	views := make([]NodeView, len(l.nodes))
-	for i, n := range l.nodes {
-		views[i] = NodeView{n.name, n.slots, len(n.slotted), l.isFull(n), n.draining, l.stranded(n)}
-	}
-	return views
 }

@@ -10,6 +10,7 @@ import (
 
 // An attempt is what one job wants of this site.
 type attempt struct {
+	Note     any
 	owner    piece.Owner
 	driver   piece.Site
 	epoch    int64
@@ -18,14 +19,16 @@ type attempt struct {
 	observed []order.Observation
 	confirm  *confirmation
 	report   order.Report // not yet sent
-	// usageTold is what the driver last heard of catalog.usage.
-	usageTold order.Usage
+	shortage order.Shortage
+	// These are what the driver last heard.
+	usageTold    order.Usage
+	shortageTold order.ShortageState
+	purges       int // as its orders say
 
 	agenda
-	tenancy
-	meter meter
-
-	disk tenure
+	slotted []*run // that hold a slot, the latest to get one last
+	paused  int    // tasks
+	meter   meter
 }
 
 // A stage is one feed and, later, its layout.
@@ -68,7 +71,7 @@ type exchange struct {
 func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	a := l.byOwner[o.Attempt]
 	if a == nil && o.Fresh {
-		a = &attempt{owner: o.Attempt, agenda: agenda{tries: map[workKey]*tries{}}, tenancy: tenancy{fedAt: l.now}}
+		a = &attempt{owner: o.Attempt, agenda: agenda{work: map[workKey]*Work{}}}
 		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
 	}
 	if a == nil || o.Epoch < a.epoch {
@@ -80,12 +83,12 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	if from != a.driver || o.Epoch != a.epoch {
 		return
 	}
-	a.rank, a.dirty, a.disk.heardAt = o.Rank, true, l.now
-	if o.Purges > a.disk.purges {
-		a.disk.starvation = starvation{}
-		survey{Lead: l}.discardScratch(a.owner)
+	purged := o.Purges > a.purges
+	if purged {
+		l.discardScratch(a.owner)
 	}
-	a.disk.purges = o.Purges // a new driver counts from 0
+	a.rank, a.dirty, a.purges = o.Rank, true, o.Purges // a new driver counts from 0
+	l.Scheduler.Hear(OrdersHeard{a, purged})
 	a.meter.ordered(o)
 	if o.Fresh || len(o.Feeds)+len(o.Layouts) > 0 {
 		a.standsUntil = 0
@@ -117,7 +120,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 // restart begins a new conversation with a driver.
 func (a *attempt) restart(from piece.Site, o order.Orders) {
 	a.driver, a.epoch, a.confirm, a.usageTold = from, o.Epoch, nil, order.Usage{}
-	a.disk.told = order.Enough
+	a.shortageTold = order.Enough
 	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
 	if o.Recall {
 		a.report.Recalled = a.memo()

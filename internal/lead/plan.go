@@ -10,31 +10,38 @@ import (
 	"braid/internal/piece"
 )
 
-// An agenda is the work that an attempt wants, as it was last planned.
+// An agenda is the work that an attempt wants, as it was last listed.
 type agenda struct {
-	wanted []work        // the most pressing first
-	sends  []work        // those of them that take no slot
-	load   time.Duration // of the others, as far as their like have been timed
-	tries  map[workKey]*tries
-	plans  int // made so far
+	needs  []need        // as the planners found them, the most pressing first
+	wanted []*Work       // those of them that take a slot
+	sends  []*Work       // and the others
+	load   time.Duration // of the wanted work, as far as its like has been timed
+	work   map[workKey]*Work
+	lists  int // made so far
+
+	ration   Ration
+	rationed bool // the last list lost needs for that
 
 	dirty       bool          // something has changed since
-	wake        time.Duration // when to plan again, though nothing has
-	standsUntil time.Duration // no change calls for a new plan before this
+	wake        time.Duration // when to list again, though nothing has
+	standsUntil time.Duration // no change calls for a new list before this
 }
 
-// Work is a task that is wanted, and whose inputs all exist. Most of it waits for
-// a slot through many plans, so the task is only filled in when it starts.
-type work struct {
+func (a *agenda) isDue(now time.Duration) bool {
+	return (a.dirty || now >= a.wake) && now >= a.standsUntil
+}
+
+// A need is a task that is wanted, and whose inputs all exist. Most wait for a slot
+// through many lists, so the task is only filled in when it starts.
+type need struct {
 	key    workKey
 	stage  *stage
 	inputs []piece.File
 	fill   func(*Task)
 	done   func() // if it is set, follows a task that succeeds
-	tries  *tries
 }
 
-// A workKey is the same for the same work in every plan.
+// A workKey is the same for the same work in every list.
 type workKey struct {
 	op    Op
 	of    piece.ID // the feed of a map, or else the layout
@@ -47,30 +54,9 @@ type workKey struct {
 	to    piece.Site
 }
 
-func (w work) bytes() (size int64) {
-	for _, f := range w.inputs {
-		size += f.Size
-	}
-	return size
-}
-
-// largest is the input that is most worth not fetching. There must be one.
-func (w work) largest() piece.File {
-	return slices.MaxFunc(w.inputs, func(a, b piece.File) int { return cmp.Compare(a.Size, b.Size) })
-}
-
-// isBand reports whether it combines a band of the site's own share.
-func (w work) isBand() bool { return w.key.op == Combine && w.key.own != 0 }
-
-// readsBatches reports whether it is a map or a cut, whose input lies on few nodes.
-func (w work) readsBatches() bool { return w.key.op == Map || w.key.op == Cut }
-
-// isStep reports whether a group that is under way waits for it.
-func (w work) isStep() bool { return !w.readsBatches() && !w.isBand() }
-
 // load is the slot time that the work stands for. A batch is mapped, cut and combined, each
 // wanted only when the step before has ended, and each is taken to be as long as the map.
-func (w work) load() time.Duration {
+func (w need) load() time.Duration {
 	switch w.key.op {
 	case Map:
 		return 3 * w.stage.took[Map].median
@@ -83,55 +69,66 @@ func (w work) load() time.Duration {
 // plan lists an attempt's work afresh, and stops the tasks that are not on the list.
 func (l *Lead) plan(a *attempt) {
 	for a.dirty = true; a.dirty; { // planning may find that a batch has another run
-		a.dirty, a.wanted = false, a.wanted[:0]
+		a.dirty, a.needs = false, a.needs[:0]
 		for _, st := range a.stages {
 			planner{&l.catalog, a, st}.plan()
 		}
 	}
-	a.trimForDisk()
+	all := len(a.needs)
+	a.needs = slices.DeleteFunc(a.needs, a.exceedsRation)
+	a.rationed = len(a.needs) < all
 	stands := a.stands()
-	a.standsUntil, a.wake = l.now+stands, l.now+time.Second+50*stands
+	a.standsUntil, a.wake = l.now+stands, l.now+listEvery+restfulLists*stands
 	for _, r := range a.carryOver(l.now) {
 		l.cancel(r)
 	}
 }
 
-// carryOver gives the new plan's work its history, and returns the runs of work
-// that is wanted no more.
-func (a *agenda) carryOver(now time.Duration) (unwanted []*run) {
-	a.sends, a.load, a.plans = a.sends[:0], 0, a.plans+1
-	for i := range a.wanted {
-		w := &a.wanted[i]
-		if w.tries = a.tries[w.key]; w.tries == nil {
-			w.tries = &tries{wantedAt: now}
-			a.tries[w.key] = w.tries
+func (a *agenda) exceedsRation(n need) bool {
+	if a.ration == Unlimited || a.ration == Nothing {
+		return a.ration == Nothing
+	}
+	if w := a.work[n.key]; n.key.op != Map || w != nil && len(w.runs) > 0 {
+		return false
+	}
+	b := n.stage.batches[n.key.index]
+	return a.ration != ProbesOnly || !b.probe || b.output != nil
+}
+
+// carryOver gives each need its history, and returns the runs of work that is wanted no more.
+func (a *attempt) carryOver(now time.Duration) (unwanted []*run) {
+	a.wanted, a.sends, a.load, a.lists = a.wanted[:0], a.sends[:0], 0, a.lists+1
+	for _, n := range a.needs {
+		w := a.work[n.key]
+		if w == nil {
+			w = &Work{job: a, wantedAt: now}
+			a.work[n.key] = w
 		}
-		w.tries.plan = a.plans
-		if w.key.op == Send {
-			a.sends = append(a.sends, *w)
+		if w.need, w.list = n, a.lists; n.key.op == Send {
+			a.sends = append(a.sends, w)
 		} else {
-			a.load += w.load()
+			a.wanted, a.load = append(a.wanted, w), a.load+n.load()
 		}
 	}
-	for key, t := range a.tries {
-		if t.plan != a.plans {
-			unwanted = append(unwanted, t.runs...)
-			delete(a.tries, key)
+	for key, w := range a.work {
+		if !w.IsWanted() {
+			unwanted = append(unwanted, w.runs...)
+			delete(a.work, key)
 		}
 	}
 	slices.SortFunc(unwanted, compareRuns)
 	return unwanted
 }
 
-// stands says how long a large plan is kept, whatever is made meanwhile: some forty
-// times what making it took. Its tasks are long, and most are waiting for a slot.
+// stands says how long a long list is kept, whatever is made meanwhile. Its tasks
+// are long, and most are waiting for a slot.
 func (a *attempt) stands() (d time.Duration) {
 	for _, st := range a.stages {
 		if most := st.feed.Limited().Effort; st.effort > most {
-			d += 10 * time.Millisecond * time.Duration(st.effort) / time.Duration(most)
+			d += standsPerEffort * time.Duration(st.effort) / time.Duration(most)
 		}
 	}
-	return min(d, time.Second)
+	return min(d, listEvery)
 }
 
 // A planner works out what one stage needs done now.
@@ -161,10 +158,10 @@ func (p planner) plan() {
 	}
 }
 
-func (p planner) want(key workKey, inputs []piece.File, fill func(*Task)) *work {
+func (p planner) want(key workKey, inputs []piece.File, fill func(*Task)) *need {
 	a := p.attempt
-	a.wanted = append(a.wanted, work{key: key, stage: p.stage, inputs: inputs, fill: fill})
-	return &a.wanted[len(a.wanted)-1]
+	a.needs = append(a.needs, need{key: key, stage: p.stage, inputs: inputs, fill: fill})
+	return &a.needs[len(a.needs)-1]
 }
 
 func (p planner) label(kind Kind, group int) Label {

@@ -21,11 +21,6 @@ func (st *stage) pickProbes() {
 	}
 }
 
-// isProbe is only so of a first try, lest a probe that is lost again and again keep its place in front.
-func (w work) isProbe() bool {
-	return w.key.op == Map && w.stage.batches[w.key.index].probe && w.tries.started == 0
-}
-
 func (st *stage) batchesOf(side int) (batches []*batch) {
 	for _, b := range st.batches {
 		if b.side == side {

@@ -75,7 +75,7 @@ func (l *Lead) repair() {
 		}
 	}
 	if len(due) > 0 {
-		if s, known := l.surveyDisks(); known && lacking > s.room/costlyRepair {
+		if s, known := l.View().Space(); known && lacking > s.Room/costlyRepair {
 			due = slices.DeleteFunc(due, l.canWait)
 		}
 	}

@@ -9,6 +9,8 @@ import (
 	"braid/internal/piece"
 )
 
+const mb = 1 << 20
+
 func TestARepairThatWouldTakeJobsRoomWaitsForTheNodeToReturn(t *testing.T) {
 	const soon, late = 10 * time.Second, 610 * time.Second
 	for name, c := range map[string]struct {
@@ -24,7 +26,7 @@ func TestARepairThatWouldTakeJobsRoomWaitsForTheNodeToReturn(t *testing.T) {
 		"half the site is away": {keepers: 1, free: 200 * mb, absent: 3, within: 70 * time.Second},
 		"costly":                {keepers: 2, free: 200 * mb, busy: true, within: late},
 	} {
-		l := lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 3 }})
+		l := newLead(3)
 		roster := []piece.Node{"a/0", "a/1", "a/2", "a/3", "a/4", "a/5"}
 		l.Members(roster[:3+c.absent], nil, nil)
 		for i, node := range roster[:3] {
@@ -45,7 +47,7 @@ func TestARepairThatWouldTakeJobsRoomWaitsForTheNodeToReturn(t *testing.T) {
 
 func TestDrainingANodeDoesNotCopyItsScratch(t *testing.T) {
 	for _, synced := range []bool{true, false} {
-		l := lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }})
+		l := newLead(1)
 		l.Heard("a/0", lead.News{Slots: 1, Gained: []lead.Hold{{Owner: "job", File: splits[0].File, Durable: synced}}})
 		l.Heard("a/1", lead.News{Slots: 1})
 		l.Ordered("b", order.Orders{Attempt: "job", Fresh: true})

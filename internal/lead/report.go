@@ -10,9 +10,6 @@ import (
 	"braid/internal/sample"
 )
 
-// progressEvery spaces out news of an unfinished map, which only informs.
-const progressEvery = 500 * time.Millisecond
-
 // progress is what the driver has been told of a share.
 type progress struct {
 	told     order.Progress
@@ -31,8 +28,8 @@ func (l *Lead) report(a *attempt) {
 			l.reportHoldings(a, st)
 		}
 	}
-	if shortage := a.disk.shortage; shortage.State != a.disk.told {
-		a.report.Shortage, a.disk.told = &shortage, shortage.State
+	if a.shortage.State != a.shortageTold {
+		a.report.Shortage, a.shortageTold = new(a.shortage), a.shortage.State
 	}
 	a.reportUsage(l.catalog.usage[a.owner])
 	r := a.report
@@ -44,10 +41,10 @@ func (l *Lead) report(a *attempt) {
 }
 
 // reportUsage adds the attempt's disk usage to a report that is going anyway. It is
-// worth a message of its own only when it has changed by an eighth and by a megabyte.
+// worth a message of its own only when it has changed much.
 func (a *attempt) reportUsage(now order.Usage) {
 	change := max(now.Total()-a.usageTold.Total(), a.usageTold.Total()-now.Total())
-	if now != a.usageTold && (!a.report.Empty() || change > max(a.usageTold.Total()/8, 1<<20)) {
+	if now != a.usageTold && (!a.report.Empty() || change > max(a.usageTold.Total()/usageParts, usageStep)) {
 		a.report.Usage, a.usageTold = &now, now
 	}
 }
@@ -86,7 +83,7 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 func (l *Lead) progressOf(a *attempt, st *stage) order.Progress {
 	now := order.Progress{
 		Feed: st.feed.ID, Mapped: len(st.batches) - st.all.unmapped, Batches: len(st.batches), Bytes: st.all.bytes, Missing: st.progress.missing,
-		Rivals: slices.ContainsFunc(l.attempts, func(b *attempt) bool { return b != a && b.wantsLinks() }),
+		Rivals: slices.ContainsFunc(l.attempts, func(b *attempt) bool { return b != a && b.rank.Work >= piece.LongWork }),
 	}
 	now.Run, _ = st.run()
 	now.Took = st.took[Map].median

@@ -6,33 +6,17 @@ import (
 	"braid/internal/piece"
 )
 
-// Jobs often ask the same of the same splits, such as one rollup over periods
-// that overlap. Nodes remember small map outputs by their recipe, and the lead
-// remembers which node has which. That is only a hint: a node that has forgotten
-// says so, and the batch is mapped after all.
-
-// hintsKept bounds each of the two generations of hints.
-const hintsKept = 1 << 15
-
-type hints struct{ recent, older map[piece.ID]piece.Node }
-
-func (h *hints) add(recipe piece.ID, n piece.Node) {
-	if h.recent == nil || len(h.recent) >= hintsKept {
-		h.recent, h.older = map[piece.ID]piece.Node{}, h.recent
-	}
-	h.recent[recipe] = n
-}
-
-func (h *hints) find(recipe piece.ID) piece.Node {
-	if n, ok := h.recent[recipe]; ok {
-		return n
-	}
-	return h.older[recipe]
-}
+// Jobs often ask the same of the same splits, such as one rollup over periods that
+// overlap. Nodes remember small map outputs by their recipe. Which node has which is
+// only a hint, and is the scheduler's to track. The recipe itself is not: two maps that
+// could give different rows must never have the same one.
 
 // recipe names all that decides a map's output, or is zero if that may be more
 // than its SQL and its files. Terms of the filter that every row meets decide nothing.
-func (w work) recipe() piece.ID {
+func (w need) recipe() piece.ID {
+	if w.key.op != Map {
+		return piece.ID{}
+	}
 	var t Task
 	for _, f := range w.inputs {
 		t.Inputs = append(t.Inputs, Input{File: f})
@@ -77,23 +61,4 @@ func (st *stage) noteTerms(bySide [][]piece.Split) {
 			}
 		}
 	}
-}
-
-// reuse has a node give a map's output from memory, if one has it. It takes no slot.
-func (l *Lead) reuse(a *attempt, w work) bool {
-	t := w.tries
-	if w.key.op != Map || t.started > 0 {
-		return false
-	}
-	if t.recipe == nil {
-		t.recipe = new(w.recipe())
-	}
-	n := l.node(l.hints.find(*t.recipe))
-	if n == nil || l.spared(n) {
-		return false
-	}
-	task := l.task(a, w)
-	task.Op = Reuse
-	l.startWork(a, w, n, task)
-	return true
 }

@@ -10,17 +10,6 @@ import (
 
 // This file divides the site's share of a stage into batches, and maps them.
 
-const (
-	// batchRows is the least work worth a task of its own, and mostBatchRows the
-	// most that should keep a slot from other jobs.
-	batchRows, mostBatchRows = 300_000, 16_000_000
-	// inPlaceRows is the cost of a request to a store, so that many small files make several tasks.
-	inPlaceRows = batchRows / 64
-	// shareMarks bounds the sampled keys that a lead keeps for a share, and
-	// leastMarks is what each batch keeps all the same.
-	shareMarks, leastMarks = 1 << 19, 32
-)
-
 // A batch is the input of one map task. Every lead divides a share alike.
 type batch struct {
 	side   int
@@ -49,9 +38,8 @@ type mapping struct {
 	stored   int64                   // the bytes of the splits
 	widest   int64                   // the largest output, as a piece
 	written  int64                   // the bytes of the outputs' files
-	// measuring says that the outputs look too large for the disks, and tooLarge that they are (oversize.go).
-	measuring, tooLarge bool
-	all                 sheaf // of every batch
+	mode     Mode
+	all      sheaf // of every batch
 }
 
 // A sheaf sums up some batches that follow each other.
@@ -73,8 +61,7 @@ func (s *sheaf) replace(was, now *Product) {
 
 // weight counts a wide row as several.
 func weight(split piece.Split) int64 {
-	const wide = 100 // bytes, as stored
-	return max(split.Rows, split.Size/wide)
+	return max(split.Rows, split.Size/wideRow)
 }
 
 // divide makes the share's batches, given the splits of each side that scans.
@@ -154,7 +141,7 @@ func (st *stage) run() (sum piece.Fingerprint, known bool) {
 func (p planner) planShare(needed []bool) {
 	st := p.stage
 	p.adoptOutputs()
-	if st.measuring {
+	if st.mode != Keep {
 		p.measure()
 		return
 	}
@@ -163,6 +150,18 @@ func (p planner) planShare(needed []bool) {
 		return
 	}
 	p.planBands(needed)
+}
+
+// measure wants the maps whose size is not known, and deletes the files of the others. Their labels stay, with the sizes.
+func (p planner) measure() {
+	for i, b := range p.stage.batches {
+		if p.mapped(i) != nil {
+			p.discard(p.mappedLabel(i), nil)
+		} else if b.output == nil && p.stage.mode != Halt {
+			p.stage.effort++
+			p.planMap(i)
+		}
+	}
 }
 
 // adoptOutputs gives an output to each batch that has been mapped. The file may

@@ -10,7 +10,7 @@ import (
 
 // A groupPlan is what planSteps last gave for a group.
 type groupPlan struct {
-	work     []work
+	needs    []need
 	lacksOwn bool
 }
 
@@ -20,12 +20,12 @@ func (p planner) planGroup(steps order.Steps) (lacksOwn bool) {
 	st, a := p.stage, p.attempt
 	last, known := st.plans[steps.Group]
 	if known && !st.unreported[steps.Group] && !st.unreportedAll && len(st.feed.Stage.Wholes) == 0 {
-		a.wanted = append(a.wanted, last.work...)
+		a.needs = append(a.needs, last.needs...)
 		return last.lacksOwn
 	}
-	from := len(a.wanted)
+	from := len(a.needs)
 	lacksOwn = p.planSteps(steps)
-	st.plans[steps.Group] = groupPlan{slices.Clone(a.wanted[from:]), lacksOwn}
+	st.plans[steps.Group] = groupPlan{slices.Clone(a.needs[from:]), lacksOwn}
 	return lacksOwn
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/datadriven"
 
 	"braid/internal/lead"
+	"braid/internal/lead/explain"
+	"braid/internal/lead/schedule"
 	"braid/internal/order"
 	"braid/internal/piece"
 )
@@ -23,10 +25,6 @@ import (
 // new answers.
 func TestTranscripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
-		if strings.HasPrefix(path, "testdata/slots/") {
-			datadriven.RunTest(t, path, new(contest).tell)
-			return
-		}
 		s := newScene()
 		datadriven.RunTest(t, path, func(t *testing.T, d *datadriven.TestData) string {
 			var words []string
@@ -78,8 +76,13 @@ type started struct {
 	node piece.Node
 }
 
+// newLead leads site a, which keeps so many copies of a synced file.
+func newLead(copies int) *lead.Lead {
+	return lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return copies }, Scheduler: schedule.New(), Stalls: explain.Stalls})
+}
+
 func newScene() *scene {
-	s := &scene{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 2 }}), job: "job", layout: layout, tasks: map[uint64]started{}}
+	s := &scene{Lead: newLead(2), job: "job", layout: layout, tasks: map[uint64]started{}}
 	s.Members(nil, []piece.Node{"a/0", "a/1"}, []piece.Site{"a", "b"})
 	return s
 }

@@ -14,7 +14,7 @@ import (
 
 	"braid/internal/deal"
 	"braid/internal/keep"
-	"braid/internal/lead"
+	"braid/internal/lead/explain"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
 	"braid/internal/permit"
@@ -220,7 +220,7 @@ func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Spl
 	if err := errors.Join(viewErr, err); err != nil {
 		return nil, 0, err
 	}
-	staying := slices.DeleteFunc(view.Nodes, func(n lead.NodeView) bool { return n.Draining })
+	staying := slices.DeleteFunc(view.Nodes, func(n explain.Node) bool { return n.Draining })
 	// A node that is down counts, or a small site would take the rows with one copy.
 	need, byNode = max(1, min(deal.Copies, len(staying)+len(view.Absent))), map[piece.Node][]store.Hold{}
 	for i, nodes := range holders {
@@ -228,7 +228,7 @@ func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Spl
 			return nil, 0, fmt.Errorf("site %s has lost a split that it was sent", here)
 		}
 		nodes = slices.DeleteFunc(nodes, func(node piece.Node) bool {
-			return !slices.ContainsFunc(staying, func(n lead.NodeView) bool { return n.Node == node })
+			return !slices.ContainsFunc(staying, func(n explain.Node) bool { return n.Node == node })
 		})
 		if len(nodes) < need {
 			return nil, need, nil

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"braid/internal/lead"
+	"braid/internal/lead/explain"
 	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
 	"braid/internal/mesh"
@@ -78,7 +78,7 @@ func (d *Desk) nodeObstacles(ctx context.Context, node piece.Node) (found notes)
 		return notes{fmt.Sprint("its site's lead did not answer: ", err)}
 	}
 	found.addIf(view.Lead == node, "it still leads its site")
-	at := slices.IndexFunc(view.Nodes, func(n lead.NodeView) bool { return n.Node == node })
+	at := slices.IndexFunc(view.Nodes, func(n explain.Node) bool { return n.Node == node })
 	if at < 0 {
 		// What a dead node held is unknown, but no file was on it alone.
 		others := slices.DeleteFunc(view.Absent, func(n piece.Node) bool { return n == node })

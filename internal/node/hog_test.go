@@ -19,7 +19,7 @@ import (
 )
 
 // A contended cluster has two sites of two slots, on small disks. Its table "wide" has a
-// batch for every slot. How soon slots change hands is shown in lead/testdata/slots.
+// batch for every slot. How soon slots change hands is shown in lead/schedule/testdata/slots.
 type contended struct {
 	*labtest.Cluster
 	t testing.TB

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"braid/internal/lead"
+	"braid/internal/lead/explain"
+	"braid/internal/lead/schedule"
 	"braid/internal/ledger"
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -42,7 +44,7 @@ func newTerm(p *process) *term {
 		return 2
 	}
 	t := &term{
-		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies}),
+		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
 		workers: map[piece.Node]*shift{}, drivers: make([]*line, len(p.sites)),
 	}
 	p.say("%s leads", p.name)
@@ -99,7 +101,7 @@ func (t *term) keepUp() {
 	}
 	t.decider.Members(roster, gateways, sites)
 	t.decider.Drain(draining)
-	t.settled = t.settled || t.clock() > settleFor || len(t.decider.Nodes()) == len(roster)
+	t.settled = t.settled || t.clock() > settleFor || t.decider.View().Nodes().Len() == len(roster)
 	t.office.connect()
 }
 
@@ -120,6 +122,9 @@ func (t *term) decide() {
 	}
 	decisions := t.decider.Decide(t.clock())
 	t.witness.overhear(&decisions)
+	for _, why := range decisions.Refusals {
+		t.violate("%s refused its scheduler's proposal to %s", t.name, why)
+	}
 	for _, d := range decisions.Directives {
 		s := t.workers[d.Node]
 		t.receive(&d)
@@ -140,7 +145,7 @@ func (t *term) post() {
 	if t.now-t.postedAt < postEvery {
 		return
 	}
-	now, was := t.decider.Bulletin(), t.posted
+	now, was := explain.Bulletin(t.decider.View()), t.posted
 	now.Loads = t.office.loads
 	if now.Slots == was.Slots && now.Full == was.Full && now.Queue == was.Queue && maps.Equal(now.Links, was.Links) && (len(now.Loads)+len(was.Loads) == 0 || t.now-t.postedAt < time.Second) {
 		return
@@ -194,7 +199,7 @@ func (t *term) acceptDriver(e *end, l *line) {
 	}
 	t.drivers[from] = l
 	e.broke = func() { t.drivers[from] = nil }
-	bulletin := t.decider.Bulletin()
+	bulletin := explain.Bulletin(t.decider.View())
 	e.send(func() { l.hear(order.Update{Bulletin: &bulletin}) })
 }
 

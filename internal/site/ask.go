@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"braid/internal/lead"
+	"braid/internal/lead/explain"
 	"braid/internal/mesh"
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -19,7 +20,7 @@ const (
 // A View is a site as its lead sees it.
 type View struct {
 	Lead   piece.Node
-	Nodes  []lead.NodeView
+	Nodes  []explain.Node
 	Absent []piece.Node
 	Links  map[piece.Site]order.Link
 	// Short counts the synced files that are on too few nodes, and Fresh those of
@@ -79,7 +80,7 @@ func (o *Office) serveQuestions() {
 	})
 	answer(o, overviewMethod, func(l *lead.Lead, _ struct{}) View {
 		short, fresh := l.Short()
-		return View{Lead: o.mesh.Self(), Nodes: l.Nodes(), Absent: l.Absent(), Links: l.Bulletin().Links, Short: short, Fresh: fresh}
+		return View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.Absent(), Links: l.View().Links(), Short: short, Fresh: fresh}
 	})
 }
 

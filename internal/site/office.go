@@ -10,6 +10,8 @@ import (
 
 	"braid/internal/kernel"
 	"braid/internal/lead"
+	"braid/internal/lead/explain"
+	"braid/internal/lead/schedule"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
 	"braid/internal/order"
@@ -75,7 +77,7 @@ func (o *Office) Lead(ctx context.Context) {
 	t := &term{
 		Office: o, ctx: ctx, began: time.Now(),
 		kick: make(chan struct{}, 1), settled: make(chan struct{}), ended: make(chan piece.Owner, 1024),
-		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: copies}),
+		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
 		nodes:   map[piece.Node]*mesh.Stream[lead.Directive, lead.News]{},
 		drivers: map[piece.Site]*mesh.Stream[order.Update, order.Orders]{},
 	}
@@ -125,7 +127,7 @@ func (t *term) allHere() bool {
 	roster := t.mesh.Roster()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.decider.Nodes()) >= len(roster)
+	return t.decider.View().Nodes().Len() >= len(roster)
 }
 
 func (t *term) members() (changed <-chan struct{}) {
@@ -169,6 +171,9 @@ func (t *term) decide() (took time.Duration) {
 	for _, r := range decisions.Resolve {
 		go t.resolve(r)
 	}
+	if refusals := decisions.Refusals; len(refusals) > 0 {
+		slog.Error("the lead refused its scheduler's proposals, which is a bug that costs only time", "count", len(refusals), "first", refusals[0])
+	}
 	t.post()
 	return time.Since(began)
 }
@@ -179,7 +184,7 @@ func (t *term) post() {
 	if since < postEvery {
 		return
 	}
-	now, was := t.decider.Bulletin(), t.bulletin
+	now, was := explain.Bulletin(t.decider.View()), t.bulletin
 	now.Loads = t.loads
 	loadsDue := len(now.Loads)+len(was.Loads) > 0 && since >= postLoadsEvery
 	if !now.Differs(was) && !loadsDue {
@@ -238,7 +243,7 @@ func (t *term) hearDriver(stream *mesh.Stream[order.Update, order.Orders]) {
 			old.Close()
 		}
 		t.drivers[from] = stream
-		stream.Send(order.Update{Bulletin: new(l.Bulletin())})
+		stream.Send(order.Update{Bulletin: new(explain.Bulletin(l.View()))})
 	})
 	for {
 		orders, err := stream.Recv()

@@ -1,4 +1,4 @@
-package lead_test
+package schedule_test
 
 import (
 	"fmt"
@@ -25,6 +25,11 @@ import (
 type contest struct {
 	*race
 	submitted int64
+}
+
+// Run with -rewrite to accept new answers.
+func TestContests(t *testing.T) {
+	datadriven.Walk(t, "testdata/slots", func(t *testing.T, path string) { datadriven.RunTest(t, path, new(contest).tell) })
 }
 
 func (c *contest) tell(t *testing.T, d *datadriven.TestData) string {

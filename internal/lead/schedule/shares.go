@@ -1,4 +1,4 @@
-package lead
+package schedule
 
 import (
 	"cmp"
@@ -14,16 +14,6 @@ import (
 //  2. within a priority, the user who holds fewer slots, however many jobs each has;
 //  3. among one user's jobs, the earlier deadline;
 //  4. then jobs that finish tasks, before stalled jobs, which share what is left equally.
-
-const (
-	// usageWindow is the time constant of the average that says who has lately held
-	// more slots. A user who had the only slot to itself gets it back from a newcomer
-	// after 0.7 times this, which must be under five seconds.
-	usageWindow = 6 * time.Second
-	// demoteAfter is how long a job may hold slots without finishing a task, beyond three
-	// times what its tasks are known to need. It is about when a task is first raced.
-	demoteAfter = 10 * time.Second
-)
 
 // A usage is how many slots a user or a job holds.
 type usage struct {
@@ -52,7 +42,7 @@ func (u usage) isOwedBy(v usage, hadTurn bool) bool {
 type pool struct {
 	poolKey
 	usage
-	jobs     []*attempt // by rank
+	jobs     []*job // by rank
 	forLinks quota
 }
 
@@ -61,7 +51,7 @@ type poolKey struct {
 	user     string
 }
 
-func (p *pool) wantsSlots() bool { return slices.ContainsFunc(p.jobs, (*attempt).wantsSlots) }
+func (p *pool) wantsSlots() bool { return slices.ContainsFunc(p.jobs, (*job).wantsSlots) }
 
 // shares is the scheduler's account of the site's slots.
 type shares struct {
@@ -72,20 +62,21 @@ type shares struct {
 
 // advance sorts the jobs, which are in order of rank, into their pools, and charges
 // everyone for the time since the last decision.
-func (s *shares) advance(jobs []*attempt, slots int, elapsed time.Duration) {
+func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 	for _, p := range s.pools {
 		p.jobs, p.held = p.jobs[:0], 0
 	}
 	before := s.byKey
 	s.pools, s.byKey = s.pools[:0], make(map[poolKey]*pool, len(before))
 	for _, a := range jobs {
-		key := poolKey{a.rank.Priority, a.rank.User}
+		key := poolKey{a.Rank().Priority, a.Rank().User}
 		if a.pool = s.byKey[key]; a.pool == nil {
 			if a.pool = before[key]; a.pool == nil {
 				a.pool = &pool{poolKey: key}
 			}
 			s.pools, s.byKey[key] = append(s.pools, a.pool), a.pool
 		}
+		a.held = a.Slotted().Len()
 		a.pool.jobs, a.pool.held = append(a.pool.jobs, a), a.pool.held+a.held
 		a.advance(elapsed)
 	}
@@ -106,8 +97,6 @@ func (s *shares) advance(jobs []*attempt, slots int, elapsed time.Duration) {
 type tenancy struct {
 	pool *pool // as of the last decision
 	usage
-	slotted []*run // that hold a slot, the latest to get one last
-	paused  int    // tasks
 
 	// longestTask is the longest that one of its tasks took, or must take for its size.
 	longestTask time.Duration
@@ -117,19 +106,22 @@ type tenancy struct {
 	fedAt time.Duration
 }
 
+// count notes that the job has taken a slot, or with -1 that it has left one.
+func (a *job) count(slots int) { a.held, a.pool.held = a.held+slots, a.pool.held+slots }
+
 // isStalled reports whether the job holds slots without finishing tasks, as a cross
 // join does, or a mapper that loops or sleeps. An honest job with very long tasks looks
 // the same until one ends, so a stalled job only goes behind its own user's other jobs.
-// Since that costs little, it happens sooner than the doctor is told (limits.go).
-func (a *attempt) isStalled() bool { return a.meter.fruitless > demoteAfter+3*a.longestTask }
+// Since that costs little, it happens sooner than the doctor is told (package explain).
+func (a *job) isStalled() bool { return a.Activity().Fruitless > demoteAfter+slowFactor*a.longestTask }
 
 // wantsSlots reports whether the job has a task that holds a slot or needs one.
-func (a *attempt) wantsSlots() bool { return len(a.wanted) > len(a.sends) }
+func (a *job) wantsSlots() bool { return a.Wanted().Len() > 0 }
 
 // compareUrgency orders one pool's jobs as far as that entitles one to another's slots.
 // The rest of their rank only says who is offered a free one first.
-func compareUrgency(a, b *attempt) int {
-	if order := a.rank.CompareDeadlines(b.rank); order != 0 || a.isStalled() == b.isStalled() {
+func compareUrgency(a, b *job) int {
+	if order := a.Rank().CompareDeadlines(b.Rank()); order != 0 || a.isStalled() == b.isStalled() {
 		return order
 	}
 	if a.isStalled() {
@@ -139,7 +131,7 @@ func compareUrgency(a, b *attempt) int {
 }
 
 // outranks reports whether the job is entitled to a slot that b holds.
-func (a *attempt) outranks(b *attempt, hadTurn bool) bool {
+func (a *job) outranks(b *job, hadTurn bool) bool {
 	switch {
 	case a.pool.priority != b.pool.priority:
 		return a.pool.priority > b.pool.priority
@@ -151,7 +143,7 @@ func (a *attempt) outranks(b *attempt, hadTurn bool) bool {
 }
 
 // compareEntitlement is positive if a should give up a slot before b does.
-func compareEntitlement(a, b *attempt) int {
+func compareEntitlement(a, b *job) int {
 	return cmp.Or(cmp.Compare(b.pool.priority, a.pool.priority), a.pool.compare(b.pool.usage), compareUrgency(a, b), a.compare(b.usage))
 }
 
@@ -166,13 +158,29 @@ type quota struct {
 }
 
 func (q *quota) accrue(slots float64, elapsed time.Duration) {
-	const most = 0.5 // what goes unused is not saved up
 	q.slots = slots
-	q.credit = min(most, q.credit+(q.slots-float64(q.running))*elapsed.Seconds())
+	q.credit = min(mostCredit, q.credit+(q.slots-float64(q.running))*elapsed.Seconds())
 	q.running, q.ended = q.running-q.ended, 0
 }
 
 // spent reports whether it may start no more tasks for now. No quota is no limit.
 func (q *quota) spent() bool {
 	return q != nil && (q.credit <= 0 || float64(q.running) >= math.Ceil(q.slots))
+}
+
+// charge counts a task's slot against a quota, if there is one.
+func (d *dispatcher) charge(r *task, q *quota) {
+	if r.quota = q; q != nil {
+		q.running++
+	}
+	if q == &d.shares.forStarving {
+		r.work.job.fedAt = d.now
+	}
+}
+
+func (r *task) leaveQuota() {
+	if r.quota != nil {
+		r.quota.ended++
+		r.quota = nil
+	}
 }

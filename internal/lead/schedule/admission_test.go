@@ -1,4 +1,4 @@
-package lead_test
+package schedule_test
 
 import (
 	"slices"

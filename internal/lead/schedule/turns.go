@@ -1,4 +1,4 @@
-package lead
+package schedule
 
 import (
 	"cmp"
@@ -12,23 +12,15 @@ import (
 // But that alone would map the largest job last, and leave the links idle until then and the
 // processors idle after; and it could starve a job. So two quotas go before it.
 
-const (
-	// linksShare of a user's slots is for large jobs, to keep the links full.
-	linksShare = 2.0 / 3
-	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled
-	// jobs take turns with it, since one that never ends would be the oldest for ever.
-	starvingShare = 1.0 / 16
-)
-
 // isSmall reports whether the job is over in a moment.
-func (a *attempt) isSmall() bool { return a.rank.Work <= piece.SmallWork }
+func (a *job) isSmall() bool { return a.Rank().Work <= piece.SmallWork }
 
 // wantsLinks reports whether the job can keep links busy.
-func (a *attempt) wantsLinks() bool { return a.rank.Work >= piece.LongWork }
+func (a *job) wantsLinks() bool { return a.Rank().Work >= piece.LongWork }
 
-// A turn is one attempt's chance at the slots. It lasts until its user sets done.
+// A turn is one job's chance at the slots. It lasts until its user sets done.
 type turn struct {
-	*attempt
+	*job
 	quota     *quota
 	stepsOnly bool
 
@@ -44,10 +36,10 @@ func (t *turn) endPass(passes int) {
 
 // turns yields the turn that is next in line, again and again until all are done. The
 // caller must start one task for it or set done, since who is next depends on who holds what.
-func (l *Lead) turns() iter.Seq[*turn] {
+func (d *dispatcher) turns() iter.Seq[*turn] {
 	return func(yield func(*turn) bool) {
-		lines := []line{{turns: l.starvingTurns()}}
-		for pools := l.shares.pools; serve(lines, yield) && len(pools) > 0; {
+		lines := []line{{turns: d.starvingTurns()}}
+		for pools := d.shares.pools; serve(lines, yield) && len(pools) > 0; {
 			lines = lines[:0]
 			for priority := pools[0].priority; len(pools) > 0 && pools[0].priority == priority; pools = pools[1:] {
 				lines = append(lines, line{&pools[0].usage, pools[0].turns()})
@@ -84,36 +76,36 @@ func serve(lines []line, yield func(*turn) bool) bool {
 	}
 }
 
-func (l *Lead) starvingTurns() (turns []turn) {
-	waiting := waitingAmong(l.attempts)
+func (d *dispatcher) starvingTurns() (turns []turn) {
+	waiting := waitingAmong(d.jobs)
 	if len(waiting) < 2 {
 		return nil
 	}
 	for _, a := range starvingAmong(waiting) {
-		turns = append(turns, turn{attempt: a, quota: &l.shares.forStarving})
+		turns = append(turns, turn{job: a, quota: &d.shares.forStarving})
 	}
 	return turns
 }
 
 // starvingAmong lists the stalled jobs and the oldest other one, beginning with the one that has waited longest for their quota.
-func starvingAmong(waiting []*attempt) (starving []*attempt) {
-	var oldest *attempt
+func starvingAmong(waiting []*job) (starving []*job) {
+	var oldest *job
 	for _, a := range waiting {
 		if a.isStalled() {
 			starving = append(starving, a)
-		} else if oldest == nil || a.rank.Seq < oldest.rank.Seq {
+		} else if oldest == nil || a.Rank().Seq < oldest.Rank().Seq {
 			oldest = a
 		}
 	}
 	if oldest != nil {
 		starving = append(starving, oldest)
 	}
-	slices.SortStableFunc(starving, func(a, b *attempt) int { return cmp.Compare(a.fedAt, b.fedAt) })
+	slices.SortStableFunc(starving, func(a, b *job) int { return cmp.Compare(a.fedAt, b.fedAt) })
 	return starving
 }
 
-func waitingAmong(jobs []*attempt) []*attempt {
-	return slices.DeleteFunc(slices.Clone(jobs), func(a *attempt) bool { return !a.wantsSlots() })
+func waitingAmong(jobs []*job) []*job {
+	return slices.DeleteFunc(slices.Clone(jobs), func(a *job) bool { return !a.wantsSlots() })
 }
 
 func (p *pool) turns() (turns []turn) {
@@ -132,20 +124,20 @@ func (p *pool) turns() (turns []turn) {
 // turnsAmong orders jobs that are equally urgent. The links' quota goes to probes and the
 // groups that are under way, and then to the largest job. Every lead sees the same ranks,
 // so all work on the same one.
-func (p *pool) turnsAmong(peers []*attempt) (turns []turn) {
+func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
-		slices.SortStableFunc(peers, func(a, b *attempt) int { return a.compare(b.usage) })
+		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
 	}
-	large := slices.DeleteFunc(slices.Clone(peers), func(a *attempt) bool { return !a.wantsLinks() || a.isStalled() })
+	large := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.wantsLinks() || a.isStalled() })
 	for _, a := range large {
-		turns = append(turns, turn{attempt: a, quota: &p.forLinks, stepsOnly: true})
+		turns = append(turns, turn{job: a, quota: &p.forLinks, stepsOnly: true})
 	}
-	slices.SortStableFunc(large, func(a, b *attempt) int { return b.rank.Work - a.rank.Work })
+	slices.SortStableFunc(large, func(a, b *job) int { return b.Rank().Work - a.Rank().Work })
 	for _, a := range large {
-		turns = append(turns, turn{attempt: a, quota: &p.forLinks})
+		turns = append(turns, turn{job: a, quota: &p.forLinks})
 	}
 	for _, a := range peers {
-		turns = append(turns, turn{attempt: a})
+		turns = append(turns, turn{job: a})
 	}
 	return turns
 }

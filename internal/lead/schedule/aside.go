@@ -1,7 +1,9 @@
-package lead
+package schedule
 
 import (
 	"slices"
+
+	"braid/internal/lead"
 )
 
 // A task is not paused for its own user's equally urgent jobs, nor in its first seconds, and
@@ -10,22 +12,22 @@ import (
 // task beside its slots.
 
 // overtake starts small jobs' waiting tasks beside the slots.
-func (l *Lead) overtake() {
-	var open []*node
-	for _, n := range l.nodes {
-		switch r := n.aside; {
-		case r == nil && n.long > 0 && !l.spared(n):
+func (d *dispatcher) overtake() {
+	var open []*lead.Node
+	for n := range d.Nodes().All() {
+		switch r := n.Aside(); {
+		case r == nil && !d.IsSpared(n) && n.Slotted().Any(func(r *lead.TaskRun) bool { return taskOf(r).long }):
 			open = append(open, n)
-		case r != nil && !r.cancelled && r.ran(l.now) > demoteAfter:
-			l.cancel(r) // it is not small after all, and must take turns for a slot
+		case r != nil && !r.IsCancelled() && r.Ran(d.now) > demoteAfter:
+			d.propose.Stop(r) // it is not small after all, and must take turns for a slot
 		}
 	}
 	if len(open) == 0 {
 		return
 	}
-	for t := range l.turns() {
+	for t := range d.turns() {
 		if t.done = true; t.quota == nil && t.isSmall() && !t.isStalled() {
-			open = l.startAside(t.attempt, open)
+			open = d.startAside(t.job, open)
 		}
 		if len(open) == 0 {
 			return
@@ -34,17 +36,15 @@ func (l *Lead) overtake() {
 }
 
 // startAside returns the nodes that still have room beside their slots.
-func (l *Lead) startAside(a *attempt, open []*node) []*node {
-	for i := 0; i < len(a.wanted) && len(open) > 0; i++ {
-		w := a.wanted[i]
+func (d *dispatcher) startAside(a *job, open []*lead.Node) []*lead.Node {
+	for i := 0; i < a.Wanted().Len() && len(open) > 0; i++ {
+		w := workOf(a.Wanted().At(i))
 		// There is little memory there, so a task gets one try, and a program none.
-		if !w.key.op.Computes() || w.tries.started > 0 || w.stage.feed.Stage.Program != nil || l.reuse(a, w) {
+		if w.Started() > 0 || w.RunsProgram() || d.reuse(w) {
 			continue
 		}
-		if at := l.beside(w, open); at >= 0 {
-			task := l.task(a, w)
-			task.Aside = true
-			l.startWork(a, w, open[at], task)
+		if at := d.beside(w, open); at >= 0 {
+			d.start(w, open[at], lead.Aside)
 			open = slices.Delete(open, at, at+1)
 		}
 	}
@@ -52,13 +52,10 @@ func (l *Lead) startAside(a *attempt, open []*node) []*node {
 }
 
 // beside picks one of the nodes, which must have the task's largest input unless that is little.
-func (l *Lead) beside(w work, nodes []*node) int {
-	if len(w.inputs) == 0 {
-		return 0
-	}
+func (d *dispatcher) beside(w *work, nodes []*lead.Node) int {
 	largest := w.largest()
-	holders := l.catalog.holders(largest.Hash)
-	at := slices.IndexFunc(nodes, func(n *node) bool { return slices.Contains(holders, n) })
+	holders := d.Holders(largest.Hash)
+	at := slices.IndexFunc(nodes, func(n *lead.Node) bool { return slices.Contains(holders, n) })
 	if largest.Size <= littleInput {
 		return max(at, 0)
 	}

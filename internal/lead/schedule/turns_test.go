@@ -1,4 +1,4 @@
-package lead_test
+package schedule_test
 
 import (
 	"fmt"
@@ -8,9 +8,23 @@ import (
 	"time"
 
 	"braid/internal/lead"
+	"braid/internal/lead/explain"
+	"braid/internal/lead/schedule"
 	"braid/internal/order"
 	"braid/internal/piece"
 )
+
+// Every job has one stage, of which site a maps copies of one split.
+var (
+	splits = []piece.Split{{File: piece.File{Hash: piece.Hash{1}, Size: 1}, Rows: 1e6}}
+	stage  = &piece.Stage{ID: piece.Name("rollup"), Title: "rollup", Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}, Map: "FROM input"}}}
+	feed   = &order.Feed{ID: piece.Name("feed"), Stage: stage, Sites: []piece.Site{"a", "b"}, Publish: true}
+)
+
+type started struct {
+	lead.Task
+	node piece.Node
+}
 
 // A race is jobs with no end of maps. It plays the nodes, whose tasks take a set time.
 type race struct {
@@ -35,7 +49,7 @@ type racing struct {
 }
 
 func newRace(slots ...int) *race {
-	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }}), took: map[piece.Owner]time.Duration{}}
+	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }, Scheduler: schedule.New(), Stalls: explain.Stalls}), took: map[piece.Owner]time.Duration{}}
 	for i, slots := range slots {
 		r.Heard(piece.Node(fmt.Sprint("a/", i)), lead.News{Slots: slots, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
 	}
@@ -217,7 +231,7 @@ func TestTheQueueCountsWhatMustFollowAMap(t *testing.T) {
 	r := newRace(2)
 	r.enter("large", piece.Rank{Work: 30}, time.Second)
 	r.shares()
-	if queue := r.Bulletin().Queue; queue < 250*time.Second || queue > 300*time.Second {
+	if queue := explain.Bulletin(r.View()).Queue; queue < 250*time.Second || queue > 300*time.Second {
 		t.Errorf("200 maps of a second on 2 slots make a queue of %v, want about thrice their own 100 s", queue)
 	}
 }

@@ -1,0 +1,272 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/piece"
+)
+
+// A dispatcher starts and stops tasks.
+type dispatcher struct {
+	*site
+	shares shares
+	memos  memos
+}
+
+// dispatch starts every send, fills free slots by turns, races stragglers on the slots that
+// are left, takes back slots that are owed to others, and lets small jobs run beside them.
+func (d *dispatcher) dispatch(elapsed time.Duration) {
+	var free []*lead.Node
+	slots := 0
+	for n := range d.Nodes().All() {
+		slots += n.Slots()
+		if d.isFree(n) {
+			free = append(free, n)
+		}
+	}
+	d.shares.advance(d.jobs, slots, elapsed)
+	d.tidyPreemption()
+	d.shelter()
+	for _, a := range d.jobs {
+		d.startSends(a)
+	}
+	if len(free) > 0 {
+		free = d.fill(free)
+	}
+	d.preempt(free)
+	d.overtake()
+}
+
+func (d *dispatcher) isFree(n *lead.Node) bool { return n.Idle() > 0 && !d.IsSpared(n) }
+
+// A chooser picks one of the free nodes for some work, or none.
+type chooser func(*work, []*lead.Node) *lead.Node
+
+// fill hands out the free slots one by one, and returns the nodes that are still free.
+func (d *dispatcher) fill(free []*lead.Node) []*lead.Node {
+	give := func(t *turn, choose chooser) bool {
+		r := d.offer(t, func(w *work) *lead.Node { return choose(w, free) })
+		if r != nil && !d.isFree(r.Node()) {
+			free = slices.DeleteFunc(free, func(n *lead.Node) bool { return n == r.Node() })
+		}
+		return r != nil
+	}
+	// A job resumes what it has begun before it begins more, and moves a paused task only if it has nothing else to do.
+	forAll := []chooser{d.ownNode, d.localNode, d.anyNode, d.otherNode}
+	forSteps := []chooser{d.ownNode, d.stepNode}
+	for t := range d.turns() {
+		passes := forAll
+		if t.stepsOnly {
+			passes = forSteps
+		}
+		onlyForPaused := t.pass == 0 || t.pass == len(forAll)-1
+		if onlyForPaused && t.Paused() == 0 || !give(t, passes[t.pass]) {
+			t.endPass(len(passes))
+		}
+		if len(free) == 0 {
+			return nil
+		}
+	}
+	for _, a := range d.jobs {
+		for t := (&turn{job: a}); len(free) > 0 && give(t, d.rival); {
+		}
+	}
+	return free
+}
+
+// offer goes on through the job's work until choose finds a node with a free slot for
+// some of it, and runs that there. It returns nil if there is no such work.
+func (d *dispatcher) offer(to *turn, choose func(*work) *lead.Node) *task {
+	for wanted := to.Wanted(); to.next < wanted.Len() && !to.quota.spent(); {
+		w := workOf(wanted.At(to.next))
+		to.next++
+		if !w.offered {
+			w.offered, w.offeredAt = true, d.now
+		}
+		if d.now < w.notBefore || !to.stepsOnly && d.reuse(w) {
+			continue
+		}
+		paused := w.pausedTask()
+		if n := choose(w); n != nil {
+			if r := d.occupy(w, paused, n); r != nil {
+				r.long = !to.isSmall()
+				to.count(1)
+				d.charge(r, to.quota)
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+// occupy gives a slot to some work's paused task if that is on the node, and otherwise to a new one.
+func (d *dispatcher) occupy(w *work, paused *task, n *lead.Node) *task {
+	switch {
+	case paused == nil:
+	case paused.Node() != n:
+		d.propose.Stop(paused.TaskRun)
+		w.moved = true
+	case d.propose.Resume(paused.TaskRun):
+		return paused
+	}
+	return d.start(w, n, lead.InSlot)
+}
+
+// start returns nil if the lead refuses.
+func (d *dispatcher) start(w *work, n *lead.Node, way lead.Way) *task {
+	r := d.propose.Start(w.Work, n, way)
+	if r == nil {
+		return nil
+	}
+	if r.Note = (&task{TaskRun: r, work: w}); r.Op().Computes() {
+		w.job.longestTask = max(w.job.longestTask, w.least())
+	}
+	return taskOf(r)
+}
+
+// ended decides when the task's work may be tried again, and notes what the task says of its job.
+func (r *task) ended(fault lead.Fault, now time.Duration) {
+	if r.leaveQuota(); !r.IsCancelled() {
+		r.judge(fault, now)
+	}
+	w := r.work
+	w.notBefore = max(w.notBefore, w.job.ListStandsUntil()) // the next list says whether it is still wanted
+}
+
+func (r *task) judge(fault lead.Fault, now time.Duration) {
+	w, a := r.work, r.work.job
+	if fault == lead.Full {
+		a.disk.refuse(now, w)
+	} else if fault == lead.None && r.Op() != lead.Send {
+		a.disk.progressed(now)
+	}
+	switch w.notBefore = now + retryAfter; {
+	case r.Op() == lead.Reuse, r.IsAside() && fault == lead.Crashed: // a short cut, whose failure is not the work's
+		if fault != lead.None {
+			w.notBefore = now
+		}
+	case fault == lead.Evicted:
+		if w.notBefore = now; r.Ran(now) >= w.slice() {
+			w.evictions++
+			a.longestSlice = max(a.longestSlice, w.slice())
+		}
+	case fault != lead.None:
+		w.failedOn = r.Node()
+	case r.Op() == lead.Send:
+		w.notBefore = now + resendAfter
+	default:
+		a.longestTask = max(a.longestTask, r.Ran(now))
+	}
+}
+
+func (w *work) isUnderWay() bool { return w.Runs().Len() > 0 }
+
+// isFirstProbe is not so of a second try, lest a probe that is lost again and again keep its place in front.
+func (w *work) isFirstProbe() bool { return w.IsProbe() && w.Started() == 0 }
+
+func (w *work) bytes() (size int64) {
+	for f := range w.Inputs().All() {
+		size += f.Size
+	}
+	return size
+}
+
+// largest is the input that is most worth not fetching. It is the zero file if there is none.
+func (w *work) largest() (largest piece.File) {
+	for f := range w.Inputs().All() {
+		if f.Size > largest.Size || largest == (piece.File{}) {
+			largest = f
+		}
+	}
+	return largest
+}
+
+// localNode picks a free node that holds the task's largest input.
+func (d *dispatcher) localNode(w *work, _ []*lead.Node) *lead.Node {
+	if w.isUnderWay() || !w.ReadsBatches() {
+		return nil
+	}
+	return d.idlest(d.Holders(w.largest().Hash), w.failedOn)
+}
+
+// anyNode picks any free node, once the task has waited long enough for a local one.
+func (d *dispatcher) anyNode(w *work, free []*lead.Node) *lead.Node {
+	if w.isUnderWay() || w.ReadsBatches() && d.now-w.offeredAt < patience && w.bytes() > littleInput {
+		return nil
+	}
+	return d.idlest(free, w.shunned(d.now))
+}
+
+// shunned is the node that the work last failed on. It goes back there only if no other comes free for a while.
+func (w *work) shunned(now time.Duration) *lead.Node {
+	if now-w.notBefore > shunFor {
+		return nil
+	}
+	return w.failedOn
+}
+
+// stepNode picks a node only for probes, and for the tasks of groups that are under way.
+func (d *dispatcher) stepNode(w *work, free []*lead.Node) *lead.Node {
+	switch {
+	case w.isFirstProbe():
+		return cmp.Or(d.localNode(w, free), d.anyNode(w, free))
+	case w.IsStep():
+		return d.anyNode(w, free)
+	}
+	return nil
+}
+
+// idlest picks the node with the most free slots, and of those the one that has
+// waited longest for a task.
+func (d *dispatcher) idlest(nodes []*lead.Node, but *lead.Node) (best *lead.Node) {
+	for _, n := range nodes {
+		if n == but || !d.isFree(n) {
+			continue
+		}
+		if best == nil || cmp.Or(cmp.Compare(best.Idle(), n.Idle()), cmp.Compare(n.LastStarted(), best.LastStarted())) < 0 {
+			best = n
+		}
+	}
+	return best
+}
+
+func (d *dispatcher) startSends(a *job) {
+	for send := range a.Sends().All() {
+		if w, carrier := workOf(send), d.Carrier(send.To()); !w.isUnderWay() && d.now >= w.notBefore && carrier != nil {
+			d.start(w, carrier, lead.OverLink)
+		}
+	}
+}
+
+// reuse has a node give a map's output from memory, if one has it. A node that has
+// forgotten says so, and the batch is mapped after all.
+func (d *dispatcher) reuse(w *work) bool {
+	if w.Op() != lead.Map || w.Started() > 0 {
+		return false
+	}
+	if w.recipe == nil {
+		w.recipe = new(w.Recipe())
+	}
+	n := d.Node(d.memos.find(*w.recipe))
+	return n != nil && !d.IsSpared(n) && d.start(w, n, lead.FromMemory) != nil
+}
+
+// memos has the node that last remembered each recipe.
+type memos struct{ recent, older map[piece.ID]piece.Node }
+
+func (m *memos) add(recipe piece.ID, n piece.Node) {
+	if m.recent == nil || len(m.recent) >= memosKept {
+		m.recent, m.older = map[piece.ID]piece.Node{}, m.recent
+	}
+	m.recent[recipe] = n
+}
+
+func (m *memos) find(recipe piece.ID) piece.Node {
+	if n, ok := m.recent[recipe]; ok {
+		return n
+	}
+	return m.older[recipe]
+}

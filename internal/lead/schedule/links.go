@@ -1,0 +1,94 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+)
+
+// links looks after the site's outgoing links.
+type links struct {
+	*site
+	probeAt time.Duration
+	// upset says that a link has fallen since the last probe. Its work needs another way, so the idle ones are looked at at once.
+	upset   bool
+	upsetAt time.Duration
+}
+
+func (k *links) measured(was, now order.Link) {
+	k.upset = k.upset || now.Rate > 0 && 2*now.Rate < was.Rate
+}
+
+// gateways lists those that are connected.
+func (s *site) gateways() (nodes []*lead.Node) {
+	for name := range s.Gateways().All() {
+		if n := s.Node(name); n != nil {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// chooseCarriers gives each link without a usable carrier to the gateway that
+// has the fewest.
+func (k *links) chooseCarriers() {
+	usable := slices.DeleteFunc(k.gateways(), k.IsFull)
+	carries := func(n *lead.Node) (count int) {
+		for to := range k.Sites().All() {
+			if k.Carrier(to) == n {
+				count++
+			}
+		}
+		return count
+	}
+	for to := range k.Sites().All() {
+		switch {
+		case to == k.Site() || slices.Contains(usable, k.Carrier(to)):
+		case len(usable) == 0:
+			k.propose.Carry(to, nil)
+		default:
+			k.propose.Carry(to, slices.MinFunc(usable, func(a, b *lead.Node) int { return carries(a) - carries(b) }))
+		}
+	}
+}
+
+// probe keeps idle links measured while a large exchange is coming or under way.
+// Filling a fast link costs more bytes than a modest job sends, and all links that
+// would be done in a few seconds are as good as each other. So a probe stops there.
+func (k *links) probe() {
+	afresh := k.upset && k.now >= k.upsetAt+calmFor
+	if k.upset = false; k.now < k.probeAt && !afresh {
+		return
+	}
+	var expected int64
+	for _, a := range k.jobs {
+		for st := range a.Stages().All() {
+			expected += toExchange(st, k.Sites().Len())
+		}
+	}
+	if expected == 0 {
+		return
+	}
+	if k.probeAt = k.now + probeEvery; afresh {
+		k.upsetAt = k.now
+	}
+	k.propose.Probe(max(expected/fewSeconds, leastProbe), afresh)
+}
+
+// toExchange is about the bytes that the site has to send for a large stage, and 0 for a small one.
+func toExchange(st *lead.Stage, sites int) int64 {
+	share := st.Share()
+	size := share.Input
+	if share.Mapped > 0 {
+		size = share.Output / int64(share.Mapped) * int64(share.Batches)
+	}
+	switch all, few, laidOut := st.Exchange(); {
+	case laidOut && !few && !st.IsResting():
+		return max(size, all/int64(max(sites, 1)), 1) // a site with little of its own may relay much
+	case !laidOut && share.Widest > probeAbove:
+		return max(size, 1)
+	}
+	return 0
+}

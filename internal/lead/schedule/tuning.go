@@ -1,0 +1,121 @@
+package schedule
+
+import (
+	"time"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+)
+
+// These are all the scheduler's numbers. Each says where it comes from: a file in journal/ has its
+// measurements, and "chosen" means by judgement, with no measurement of another value.
+
+// Sharing slots.
+const (
+	// linksShare of a user's slots is for large jobs, to keep the links full (night-order.md).
+	linksShare = 2.0 / 3
+	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled jobs
+	// take turns with it, since one that never ends would be the oldest for ever. Chosen.
+	starvingShare = 1.0 / 16
+	// mostCredit is the slot-seconds that a quota can save up. Chosen: what goes unused is lost.
+	mostCredit = 0.5
+	// usageWindow is the time constant of the average that says who has lately held more slots. A user who
+	// had the only slot gets it back from a newcomer after 0.7 times this, which must be under the promised five seconds.
+	usageWindow = 6 * time.Second
+	// demoteAfter is how long a job may hold slots without finishing a task, beyond slowFactor
+	// times what its tasks are known to need. It is about when a task is first raced.
+	demoteAfter = 10 * time.Second
+	// timeSlice is how long a task runs before it may be paused. Most tasks that hold up an
+	// urgent job end within it by themselves, and it leaves most of the promised five seconds
+	// for orders to arrive and the urgent task to start.
+	timeSlice = 2 * time.Second
+	// pauseAfter is how long work waits for a free slot before it pauses a task. It spares nine pauses
+	// in ten, each of which might have become an eviction, and twice as long spares few more (preemption.md).
+	pauseAfter = time.Second
+)
+
+// Choosing a node, and trying again.
+const (
+	// patience is how long a task waits for a node that has its input. Chosen: fetching
+	// a split costs more than a small job's whole map of it.
+	patience = 300 * time.Millisecond
+	// littleInput, in bytes, is fetched without waiting. Chosen: 10 ms on a network of 1 Gbps.
+	littleInput = 1 << 20
+	// retryAfter is how long work rests after a task of it has ended, and shunFor how long it
+	// then waits for another node than the one that it failed on. Chosen.
+	retryAfter, shunFor = 300 * time.Millisecond, time.Second
+	// resendAfter is how long a delivery may go unseen by the driver before it is offered
+	// again, since the receiver may have died with it. Chosen: ten of the longest round trips.
+	resendAfter = 4 * time.Second
+	// memosKept bounds each of the two generations of recipes whose nodes are remembered. Chosen: a few megabytes.
+	memosKept = 1 << 15
+)
+
+// Stragglers.
+const (
+	// A task is raced once it has run for slowFactor times as long as its fellows, and for grace, which
+	// keeps a hiccup from making a straggler of a very short task. Chosen.
+	slowFactor, grace = 3, 1500 * time.Millisecond
+	// guessedTime stands for a task's fellows until one has ended. Chosen.
+	guessedTime = 3 * time.Second
+	// A task takes at least as long as its input beyond hugeInput bytes does at hugeRate bytes a second (terabytes.md).
+	hugeInput, hugeRate = 64 << 20, 16 << 20
+)
+
+// Sharing the disks. These are shares of the room: the space that is free, and what running jobs hold. All are chosen.
+const (
+	// Reservations may add up to this. The rest is for wrong estimates, for the temporary
+	// files of running tasks, and for the two uses below.
+	reservable = 3.0 / 4
+	// Jobs that each need less than tinyJob share tinyJobs, whatever is reserved, so that a cheap
+	// job does not wait for a large one.
+	tinyJob, tinyJobs = 1.0 / 64, 1.0 / 8
+	// Jobs that are held back may map a few batches, to replace a guess with a measurement,
+	// while together they hold less than this.
+	probing = 1.0 / 8
+	// A plan's guess, which stands until a batch has been mapped, reserves no more than this.
+	mostGuessed = 1.0 / 8
+	// Eviction begins when less than this is free, and takes back about as much at a time.
+	lowWater = 1.0 / 8
+)
+
+// Judging the disks. Those with no source are chosen.
+const (
+	// peakFactor is a stage's scratch at its peak for each byte that its maps write: their
+	// rows cut into slices, the pieces combined from those, and other sites' pieces. Two does as well (scratch.md).
+	peakFactor = 3
+	// clogged is the share of its size below which a disk is full whatever jobs do.
+	clogged = 1.0 / 32
+	// A site is impaired once this share of its nodes are down, draining or filled by others. Some
+	// always are at a site of hundreds, and those make no difference to what fits.
+	impairedNodes = 1.0 / 16
+
+	// starvedAfter is how far apart two refusals must be, with nothing made between them.
+	// After the first, another node usually has room.
+	starvedAfter = time.Second
+	// exhaustedAfter is how long a starved job must be refused with the site to itself. It
+	// outlasts lead.FullFor, so every node is asked again.
+	exhaustedAfter = 8 * time.Second
+	// refusalLasts outlasts lead.FullFor too, during which a refused task cannot be tried again.
+	refusalLasts = lead.FullFor + 2*time.Second
+	// mostLapses is how often that may be doubled for a parcel: to half an hour.
+	mostLapses = 8
+	// evictEvery lets nodes say what one eviction has freed, before the next.
+	evictEvery = time.Second
+	// idleAfter is the least time without progress after which a reservation lapses: several
+	// times what a task usually takes.
+	idleAfter = 30 * time.Second
+	// silentAfter is three missed repeats of a driver's orders.
+	silentAfter = 3 * order.RepeatEvery
+)
+
+// Probing links. All are chosen; pacing.md has what probes cost.
+const (
+	probeEvery = 2 * time.Second
+	// probeAbove is the bytes of a map task's output that announce a large exchange. Small jobs are over before a probe would be.
+	probeAbove = 1 << 20
+	// calmFor is the least time between probes that a link's fall calls for.
+	calmFor = 10 * time.Second
+	// A probe stops at the rate that would carry all the site's pieces in fewSeconds, but not below leastProbe bytes a second.
+	fewSeconds, leastProbe = 4, 2 << 20
+)

@@ -1,0 +1,61 @@
+package lead
+
+import "time"
+
+// These are all the numbers of this package but those of storage. None can change an answer. Each
+// says where it comes from: "chosen" means by judgement, with no measurement of another value.
+
+// The pace of decisions.
+const (
+	// Tick is the longest that a caller should leave between decisions. Chosen: a fraction of a wide-area round trip.
+	Tick = 50 * time.Millisecond
+	// listEvery is the longest that a job's short list of work stands when nothing happens,
+	// and that a long one stands when something does. Chosen.
+	listEvery = time.Second
+	// standsPerEffort is how long a list stands for each order.Limits.Effort tasks that were looked at
+	// for it. That is some forty times what making it takes.
+	standsPerEffort = 10 * time.Millisecond
+	// restfulLists is how many times as long a long list stands when nothing happens. Chosen.
+	restfulLists = 50
+	// progressEvery spaces out news of an unfinished map, which only informs. Chosen.
+	progressEvery = 500 * time.Millisecond
+	// A job's use of disk is worth a message when it has changed by one of usageParts, and by usageStep bytes. Chosen.
+	usageParts, usageStep = 8, 1 << 20
+)
+
+// Tasks and nodes.
+const (
+	// MostRuns is how many tasks may race at one piece of work. Chosen: the third is for a second slow node.
+	MostRuns = 3
+	// maxCrashes is enough tasks that killed nodes do not fail a job, yet a query that crashes the kernel ends. Chosen.
+	maxCrashes = 6
+	// timesKept is how many of the latest tasks of a sort give its usual time. Chosen.
+	timesKept = 15
+	// FullFor is how long a node with a full disk is spared tasks, and fullAfterDiscard how long once
+	// it has been told to delete a job's scratch. Chosen: in the second, it has done so and said so.
+	FullFor, fullAfterDiscard = 5 * time.Second, 500 * time.Millisecond
+)
+
+// Limits on jobs.
+const (
+	// defaultTime is the whole of the longest night that braid is built for, so no job of such a night can reach it.
+	defaultTime = 6 * time.Hour
+	// longestStep bounds the time that counts between two decisions. A longer gap means that the
+	// lead itself was paused, and does not know what ran meanwhile. Chosen: forty ticks.
+	longestStep = 2 * time.Second
+)
+
+// Dividing a share into batches. Every lead of a site must divide it alike (rule 4), so these
+// may follow only what the feed says, and never the nodes that happen to be connected.
+const (
+	// batchRows is the least work worth a task of its own, and mostBatchRows the most that should
+	// keep a slot from other jobs. Between them a batch grows with its share. Chosen.
+	batchRows, mostBatchRows = 300_000, 16_000_000
+	// inPlaceRows is the cost of a request to a store, so that many small files make several tasks. Chosen.
+	inPlaceRows = batchRows / 64
+	// wideRow is the stored bytes for which a row counts once. Chosen.
+	wideRow = 100
+	// shareMarks bounds the sampled keys that a lead keeps for a share, and leastMarks
+	// is what each batch keeps all the same. Chosen, to bound the lead's memory.
+	shareMarks, leastMarks = 1 << 19, 32
+)

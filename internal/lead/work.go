@@ -1,0 +1,201 @@
+package lead
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// This file keeps the books of work and of the tasks that do it.
+
+// Work is a need with its history. It lasts for as long as each new list has the need.
+type Work struct {
+	Note any
+	need // as it was last listed
+	job  *attempt
+
+	list     int // the last that had it
+	wantedAt time.Duration
+	runs     []*run // under way
+	started  int
+	crashes  int
+	lost     time.Duration // the furthest that a task had got when it was ended for another job
+}
+
+// A run is a task on a node.
+type run struct {
+	Note      any
+	id        uint64
+	op        Op
+	node      *node
+	bytes     int64 // of its input, if it computes
+	cancelled bool
+	paused    bool
+	aside     bool
+	since     time.Duration // it was started, or last paused or resumed
+	ranBefore time.Duration // that moment
+	attempt   *attempt      // nil for a repair
+	work      *Work         // nil for a repair or a confirmation
+	ended     func(*run, Outcome)
+}
+
+// startWork is the only place where a job's task is made.
+func (l *Lead) startWork(w *Work, n *node, way Way) *run {
+	a, need := w.job, w.need
+	task := Task{Op: w.key.op, Owner: a.owner, Inputs: l.catalog.inputs(w.inputs), Rank: a.rank, Aside: way == Aside}
+	if task.Op.Computes() {
+		task.Stage, task.Allowance = w.stage.feed.Stage, a.meter.allowance
+	}
+	w.fill(&task)
+	if recipe := w.recipe(); recipe != (piece.ID{}) {
+		task.Recipe = &recipe
+	}
+	if way == FromMemory {
+		task.Op = Reuse
+	}
+	task.Again = w.started > 0 || l.familiar(&task)
+	r := l.start(n, task, a, func(r *run, o Outcome) {
+		w.runs = slices.DeleteFunc(w.runs, func(s *run) bool { return s == r })
+		if o.Remembered && task.Recipe != nil {
+			l.Scheduler.Hear(RecipeKnown{n, *task.Recipe})
+		}
+		if !r.cancelled {
+			l.judge(need, r, o)
+		}
+		if o.Fault == None && need.done != nil {
+			need.done()
+		}
+		l.Scheduler.Hear(TaskEnded{r, o.Fault})
+	})
+	r.work, w.runs, w.started = w, append(w.runs, r), w.started+1
+	return r
+}
+
+// judge decides what the end of a task means for its job. Success needs no
+// bookkeeping: the work stops being wanted once its outputs are in the catalog.
+func (l *Lead) judge(n need, r *run, o Outcome) {
+	switch {
+	case r.op == Reuse, r.aside && o.Fault == Crashed: // a short cut, whose failure is not the work's
+		return
+	case o.Fault == Evicted:
+		r.work.lost = max(r.work.lost, r.Ran(l.now))
+	case o.Fault != None:
+		n.failed(r, o)
+	case r.op != Send:
+		r.attempt.meter.progressed()
+		n.stage.took[r.op].add(r.Ran(l.now))
+	}
+	if r.op == Map && (o.Fault == None || o.Fault == Lost) {
+		if b := n.stage.batches[n.key.index]; len(b.inPlace) > 0 {
+			b.unread = o.Error
+		}
+	}
+}
+
+// failed fails the job only for a fault that lies in its own query or rows.
+func (n need) failed(r *run, o Outcome) {
+	w, st := r.work, n.stage
+	clear(st.plans) // they may rest on a file that only another job held
+	switch {
+	case o.Fault != Crashed && o.Fault != Refused:
+	case r.op == Pack || r.op == Unpack:
+		if st.isUnder(n.key.of) {
+			st.goPlain(n.key.index)
+		}
+	case o.Fault == Refused:
+		r.attempt.report.Failure = o.Error
+	default:
+		if w.crashes++; w.crashes >= maxCrashes {
+			r.attempt.report.Failure = fmt.Sprintf("%v of %q failed %d times, last on %s: %s", r.op, st.feed.Stage.Title, w.crashes, r.node.name, o.Error)
+		}
+	}
+}
+
+func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) *run {
+	l.lastRun++
+	task.ID = l.lastRun
+	r := &run{id: task.ID, op: task.Op, node: n, since: l.now, aside: task.Aside, attempt: a, ended: ended}
+	l.runs[r.id] = r
+	if task.Op.Computes() {
+		r.bytes, l.computing = task.Bytes(), append(l.computing, r)
+	}
+	if r.aside {
+		n.aside = r
+	} else if r.takesSlot() {
+		n.lastRun = r.id
+		r.occupy()
+	}
+	n.directive.Start = append(n.directive.Start, task)
+	return r
+}
+
+func (r *run) takesSlot() bool { return r.op.Computes() && !r.aside }
+
+func (r *run) occupy() {
+	n, a := r.node, r.attempt
+	if n.Idle() <= 0 {
+		panic(fmt.Sprintf("task %d is given a slot of %s, whose %d are all taken", r.id, n.name, n.slots))
+	}
+	n.slotted, a.slotted = append(n.slotted, r), append(a.slotted, r)
+}
+
+func (r *run) vacate() {
+	n, a, is := r.node, r.attempt, func(s *run) bool { return s == r }
+	n.slotted, a.slotted = slices.DeleteFunc(n.slotted, is), slices.DeleteFunc(a.slotted, is)
+}
+
+// cancel asks a node to stop a task. Its slot is free once the node says so.
+func (l *Lead) cancel(r *run) {
+	if !r.cancelled {
+		r.cancelled = true
+		r.node.directive.Cancel = append(r.node.directive.Cancel, r.id)
+	}
+}
+
+func (l *Lead) finish(r *run, o Outcome) {
+	delete(l.runs, r.id)
+	if at, computes := slices.BinarySearchFunc(l.computing, r, compareRuns); computes {
+		l.computing = slices.Delete(l.computing, at, at+1)
+	}
+	switch {
+	case r.aside:
+		r.node.aside = nil
+	case r.paused:
+		r.attempt.paused--
+	case r.takesSlot():
+		r.vacate()
+	}
+	if o.Fault == Full {
+		l.spare(r.node)
+	}
+	if r.attempt != nil {
+		r.attempt.dirty = true
+	}
+	r.ended(r, o)
+}
+
+func compareRuns(a, b *run) int { return cmp.Compare(a.id, b.id) }
+
+func (l *Lead) sortedRuns(match func(*run) bool) (runs []*run) {
+	for _, r := range l.runs {
+		if match(r) {
+			runs = append(runs, r)
+		}
+	}
+	slices.SortFunc(runs, compareRuns)
+	return runs
+}
+
+// times has how long the latest few tasks of one sort took.
+type times struct {
+	latest []time.Duration
+	median time.Duration
+}
+
+func (t *times) add(took time.Duration) {
+	t.latest = append(t.latest[max(0, len(t.latest)+1-timesKept):], took)
+	t.median = slices.Sorted(slices.Values(t.latest))[len(t.latest)/2]
+}
