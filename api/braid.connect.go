@@ -77,6 +77,8 @@ const (
 	BraidBeginLoadProcedure = "/braid.v1.Braid/BeginLoad"
 	// BraidPutSplitProcedure is the fully-qualified name of the Braid's PutSplit RPC.
 	BraidPutSplitProcedure = "/braid.v1.Braid/PutSplit"
+	// BraidListSplitsProcedure is the fully-qualified name of the Braid's ListSplits RPC.
+	BraidListSplitsProcedure = "/braid.v1.Braid/ListSplits"
 	// BraidCommitLoadProcedure is the fully-qualified name of the Braid's CommitLoad RPC.
 	BraidCommitLoadProcedure = "/braid.v1.Braid/CommitLoad"
 	// BraidRenewLoadProcedure is the fully-qualified name of the Braid's RenewLoad RPC.
@@ -151,6 +153,8 @@ type BraidClient interface {
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context) (*connect.ClientStreamForClientSimple[PutSplitRequest, PutSplitResponse], error)
+	// ListSplits stores one page of the list of a load's splits, for its commit to name.
+	ListSplits(context.Context, *ListSplitsRequest) (*File, error)
 	// CommitLoad adds all of a load's splits to the table, or none.
 	CommitLoad(context.Context, *CommitLoadRequest) (*Done, error)
 	// RenewLoad keeps a load open. Call it every 5 s, until the load ends.
@@ -316,6 +320,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("PutSplit")),
 			connect.WithClientOptions(opts...),
 		),
+		listSplits: connect.NewClient[ListSplitsRequest, File](
+			httpClient,
+			baseURL+BraidListSplitsProcedure,
+			connect.WithSchema(braidMethods.ByName("ListSplits")),
+			connect.WithClientOptions(opts...),
+		),
 		commitLoad: connect.NewClient[CommitLoadRequest, Done](
 			httpClient,
 			baseURL+BraidCommitLoadProcedure,
@@ -420,6 +430,7 @@ type braidClient struct {
 	detach     *connect.Client[DetachRequest, Done]
 	beginLoad  *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit   *connect.Client[PutSplitRequest, PutSplitResponse]
+	listSplits *connect.Client[ListSplitsRequest, File]
 	commitLoad *connect.Client[CommitLoadRequest, Done]
 	renewLoad  *connect.Client[Load, Done]
 	abortLoad  *connect.Client[AbortLoadRequest, Done]
@@ -608,6 +619,15 @@ func (c *braidClient) PutSplit(ctx context.Context) (*connect.ClientStreamForCli
 	return c.putSplit.CallClientStreamSimple(ctx)
 }
 
+// ListSplits calls braid.v1.Braid.ListSplits.
+func (c *braidClient) ListSplits(ctx context.Context, req *ListSplitsRequest) (*File, error) {
+	response, err := c.listSplits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CommitLoad calls braid.v1.Braid.CommitLoad.
 func (c *braidClient) CommitLoad(ctx context.Context, req *CommitLoadRequest) (*Done, error) {
 	response, err := c.commitLoad.CallUnary(ctx, connect.NewRequest(req))
@@ -767,6 +787,8 @@ type BraidHandler interface {
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error)
+	// ListSplits stores one page of the list of a load's splits, for its commit to name.
+	ListSplits(context.Context, *ListSplitsRequest) (*File, error)
 	// CommitLoad adds all of a load's splits to the table, or none.
 	CommitLoad(context.Context, *CommitLoadRequest) (*Done, error)
 	// RenewLoad keeps a load open. Call it every 5 s, until the load ends.
@@ -928,6 +950,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("PutSplit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidListSplitsHandler := connect.NewUnaryHandlerSimple(
+		BraidListSplitsProcedure,
+		svc.ListSplits,
+		connect.WithSchema(braidMethods.ByName("ListSplits")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidCommitLoadHandler := connect.NewUnaryHandlerSimple(
 		BraidCommitLoadProcedure,
 		svc.CommitLoad,
@@ -1050,6 +1078,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidBeginLoadHandler.ServeHTTP(w, r)
 		case BraidPutSplitProcedure:
 			braidPutSplitHandler.ServeHTTP(w, r)
+		case BraidListSplitsProcedure:
+			braidListSplitsHandler.ServeHTTP(w, r)
 		case BraidCommitLoadProcedure:
 			braidCommitLoadHandler.ServeHTTP(w, r)
 		case BraidRenewLoadProcedure:
@@ -1167,6 +1197,10 @@ func (UnimplementedBraidHandler) BeginLoad(context.Context, *BeginLoadRequest) (
 
 func (UnimplementedBraidHandler) PutSplit(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.PutSplit is not implemented"))
+}
+
+func (UnimplementedBraidHandler) ListSplits(context.Context, *ListSplitsRequest) (*File, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.ListSplits is not implemented"))
 }
 
 func (UnimplementedBraidHandler) CommitLoad(context.Context, *CommitLoadRequest) (*Done, error) {

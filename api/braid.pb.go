@@ -4394,7 +4394,7 @@ type BeginLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the site has every source already.
 	Load *Load `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
-	// The sources to load.
+	// The sources to load. Only their ids and partitions are set, here and in later.
 	Sources []*Source `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	// The table's columns, if it has any yet.
 	Columns []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
@@ -4542,10 +4542,12 @@ func (x *BeginLoadResponse) GetNotes() []string {
 }
 
 type Load struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Table         string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
-	Site          string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Table string                 `protobuf:"bytes,2,opt,name=table,proto3" json:"table,omitempty"`
+	Site  string                 `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	// Names the sources that it was begun with, which the site keeps for its commit.
+	SourcesHash   []byte `protobuf:"bytes,4,opt,name=sources_hash,json=sourcesHash,proto3" json:"sources_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4599,6 +4601,13 @@ func (x *Load) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Load) GetSourcesHash() []byte {
+	if x != nil {
+		return x.SourcesHash
+	}
+	return nil
 }
 
 type PutSplitRequest struct {
@@ -4716,20 +4725,83 @@ func (x *PutSplitResponse) GetNodes() []string {
 	return nil
 }
 
+type ListSplitsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Load  *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	// As the commit will give them.
+	Columns []*Column `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	// From 1 to 1,024, which have been stored.
+	Splits        []*Split `protobuf:"bytes,3,rep,name=splits,proto3" json:"splits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSplitsRequest) Reset() {
+	*x = ListSplitsRequest{}
+	mi := &file_braid_proto_msgTypes[59]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSplitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSplitsRequest) ProtoMessage() {}
+
+func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[59]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
+func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{59}
+}
+
+func (x *ListSplitsRequest) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *ListSplitsRequest) GetColumns() []*Column {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *ListSplitsRequest) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
 type CommitLoadRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Load    *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
-	Sources []*Source              `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Load  *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
 	// The splits' own. The table's types widen to hold them.
-	Columns       []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
-	Splits        []*Split  `protobuf:"bytes,4,rep,name=splits,proto3" json:"splits,omitempty"`
+	Columns []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
+	// The load has the splits of these pages, from ListSplits, and then up to 1,024 more.
+	Pages         []*File  `protobuf:"bytes,5,rep,name=pages,proto3" json:"pages,omitempty"`
+	Splits        []*Split `protobuf:"bytes,4,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4741,7 +4813,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4754,7 +4826,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -4764,16 +4836,16 @@ func (x *CommitLoadRequest) GetLoad() *Load {
 	return nil
 }
 
-func (x *CommitLoadRequest) GetSources() []*Source {
+func (x *CommitLoadRequest) GetColumns() []*Column {
 	if x != nil {
-		return x.Sources
+		return x.Columns
 	}
 	return nil
 }
 
-func (x *CommitLoadRequest) GetColumns() []*Column {
+func (x *CommitLoadRequest) GetPages() []*File {
 	if x != nil {
-		return x.Columns
+		return x.Pages
 	}
 	return nil
 }
@@ -4794,7 +4866,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4806,7 +4878,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4819,7 +4891,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -4841,7 +4913,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4853,7 +4925,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4866,7 +4938,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *Split) GetFile() *File {
@@ -4913,7 +4985,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4925,7 +4997,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4938,7 +5010,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -5003,7 +5075,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5087,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5100,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *User) GetName() string {
@@ -5060,7 +5132,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5072,7 +5144,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5085,7 +5157,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 type UsersResponse struct {
@@ -5097,7 +5169,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5109,7 +5181,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5122,7 +5194,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -5143,7 +5215,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5155,7 +5227,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5168,7 +5240,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -5194,7 +5266,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5206,7 +5278,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5219,7 +5291,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -5247,7 +5319,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5259,7 +5331,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5272,7 +5344,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Node) GetName() string {
@@ -5332,7 +5404,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5344,7 +5416,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5357,7 +5429,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 type NodesResponse struct {
@@ -5371,7 +5443,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5383,7 +5455,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5396,7 +5468,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -5421,7 +5493,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5433,7 +5505,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5446,7 +5518,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 type DoctorResponse struct {
@@ -5459,7 +5531,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5471,7 +5543,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5484,7 +5556,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -5509,7 +5581,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5521,7 +5593,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5534,7 +5606,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *Finding) GetCheck() string {
@@ -5576,7 +5648,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5588,7 +5660,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5601,7 +5673,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -5630,7 +5702,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5642,7 +5714,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5655,7 +5727,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Invitation) GetToken() string {
@@ -5693,7 +5765,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5705,7 +5777,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5718,7 +5790,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -5752,7 +5824,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5764,7 +5836,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5777,7 +5849,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -5799,7 +5871,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5811,7 +5883,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5824,7 +5896,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -5865,7 +5937,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5877,7 +5949,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5890,7 +5962,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -5957,7 +6029,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5969,7 +6041,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5982,7 +6054,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -6365,23 +6437,28 @@ const file_braid_proto_rawDesc = "" +
 	"\x0funmatched_files\x18\x0f \x01(\x03R\x0eunmatchedFiles\x12\x1d\n" +
 	"\n" +
 	"reads_anew\x18\x10 \x01(\bR\treadsAnew\x12\x14\n" +
-	"\x05notes\x18\x11 \x03(\tR\x05notes\"@\n" +
+	"\x05notes\x18\x11 \x03(\tR\x05notes\"c\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"\x83\x01\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12!\n" +
+	"\fsources_hash\x18\x04 \x01(\fR\vsourcesHash\"\x83\x01\n" +
 	"\x0fPutSplitRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
 	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x05R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"(\n" +
 	"\x10PutSplitResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\xb8\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8c\x01\n" +
+	"\x11ListSplitsRequest\x12\"\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
+	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12'\n" +
+	"\x06splits\x18\x03 \x03(\v2\x0f.braid.v1.SplitR\x06splits\"\xb8\x01\n" +
 	"\x11CommitLoadRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
-	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
-	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12'\n" +
-	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splits\"6\n" +
+	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +
+	"\x05pages\x18\x05 \x03(\v2\x0e.braid.v1.FileR\x05pages\x12'\n" +
+	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splitsJ\x04\b\x02\x10\x03\"6\n" +
 	"\x10AbortLoadRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\"\x8a\x01\n" +
 	"\x05Split\x12\"\n" +
@@ -6465,7 +6542,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xe8\x0e\n" +
+	"\tCANCELLED\x10\x052\xa3\x0f\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -6488,6 +6565,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x129\n" +
+	"\n" +
+	"ListSplits\x12\x1b.braid.v1.ListSplitsRequest\x1a\x0e.braid.v1.File\x129\n" +
 	"\n" +
 	"CommitLoad\x12\x1b.braid.v1.CommitLoadRequest\x1a\x0e.braid.v1.Done\x12+\n" +
 	"\tRenewLoad\x12\x0e.braid.v1.Load\x1a\x0e.braid.v1.Done\x127\n" +
@@ -6517,7 +6596,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 85)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -6580,55 +6659,56 @@ var file_braid_proto_goTypes = []any{
 	(*Load)(nil),                  // 58: braid.v1.Load
 	(*PutSplitRequest)(nil),       // 59: braid.v1.PutSplitRequest
 	(*PutSplitResponse)(nil),      // 60: braid.v1.PutSplitResponse
-	(*CommitLoadRequest)(nil),     // 61: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 62: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 63: braid.v1.Split
-	(*ColumnStats)(nil),           // 64: braid.v1.ColumnStats
-	(*User)(nil),                  // 65: braid.v1.User
-	(*UsersRequest)(nil),          // 66: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 67: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 68: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 69: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 70: braid.v1.Node
-	(*NodesRequest)(nil),          // 71: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 72: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 73: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 74: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 75: braid.v1.Finding
-	(*InviteRequest)(nil),         // 76: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 77: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 78: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 79: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 80: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 81: braid.v1.Policy
-	(*BackupRequest)(nil),         // 82: braid.v1.BackupRequest
-	nil,                           // 83: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 84: braid.v1.Program.FilesEntry
-	nil,                           // 85: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 86: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 87: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 88: google.protobuf.Duration
+	(*ListSplitsRequest)(nil),     // 61: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 62: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 63: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 64: braid.v1.Split
+	(*ColumnStats)(nil),           // 65: braid.v1.ColumnStats
+	(*User)(nil),                  // 66: braid.v1.User
+	(*UsersRequest)(nil),          // 67: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 68: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 69: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 70: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 71: braid.v1.Node
+	(*NodesRequest)(nil),          // 72: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 73: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 74: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 75: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 76: braid.v1.Finding
+	(*InviteRequest)(nil),         // 77: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 78: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 79: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 80: braid.v1.DrainResponse
+	(*RemoveRequest)(nil),         // 81: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 82: braid.v1.Policy
+	(*BackupRequest)(nil),         // 83: braid.v1.BackupRequest
+	nil,                           // 84: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 85: braid.v1.Program.FilesEntry
+	nil,                           // 86: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 87: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 88: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 89: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	87,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	87,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	87,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	88,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	88,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	88,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	88,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	83,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	89,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	84,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	88,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	84,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	88,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	89,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	85,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	89,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	88,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	89,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	88,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	89,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	87,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	88,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -6636,12 +6716,12 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	88,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	89,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	88,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	89,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -6653,13 +6733,13 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
 	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	85,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	86,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	86,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	87,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	51,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	87,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	87,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	88,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	88,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	55,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
 	54,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
@@ -6669,99 +6749,104 @@ var file_braid_proto_depIdxs = []int32{
 	54,  // 56: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
 	58,  // 57: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
 	31,  // 58: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	58,  // 59: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	54,  // 60: braid.v1.CommitLoadRequest.sources:type_name -> braid.v1.Source
-	28,  // 61: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	63,  // 62: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	58,  // 63: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	31,  // 64: braid.v1.Split.file:type_name -> braid.v1.File
-	64,  // 65: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	65,  // 66: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	65,  // 67: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	70,  // 68: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	75,  // 69: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	88,  // 70: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	87,  // 71: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	88,  // 72: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	88,  // 73: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	88,  // 74: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	88,  // 75: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	88,  // 76: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	88,  // 77: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	6,   // 78: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	5,   // 79: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	9,   // 80: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	8,   // 81: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	8,   // 82: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	10,  // 83: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	23,  // 84: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	11,  // 85: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	11,  // 86: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	29,  // 87: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	33,  // 88: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	38,  // 89: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	35,  // 90: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	46,  // 91: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	47,  // 92: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	48,  // 93: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	49,  // 94: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	52,  // 95: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	42,  // 96: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	45,  // 97: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	56,  // 98: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	59,  // 99: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	61,  // 100: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	58,  // 101: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	62,  // 102: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	81,  // 103: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	82,  // 104: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	66,  // 105: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	68,  // 106: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	69,  // 107: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	71,  // 108: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	73,  // 109: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	76,  // 110: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	78,  // 111: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	80,  // 112: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	3,   // 113: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 114: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 115: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 116: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 117: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 118: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 119: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 120: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 121: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 122: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 123: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 124: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 125: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 126: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 127: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	50,  // 128: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	53,  // 129: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 130: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 131: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	57,  // 132: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	60,  // 133: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	2,   // 134: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 135: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 136: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	81,  // 137: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 138: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	67,  // 139: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 140: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 141: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	72,  // 142: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	74,  // 143: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	77,  // 144: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	79,  // 145: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 146: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	113, // [113:147] is the sub-list for method output_type
-	79,  // [79:113] is the sub-list for method input_type
-	79,  // [79:79] is the sub-list for extension type_name
-	79,  // [79:79] is the sub-list for extension extendee
-	0,   // [0:79] is the sub-list for field type_name
+	58,  // 59: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	28,  // 60: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	64,  // 61: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	58,  // 62: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	28,  // 63: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	31,  // 64: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	64,  // 65: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	58,  // 66: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	31,  // 67: braid.v1.Split.file:type_name -> braid.v1.File
+	65,  // 68: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	66,  // 69: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	66,  // 70: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	71,  // 71: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	76,  // 72: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	89,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	88,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	89,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	89,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	89,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	89,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	89,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	89,  // 80: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	6,   // 81: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	5,   // 82: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	9,   // 83: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	8,   // 84: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	8,   // 85: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	10,  // 86: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	23,  // 87: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	11,  // 88: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	11,  // 89: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	29,  // 90: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	33,  // 91: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	38,  // 92: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	35,  // 93: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	46,  // 94: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	47,  // 95: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	48,  // 96: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	49,  // 97: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	52,  // 98: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	42,  // 99: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	45,  // 100: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	56,  // 101: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	59,  // 102: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	61,  // 103: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	62,  // 104: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	58,  // 105: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	63,  // 106: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	82,  // 107: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	83,  // 108: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	67,  // 109: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	69,  // 110: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	70,  // 111: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	72,  // 112: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	74,  // 113: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	77,  // 114: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	79,  // 115: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	81,  // 116: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	3,   // 117: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 118: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 119: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 120: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 121: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 122: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 123: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 124: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 125: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 126: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 127: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 128: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 129: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 130: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 131: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	50,  // 132: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	53,  // 133: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 134: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 135: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	57,  // 136: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	60,  // 137: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	31,  // 138: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 139: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 140: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 141: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	82,  // 142: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 143: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	68,  // 144: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 145: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 146: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	73,  // 147: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	75,  // 148: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	78,  // 149: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	80,  // 150: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 151: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	117, // [117:152] is the sub-list for method output_type
+	82,  // [82:117] is the sub-list for method input_type
+	82,  // [82:82] is the sub-list for extension type_name
+	82,  // [82:82] is the sub-list for extension extendee
+	0,   // [0:82] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -6788,7 +6873,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   85,
+			NumMessages:   86,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

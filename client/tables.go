@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"braid/api"
@@ -121,11 +122,38 @@ func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitReque
 	return err
 }
 
+const (
+	// A page is cut at either limit. The first is the site's.
+	pageSplits, pageBytes = 1024, 4 << 20
+	// commitBytes is the most that a commit says of splits itself. It spares a small load a call and a file.
+	commitBytes = 256 << 10
+	pagesAtOnce = 4
+)
+
 // Commit adds the splits, which have these columns, to the table. It is refused
 // with connect.CodeAborted if another load has added one of the sources
 // meanwhile: abort this one, and begin again.
 func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.Split) error {
-	_, err := ask(ctx, l.client, api.BraidClient.CommitLoad, &api.CommitLoadRequest{Load: l.Load, Sources: l.Sources, Columns: columns, Splits: splits})
+	var pages [][]*api.Split
+	first, size := 0, 0
+	for i, split := range splits {
+		if size += proto.Size(split); i+1-first == pageSplits || size >= pageBytes || i+1 == len(splits) && size > commitBytes {
+			pages, first, size = append(pages, splits[first:i+1]), i+1, 0
+		}
+	}
+	commit := &api.CommitLoadRequest{Load: l.Load, Columns: columns, Pages: make([]*api.File, len(pages)), Splits: splits[first:]}
+	listing, listCtx := errgroup.WithContext(ctx)
+	listing.SetLimit(pagesAtOnce)
+	for i, page := range pages {
+		listing.Go(func() (err error) {
+			commit.Pages[i], err = ask(listCtx, l.client, api.BraidClient.ListSplits, &api.ListSplitsRequest{Load: l.Load, Columns: columns, Splits: page})
+			return err
+		})
+	}
+	if err := listing.Wait(); err != nil {
+		return err
+	}
+	_, err := ask(ctx, l.client, api.BraidClient.CommitLoad, commit)
 	return err
 }
 

@@ -109,7 +109,7 @@ func (w *world) waits(job *api.Job, pattern string) {
 	})
 }
 
-// awaitSplits waits until site a's disks hold so many different files for loads.
+// awaitSplits waits until site a's disks hold so many different splits.
 func (w *world) awaitSplits(want int) {
 	w.t.Helper()
 	labtest.Eventually(w.t, func() error {
@@ -117,7 +117,9 @@ func (w *world) awaitSplits(want int) {
 		for _, n := range w.Nodes("a") {
 			paths, _ := filepath.Glob(filepath.Join(n.Data, "store", "kept", "load-*", "*"))
 			for _, path := range paths {
-				hashes[filepath.Base(path)] = true
+				if cluster.IsParquet(path) {
+					hashes[filepath.Base(path)] = true
+				}
 			}
 		}
 		if len(hashes) != want {

@@ -86,41 +86,46 @@ func refuseTwins(sources []ledger.Source) error {
 
 // A record is what the ledger has of one load of an attachment.
 type record struct {
-	load    piece.Owner
-	sources []ledger.Source
-	splits  []piece.Split
+	load      ledger.Load
+	sources   []ledger.Source
+	converted []piece.Split
+	lists     []piece.File
+	// unlisted says that one of its lists is lost, so that the rest is incomplete.
+	unlisted bool
 }
 
 // compare finds what a listing changes, and the files that must be read for it.
 // The ledger drops a load's partitions only whole, so the good files of one that
-// is retired pass to the new load, with the splits that they have. A file whose
-// converted splits have no holder is read again.
-func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node) (change ledger.Listing, unread []file) {
+// is retired pass to the new load; kept names those, by their old load. A file whose
+// converted splits have no holder is read again, and so are all of a load whose lists have none.
+func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node) (change ledger.Listing, kept map[piece.Owner]map[piece.ID]bool, unread []file) {
 	present, known := map[piece.ID]bool{}, map[piece.ID]bool{}
 	for _, f := range listed {
 		present[f.source().ID] = true
 	}
-	change.Retired = map[piece.Owner][]string{}
+	change.Retired, kept = map[piece.Owner][]string{}, map[piece.Owner]map[piece.ID]bool{}
 	for _, r := range records {
-		lost, retired := map[piece.ID]bool{}, map[string]bool{}
-		for _, s := range r.splits {
-			if !s.InPlace() && len(holders[s.Hash]) == 0 {
+		id, lost, retired := r.load.ID, map[piece.ID]bool{}, map[string]bool{}
+		if r.unlisted || slices.ContainsFunc(r.lists, func(f piece.File) bool { return len(holders[f.Hash]) == 0 }) {
+			for _, p := range r.load.Partitions {
+				change.Retired[id] = append(change.Retired[id], p.Name)
+			}
+			continue
+		}
+		for _, s := range r.converted {
+			if len(holders[s.Hash]) == 0 {
 				lost[sourceID(s.Origin.Name, s.Origin.Version)] = true
 			}
 		}
 		for _, s := range r.sources {
 			if known[s.ID] = present[s.ID] && !lost[s.ID]; !known[s.ID] && !retired[s.Partition] {
-				retired[s.Partition], change.Retired[r.load] = true, append(change.Retired[r.load], s.Partition)
+				retired[s.Partition], change.Retired[id] = true, append(change.Retired[id], s.Partition)
 			}
 		}
+		kept[id] = map[piece.ID]bool{}
 		for _, s := range r.sources {
 			if retired[s.Partition] && known[s.ID] {
-				change.Sources = append(change.Sources, s)
-			}
-		}
-		for _, s := range r.splits {
-			if retired[s.Partition] && known[sourceID(s.Origin.Name, s.Origin.Version)] {
-				change.Splits = append(change.Splits, s)
+				change.Sources, kept[id][s.ID] = append(change.Sources, s), true
 			}
 		}
 	}
@@ -130,5 +135,5 @@ func compare(listed []file, records []record, holders map[piece.Hash][]piece.Nod
 			change.Sources, unread = append(change.Sources, s), append(unread, f)
 		}
 	}
-	return change, unread
+	return change, kept, unread
 }

@@ -28,7 +28,7 @@ const hashesAtOnce = 10_000
 type lister struct {
 	*desk
 	tell          func(doing string)
-	holders       map[piece.Hash][]piece.Node // of the converted splits
+	holders       map[piece.Hash][]piece.Node // of the converted splits, and of lists
 	notes         []string                    // for the user, about columns
 	partitionedBy []string
 	contents      map[piece.ID]ledger.Fingerprint // of the files that were read, by their sources' IDs
@@ -75,8 +75,11 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	if len(listed) == 0 && len(records) > 0 && q.New == nil {
 		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, d.site, table.Name)
 	}
-	var unread []file
-	if l.Listing, unread = compare(listed, records, l.holders); !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append {
+	change, kept, unread := compare(listed, records, l.holders)
+	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append {
+		if err := l.addKeptSplits(ctx, records, kept); err != nil {
+			return Answer{}, err
+		}
 		at.Append = at.Append || q.Append
 		l.Attachment, l.Columns, l.partitionedBy = at, table.Columns, l.partitionColumns(table, listed)
 		at, err = l.record(ctx, q.Table, unread, func() error {
@@ -130,28 +133,29 @@ func (l *lister) partitionColumns(table ledger.Table, listed []file) []string {
 	return ledger.PartitionedBy(others, names...)
 }
 
-// records reads the last listing, and finds who holds its converted splits.
+// records reads the last listing, and finds who holds its converted splits and its lists.
 func (l *lister) records(ctx context.Context, table ledger.Table) (records []record, err error) {
-	var converted []piece.Hash
+	var stored []piece.Hash
 	for _, each := range table.Loads {
 		if each.Site != l.site || each.Attached == 0 {
 			continue
 		}
-		r := record{load: each.ID}
-		if r.sources, err = l.Ledger.Sources(ctx, each); err != nil {
+		r := record{load: each}
+		if r.sources, err = l.Ledger.Sources(ctx, each); err == nil {
+			r.converted, r.lists, err = l.Ledger.Lists().Stored(ctx, each)
+		}
+		if r.unlisted = errors.Is(err, ledger.ErrListLost); err != nil && !r.unlisted {
 			return nil, err
 		}
-		if r.splits, err = l.Ledger.Splits(ctx, each); err != nil {
-			return nil, err
+		for _, split := range r.converted {
+			stored = append(stored, split.Hash)
 		}
-		for _, split := range r.splits {
-			if !split.InPlace() {
-				converted = append(converted, split.Hash)
-			}
+		for _, file := range r.lists {
+			stored = append(stored, file.Hash)
 		}
 		records = append(records, r)
 	}
-	for some := range slices.Chunk(converted, hashesAtOnce) {
+	for some := range slices.Chunk(stored, hashesAtOnce) {
 		asking, cancel := context.WithTimeout(ctx, askLimit)
 		holders, err := site.Locate(asking, l.Mesh, l.site, some)
 		if cancel(); err != nil {
@@ -162,6 +166,22 @@ func (l *lister) records(ctx context.Context, table ledger.Table) (records []rec
 		}
 	}
 	return records, nil
+}
+
+// addKeptSplits gives the listing the splits of the good files in retired partitions, with their statistics.
+func (l *lister) addKeptSplits(ctx context.Context, records []record, kept map[piece.Owner]map[piece.ID]bool) error {
+	for _, r := range records {
+		if len(kept[r.load.ID]) == 0 {
+			continue
+		}
+		retired := r.load.Only(func(p ledger.Partition) bool { return slices.Contains(l.Retired[r.load.ID], p.Name) })
+		splits, err := l.Ledger.Lists().WithStats(ctx, retired)
+		if err != nil {
+			return err
+		}
+		l.Splits = append(l.Splits, slices.DeleteFunc(splits, func(s piece.Split) bool { return !kept[r.load.ID][sourceID(s.Origin.Name, s.Origin.Version)] })...)
+	}
+	return nil
 }
 
 // record reads the new files, has them checked, and writes the listing.

@@ -26,7 +26,7 @@ func open(t *testing.T) (*Gate, *pki.Authority) {
 	t.Parallel()
 	authority := must(pki.NewAuthority())
 	self := must(authority.Issue("a/0"))
-	return NewGate(t.Context(), ledgertest.Open(ledgertest.Client(t), self, 1), self, client.HashToken("founder")), authority
+	return NewGate(t.Context(), ledgertest.Open(ledgertest.Client(t), self, nil, 1), self, client.HashToken("founder")), authority
 }
 
 // warranted gives a user their own name as their token.

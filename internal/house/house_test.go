@@ -24,11 +24,11 @@ var layers = [][]string{
 	{"web", "pgwire"},
 	{"service"},
 	{"survey", "membership"},
-	{"driver", "site", "keep", "wan", "load", "deal", "attach", "auth"},
+	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel", "origin"},
 	{"mesh", "client"},
-	{"order", "permit", "await", "gauge", "place", "sample"},
+	{"order", "splitlist", "permit", "await", "gauge", "place", "sample"},
 	{"pki", "api"},
 	{"piece", "period", "fair", "crash", "sqltext", "textfile"},
 }

@@ -3,6 +3,7 @@ package lead
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -192,6 +193,19 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 		st.divide(splits)
 	}
 }
+
+// Unlisted says that a Resolve cannot be answered yet, because no live node has one of the files that list
+// the splits. Say so again at each try: the report lapses, since the rest of the search may take long.
+func (l *Lead) Unlisted(r Resolve, list order.Missing) {
+	if a := l.byOwner[r.Attempt]; a != nil {
+		if st := a.stage(r.Feed.Stage.ID); st != nil && st.feed.ID == r.Feed.ID {
+			st.unlisted, st.unlistedUntil, a.dirty = list, l.now+unlistedFor, true
+		}
+	}
+}
+
+// unlistedFor is several of the site's tries, and well under the time after which a driver gives a missing file up.
+const unlistedFor = 5 * time.Second
 
 func (st *stage) lay(layout *order.Layout) {
 	if st.isUnder(layout.ID) {

@@ -23,6 +23,8 @@ func (l *Lead) report(a *attempt) {
 	for _, st := range a.stages {
 		if st.resolved {
 			l.reportProgress(a, st)
+		} else {
+			l.reportUnlisted(a, st)
 		}
 		if st.layout != nil {
 			l.reportHoldings(a, st)
@@ -77,6 +79,19 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 	}
 	p.told, p.toldAt = now, l.now
 	a.report.Progress = append(a.report.Progress, now)
+}
+
+// reportUnlisted tells when a share cannot be divided for want of a list, and when that is over.
+// Its batches are not known yet, and count as one that is not mapped.
+func (l *Lead) reportUnlisted(a *attempt, st *stage) {
+	now := order.Progress{Feed: st.feed.ID, Batches: 1}
+	if l.now < st.unlistedUntil {
+		now.Missing = new(st.unlisted)
+		now.Missing.Absent = l.Absent()
+	}
+	if !sameMissing(now.Missing, st.progress.told.Missing) {
+		st.progress.told, a.report.Progress = now, append(a.report.Progress, now)
+	}
 }
 
 // progressOf leaves out the samples, which are costly.

@@ -2,6 +2,7 @@ package lead
 
 import (
 	"slices"
+	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -40,6 +41,9 @@ type mapping struct {
 	written  int64                   // the bytes of the outputs' files
 	mode     Mode
 	all      sheaf // of every batch
+	// unlisted is the file for want of which it cannot be divided, as far as is known until then.
+	unlisted      order.Missing
+	unlistedUntil time.Duration
 }
 
 // A sheaf sums up some batches that follow each other.

@@ -68,13 +68,16 @@ type Listing struct {
 // a part of it. It gives ErrChanged if another was recorded since the attachment
 // was read, for that one may be the newer.
 func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Attachment, err error) {
-	load, last, err := l.stageLoad(ctx, Loading{ID: listing.Load, Site: listing.Site, Sources: listing.Sources}, listing.Columns, listing.Splits)
+	listed, err := l.Lists().Write(ctx, listing.Load, listing.Columns, nil, listing.Splits)
 	if err != nil {
 		return after, err
 	}
-	load.Marks = marksOf(listing.Sources)
+	load, blobs, err := l.stageLoad(ctx, Load{ID: listing.Load, Site: listing.Site}, listing.Sources, listed)
+	if err != nil {
+		return after, err
+	}
 	err = l.update(ctx, func(t *txn) (err error) {
-		after, err = t.commitListing(listing, load, last[:])
+		after, err = t.commitListing(listing, load, blobs)
 		return err
 	})
 	return after, err

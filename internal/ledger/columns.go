@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math"
-	"math/big"
 	"slices"
 	"strconv"
 	"strings"
@@ -208,73 +207,4 @@ func digitsOf(name string) (whole, scale int, ok bool) {
 func numeric(name string) bool {
 	_, _, exact := digitsOf(name)
 	return exact || name == "FLOAT" || name == "DOUBLE"
-}
-
-// mergeStats sums up the statistics of several files, for estimates only: bounds
-// that are not numbers are compared as text.
-func mergeStats(columns []piece.Column, files [][]piece.Stats) []piece.Stats {
-	return withSketchedCounts(sumStats(columns, files))
-}
-
-func withSketchedCounts(stats []piece.Stats) []piece.Stats {
-	stats = slices.Clone(stats)
-	for i, s := range stats {
-		stats[i].Distinct = max(s.Distinct, int64(s.Sketch.Count()))
-	}
-	return stats
-}
-
-// sumStats goes through the files in order. Its result can stand for them in a longer list.
-func sumStats(columns []piece.Column, files [][]piece.Stats) (merged []piece.Stats) {
-	for _, c := range columns {
-		sum, found, numbers := piece.Stats{Column: c.Name}, false, numeric(c.Type)
-		for _, stats := range files {
-			if i := slices.IndexFunc(stats, func(s piece.Stats) bool { return strings.EqualFold(s.Column, c.Name) }); i >= 0 {
-				if !found {
-					sum.Sketch = stats[i].Sketch
-				}
-				sum, found = addStats(sum, stats[i], numbers), true
-			}
-		}
-		if found {
-			merged = append(merged, sum)
-		}
-	}
-	return merged
-}
-
-func addStats(sum, s piece.Stats, numbers bool) piece.Stats {
-	less := func(a, b string) bool {
-		if !numbers {
-			return a < b
-		}
-		x, okX := new(big.Float).SetString(a)
-		y, okY := new(big.Float).SetString(b)
-		if okX && okY {
-			return x.Cmp(y) < 0
-		}
-		return a < b
-	}
-	sum.Nulls += s.Nulls
-	sum.Bytes += s.Bytes
-	sum.Sketch = sum.Sketch.With(s.Sketch)
-	switch {
-	case s.Min == "" && s.Max == "":
-		sum.Distinct = max(sum.Distinct, s.Distinct)
-		return sum
-	case sum.Min == "" && sum.Max == "":
-		sum.Min, sum.Max, sum.Distinct = s.Min, s.Max, max(sum.Distinct, s.Distinct)
-		return sum
-	case less(sum.Max, s.Min), less(s.Max, sum.Min):
-		sum.Distinct += s.Distinct
-	default:
-		sum.Distinct = max(sum.Distinct, s.Distinct)
-	}
-	if less(s.Min, sum.Min) {
-		sum.Min = s.Min
-	}
-	if less(sum.Max, s.Max) {
-		sum.Max = s.Max
-	}
-	return sum
 }

@@ -24,7 +24,7 @@ const (
 // A Fate says which of an owner's files may be deleted.
 type Fate struct {
 	Life  Life
-	Files map[piece.Hash]bool // of a kept owner
+	Files map[piece.Hash]bool // of a kept owner, at the site that asks
 	// Pinned says that some of them are kept only for a running job. That ends without a
 	// change to the owner's record, so FollowFates does not tell of it: ask again.
 	Pinned bool
@@ -86,14 +86,26 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fa
 	if err != nil || life != Kept {
 		return Fate{Life: life}, err
 	}
-	splits, err := l.Splits(ctx, needed)
-	if err != nil {
+	if err := l.checkLoad(needed); err != nil {
 		return Fate{}, err
 	}
 	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
 	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p Partition) bool { return p.hasEnded() && !p.isReplaced() })
+	if file, isFile := needed.Sources.File(); isFile {
+		fate.Files[file.Hash] = true
+	}
+	if needed.Site != l.self.Node().Site() { // that is all that other sites have of a load
+		return fate, nil
+	}
+	splits, lists, err := l.Lists().Stored(ctx, needed)
+	if err != nil {
+		return Fate{}, err
+	}
 	for _, s := range splits {
 		fate.Files[s.Hash] = true
+	}
+	for _, file := range lists {
+		fate.Files[file.Hash] = true
 	}
 	return fate, nil
 }

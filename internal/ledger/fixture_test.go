@@ -20,9 +20,10 @@ import (
 // fixture is a ledger of two sites whose calls to etcd are counted, and can fail.
 type fixture struct {
 	*ledger.Ledger
-	t   *testing.T
-	ctx context.Context
-	kv  *flakyKV
+	t     *testing.T
+	ctx   context.Context
+	kv    *flakyKV
+	disks *ledgertest.Disks
 	// at has a handle for each site. The fixture's own is a's.
 	at func(piece.Site) *ledger.Ledger
 	// near gives a fixture on the same ledger whose calls are counted, and fail, apart from this one's.
@@ -34,15 +35,15 @@ func setUp(t *testing.T) fixture {
 	client := ledgertest.Client(t)
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
-	authority := ok(pki.NewAuthority())
+	authority, disks := ok(pki.NewAuthority()), new(ledgertest.Disks)
 	var connect func() fixture
 	connect = func() fixture {
 		kv, own := &flakyKV{KV: client.KV}, clientv3.NewCtxClient(ctx)
 		own.KV, own.Watcher, own.Maintenance = kv, client.Watcher, client.Maintenance
 		at := func(site piece.Site) *ledger.Ledger {
-			return ledgertest.Open(own, ok(authority.Issue(piece.Node(site+"/0"))), 2)
+			return ledgertest.Open(own, ok(authority.Issue(piece.Node(site+"/0"))), disks.At(site), 2)
 		}
-		return fixture{at("a"), t, ctx, kv, at, connect}
+		return fixture{at("a"), t, ctx, kv, disks, at, connect}
 	}
 	return connect()
 }

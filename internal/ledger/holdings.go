@@ -9,6 +9,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"braid/internal/piece"
+	"braid/internal/splitlist"
 )
 
 // A Holding sums up what one site has of a table.
@@ -53,35 +54,35 @@ func (t Table) PartitionsAt(site piece.Site) []string {
 // whatever is remembered, so two drivers make the same plan.
 type statSums struct {
 	seed  maphash.Seed
-	byRun *lru.Cache[uint64, []piece.Stats]
+	byRun *lru.Cache[uint64, piece.Split]
 }
 
 func newStatSums() *statSums {
-	return &statSums{maphash.MakeSeed(), must(lru.New[uint64, []piece.Stats](cachedSums))}
+	return &statSums{maphash.MakeSeed(), must(lru.New[uint64, piece.Split](cachedSums))}
 }
 
-// of is mergeStats over the loads. A nil statSums remembers nothing.
+// of is splitlist.Merge over the loads. A nil statSums remembers nothing.
 func (s *statSums) of(columns []piece.Column, loads []*Load) []piece.Stats {
-	var stats [][]piece.Stats
+	var standIns []piece.Split
 	var names []uint64
 	known := 0
 	if s != nil {
 		names = s.nameRuns(columns, loads)
 		for known = len(loads); known > 0; known-- {
 			if sum, ok := s.byRun.Get(names[known-1]); ok {
-				stats = append(stats, sum)
+				standIns = append(standIns, sum)
 				break
 			}
 		}
 	}
 	for _, load := range loads[known:] {
-		stats = append(stats, load.Stats)
+		standIns = append(standIns, piece.Split{Rows: load.Splits.Rows, Stats: load.Stats})
 	}
-	sum := sumStats(columns, stats)
+	sum := splitlist.Sum(columns, standIns)
 	if s != nil {
 		s.byRun.Add(names[len(loads)-1], sum)
 	}
-	return withSketchedCounts(sum)
+	return splitlist.Merge(columns, []piece.Split{sum})
 }
 
 // nameRuns names each run from the first load on. A load's statistics change only by a dropped column.

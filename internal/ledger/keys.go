@@ -24,7 +24,7 @@ import (
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
 //	seal/<table>/<site>/<part>     a seal
-//	blob/<owner>/<hash>/<chunk>    a split list, a manifest or a story
+//	blob/<owner>/<hash>/<chunk>    a short list of sources, a manifest or a story
 //	gone/<job or load>             proof that a record was deleted on purpose
 //	shelf/<kind>/<key>             other packages' records
 const (

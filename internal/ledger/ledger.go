@@ -76,6 +76,7 @@ type Voters interface {
 type Ledger struct {
 	voters  Voters
 	self    *pki.Identity
+	files   Files
 	sites   func() int
 	local   bool
 	idle    bool // nobody waits for its reads
@@ -89,12 +90,12 @@ type Ledger struct {
 }
 
 // New makes a node's handle. Sites counts the cluster's sites, for Manifest.Check.
-func New(voters Voters, self *pki.Identity, sites func() int) *Ledger {
+func New(voters Voters, self *pki.Identity, files Files, sites func() int) *Ledger {
 	blobs, _ := lru.New[piece.Hash, []byte](cachedBlobs) // fails only for a size below 1
 	tables, _ := lru.New[string, *tableMirror](cachedTables)
 	proven, _ := lru.New[pki.Statement, struct{}](cachedProofs)
 	return &Ledger{
-		voters: voters, self: self, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
+		voters: voters, self: self, files: files, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
 		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(),
 	}
 }

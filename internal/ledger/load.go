@@ -21,6 +21,8 @@ type Loading struct {
 	Site  piece.Site
 	// Sources are the files to load: exactly these.
 	Sources []Source
+	// SourcesHash names their stored list. Of all these fields, a commit needs only this, ID and Table.
+	SourcesHash piece.Hash
 	// Columns are the table's at present; none if it is new.
 	Columns []piece.Column
 	// PartitionedBy is as the function of that name gives it.
@@ -105,7 +107,23 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 			return Loading{}, err
 		}
 	}
-	return begun, l.begin(ctx, table, load, history.accepts)
+	begun.SourcesHash, err = l.beginWith(ctx, table, load, begun.Sources)
+	return begun, err
+}
+
+// beginWith records an open load with its sources, so that its commit need not bring them again.
+func (l *Ledger) beginWith(ctx context.Context, table string, load Load, sources []Source) (piece.Hash, error) {
+	draft := draftSources(load.ID, sources)
+	load.Sources = draft.SourceList
+	if err := l.begin(ctx, table, load, history.accepts, draft.writes()...); err != nil {
+		return draft.Hash, err
+	}
+	// The file comes second, since one whose owner the ledger never hears of would be kept for ever.
+	err := draft.put(ctx, l.files)
+	if err != nil {
+		_ = l.AbandonLoad(ctx, load.ID) // or else it expires
+	}
+	return draft.Hash, err
 }
 
 func (l *Ledger) compareWith(ctx context.Context, loads []Load, site piece.Site, offer Offer) (*comparison, error) {
@@ -128,7 +146,7 @@ func (l *Ledger) BeginEmpty(ctx context.Context, table string, loader piece.Node
 }
 
 // begin records an open load, if it passes the check.
-func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(history, Load) error) error {
+func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(history, Load) error, blobs ...clientv3.Op) error {
 	id := tableID(table)
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.peekHistory(id)
@@ -148,6 +166,7 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 			t.put(tablePrefix+id, head{Name: table})
 		}
 		t.put(loadKey(id, load.ID), load)
+		t.writes = append(t.writes, blobs...)
 		t.touch(h.head)
 		return nil
 	})
@@ -171,7 +190,7 @@ func (l *Ledger) Load(ctx context.Context, id piece.Owner) (Load, error) {
 func (t *txn) refuseGone(load piece.Owner) error {
 	gone, err := t.get(gonePrefix+string(load), new(bool))
 	if gone {
-		return fmt.Errorf("%s is %w: it was given up; load the files again", load, ErrFenced)
+		return givenUp(load)
 	}
 	return err
 }
@@ -228,65 +247,82 @@ func (h history) needsAdministrator(site piece.Site, partition string) error {
 	return fmt.Errorf("%w: %s has sealed %s of table %s, and jobs rely on that; ask an administrator to run this command", ErrInvalid, site, partition, h.Name)
 }
 
-// CommitLoad adds all of a load's splits to its table, in one write, and takes out what
-// it replaces or heals. They must be safely stored. Columns are the splits' own, and must
-// Agree with the table's. It gives ErrChanged if another load has meanwhile added one
-// of the sources, or one like it: abandon this one and begin again.
+// CommitLoad lists a load's splits, which have these columns, and commits them.
 func (l *Ledger) CommitLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (Load, error) {
-	recorded := begun
-	var err error
-	if recorded.Sources, err = l.sourcesToRecord(ctx, begun); err != nil {
-		return Load{}, err
-	}
-	staged, last, err := l.stageLoad(ctx, recorded, columns, splits)
+	listed, err := l.Lists().Write(ctx, begun.ID, columns, nil, splits)
 	if err != nil {
 		return Load{}, err
 	}
-	staged.Marks = marksOf(recorded.Sources)
-	var load Load
+	return l.CommitListed(ctx, begun, listed)
+}
+
+// CommitListed adds all of a load's splits to its table, in one write, and takes out what it
+// replaces or heals. They must be safely stored, and their columns must Agree with the table's. It gives
+// ErrChanged if another load has meanwhile added one of the sources, or one like it: abandon this one and begin again.
+func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed) (load Load, err error) {
+	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(begun.Table)) })
+	open, found := h.load(begun.ID)
+	switch {
+	case err != nil || open.Since != 0:
+		return open, err
+	case !found:
+		return load, givenUp(begun.ID)
+	case open.Pending == nil || open.Sources.Hash != begun.SourcesHash: // nobody has signed an open load
+		return load, fmt.Errorf("%w: %s was not begun with these files; load them again", ErrInvalid, begun.ID)
+	}
+	begun.Site = open.Site
+	if begun.Sources, err = l.readSources(ctx, open); err != nil {
+		return load, err
+	}
+	recorded, err := l.sourcesToRecord(ctx, h, open, begun.Sources)
+	if err != nil {
+		return load, err
+	}
+	staged, blobs, err := l.stageLoad(ctx, open, recorded, listed)
+	if err != nil {
+		return load, err
+	}
 	err = l.update(ctx, func(t *txn) (err error) {
-		if load, err = t.commitLoad(begun, staged, columns); len(t.writes) > 0 {
-			t.writes = append(t.writes, last[:]...)
+		if load, err = t.commitLoad(begun, staged, listed.columns); len(t.writes) > 0 {
+			t.writes = append(t.writes, blobs...)
 		}
 		return err
 	})
 	return load, err
 }
 
+func givenUp(load piece.Owner) error {
+	return fmt.Errorf("%s is %w: it was given up; load the files again", load, ErrFenced)
+}
+
 // sourcesToRecord adds what a load must remember of the files that it heals or replaces.
-func (l *Ledger) sourcesToRecord(ctx context.Context, begun Loading) ([]Source, error) {
-	h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(tableID(begun.Table)) })
-	switch open, _ := h.load(begun.ID); {
-	case err != nil || open.Pending == nil:
+func (l *Ledger) sourcesToRecord(ctx context.Context, h history, open Load, sources []Source) ([]Source, error) {
+	switch {
 	case len(open.Pending.Heals) > 0:
-		lost, err := h.lostLoads(begun.Site, open.Pending.Heals)
+		lost, err := h.lostLoads(open.Site, open.Pending.Heals)
 		if err != nil {
 			return nil, err
 		}
-		return l.healedSources(ctx, lost, begun.Sources)
+		return l.healedSources(ctx, lost, sources)
 	case len(open.Pending.Replace) > 0:
 		replaced := scopeOf(open.Pending.Replace)
-		notes, err := l.tombstonesOf(ctx, h.latest().within(begun.Site, replaced), begun.Sources, replaced)
-		return slices.Concat(begun.Sources, notes), err
+		notes, err := l.tombstonesOf(ctx, h.latest().within(open.Site, replaced), sources, replaced)
+		return slices.Concat(sources, notes), err
 	}
-	return begun.Sources, err
+	return sources, nil
 }
 
-// stageLoad sums up a load and stages its lists. The write that commits it must include last.
-func (l *Ledger) stageLoad(ctx context.Context, begun Loading, columns []piece.Column, splits []piece.Split) (load Load, last [2]clientv3.Op, err error) {
-	stats := make([][]piece.Stats, len(splits))
-	splits = slices.Clone(splits)
-	for i, s := range splits {
-		stats[i], splits[i].Stats = s.Stats, slices.Clone(s.Stats)
-		for j := range s.Stats {
-			splits[i].Stats[j].Sketch = nil // it would double the list, which every job reads
-		}
+// stageLoad sums up an open load and secures its sources. The write that commits it must include the blobs.
+func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, listed Listed) (load Load, blobs []clientv3.Op, err error) {
+	draft := draftSources(open.ID, sources)
+	load = Load{
+		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
+		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources),
 	}
-	load = Load{ID: begun.ID, Site: begun.Site, Partitions: partitionsOf(begun.Sources, splits), Stats: mergeStats(columns, stats)}
-	if load.Splits, last[0], err = l.stage(ctx, load.ID, splits); err == nil {
-		load.Sources, last[1], err = l.stage(ctx, load.ID, begun.Sources)
+	if draft.SourceList != open.Sources {
+		blobs = draft.writes()
 	}
-	return load, last, err
+	return load, blobs, draft.secure(ctx, l.files)
 }
 
 // agreed is the head once the table has taken in splits with these columns.
@@ -314,7 +350,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 	}
 	open, found := h.load(load.ID)
 	if !found {
-		return load, fmt.Errorf("%s is %w: it was given up; load the files again", load.ID, ErrFenced)
+		return load, givenUp(load.ID)
 	}
 	if open.Since != 0 {
 		return open, nil

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"braid/internal/piece"
 )
 
@@ -14,32 +12,41 @@ import (
 // so every version of the table has each row once. The old load's splits must be
 // safely held for the new, at this node's site. Partitions that were dropped meanwhile stay dropped.
 func (l *Ledger) CommitMove(ctx context.Context, from Load, to piece.Owner) error {
-	var splits []piece.Split
-	var sources []Source
-	var last [2]clientv3.Op
-	err := l.checkLoad(from)
-	if err == nil {
-		err = l.readBlob(ctx, from.ID, from.Splits, &splits)
-	}
-	if err == nil {
-		err = l.readBlob(ctx, from.ID, from.Sources, &sources)
-	}
-	if err == nil {
-		from.Splits, last[0], err = l.stage(ctx, to, splits)
-	}
-	if err == nil {
-		from.Sources, last[1], err = l.stage(ctx, to, sources)
-	}
+	sources, err := l.copyLists(ctx, from, to)
 	if err != nil {
 		return fmt.Errorf("copy the lists of %s: %w", from.ID, err)
 	}
+	from.Sources = sources.SourceList
 	return l.update(ctx, func(t *txn) error {
 		err := t.commitMove(from, to)
 		if len(t.writes) > 0 {
-			t.writes = append(t.writes, last[:]...)
+			t.writes = append(t.writes, sources.writes()...)
 		}
 		return err
 	})
+}
+
+// copyLists stores a load's lists for another load at this node's site.
+func (l *Ledger) copyLists(ctx context.Context, from Load, to piece.Owner) (draft sourceDraft, err error) {
+	_, lists, err := l.Lists().Stored(ctx, from)
+	if err != nil {
+		return draft, err
+	}
+	if _, err := inParallel(ctx, lists, func(ctx context.Context, file piece.File) (none struct{}, err error) {
+		data, err := l.files.Get(ctx, file, from.Site)
+		if err != nil {
+			return none, err
+		}
+		return none, l.files.Put(ctx, to, data)
+	}); err != nil {
+		return draft, err
+	}
+	sources, err := l.readSources(ctx, from)
+	if err != nil {
+		return draft, err
+	}
+	draft = draftSources(to, sources)
+	return draft, draft.secure(ctx, l.files)
 }
 
 func (t *txn) commitMove(from Load, to piece.Owner) error {

@@ -100,6 +100,8 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		}
 	}
 	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
+	var chosen []Load
+	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {
 		here := load.Site == site
 		beside := slices.ContainsFunc(load.Partitions, func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) })
@@ -109,17 +111,28 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
 			related, budget = true, budget-cost
 		}
-		if !related {
-			continue
+		if related {
+			chosen, essential[load.ID] = append(chosen, load), here && beside
 		}
+	}
+	lists, err := inParallel(ctx, chosen, func(ctx context.Context, load Load) ([]Source, error) {
 		sources, err := l.Sources(ctx, load)
-		if errors.Is(err, ErrForged) && !here {
-			continue // jobs fail on it, but it must not stop another site's loads
-		} else if err != nil {
-			return nil, err
+		switch unread := errors.As(err, new(unreadSources)); {
+		case errors.Is(err, ErrForged) && load.Site != site:
+			return nil, nil // jobs fail on it, but it must not stop another site's loads
+		case unread && !essential[load.ID] && offer.Append:
+			return nil, nil // the loader has said what such files would mean
+		case unread && !essential[load.ID]:
+			return nil, fmt.Errorf("%w. If you know that these files are new, give --append", err)
 		}
+		return sources, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i, sources := range lists {
 		for _, s := range sources {
-			files = append(files, &loadedFile{Source: s, load: &load})
+			files = append(files, &loadedFile{Source: s, load: &chosen[i]})
 		}
 	}
 	return files, nil

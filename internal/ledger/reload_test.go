@@ -149,9 +149,9 @@ func TestHealingWhatWasOnlyOutOfReachDoublesNothing(t *testing.T) {
 	begun, rival := ok(f.offerLost(restored...)), ok(f.offerLost(restored...))
 	f.same([]any{begun.Heals, len(begun.Sources), len(begun.Later)}, []any{true, 2, 1})
 
-	short := begun
-	short.Sources = short.Sources[:1]
-	f.is(errOf(f.commit(short, numbers)), ledger.ErrInvalid)
+	other := begun
+	other.SourcesHash[0]++
+	f.is(errOf(f.commit(other, numbers)), ledger.ErrInvalid)
 	f.is(errOf(f.CommitLoad(f.ctx, begun, numbers, []piece.Split{{Partition: "day=1", Rows: 3}})), ledger.ErrInvalid)
 
 	seen := ok(f.Table(f.ctx, "t")).Version
@@ -241,7 +241,7 @@ func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
 func BenchmarkNinetiethNight(b *testing.B) {
 	const files, rowsPerFile = 20_000, 1_000_000
 	member, self := ledgertest.Client(b), ok(ok(pki.NewAuthority()).Issue("a/0"))
-	random := rand.New(rand.NewPCG(1, 1))
+	random, disks := rand.New(rand.NewPCG(1, 1)), new(ledgertest.Disks)
 	offer := func(night int) (o ledger.Offer) {
 		for i := range files {
 			s := at(random.Uint64(), fmt.Sprint("day=", night), fmt.Sprint(night, " ", i))
@@ -255,7 +255,7 @@ func BenchmarkNinetiethNight(b *testing.B) {
 		return o
 	}
 	for night := 1; night <= 90; night++ {
-		book, o, began := ledgertest.Open(member, self, 1), offer(night), time.Now()
+		book, o, began := ledgertest.Open(member, self, disks.At("a"), 1), offer(night), time.Now()
 		begun := ok(book.BeginLoad(b.Context(), "t", "a/0", o))
 		if night == 1 || night == 10 || night == 90 {
 			b.ReportMetric(time.Since(began).Seconds(), fmt.Sprint("s/night-", night))

@@ -339,16 +339,16 @@ func (l *Ledger) Revert(ctx context.Context, table string, id piece.Owner, node 
 	if begun.ID, err = l.BeginEmpty(ctx, table, node); err != nil {
 		return back, err
 	}
-	notes, last, err := l.stageLoad(ctx, begun, nil, nil)
+	notes, blobs, err := l.stageLoad(ctx, Load{ID: begun.ID, Site: begun.Site}, begun.Sources, Listed{})
 	if err != nil {
 		return back, err
 	}
-	notes.Loader, notes.Began, notes.Marks = node, time.Now().UTC(), marksOf(begun.Sources)
+	notes.Loader, notes.Began = node, time.Now().UTC()
 	for _, s := range begun.Sources {
 		notes.Partitions = addPartition(notes.Partitions, Partition{Name: s.Partition})
 	}
 	err = l.update(ctx, func(t *txn) (err error) {
-		back, err = t.revert(tableID(table), id, notes, last[:], administrator)
+		back, err = t.revert(tableID(table), id, notes, blobs, administrator)
 		return err
 	})
 	_ = l.AbandonLoad(ctx, begun.ID) // if it was not committed; or else it expires

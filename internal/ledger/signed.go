@@ -16,7 +16,7 @@ import (
 
 // statement has the load's key, so that a copy cannot count twice or in another table.
 func (l Load) statement() pki.Statement {
-	return pki.State("load", l.key, string(l.Site), l.Splits.Hash.String(), l.Sources.Hash.String())
+	return pki.State("load", l.key, string(l.Site), l.Splits.Index.Hash.String(), l.Sources.Hash.String())
 }
 
 // putCommitted writes a load that this node vouches for.

@@ -24,7 +24,7 @@ func TestAMoveKeepsEachRowOnceInEveryVersion(t *testing.T) {
 	f.same(ok(f.begin("t", "b", file{"y", "day=2"})).Sources, "[]")
 
 	ok(f.Cancel(f.ctx, before.Attempt, ""))
-	f.same([]any{f.life(old.ID), ok(f.Fate(f.ctx, first)).Keeps(splitOf("y"))}, []any{ledger.Dead, true})
+	f.same([]any{f.life(old.ID), ok(f.at("b").Fate(f.ctx, first)).Keeps(splitOf("y"))}, []any{ledger.Dead, true})
 }
 
 func TestAForgottenSiteHoldsNoRowsAndOwesNoSeals(t *testing.T) {

@@ -1,12 +1,8 @@
 package ledger
 
 import (
-	"context"
 	"encoding/binary"
-	"fmt"
 	"slices"
-
-	"github.com/fxamacker/cbor/v2"
 
 	"braid/internal/piece"
 )
@@ -25,7 +21,7 @@ type Source struct {
 }
 
 // A Fingerprint recognises a file that has been moved, recompressed, corrected or
-// extended. It holds only hashes, because the ledger is copied to every site.
+// extended. It holds only hashes, because it is copied to every site.
 type Fingerprint struct {
 	// Content is a hash of the bytes, after decompression.
 	Content piece.ID `cbor:"1,keyasint,omitzero"`
@@ -48,20 +44,8 @@ type Fingerprint struct {
 }
 
 // SampleRows is enough to tell "mostly the same rows" from "mostly others", and
-// costs the ledger some 60 bytes for each file.
+// costs some 60 bytes for each file.
 const SampleRows = 8
-
-// UnmarshalCBOR also reads the sources that were recorded before there were fingerprints.
-func (s *Source) UnmarshalCBOR(data []byte) error {
-	var fields []cbor.RawMessage
-	err := codec().decode.Unmarshal(data, &fields)
-	for i, into := range []any{&s.ID, &s.Partition, &s.Fingerprint} {
-		if err == nil && i < len(fields) {
-			err = codec().decode.Unmarshal(fields[i], into)
-		}
-	}
-	return err
-}
 
 // content is equal for files that hold the same bytes, as far as is known.
 func (s Source) content() piece.ID {
@@ -124,15 +108,4 @@ func marksOf(sources []Source) (marks []uint32) {
 	slices.Sort(marks)
 	marks = slices.Compact(marks)
 	return slices.Clone(marks[:min(len(marks), mostMarks)])
-}
-
-// Sources lists the input files of a load's partitions, and their tombstones.
-func (l *Ledger) Sources(ctx context.Context, load Load) (sources []Source, err error) {
-	if err := l.checkLoad(load); err != nil {
-		return nil, err
-	}
-	if err := l.readBlob(ctx, load.ID, load.Sources, &sources); err != nil {
-		return nil, fmt.Errorf("read the sources of %s: %w", load.ID, err)
-	}
-	return slices.DeleteFunc(sources, func(s Source) bool { return !load.has(s.Partition) }), nil
 }

@@ -1,23 +1,12 @@
 package ledger
 
 import (
-	"reflect"
 	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/zeebo/xxh3"
-
-	"braid/internal/piece"
 )
-
-func TestSourcesFromBeforeFingerprintsAreStillRead(t *testing.T) {
-	var got []Source
-	id := piece.Name("x")
-	if err := decode(encode([][]any{{id, "day=1"}}), &got); err != nil || !reflect.DeepEqual(got, []Source{{ID: id, Partition: "day=1"}}) {
-		t.Errorf("got %+v, %v", got, err)
-	}
-}
 
 // rowsFrom is the fingerprint of a text file whose rows are some consecutive numbers.
 func rowsFrom(first, count int) Fingerprint {

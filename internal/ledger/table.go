@@ -64,9 +64,12 @@ type Load struct {
 	Began      time.Time
 	Since      int64 // the table's first version with it; 0 until it is committed
 	Partitions []Partition
-	Stats      []piece.Stats
-	Splits     Blob
-	Sources    Blob
+	// Stats bound all its rows. Values has, by partition, those columns of its name that have one value there.
+	Stats  []piece.Stats
+	Values map[string][]piece.Stats `cbor:",omitempty"`
+	Splits SplitList
+	// Sources are, until it is committed, the files that it was begun with.
+	Sources SourceList
 	// Files is the same for loads of the same files, and is set from the beginning.
 	Files piece.ID `cbor:",omitzero"`
 	// Committed is when its rows entered the table, by its site's clock.

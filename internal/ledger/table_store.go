@@ -218,21 +218,3 @@ func (l *Ledger) Pinned(ctx context.Context, pins ...Pin) ([]Table, error) {
 	}
 	return tables, nil
 }
-
-// Splits lists the splits of a load's partitions, always in the same order.
-func (l *Ledger) Splits(ctx context.Context, load Load) (splits []piece.Split, err error) {
-	if load.parts != nil {
-		return slices.Clone(load.parts), nil
-	}
-	if err := l.checkLoad(load); err != nil {
-		return nil, err
-	}
-	if err := l.readBlob(ctx, load.ID, load.Splits, &splits); err != nil {
-		return nil, fmt.Errorf("read the splits of %s: %w", load.ID, err)
-	}
-	splits = slices.DeleteFunc(splits, func(s piece.Split) bool { return !load.has(s.Partition) })
-	for i, s := range splits {
-		splits[i].Hidden, splits[i].Stats = load.hidden, withoutStats(s.Stats, load.hidden)
-	}
-	return splits, nil
-}

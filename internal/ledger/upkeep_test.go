@@ -54,7 +54,7 @@ func TestTidySparesWhatIsNamedOrPinned(t *testing.T) {
 	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named})
 
 	ok(f.Cancel(f.ctx, reader.Attempt, ""))
-	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named - 2})
+	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named - 1})
 	f.same([]any{f.life(dropped.ID), f.life(kept.ID), f.life(finished.Attempt)}, []any{ledger.Dead, ledger.Kept, ledger.Kept})
 }
 

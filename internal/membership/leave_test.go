@@ -68,8 +68,8 @@ func TestDrainingALeadLosesNoCopyAndNoJob(t *testing.T) {
 	whileJobsRun(c, "a", "drain", lead)
 	splits := copies(c, "a", "load-", piece.Node(lead))
 	for file, count := range splits {
-		if count < 3 || len(splits) != 4 {
-			t.Errorf("without %s there are %d splits, and %.8s has %d copies", lead, len(splits), file, count)
+		if count < 3 || len(splits) != 2*4 { // each of four loads has a split and its list
+			t.Errorf("without %s there are %d files, and %.8s has %d copies", lead, len(splits), file, count)
 		}
 	}
 	c.Do("a", "remove", lead)
@@ -194,8 +194,8 @@ func TestRowsMoveOnlyWhenTheHeirKeepsEveryCopyForThem(t *testing.T) {
 		moving = strings.Contains(fmt.Sprint(obstacles), "still to be moved")
 	}
 	kept := slices.Collect(maps.Values(copies(c, "a", "load-", "")))
-	if len(kept) != 1 || kept[0] < 4 {
-		t.Errorf("two loads of one split should be on two nodes each, and the copies are %v", kept)
+	if len(kept) != 2 || slices.Min(kept) < 4 {
+		t.Errorf("two loads of one split, and its list, should be on two nodes each, and the copies are %v", kept)
 	}
 }
 

@@ -17,7 +17,8 @@ import (
 )
 
 // dataFormat is the version of everything in a data folder. Before 2, loads were not signed.
-const dataFormat = 2
+// Before 3, their lists of splits were in the ledger.
+const dataFormat = 3
 
 // A dataLabel says what a data folder is, and whose.
 type dataLabel struct {

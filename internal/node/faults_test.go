@@ -185,9 +185,13 @@ func TestAJobFailsAndNamesASplitWhoseEveryCopyIsGone(t *testing.T) {
 	c := labtest.Start(t, labtest.Sites(3, 1))
 	loadRows(c, "t", "a", "c")
 	var split string
-	for split = range stored(c, "c") {
-	}
-	c.Fault("corrupt: c/0")
+	_, err := c.Nodes("c/0")[0].CorruptOnly(func(path string) bool {
+		if cluster.IsParquet(path) {
+			split = filepath.Base(path)
+		}
+		return split == filepath.Base(path)
+	})
+	c.Must(err)
 	wantFailure(t, c.Wait(c.Submit("a", rollup)), split, "table t at c")
 }
 

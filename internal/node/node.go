@@ -21,6 +21,7 @@ import (
 	"braid/internal/keep"
 	"braid/internal/kernel"
 	"braid/internal/ledger/voter"
+	"braid/internal/lists"
 	"braid/internal/membership"
 	"braid/internal/mesh"
 	"braid/internal/origin"
@@ -42,12 +43,9 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer lock.Close()
-	files, err := store.Open(c.StoreDir())
+	files, err := c.openStore()
 	if err != nil {
-		return fmt.Errorf("open the store: %w", err)
-	}
-	if err := os.RemoveAll(c.TempDir()); err != nil {
-		return fmt.Errorf("clear what the last run left: %w", err)
+		return err
 	}
 	crashes := driver.CrashLog(filepath.Join(c.Data, "crashes"))
 	if err := crashes.Begin(); err != nil { // a full disk must not keep a node down
@@ -60,7 +58,8 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	defer m.Close()
-	seat, err := voter.Start(m, voter.Config{Dir: c.LedgerDir(), MemoDir: c.Identity, Log: slog.Default()})
+	listFiles := lists.New(m, files, site.Locate)
+	seat, err := voter.Start(m, voter.Config{Dir: c.LedgerDir(), MemoDir: c.Identity, Log: slog.Default(), Files: listFiles})
 	if err != nil {
 		return fmt.Errorf("start the ledger: %w", err)
 	}
@@ -72,6 +71,7 @@ func Run(ctx context.Context, c Config) error {
 		return err
 	}
 	store.Serve(m, files)
+	mirror := lists.NewMirror(listFiles, book)
 	worker := site.NewWorker(m, files, pool, places, c.Slots)
 	for to, mbps := range c.LinkCaps {
 		worker.Carrier().Cap(to, mbps*1e6/8)
@@ -99,8 +99,22 @@ func Run(ctx context.Context, c Config) error {
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return desk.Run(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
-	together(ctx, files.Scrub, worker.Run, postgres.Serve, func(ctx context.Context) { whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, desk.Lead) })
+	together(ctx, files.Scrub, worker.Run, postgres.Serve, func(ctx context.Context) {
+		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, mirror.Run, desk.Lead)
+	})
 	return running.Wait()
+}
+
+// openStore also clears away the last run's temporary files.
+func (c Config) openStore() (*store.Store, error) {
+	files, err := store.Open(c.StoreDir())
+	if err != nil {
+		return nil, fmt.Errorf("open the store: %w", err)
+	}
+	if err := os.RemoveAll(c.TempDir()); err != nil {
+		return nil, fmt.Errorf("clear what the last run left: %w", err)
+	}
+	return files, nil
 }
 
 // together runs all the duties, and returns when they have.

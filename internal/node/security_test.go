@@ -91,7 +91,9 @@ func (s siege) poisonMap() {
 	s.Load("a", "victim", "SELECT range % 10 AS hour, range % 7 AS k FROM range(500)")
 	stored, err := s.node.Stored()
 	s.must(err)
-	stored = slices.DeleteFunc(stored, func(path string) bool { return slices.Contains(before, path) || !strings.Contains(path, "load-") })
+	stored = slices.DeleteFunc(stored, func(path string) bool {
+		return slices.Contains(before, path) || !strings.Contains(path, "load-") || !cluster.IsParquet(path)
+	})
 	split, err := os.Open(stored[0])
 	s.must(err)
 	defer split.Close()
@@ -201,7 +203,7 @@ func (s siege) reachOut() {
 	stored, err := s.node.Stored()
 	s.must(err)
 	planted := filepath.Join(s.TempDir(), "planted.csv")
-	paths := strings.NewReplacer("@config", s.node.Config(), "@split", stored[0], "@data", s.node.Data, "@planted", planted)
+	paths := strings.NewReplacer("@config", s.node.Config(), "@split", stored[slices.IndexFunc(stored, cluster.IsParquet)], "@data", s.node.Data, "@planted", planted)
 	for sql := range strings.Lines(paths.Replace(reachingOut)) {
 		job, err := mallory.Submit(s.ctx(), &api.SubmitRequest{Sql: sql})
 		if connect.CodeOf(err) != connect.CodeInvalidArgument {

@@ -19,11 +19,13 @@ import (
 	"braid/internal/lab/oracle"
 	"braid/internal/ledger"
 	"braid/internal/ledger/voter"
+	"braid/internal/lists"
 	"braid/internal/mesh"
 	"braid/internal/node"
 	"braid/internal/origin"
 	"braid/internal/piece"
 	"braid/internal/pki"
+	"braid/internal/site"
 	"braid/internal/store"
 )
 
@@ -51,7 +53,11 @@ func TestANodesKeyCannotLoadAsAnotherSite(t *testing.T) {
 	m, err := config.StartMesh()
 	c.Must(err)
 	defer m.Close()
-	seat, err := voter.Start(m, voter.Config{Dir: t.TempDir()})
+	disk, err := store.Open(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	seat, err := voter.Start(m, voter.Config{Dir: t.TempDir(), Files: lists.New(m, disk, site.Locate)})
 	c.Must(err)
 	defer seat.Close()
 

@@ -109,6 +109,8 @@ type Progress struct {
 type Missing struct {
 	Table string
 	Split piece.Hash
+	// ListOf is set if that file is no split, but lists the splits of this load.
+	ListOf piece.Owner `cbor:",omitempty"`
 	// Absent lists the site's nodes that are down, and so might bring it back.
 	Absent []piece.Node
 	// Unread, in place of Split, says why an attached file cannot be fetched just now.

@@ -39,4 +39,12 @@ type Stats struct {
 	Bytes    int64 // as stored
 	// Sketch tells how Distinct adds up. The ledger keeps it only for a whole load.
 	Sketch Sketch `cbor:",omitempty"`
+	// Inexact says that Min, Max and Nulls, merged from several splits, are good only for estimates.
+	Inexact bool `cbor:",omitempty"`
+}
+
+// A Verdict is what a split's statistics say of a scan's filter.
+type Verdict struct {
+	Skip  bool   // no row passes
+	Meets uint64 // as in Split
 }

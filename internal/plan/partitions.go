@@ -59,7 +59,8 @@ func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
 	return rel.Each(scans, func(n *rel.Node) []string {
 		passed := slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions))
 		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(passed) > 0 {
-			passed = rel.Each(survivors(d.ask, scan, rel.Each(passed, asSplit)), func(s piece.Split) string { return s.Partition })
+			standIns := rel.Each(passed, asSplit)
+			passed = rel.Each(passing(standIns, questionOf(scan).judge(d.ask, standIns)), func(s piece.Split) string { return s.Partition })
 		}
 		return passed
 	})

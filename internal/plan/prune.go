@@ -17,20 +17,50 @@ import (
 
 // Prune drops the splits in which the scan's filter can find no row, and says
 // which of its terms each of the others meets.
-func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []piece.Split) (kept []piece.Split, err error) {
-	if scan.Keep == "" || len(splits) == 0 {
-		return splits, nil
+func Prune(ctx context.Context, pool *kernel.Pool, scan *piece.Scan, splits []piece.Split) ([]piece.Split, error) {
+	verdicts, err := NewPruner(pool, scan).Judge(ctx, splits)
+	if err != nil {
+		return nil, err
 	}
+	return passing(splits, verdicts), nil
+}
+
+func passing(splits []piece.Split, verdicts []piece.Verdict) (kept []piece.Split) {
+	for i, s := range splits {
+		if s.Meets = verdicts[i].Meets; !verdicts[i].Skip {
+			kept = append(kept, s)
+		}
+	}
+	return kept
+}
+
+// A Pruner judges splits, or bounds that stand for many, by one scan's filter. It is not safe for concurrent use.
+type Pruner struct {
+	pool     *kernel.Pool
+	timeZone string
+	*boundsQuestion
+}
+
+// NewPruner asks the pool's planners.
+func NewPruner(pool *kernel.Pool, scan *piece.Scan) *Pruner {
+	return &Pruner{pool, scan.TimeZone, questionOf(scan)}
+}
+
+// Columns names those whose statistics the filter reads.
+func (p *Pruner) Columns() []string { return p.columns }
+
+// Judge gives a verdict for each split.
+func (p *Pruner) Judge(ctx context.Context, splits []piece.Split) (verdicts []piece.Verdict, err error) {
 	ask := func(sql string, args ...string) (rows [][]string, _ error) {
-		rows, err = askOfSplits(ctx, pool, statement{sql, args, scan.TimeZone})
+		rows, err = askOfSplits(ctx, p.pool, statement{sql, args, p.timeZone})
 		return rows, err
 	}
 	for some := range slices.Chunk(splits, splitsAtOnce) {
-		if kept = append(kept, survivors(ask, scan, some)...); err != nil {
+		if verdicts = append(verdicts, p.judge(ask, some)...); err != nil {
 			return nil, err
 		}
 	}
-	return kept, nil
+	return verdicts, nil
 }
 
 // splitsAtOnce keeps each question to tens of milliseconds, so that a site's
@@ -56,19 +86,31 @@ var askOfSplits = contained("plan.Prune", func(d *duck, s statement) ([][]string
 // statistics are the names that split.Bound takes, in the order of bounds.
 var statistics = []string{"min", "max", "some", "single", "full"}
 
-// survivors gives the splits that the scan must read. If DuckDB cannot tell,
-// that is all of them, and the scan itself will say what is wrong.
-func survivors(ask syntax.Ask, scan *piece.Scan, splits []piece.Split) (kept []piece.Split) {
+// A boundsQuestion asks DuckDB what the statistics of some splits say of a scan's filter.
+type boundsQuestion struct {
+	sql     string // empty if they can say nothing
+	columns []string
+	// known has recent verdicts by their facts. Under a filter on a partition's columns, a load
+	// and all its splits have the same facts, and so cost one question between them.
+	known map[string]piece.Verdict
+}
+
+func questionOf(scan *piece.Scan) *boundsQuestion {
+	q := &boundsQuestion{known: map[string]piece.Verdict{}}
+	if scan.Keep == "" {
+		return q
+	}
 	verdicts := []string{"(" + scan.Keep + ") IS FALSE"}
 	for _, term := range scan.Terms {
 		verdicts = append(verdicts, term.Always)
 	}
 	asked := "(" + strings.Join(verdicts, ")::VARCHAR, (") + ")::VARCHAR"
-	columns := rel.Keep(scan.Columns, func(c piece.Column) bool {
-		return strings.Contains(asked, split.Bound("min", c.Name)) || strings.Contains(asked, split.Bound("max", c.Name))
-	})
 	selected := []string{"place"}
-	for _, c := range columns {
+	for _, c := range scan.Columns {
+		if !strings.Contains(asked, split.Bound("min", c.Name)) && !strings.Contains(asked, split.Bound("max", c.Name)) {
+			continue
+		}
+		q.columns = append(q.columns, c.Name)
 		single := fmt.Sprintf("facts[%d]::BOOLEAN", len(selected)+slices.Index(statistics, "single"))
 		for _, statistic := range statistics {
 			typ := "BOOLEAN"
@@ -82,25 +124,53 @@ func survivors(ask syntax.Ask, scan *piece.Scan, splits []piece.Split) (kept []p
 			selected = append(selected, value+" AS "+split.Bound(statistic, c.Name))
 		}
 	}
-	facts, _ := json.Marshal(rel.Each(splits, func(s piece.Split) []*string { // strings cannot fail
-		return slices.Concat(rel.Each(columns, func(c piece.Column) []*string { return bounds(s, c.Name) })...)
-	}))
-	rows, err := ask(fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]'))
-		WITH ORDINALITY splits(facts, place)) ORDER BY place`, asked, strings.Join(selected, ", ")), string(facts))
-	if err != nil || len(rows) != len(splits) {
-		return splits
+	q.sql = fmt.Sprintf(`SELECT %s FROM (SELECT %s FROM unnest(from_json($1::VARCHAR, '[["VARCHAR"]]'))
+		WITH ORDINALITY splits(facts, place)) ORDER BY place`, asked, strings.Join(selected, ", "))
+	return q
+}
+
+// judge skips no split of which DuckDB cannot tell. The scan itself will then say what is wrong.
+func (q *boundsQuestion) judge(ask syntax.Ask, splits []piece.Split) []piece.Verdict {
+	if q.sql == "" {
+		return make([]piece.Verdict, len(splits))
 	}
-	for i, s := range splits {
-		for bit, verdict := range rows[i][1:] {
-			if verdict == "true" {
-				s.Meets |= 1 << bit
-			}
-		}
-		if rows[i][0] != "true" {
-			kept = append(kept, s)
+	if len(q.known) > splitsAtOnce {
+		clear(q.known)
+	}
+	facts := rel.Each(splits, q.factsOf)
+	var unknown []string
+	for _, f := range facts {
+		if _, known := q.known[f]; !known {
+			q.known[f], unknown = piece.Verdict{}, append(unknown, f)
 		}
 	}
-	return kept
+	if len(unknown) > 0 {
+		rows, err := ask(q.sql, "["+strings.Join(unknown, ",")+"]")
+		for i := 0; i < len(unknown) && err == nil && len(rows) == len(unknown); i++ {
+			q.known[unknown[i]] = verdictOf(rows[i])
+		}
+	}
+	return rel.Each(facts, func(f string) piece.Verdict { return q.known[f] })
+}
+
+// factsOf is a JSON array of a split's statistics.
+func (q *boundsQuestion) factsOf(s piece.Split) string {
+	facts := make([]*string, 0, len(q.columns)*len(statistics))
+	for _, column := range q.columns {
+		facts = append(facts, bounds(s, column)...)
+	}
+	text, _ := json.Marshal(facts) // strings cannot fail
+	return string(text)
+}
+
+func verdictOf(row []string) piece.Verdict {
+	verdict := piece.Verdict{Skip: row[0] == "true"}
+	for bit, met := range row[1:] {
+		if met == "true" {
+			verdict.Meets |= 1 << bit
+		}
+	}
+	return verdict
 }
 
 // pastClockChange moves a bound of local times outwards by a day, if the zone's clocks change within
@@ -114,7 +184,7 @@ func pastClockChange(bound, statistic, single string) string {
 // bounds gives a split's statistics of a column as piece.Scan.Keep reads them.
 func bounds(s piece.Split, column string) []*string {
 	st, known := statsOf(s.Stats, column)
-	if !known {
+	if !known || st.Inexact {
 		return make([]*string, len(statistics))
 	}
 	if st.Nulls >= s.Rows {

@@ -23,6 +23,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/ledger/ledgertest"
 	"braid/internal/ledger/voter"
+	"braid/internal/lists"
 	"braid/internal/load"
 	"braid/internal/membership"
 	"braid/internal/mesh"
@@ -65,9 +66,10 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 	for _, node := range nodes {
 		c.stores[node] = must(store.Open(t.TempDir()))
 	}
-	for _, node := range nodes {
+	for _, node := range slices.Backward(nodes) { // the tests' own handle is the first node's
 		m, dir := c.Mesh(node), t.TempDir()
-		c.ledger = ledgertest.Open(etcd, m.Identity(), len(m.Sites()))
+		files := lists.New(m, c.stores[node], c.locate)
+		c.ledger = ledgertest.Open(etcd, m.Identity(), files, len(m.Sites()))
 		gate := auth.NewGate(c.ctx, c.ledger, m.Identity(), client.HashToken(c.token))
 		must(0, c.Authority.Save(dir))
 		desk := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))

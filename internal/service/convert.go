@@ -109,11 +109,7 @@ func partOf(p piece.Part) *api.Part {
 	return &api.Part{File: &api.File{Hash: p.Hash[:], Size: p.Size}, Rows: p.Rows, Sites: each(p.Sites, text)}
 }
 
-// sourceOf gives a source back as it was offered, less the path that named it.
+// sourceOf says which of the offered sources is meant.
 func sourceOf(s ledger.Source) *api.Source {
-	source := &api.Source{Id: s.ID[:], Partition: s.Partition}
-	if f := s.Fingerprint; len(f.Paths) > 0 {
-		source.Fingerprint = &api.Fingerprint{Content: f.Content[:], Path: f.Paths[0], Name: f.Name, Empty: f.Empty, FirstRow: f.FirstRow, Sample: f.Sample, Folder: f.Folder}
-	}
-	return source
+	return &api.Source{Id: s.ID[:], Partition: s.Partition}
 }

@@ -19,14 +19,15 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/permit"
 	"braid/internal/piece"
+	"braid/internal/splitlist"
 	"braid/internal/sqltext"
 )
 
 const (
-	// Lists of sources and splits may be megabytes, and the voters' links slow.
+	// A list of sources may be megabytes, and the links to other sites slow.
 	patiencePerEntry = 10 * time.Millisecond
 	// The lead hears of a new file a moment after it is stored.
-	locateTries, locateGap = 50, 200 * time.Millisecond
+	locateTries, firstLocateGap, locateGap = 55, 4 * time.Millisecond, 200 * time.Millisecond
 )
 
 // BeginLoad opens a load of those input files that this site does not have, or has lost.
@@ -53,7 +54,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	}
 	crash.LoadBegun.Reach()
 	return &api.BeginLoadResponse{
-		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site},
+		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site, SourcesHash: begun.SourcesHash[:]},
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
@@ -77,9 +78,9 @@ func parseIntent(req *api.BeginLoadRequest) (ledger.Intent, error) {
 
 // findLoad checks that a load was begun at this site, and says whether it is
 // still open or has been committed.
-func (s *Service) findLoad(ctx context.Context, load *api.Load) (open bool, err error) {
+func (s *Service) findLoad(ctx context.Context, load *api.Load) (_ ledger.Load, open bool, err error) {
 	if err := s.checkSite(load.GetSite()); err != nil {
-		return false, err
+		return ledger.Load{}, false, err
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
@@ -87,59 +88,90 @@ func (s *Service) findLoad(ctx context.Context, load *api.Load) (open bool, err 
 	if err == nil && found.Site != s.site {
 		err = invalid("%s is another site's", load.Id)
 	}
-	return found.Since == 0, err
+	return found, found.Since == 0, err
+}
+
+// checkOpen comes before anything is stored for a load.
+func (s *Service) checkOpen(ctx context.Context, load *api.Load) error {
+	_, open, err := s.findLoad(ctx, load)
+	if err == nil && !open {
+		return invalid("%s has been committed", load.Id)
+	}
+	return err
+}
+
+// ListSplits stores a page of the list of an open load's splits.
+func (s *Service) ListSplits(ctx context.Context, req *api.ListSplitsRequest) (*api.File, error) {
+	splits, err := parseAll(req.Splits, parseSplit)
+	if err := cmp.Or(s.checkOpen(ctx, req.Load), err); err != nil {
+		return nil, err
+	}
+	// Here a type only says how bounds are compared. It is the commit's that reach SQL.
+	columns := each(req.Columns, func(c *api.Column) piece.Column { return piece.Column{Name: c.Name, Type: c.Type} })
+	page, err := s.Ledger.Lists().PutPage(ctx, piece.Owner(req.Load.Id), columns, splits)
+	return &api.File{Hash: page.Hash[:], Size: page.Size}, err
 }
 
 // CommitLoad adds all of a load's splits to the table, or none.
 func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*api.Done, error) {
-	if open, err := s.findLoad(ctx, req.Load); err != nil || !open {
+	load, open, err := s.findLoad(ctx, req.Load)
+	if err != nil || !open {
 		return new(api.Done), err
 	}
-	sources, badSource := parseAll(req.Sources, parseSource)
-	splits, badSplit := parseAll(req.Splits, parseSplit)
-	if err := cmp.Or(badSource, badSplit); err != nil {
-		return nil, err
-	}
-	columns, err := s.parseColumns(ctx, req.Columns)
+	listed, err := s.writeList(ctx, req)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.confirm(ctx, splits); err != nil {
+	if err := s.confirm(ctx, listed); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(len(sources)+len(splits))*patiencePerEntry)
+	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(load.Sum().Files)*patiencePerEntry)
 	defer cancel()
-	begun := ledger.Loading{ID: piece.Owner(req.Load.Id), Table: req.Load.Table, Site: s.site, Sources: sources}
+	begun := ledger.Loading{ID: load.ID, Table: req.Load.Table}
+	copy(begun.SourcesHash[:], req.Load.SourcesHash)
 	crash.LoadConfirmed.Reach()
-	_, err = s.Ledger.CommitLoad(ctx, begun, columns, splits)
+	_, err = s.Ledger.CommitListed(ctx, begun, listed)
 	crash.LoadCommitted.Reach()
 	return new(api.Done), err
 }
 
-// confirm checks that the site still has each split. A table that named a lost
+// writeList stores the index of the splits that a commit names.
+func (s *Service) writeList(ctx context.Context, req *api.CommitLoadRequest) (listed ledger.Listed, err error) {
+	pages, badPage := parseAll(req.Pages, parseFile)
+	splits, badSplit := parseAll(req.Splits, parseSplit)
+	if err := cmp.Or(badPage, badSplit); err != nil {
+		return listed, err
+	}
+	columns, err := s.parseColumns(ctx, req.Columns)
+	if err != nil {
+		return listed, err
+	}
+	if listed, err = s.Ledger.Lists().Write(ctx, piece.Owner(req.Load.Id), columns, pages, splits); errors.Is(err, splitlist.ErrMalformed) {
+		return listed, invalid("%v; name only pages that ListSplits gave", err)
+	}
+	// A loader can store any file, and name it as a page.
+	for i := 0; i < len(listed.Splits) && err == nil; i++ {
+		err = checkSplit(listed.Splits[i])
+	}
+	return listed, err
+}
+
+// confirm checks that the site still has each split, and their list. A table that named a lost
 // one would fail every job until it was dropped.
-func (s *Service) confirm(ctx context.Context, splits []piece.Split) error {
-	missing := each(splits, func(split piece.Split) piece.Hash { return split.Hash })
+func (s *Service) confirm(ctx context.Context, listed ledger.Listed) error {
+	missing := slices.Concat(each(listed.Splits, func(split piece.Split) piece.Hash { return split.Hash }), each(listed.Files, func(f piece.File) piece.Hash { return f.Hash }))
 	for try := 0; len(missing) > 0; try++ {
 		if try == locateTries {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no live node of %s has split %v of this load", s.site, missing[0]))
 		}
-		if try > 0 && !sleep(ctx, locateGap) {
+		if try > 0 && !sleep(ctx, min(locateGap, firstLocateGap<<min(try, 8))) {
 			return ctx.Err()
 		}
-		asking, cancel := context.WithTimeout(ctx, askPatience)
-		holders, err := s.Locate(asking, s.Mesh, s.site, missing)
-		cancel()
-		if err != nil {
+		holders := map[piece.Hash][]piece.Node{}
+		if err := s.locateAll(ctx, s.site, missing, holders); err != nil {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm the load's splits: %w", err))
 		}
-		var still []piece.Hash
-		for i, nodes := range holders {
-			if len(nodes) == 0 {
-				still = append(still, missing[i])
-			}
-		}
-		missing = still
+		missing = slices.DeleteFunc(missing, func(hash piece.Hash) bool { return len(holders[hash]) > 0 })
 	}
 	return nil
 }
@@ -154,7 +186,7 @@ func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, erro
 
 // AbortLoad gives up a load that was not committed.
 func (s *Service) AbortLoad(ctx context.Context, req *api.AbortLoadRequest) (*api.Done, error) {
-	if open, err := s.findLoad(ctx, req.Load); errors.Is(err, ledger.ErrNotFound) {
+	if _, open, err := s.findLoad(ctx, req.Load); errors.Is(err, ledger.ErrNotFound) {
 		return new(api.Done), nil
 	} else if err != nil || !open {
 		return new(api.Done), err
@@ -195,13 +227,18 @@ func parseFile(f *api.File) (piece.File, error) {
 
 func parseSplit(s *api.Split) (piece.Split, error) {
 	file, err := parseFile(s.File)
-	if s.Rows < 0 {
-		err = invalid("a split cannot have %d rows", s.Rows)
-	}
 	stats := each(s.Stats, func(c *api.ColumnStats) piece.Stats {
 		return piece.Stats{Column: c.Column, Min: string(c.Min), Max: string(c.Max), Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes, Sketch: c.Sketch}
 	})
-	return piece.Split{File: file, Rows: s.Rows, Partition: s.Partition, Stats: stats}, cmp.Or(err, checkPartition(s.Partition))
+	split := piece.Split{File: file, Rows: s.Rows, Partition: s.Partition, Stats: stats}
+	return split, cmp.Or(err, checkSplit(split))
+}
+
+func checkSplit(s piece.Split) error {
+	if s.Rows < 0 || s.Size <= 0 || s.Size > maxSplit || s.Origin != nil {
+		return invalid("a loaded split cannot have %d rows in %d bytes, or be an attached file", s.Rows, s.Size)
+	}
+	return checkPartition(s.Partition)
 }
 
 // parseColumns accepts only types that DuckDB spells the same way, since a

@@ -27,10 +27,8 @@ func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api
 	if err != nil {
 		return nil, err
 	}
-	if open, err := s.findLoad(ctx, head.Load); err != nil {
+	if err := s.checkOpen(ctx, head.Load); err != nil {
 		return nil, err
-	} else if !open {
-		return nil, invalid("%s has been committed", head.Load.Id)
 	}
 	dir, err := s.Store.TempDir()
 	if err != nil {

@@ -103,10 +103,6 @@ func (s *Service) readers(ctx context.Context, table string, replaced []ledger.L
 	if err != nil {
 		return nil, err
 	}
-	standIns, err := s.standIns(ctx, replaced)
-	if err != nil {
-		return nil, err
-	}
 	stale := map[ledger.JobID]bool{}
 	for _, j := range jobs { // the oldest first, so an output comes before its readers
 		if j.State != ledger.Finished && j.State != ledger.Running {
@@ -115,46 +111,28 @@ func (s *Service) readers(ctx context.Context, table string, replaced []ledger.L
 		for _, input := range j.Inputs {
 			stale[j.ID] = stale[j.ID] || stale[input]
 		}
-		if stale[j.ID] = stale[j.ID] || s.readReplaced(ctx, j, table, replaced, standIns); stale[j.ID] {
+		if stale[j.ID] = stale[j.ID] || s.readReplaced(ctx, j, table, replaced); stale[j.ID] {
 			readers = append(readers, jobOf(j))
 		}
 	}
 	return readers, nil
 }
 
-// standIns gives, for each partition of the loads, a split by which to judge a job's filters.
-func (s *Service) standIns(ctx context.Context, replaced []ledger.Load) (map[string]piece.Split, error) {
-	standIns := map[string]piece.Split{}
-	for _, load := range replaced {
-		splits, err := s.Ledger.Splits(ctx, load)
-		if err != nil {
-			return nil, err
-		}
-		for _, split := range splits {
-			standIns[split.Partition] = partitionOnly(split)
-		}
-	}
-	return standIns, nil
-}
-
 // readReplaced reports whether the job itself may have read any of the replaced rows.
-func (s *Service) readReplaced(ctx context.Context, j ledger.Job, table string, replaced []ledger.Load, standIns map[string]piece.Split) bool {
+func (s *Service) readReplaced(ctx context.Context, j ledger.Job, table string, replaced []ledger.Load) bool {
 	var seen []piece.Split
 	if i := slices.IndexFunc(j.Pin, func(p ledger.Pin) bool { return strings.EqualFold(p.Table, table) }); i >= 0 {
 		for _, load := range replaced {
-			seen = append(seen, each(load.SeenBy(j.Pin[i]), func(partition string) piece.Split { return standIns[partition] })...)
+			seen = append(seen, each(load.SeenBy(j.Pin[i]), func(partition string) piece.Split { return partitionOnly(load, partition) })...)
 		}
 	}
 	return len(seen) > 0 && s.mayHaveRead(ctx, j, table, seen)
 }
 
-// partitionOnly leaves a split only the statistics of its partition's columns. A job that found
+// partitionOnly stands for a partition by the statistics of its own columns alone. A job that found
 // no match among the old rows' values still read them, and may find one among the new.
-func partitionOnly(split piece.Split) piece.Split {
-	split.Stats = slices.DeleteFunc(slices.Clone(split.Stats), func(s piece.Stats) bool {
-		return !strings.Contains("/"+strings.ToLower(split.Partition), "/"+strings.ToLower(s.Column)+"=")
-	})
-	return split
+func partitionOnly(load ledger.Load, partition string) piece.Split {
+	return piece.Split{Rows: 1, Partition: partition, Stats: load.Values[partition]}
 }
 
 // mayHaveRead is false only if the job's filters exclude all the splits. A job that can no

@@ -6,6 +6,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -30,7 +31,7 @@ const (
 	reportWithin = time.Second
 )
 
-// lostHere lists the partitions of this site's loads in which some split has no sound copy on a live node.
+// lostHere lists the partitions of this site's loads in which some split, or the list of them, has no sound copy on a live node.
 func (s *Service) lostHere(ctx context.Context, loads []ledger.Load) ([]ledger.LoadPartition, error) {
 	return s.lostAt(ctx, s.site, loads, func(holders map[piece.Hash][]piece.Node) { s.verify(ctx, holders) })
 }
@@ -39,15 +40,29 @@ func (s *Service) lostHere(ctx context.Context, loads []ledger.Load) ([]ledger.L
 func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Load, check func(holders map[piece.Hash][]piece.Node)) (lost []ledger.LoadPartition, err error) {
 	owners, holders := map[piece.Hash][]ledger.LoadPartition{}, map[piece.Hash][]piece.Node{}
 	var hashes []piece.Hash
+	began := time.Now()
+	need := func(file piece.File, load ledger.Load, partitions ...string) {
+		for _, name := range partitions {
+			owners[file.Hash] = append(owners[file.Hash], ledger.LoadPartition{Load: load.ID, Partition: name})
+		}
+		hashes = append(hashes, file.Hash)
+	}
 	for _, load := range loads {
-		splits, err := s.Ledger.Splits(ctx, load)
-		if err != nil {
+		splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
+		if errors.Is(err, ledger.ErrListLost) && sleep(ctx, time.Until(began.Add(reportWithin))) {
+			splits, lists, err = s.Ledger.Lists().Stored(ctx, load)
+		}
+		listed := each(load.Only(func(p ledger.Partition) bool { return p.Splits > 0 }).Partitions, func(p ledger.Partition) string { return p.Name })
+		if errors.Is(err, ledger.ErrListLost) {
+			lost = append(lost, each(listed, func(name string) ledger.LoadPartition { return ledger.LoadPartition{Load: load.ID, Partition: name} })...)
+		} else if err != nil {
 			return nil, err
 		}
 		for _, split := range splits {
-			if !split.InPlace() {
-				owners[split.Hash], hashes = append(owners[split.Hash], ledger.LoadPartition{Load: load.ID, Partition: split.Partition}), append(hashes, split.Hash)
-			}
+			need(split.File, load, split.Partition)
+		}
+		for _, file := range lists {
+			need(file, load, listed...)
 		}
 	}
 	missing := func() []piece.Hash {

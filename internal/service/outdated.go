@@ -97,6 +97,5 @@ func (s *Service) wasReplaced(ctx context.Context, j ledger.Job, pin ledger.Pin,
 		return false, nil
 	}
 	replaced := slices.DeleteFunc(slices.Clone(now.Replaced), func(load ledger.Load) bool { return len(load.SeenBy(pin)) == 0 })
-	standIns, err := s.standIns(ctx, replaced)
-	return err == nil && s.readReplaced(ctx, j, now.Name, replaced, standIns), err
+	return s.readReplaced(ctx, j, now.Name, replaced), nil
 }

@@ -35,8 +35,10 @@ const (
 
 	maxSQL     = 256 << 10 // every voter stores it
 	maxRequest = 2 * max(maxSQL, api.ChunkSize)
-	// A load lists all its files and splits at once; this is some 500,000.
+	// A load offers all its files at once; this is some 500,000.
 	maxLoadRequest = 256 << 20
+	// Loaders cut pages at a quarter of this.
+	maxPageRequest = 16 << 20
 	// A split is mapped whole by one task.
 	maxSplit = 2 << 30
 )
@@ -81,8 +83,10 @@ func Register(config Config) {
 	for procedure, role := range roles {
 		limit := maxRequest
 		switch {
-		case procedure == api.BraidBeginLoadProcedure, procedure == api.BraidCommitLoadProcedure:
+		case procedure == api.BraidBeginLoadProcedure:
 			limit = maxLoadRequest
+		case procedure == api.BraidListSplitsProcedure, procedure == api.BraidCommitLoadProcedure:
+			limit = maxPageRequest
 		case procedure == api.BraidSubmitProcedure && config.Programs:
 			limit += maxProgram
 		}
@@ -110,6 +114,7 @@ var roles = map[string]auth.Role{
 	api.BraidDropProcedure:       auth.Submit, // of a table: Administer
 	api.BraidBeginLoadProcedure:  auth.Load,
 	api.BraidPutSplitProcedure:   auth.Load,
+	api.BraidListSplitsProcedure: auth.Load,
 	api.BraidCommitLoadProcedure: auth.Load,
 	api.BraidRevertProcedure:     auth.Load, // in a sealed partition: Administer
 	api.BraidAbortLoadProcedure:  auth.Load,

@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/kernel"
 	"braid/internal/lead"
+	"braid/internal/ledger"
 	"braid/internal/piece"
 )
 
@@ -14,15 +15,16 @@ import (
 
 func profiling() bool { return slog.Default().Enabled(context.Background(), slog.LevelDebug) }
 
-func profileScan(attempt piece.Owner, stage *piece.Stage, side int, all, kept []piece.Split) {
+func profileScan(attempt piece.Owner, stage *piece.Stage, side int, all []ledger.Load, kept []piece.Split) {
 	if !profiling() {
 		return
 	}
-	var rows, size int64
-	for _, s := range all {
-		rows, size = rows+s.Rows, size+s.Size
+	var splits, rows, size int64
+	for _, load := range all {
+		sum := load.Sum()
+		splits, rows, size = splits+int64(sum.Splits), rows+sum.Rows, size+sum.Bytes
 	}
-	slog.Debug("profile scan", "owner", attempt, "stage", stage.ID, "side", side, "splits", len(all), "kept", len(kept), "rows", rows, "bytes", size)
+	slog.Debug("profile scan", "owner", attempt, "stage", stage.ID, "side", side, "splits", splits, "kept", len(kept), "rows", rows, "bytes", size)
 }
 
 func profileTask(t lead.Task, result kernel.Result, products []lead.Product) {

@@ -203,14 +203,17 @@ func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]i
 			if load.Site != here {
 				continue
 			}
-			splits, err := s.Ledger.Local().Splits(ctx, load)
-			if err != nil {
+			splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
+			if errors.Is(err, ledger.ErrListLost) { // then no job can read any of them
+				lost[table.Name] += max(load.Sum().Splits, 1)
+			} else if err != nil {
 				return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)
 			}
 			for _, split := range splits {
-				if !split.InPlace() {
-					hashes = append(hashes, split.Hash)
-				}
+				hashes = append(hashes, split.Hash)
+			}
+			for _, file := range lists {
+				hashes = append(hashes, file.Hash)
 			}
 		}
 		holders, err := site.Locate(ctx, s.Mesh, here, hashes)

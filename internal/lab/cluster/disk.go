@@ -106,9 +106,26 @@ func (n *Node) Stored() ([]string, error) {
 	return paths, err
 }
 
+// IsParquet tells a load's splits from the files that list them.
+func IsParquet(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	magic := make([]byte, len("PAR1"))
+	_, err = io.ReadFull(file, magic)
+	return err == nil && string(magic) == "PAR1"
+}
+
 // Corrupt flips one byte in each stored data file, and says how many there
 // were. Like a failing disk, it leaves their sizes and times alone.
 func (n *Node) Corrupt() (files int, err error) {
+	return n.CorruptOnly(func(string) bool { return true })
+}
+
+// CorruptOnly is Corrupt for the files whose paths are chosen.
+func (n *Node) CorruptOnly(chosen func(path string) bool) (files int, err error) {
 	// The snapshot must stop sharing the files first.
 	shared := n.snapshot() + ".shared"
 	if os.Rename(n.snapshot(), shared) == nil {
@@ -118,6 +135,9 @@ func (n *Node) Corrupt() (files int, err error) {
 	}
 	paths, err := n.Stored()
 	for _, path := range paths {
+		if !chosen(path) {
+			continue
+		}
 		switch flipped := flipByte(path); {
 		case flipped == nil:
 			files++

@@ -16,8 +16,8 @@ import (
 )
 
 // Open gives a node its handle on the member, in a cluster of so many sites.
-func Open(member *clientv3.Client, self *pki.Identity, sites int) *ledger.Ledger {
-	return ledger.New(one{member}, self, func() int { return sites })
+func Open(member *clientv3.Client, self *pki.Identity, files ledger.Files, sites int) *ledger.Ledger {
+	return ledger.New(one{member}, self, files, func() int { return sites })
 }
 
 // Client starts an etcd member that opens no socket. It ends with the test.

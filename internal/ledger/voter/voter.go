@@ -41,6 +41,8 @@ type Config struct {
 	// the node's identity. If it is empty, only other voters can tell an old disk.
 	MemoDir string
 	Log     *slog.Logger
+	// Files is for the ledger's handle.
+	Files ledger.Files
 	// Heartbeat is for tests. An election takes ten to twenty.
 	Heartbeat time.Duration
 }
@@ -84,7 +86,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	v := &Voter{config: config, mesh: m, roll: roll}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
-	v.ledger = ledger.New(v.finder, m.Identity(), func() int { return len(m.Sites()) })
+	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
 	if seat != 0 {
 		v.sit(seat, false)
 	}

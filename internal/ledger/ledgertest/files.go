@@ -1,0 +1,87 @@
+package ledgertest
+
+import (
+	"context"
+	"crypto/sha256"
+	"maps"
+	"slices"
+	"sync"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+// Disks stand in for the nodes of all sites. A mirrored file goes to one site that no test names.
+type Disks struct {
+	mu    sync.Mutex
+	files map[piece.Site]map[piece.Hash][]byte
+	reads int
+}
+
+// At is a site's ledger.Files.
+func (d *Disks) At(site piece.Site) ledger.Files { return siteFiles{d, site} }
+
+// Erase loses all the files of a site.
+func (d *Disks) Erase(site piece.Site) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	delete(d.files, site)
+}
+
+// Reads counts the calls to get a file so far. There is no cache.
+func (d *Disks) Reads() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.reads
+}
+
+// MirrorSite has the mirrored files.
+const MirrorSite = "mirror"
+
+type siteFiles struct {
+	*Disks
+	site piece.Site
+}
+
+func (f siteFiles) Put(_ context.Context, _ piece.Owner, data []byte) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.files == nil {
+		f.files = map[piece.Site]map[piece.Hash][]byte{}
+	}
+	if f.files[f.site] == nil {
+		f.files[f.site] = map[piece.Hash][]byte{}
+	}
+	f.files[f.site][sha256.Sum256(data)] = data
+	return nil
+}
+
+func (f siteFiles) Mirror(ctx context.Context, owner piece.Owner, file piece.File) error {
+	data, err := f.Get(ctx, file, f.site)
+	if err != nil {
+		return err
+	}
+	return f.At(MirrorSite).Put(ctx, owner, data)
+}
+
+func (f siteFiles) Get(_ context.Context, file piece.File, site piece.Site) ([]byte, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.find(file, site)
+}
+
+func (f siteFiles) GetAnywhere(_ context.Context, file piece.File, _ piece.Site) ([]byte, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.find(file, slices.Collect(maps.Keys(f.files))...)
+}
+
+func (d *Disks) find(file piece.File, sites ...piece.Site) ([]byte, error) {
+	d.reads++
+	for _, site := range sites {
+		if data, found := d.files[site][file.Hash]; found {
+			return data, nil
+		}
+	}
+	return nil, ledger.ErrListLost
+}

@@ -1,0 +1,218 @@
+package ledger
+
+// This file finds the splits that a job must read. It asks one question, "could the filter pass a row within these
+// bounds?", at three levels: of each partition of each load, by the ledger alone; of each page of the loads that
+// are left, by their indexes; and of each split of the pages that are left. So a job on tonight's rows reads tonight's
+// lists, however many nights are kept, and no more than one batch of statistics is in memory at a time.
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+	"braid/internal/splitlist"
+)
+
+// A Filter judges splits by their statistics. It is never called twice at once.
+type Filter interface {
+	// Columns names all those whose statistics it reads.
+	Columns() []string
+	// Judge gives a verdict for each split. It must give the same ones at every node.
+	Judge(context.Context, []piece.Split) ([]piece.Verdict, error)
+}
+
+// StandIn is a split whose statistics, of the named columns, hold for all the rows of one of the load's partitions.
+func (l Load) StandIn(partition string, columns []string) piece.Split {
+	s := piece.Split{Rows: max(l.Splits.Rows, 1), Partition: partition}
+	for _, name := range columns {
+		named := func(s piece.Stats) bool { return strings.EqualFold(s.Column, name) }
+		if i := slices.IndexFunc(l.Stats, named); i < 0 { // as when the column is hidden
+			continue
+		} else if j := slices.IndexFunc(l.Values[partition], named); j >= 0 {
+			s.Stats = append(s.Stats, l.Values[partition][j])
+		} else {
+			s.Stats = append(s.Stats, l.Stats[i])
+		}
+	}
+	return s
+}
+
+// Skip leaves out the partitions, and the loads, in which no row can pass the filter. It reads no list.
+func Skip(ctx context.Context, loads []Load, filter Filter) (kept []Load, err error) {
+	var standIns []piece.Split
+	columns := filter.Columns()
+	for _, load := range loads {
+		for _, p := range load.Partitions {
+			standIns = append(standIns, load.StandIn(p.Name, columns))
+		}
+	}
+	verdicts, err := filter.Judge(ctx, standIns)
+	if err != nil {
+		return nil, err
+	}
+	for _, load := range loads {
+		var partitions []Partition
+		for i, p := range load.Partitions {
+			if !verdicts[i].Skip {
+				partitions = append(partitions, p)
+			}
+		}
+		if verdicts, load.Partitions = verdicts[len(load.Partitions):], partitions; len(partitions) > 0 {
+			kept = append(kept, load)
+		}
+	}
+	return kept, nil
+}
+
+const (
+	// Small loads are judged together, since each question costs a few milliseconds. These
+	// bound the indexes, and the splits with statistics, that are in memory for that.
+	loadsAtOnce, indexBytesAtOnce = 64, 4 << 20
+	splitsAtOnce                  = filesAtOnce * splitlist.PageSplits
+)
+
+// Scan lists the splits of some loads in which a row may pass the filter, always in the same order. They have no
+// statistics. If a file cannot be read, it is tried again for as long as retry says so, and nothing else is done twice.
+// Retry may be called several times at once.
+func (ls Lists) Scan(ctx context.Context, loads []Load, filter Filter, retry func(context.Context, *ListError) bool) ([]piece.Split, error) {
+	loads, err := Skip(ctx, loads, filter)
+	s := scan{Lists: ls, filter: filter, columns: append([]string{}, filter.Columns()...), retry: retry}
+	for len(loads) > 0 && err == nil {
+		n := prefix(loads[:min(len(loads), loadsAtOnce)], indexBytesAtOnce, func(load Load) int64 { return load.Splits.Index.Size })
+		err, loads = s.addLoads(ctx, loads[:n]), loads[n:]
+	}
+	if err != nil {
+		return nil, err
+	}
+	return slices.Concat(s.kept...), nil
+}
+
+// prefix counts the first items that fit within a limit, and at least one.
+func prefix[T any](items []T, limit int64, weight func(T) int64) int {
+	for i, item := range items {
+		if limit -= weight(item); limit < 0 {
+			return max(i, 1)
+		}
+	}
+	return len(items)
+}
+
+type scan struct {
+	Lists
+	filter  Filter
+	columns []string // never nil, which would mean all
+	retry   func(context.Context, *ListError) bool
+	kept    [][]piece.Split
+}
+
+// A section is settled if its bounds show that each of its splits would get this verdict.
+type section struct {
+	splitlist.Section
+	load    *Load
+	settled *piece.Verdict
+}
+
+func patiently[T any](ctx context.Context, s *scan, read func() (T, error)) (T, error) {
+	for {
+		result, err := read()
+		if failed, ok := err.(*ListError); !ok || !s.retry(ctx, failed) {
+			return result, err
+		}
+	}
+}
+
+func (s *scan) addLoads(ctx context.Context, loads []Load) error {
+	byLoad, err := inParallel(ctx, loads, func(ctx context.Context, load Load) (own []section, err error) {
+		index, err := patiently(ctx, s, func() (*splitlist.Index, error) { return s.index(ctx, load) })
+		if err != nil {
+			return nil, err
+		}
+		all, err := index.Sections(s.columns)
+		for _, each := range all {
+			if each.Bounds.Stats = withoutStats(each.Bounds.Stats, load.hidden); each.HasAny(load.has) {
+				own = append(own, section{Section: each, load: &load})
+			}
+		}
+		return own, err
+	})
+	if err != nil {
+		return err
+	}
+	sections, err := s.judgePages(ctx, slices.Concat(byLoad...))
+	for len(sections) > 0 && err == nil {
+		n := prefix(sections, splitsAtOnce, func(each section) int64 { return int64(each.Len()) })
+		err, sections = s.addSections(ctx, sections[:n]), sections[n:]
+	}
+	return err
+}
+
+// judgePages leaves out the sections whose bounds rule them out.
+func (s *scan) judgePages(ctx context.Context, sections []section) (kept []section, err error) {
+	var bounds []piece.Split
+	for _, each := range sections {
+		if each.HasPage() {
+			bounds = append(bounds, each.Bounds)
+		}
+	}
+	verdicts, err := s.filter.Judge(ctx, bounds)
+	if err != nil {
+		return nil, err
+	}
+	for _, each := range sections {
+		if each.HasPage() {
+			verdict := verdicts[0]
+			if verdicts = verdicts[1:]; verdict.Skip {
+				continue
+			} else if s.isUniform(each.Bounds) {
+				each.settled = &verdict
+			}
+		}
+		kept = append(kept, each)
+	}
+	return kept, nil
+}
+
+// isUniform reports whether all rows have one value in each of the filter's columns, as under a filter on partitions.
+func (s *scan) isUniform(bounds piece.Split) bool {
+	return len(bounds.Stats) == len(s.columns) && !slices.ContainsFunc(bounds.Stats, func(c piece.Stats) bool { return c.Inexact || c.Nulls > 0 || c.Min != c.Max })
+}
+
+func (s *scan) addSections(ctx context.Context, sections []section) error {
+	bySection, err := inParallel(ctx, sections, func(ctx context.Context, each section) ([]piece.Split, error) {
+		if each.settled != nil {
+			return each.load.own(each.Splits()), nil
+		}
+		return patiently(ctx, s, func() ([]piece.Split, error) { return s.withStats(ctx, *each.load, each.Section, s.columns) })
+	})
+	if err != nil {
+		return err
+	}
+	var unsettled []piece.Split
+	for i, each := range sections {
+		if each.settled == nil {
+			unsettled = append(unsettled, bySection[i]...)
+		}
+	}
+	verdicts, err := s.filter.Judge(ctx, unsettled)
+	if err != nil {
+		return err
+	}
+	for i, splits := range bySection {
+		kept := splits[:0]
+		for _, split := range splits {
+			verdict := sections[i].settled
+			if verdict == nil {
+				verdict, verdicts = &verdicts[0], verdicts[1:]
+			}
+			if split.Stats, split.Meets = nil, verdict.Meets; !verdict.Skip {
+				kept = append(kept, split)
+			}
+		}
+		if len(kept) < len(splits) {
+			kept = slices.Clone(kept) // or it would keep the whole section's memory
+		}
+		s.kept = append(s.kept, kept)
+	}
+	return nil
+}

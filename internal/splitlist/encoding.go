@@ -1,0 +1,176 @@
+package splitlist
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"braid/internal/piece"
+)
+
+// A table has all that is known of some splits but their statistics, field by field.
+type table struct {
+	Hashes      []byte
+	Sizes, Rows []int64
+	// In has each split's place in Partitions.
+	Partitions []string
+	In         []int
+	// Origins is empty unless some split is of an attached file.
+	Origins []*piece.Origin `cbor:",omitempty"`
+
+	places map[string]int // of Partitions, while it is built
+}
+
+const hashSize = len(piece.Hash{})
+
+func (t *table) add(splits []piece.Split) {
+	if t.places == nil {
+		t.places = map[string]int{}
+	}
+	for _, s := range splits {
+		place, known := t.places[s.Partition]
+		if !known {
+			place, t.places[s.Partition] = len(t.Partitions), len(t.Partitions)
+			t.Partitions = append(t.Partitions, s.Partition)
+		}
+		if s.Origin != nil || len(t.Origins) > 0 {
+			t.Origins = append(append(t.Origins, make([]*piece.Origin, len(t.Sizes)-len(t.Origins))...), s.Origin)
+		}
+		t.Hashes, t.Sizes, t.Rows, t.In = append(t.Hashes, s.Hash[:]...), append(t.Sizes, s.Size), append(t.Rows, s.Rows), append(t.In, place)
+	}
+}
+
+func (t *table) check() error {
+	n := len(t.Sizes)
+	if len(t.Hashes) != n*hashSize || len(t.Rows) != n || len(t.In) != n || len(t.Origins) != n && len(t.Origins) != 0 ||
+		slices.ContainsFunc(t.In, func(i int) bool { return i < 0 || i >= len(t.Partitions) }) {
+		return fmt.Errorf("%w: its fields do not each have %d entries", ErrMalformed, n)
+	}
+	return nil
+}
+
+func (t *table) splits(from, to int) []piece.Split {
+	splits := make([]piece.Split, 0, to-from)
+	for i := from; i < to; i++ {
+		s := piece.Split{File: piece.File{Hash: piece.Hash(t.Hashes[i*hashSize:]), Size: t.Sizes[i]}, Rows: t.Rows[i], Partition: t.Partitions[t.In[i]]}
+		if len(t.Origins) > 0 {
+			s.Origin = t.Origins[i]
+		}
+		splits = append(splits, s)
+	}
+	return splits
+}
+
+// columns has, by a column's name in lower case, a compressed column value.
+type columns map[string][]byte
+
+// A column has a cell for each split, which is nil if the split has no statistics of it.
+type column struct {
+	Name  string
+	Cells []*cell
+}
+
+// A cell leaves out the sketch, which would be most of its bytes. Only a Summary has one.
+type cell struct {
+	_                      struct{} `cbor:",toarray"`
+	Min, Max               string
+	Nulls, Distinct, Bytes int64
+	Inexact                bool
+}
+
+func encodeColumns(splits []piece.Split) columns {
+	all := map[string]*column{}
+	for i, split := range splits {
+		for _, s := range split.Stats {
+			key := strings.ToLower(s.Column)
+			if all[key] == nil {
+				all[key] = &column{s.Column, make([]*cell, len(splits))}
+			}
+			all[key].Cells[i] = &cell{Min: s.Min, Max: s.Max, Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes, Inexact: s.Inexact}
+		}
+	}
+	encoded := columns{}
+	for key, c := range all {
+		encoded[key] = compress(c)
+	}
+	return encoded
+}
+
+// fill gives the splits their statistics of the named columns, or of all if that is nil.
+func (all columns) fill(splits []piece.Split, names []string) error {
+	if names == nil {
+		names = slices.Sorted(maps.Keys(all))
+	}
+	for _, name := range names {
+		data, found := all[strings.ToLower(name)]
+		if !found {
+			continue
+		}
+		var col column
+		if err := decompress(data, &col); err != nil {
+			return err
+		}
+		if len(col.Cells) != len(splits) {
+			return fmt.Errorf("%w: column %q has %d entries for %d splits", ErrMalformed, name, len(col.Cells), len(splits))
+		}
+		for i, c := range col.Cells {
+			if c != nil {
+				splits[i].Stats = append(splits[i].Stats, piece.Stats{Column: col.Name, Min: c.Min, Max: c.Max, Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes, Inexact: c.Inexact})
+			}
+		}
+	}
+	return nil
+}
+
+// MaxSize bounds a list's file, and what any part of it decodes to. It is an index of some five million splits.
+const MaxSize = 256 << 20
+
+type codecs struct {
+	encode     cbor.EncMode
+	decode     cbor.DecMode
+	compress   *zstd.Encoder
+	decompress *zstd.Decoder
+}
+
+// codec is built on first use, since most nodes never read a list.
+var codec = sync.OnceValue(func() codecs {
+	const atOnce = 4
+	return codecs{
+		encode:     must(cbor.EncOptions{Sort: cbor.SortCanonical}.EncMode()),
+		decode:     must(cbor.DecOptions{MaxArrayElements: MaxSize / hashSize, UTF8: cbor.UTF8DecodeInvalid}.DecMode()),
+		compress:   must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(atOnce), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(1<<17), zstd.WithEncoderCRC(false))),
+		decompress: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(atOnce), zstd.WithDecoderMaxMemory(MaxSize))),
+	}
+})
+
+// must is for calls that fail only on a mistake in this package.
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func marshal(v any) []byte { return must(codec().encode.Marshal(v)) }
+
+func unmarshal(data []byte, into any) error {
+	if err := codec().decode.Unmarshal(data, into); err != nil {
+		return fmt.Errorf("%w: %v", ErrMalformed, err)
+	}
+	return nil
+}
+
+func compress(v any) []byte { return codec().compress.EncodeAll(marshal(v), nil) }
+
+func decompress(data []byte, into any) error {
+	plain, err := codec().decompress.DecodeAll(data, nil)
+	if err != nil {
+		return fmt.Errorf("%w: %v", ErrMalformed, err)
+	}
+	return unmarshal(plain, into)
+}
