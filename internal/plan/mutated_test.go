@@ -1,15 +1,19 @@
 package plan_test
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"braid/internal/plan"
+	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 )
 
@@ -54,6 +58,7 @@ const (
 	equal       outcome = "equal"                                                      // and in the same order, as far as the query fixes one
 	undecidable outcome = "with several right answers, and equal in all that is fixed" // such as a LIMIT without ORDER BY
 	alsoFails   outcome = "failed, as DuckDB does on other rows"
+	refused     outcome = "refused, as docs/sql.md says"
 	wrong       outcome = "WRONG"
 )
 
@@ -77,7 +82,7 @@ func (t *tally) String() string {
 		counts[o]++
 	}
 	text := fmt.Sprintf("%d distinct queries", len(t.outcomes))
-	for _, o := range []outcome{equal, undecidable, alsoFails, wrong} {
+	for _, o := range []outcome{equal, undecidable, alsoFails, refused, wrong} {
 		text += fmt.Sprintf("; %d %s", counts[o], o)
 	}
 	return text
@@ -162,6 +167,9 @@ func compare(o oracle, r *run, query string, want [][]string) (outcome, string) 
 		if r.plan != nil && failsAlike(o, query, err) {
 			return alsoFails, ""
 		}
+		if errors.As(err, new(*plan.Refusal)) && strings.HasPrefix(err.Error(), "a struct's field needs a name") {
+			return refused, ""
+		}
 		return wrong, "failed: " + err.Error()
 	}
 	columns := must(o.columns(query))
@@ -210,7 +218,98 @@ func failsAlike(o oracle, query string, err error) bool {
 			return true
 		}
 	}
+	// These queries are not the user's, so more must agree: the whole message, but for the value and its column.
+	for _, looser := range loosened(o, query) {
+		for _, other := range []error{o.store(looser), full.store(looser)} {
+			if other != nil && gist(other) == gist(err) {
+				return true
+			}
+		}
+	}
 	return false
+}
+
+var particulars = regexp.MustCompile(`'.*'|".*"| when casting from source column .*|(?s:\n.*)`)
+
+func gist(err error) string { return particulars.ReplaceAllString(err.Error(), "") }
+
+// loosened lists queries that try an expression on rows on which docs/sql.md allows braid to try
+// it, and plain DuckDB need not. Each changes one WHERE: one part of its AND is tried first, since
+// those run in any order; or an aggregate loses the parts that read the outer row.
+func loosened(o oracle, query string) (queries []string) {
+	tree := must(syntax.Parse(o.ask, query))
+	with := func(block syntax.Node, conds ...any) syntax.Node {
+		block["where_clause"] = map[string]any{"class": "CONJUNCTION", "type": "CONJUNCTION_AND", "alias": "", "children": append(conds, always(o), always(o))}
+		return block
+	}
+	for _, block := range findAll(tree, func(n syntax.Node) bool { return isSelect(n) && n["where_clause"] != nil }) {
+		where := block["where_clause"]
+		parts := []any{where}
+		if block.Child("where_clause")["type"] == "CONJUNCTION_AND" {
+			parts = block.Child("where_clause").List("children")
+		}
+		standsAlone := func(conds ...any) bool {
+			alone := must(syntax.Parse(o.ask, "SELECT 1 FROM t"))
+			alone["from_table"], alone["cte_map"] = block["from_table"], tree["cte_map"]
+			_, err := o.columns(must(syntax.Print(o.ask, with(alone, conds...))))
+			return err == nil
+		}
+		// A part is tried on every row, but passes only those that the whole WHERE would have.
+		choices := rel.Each(parts, func(part any) []any {
+			first := fill(o.ask, "SELECT CASE WHEN x THEN y ELSE false END", map[string]syntax.Node{"x": part.(map[string]any), "y": where.(map[string]any)})
+			return first.List("select_list")
+		})
+		aggregates := slices.ContainsFunc(block.Children("select_list"), func(item syntax.Node) bool {
+			return item.Any(func(n syntax.Node) bool { return n["class"] == "FUNCTION" && rel.Aggregators[n.Text("function_name")] })
+		})
+		if aggregates && standsAlone() {
+			choices = append(choices, rel.Keep(parts, func(part any) bool { return standsAlone(part) }))
+		}
+		for _, conds := range choices {
+			with(block, conds...)
+			queries = append(queries, must(syntax.Print(o.ask, tree)))
+		}
+		block["where_clause"] = where
+	}
+	return queries
+}
+
+func always(o oracle) any { return must(syntax.Parse(o.ask, "SELECT true")).List("select_list")[0] }
+
+// The oracle must excuse what a query leaves open, and nothing else.
+func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
+	t.Parallel()
+	o := startOracle(randomTables(rand.New(rand.NewPCG(2, 2))))
+	defer o.stop()
+	for query, open := range map[string]bool{
+		"SELECT id, ntile(3) OVER (PARTITION BY b ORDER BY j), rank() OVER (ORDER BY id) FROM t1": true,
+		`SELECT id, ntile(3) OVER w, row_number() OVER w, lag(k) OVER w, lead(k, 2, 7) OVER w, rank() OVER (ORDER BY j)
+			FROM t1 WINDOW w AS (PARTITION BY b ORDER BY j DESC NULLS FIRST, id)`: false,
+		"SELECT count(DISTINCT j) FROM (SELECT j FROM t1 LIMIT 3)":              true,
+		"SELECT sum(id) FROM (SELECT j, id FROM (FROM t1 ORDER BY id) LIMIT 3)": false,
+	} {
+		want, columns, varies := must(o.rows(query)), must(o.columns(query)), false
+		for other, err := range o.otherAnswers(query) {
+			if varies = err == nil && differ(other, want, columns, false) != ""; varies {
+				break
+			}
+		}
+		if varies != open {
+			t.Errorf("has several answers: %v, want %v, for %s", varies, open, query)
+		}
+	}
+	badCast := errors.New("Conversion Error: Could not convert string 'a' to INT32 when casting from source column s_6")
+	for query, allowed := range map[string]bool{
+		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id + 5000) FROM t1":      true,
+		"SELECT id FROM t1 WHERE id IN (SELECT 5000 + id FROM t2) AND s::INT + k > j": true,
+		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id AND s = '9') FROM t1": false,
+		"SELECT max(s::INT) FROM t1 WHERE s = '9'":                                    false,
+		"SELECT s::INT FROM t1 WHERE s = '9' AND k > 0":                               false,
+	} {
+		if got := failsAlike(o, query, badCast); got != allowed {
+			t.Errorf("may fail: %v, want %v, for %s", got, allowed, query)
+		}
+	}
 }
 
 func (r *run) answerOrPanic(query string) (rows [][]string, err error) {

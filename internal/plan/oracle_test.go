@@ -174,11 +174,13 @@ func (o oracle) otherAnswers(query string) func(yield func([][]string, error) bo
 			}
 		}
 		texts := []string{query}
-		for _, deep := range []bool{true, false} {
-			shuffled, _ := syntax.Print(o.ask, shuffle(o.ask, must(syntax.Parse(o.ask, query)), deep))
-			if _, err := o.columns(shuffled); err == nil {
-				texts = []string{shuffled, query}
-				break
+		for _, clustered := range []bool{true, false} {
+			for _, deep := range []bool{true, false} {
+				shuffled, _ := syntax.Print(o.ask, shuffle(o.ask, must(syntax.Parse(o.ask, query)), deep, clustered))
+				if _, err := o.columns(shuffled); err == nil {
+					texts = rel.Merge([]string{shuffled}, texts)
+					break
+				}
 			}
 		}
 		o.exec("SELECT setseed(0)")

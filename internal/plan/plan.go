@@ -26,6 +26,7 @@ import (
 
 	"braid/internal/kernel"
 	"braid/internal/piece"
+	"braid/internal/plan/bind"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
 	"braid/internal/sqltext"
@@ -101,6 +102,9 @@ func (d *duck) plan(q Query) (*Plan, error) {
 	}
 	columns, err := describe(d, sql, tables)
 	if err != nil {
+		return nil, err
+	}
+	if err := bind.CheckFieldNames(tree, names); err != nil {
 		return nil, err
 	}
 	syntax.DropSchemas(tree, names)

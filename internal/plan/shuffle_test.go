@@ -17,8 +17,11 @@ import (
 //
 // DuckDB refuses random() in some subqueries, such as those that GROUP BY repeats. Unless
 // deep is set, only those in FROM and WITH are rewritten.
-func shuffle(ask syntax.Ask, query syntax.Node, deep bool) syntax.Node {
-	s := shuffler{ask: ask, deep: deep, term: must(syntax.Parse(ask, "SELECT 1 ORDER BY random()")).Children("modifiers")[0].List("orders")[0]}
+//
+// Braid's groups give rows with equal keys one after the other, which an even shuffle
+// hardly ever does. If clustered is set, a LIMIT or OFFSET without an order sees them so.
+func shuffle(ask syntax.Ask, query syntax.Node, deep, clustered bool) syntax.Node {
+	s := shuffler{ask: ask, deep: deep, clustered: clustered, term: must(syntax.Parse(ask, "SELECT 1 ORDER BY random()")).Children("modifiers")[0].List("orders")[0]}
 	syntax.DropSchemas(query, tableNames) // a shuffled table is in no schema
 	if s.query(query, nil) != inOrder {
 		s.shuffleRows(query)
@@ -27,9 +30,9 @@ func shuffle(ask syntax.Ask, query syntax.Node, deep bool) syntax.Node {
 }
 
 type shuffler struct {
-	ask  syntax.Ask
-	deep bool
-	term any // of an ORDER BY: random()
+	ask             syntax.Ask
+	deep, clustered bool
+	term            any // of an ORDER BY: random()
 }
 
 // A promise is what docs/sql.md says of the order of some rows.
@@ -108,6 +111,8 @@ func (s shuffler) block(n syntax.Node, nodes []syntax.Node, from promise) promis
 				followed = true
 			} else if !sorts {
 				s.window(part)
+			} else {
+				s.breakWindowTies(part)
 			}
 			if sorts || from != inOrder || len(part.List("partitions")) > 0 {
 				rows = noOrder
@@ -154,6 +159,17 @@ func (s shuffler) window(n syntax.Node) {
 	}
 }
 
+var countingRows = syntax.Set("row_number ntile lag lead")
+
+// breakWindowTies makes a function that counts rows see those that tie in its window's ORDER BY in random
+// order. Shuffling its input is not enough, as DuckDB may sort that for another window first.
+func (s shuffler) breakWindowTies(n syntax.Node) {
+	if countingRows[n.Text("function_name")] && len(n.List("arg_orders")) == 0 && !n.Flag("ignore_nulls") {
+		n["arg_orders"] = n.Clone().List("orders")
+		s.window(n)
+	}
+}
+
 // distinctOn reports whether a DISTINCT ON follows the order of its rows. If it has no order
 // to follow, it is made to choose at random.
 func (s shuffler) distinctOn(n syntax.Node, ordered bool) bool {
@@ -194,6 +210,11 @@ func (s shuffler) shuffleRows(n syntax.Node) {
 	case len(terms) > 0 && terms[0].Child("expression").Flag("columns"): // ORDER BY ALL has no ties
 	case len(terms) > 0 && isSelect(n):
 		s.breakTies(order)
+	case s.clustered && len(terms) == 0 && len(last) > 0:
+		n["modifiers"] = append([]any{}, distinct...)
+		outer := nest(s.ask, "FROM (FROM hole) ORDER BY hash(getvariable('salt'), #1), random()", n)
+		outer["modifiers"] = slices.Concat(outer.List("modifiers"), last)
+		overwrite(n, outer)
 	case isSelect(n):
 		n["modifiers"] = slices.Concat(distinct, []any{map[string]any{"type": "ORDER_MODIFIER", "orders": []any{s.term}}}, last)
 	case !order.Any(func(part syntax.Node) bool { return part["class"] == "FUNCTION" }): // which would mean nothing outside

@@ -267,6 +267,38 @@ func (k *block) fieldName(path []string) string {
 	return path[len(path)-1]
 }
 
+// CheckFieldNames refuses struct_pack(t.x % 2) and its like, where DuckDB has accepted the
+// expression as a key of GROUP BY. DuckDB then calls the field "(memory.main.t.x % 2)", after the
+// database that holds t, so no one name is right, and to_json would show whichever a task made up.
+func CheckFieldNames(tree syntax.Node, tables []string) error {
+	isBareTable := func(ref syntax.Node) bool {
+		return ref.Text("type") == "BASE_TABLE" && ref.Text("alias") == "" && slices.Contains(tables, syntax.Fold(ref.Text("table_name")))
+	}
+	if tree.Any(func(n syntax.Node) bool {
+		return len(n.List("group_expressions")) > 0 && n.Child("from_table").Any(isBareTable) && n.Any(namesFieldAfterKey)
+	}) {
+		return &syntax.Refusal{Reason: "a struct's field needs a name if its value is a computed key of GROUP BY, or GROUPING(): " +
+			"write struct_pack(name := value)"}
+	}
+	return nil
+}
+
+func namesFieldAfterKey(call syntax.Node) bool {
+	if !namesFields(call) {
+		return false
+	}
+	for i, argument := range syntax.Arguments(call) {
+		value := argument.Child("expression")
+		function := syntax.Fold(value.Text("function_name"))
+		hasOwnName := argument.Text("name") != "" || value.Text("class") == "COLUMN_REF" || value.Text("class") == "WINDOW" ||
+			rel.Aggregators[function] || aggregateMacros[function]
+		if !hasOwnName && (i > 0 || namesFirst(call)) && value.Any(func(n syntax.Node) bool { return n.Text("class") == "COLUMN_REF" }) {
+			return true
+		}
+	}
+	return false
+}
+
 // Some functions name a struct's fields after the columns that they are given,
 // and the planner renames columns.
 func namesFields(call syntax.Node) bool {

@@ -2,27 +2,43 @@ package syntax
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 )
 
 // NestModifiers rewrites (SELECT ... LIMIT 5) ORDER BY x as a query around a subquery. DuckDB parses it as
 // one SELECT with a list of modifiers, which it can run but prints without the brackets.
-// An ORDER BY of anything but the output's columns would change its meaning, and is refused.
+//
+// A term of the outer ORDER BY that is not one of the output's columns is computed by the subquery,
+// as DuckDB would compute it, and left out of the output again.
 func NestModifiers(ask Ask, query Node) (err error) {
+	hidden := 0
 	query.Any(func(n Node) bool {
 		last := outermostModifiers(n.Children("modifiers"))
 		if last == 0 {
 			return false
 		}
+		var names []string
 		for _, term := range n.Children("modifiers")[last].Children("orders") {
-			if !namesOutput(n, term.Child("expression")) {
-				err = &Refusal{"an ORDER BY after a bracketed query with its own ORDER BY or LIMIT may name only that query's columns: " +
+			if namesOutput(n, term.Child("expression")) {
+				continue
+			}
+			if !takesMoreColumns(n) || term.Any(func(part Node) bool { return part.Text("class") == "STAR" }) {
+				err = &Refusal{"an ORDER BY after this bracketed query may name only that query's columns: " +
 					"write SELECT ... FROM (query) ORDER BY ... instead"}
 				return true
 			}
+			hidden++
+			names = append(names, fmt.Sprint("braid_order_", hidden))
+			moveToSelectList(n, term, names[len(names)-1])
+		}
+		around := "FROM (SELECT 1)"
+		if len(names) > 0 {
+			around = "SELECT * EXCLUDE (" + strings.Join(names, ", ") + ") " + around
 		}
 		var outer Node
-		if outer, err = Parse(ask, "FROM (SELECT 1)"); err != nil {
+		if outer, err = Parse(ask, around); err != nil {
 			return true
 		}
 		inner, modifiers := n.Clone(), n.List("modifiers")
@@ -33,6 +49,26 @@ func NestModifiers(ask Ask, query Node) (err error) {
 		return false
 	})
 	return err
+}
+
+// takesMoreColumns reports whether one more item in a query's select list would leave its rows
+// as they are. A star that changes its columns might also give a term's names another meaning.
+func takesMoreColumns(query Node) bool {
+	isStar := func(n Node) bool { return n.Text("class") == "STAR" }
+	changesColumns := func(n Node) bool {
+		return isStar(n) && (n.Flag("columns") || len(n.List("replace_list"))+len(n.List("rename_list")) > 0)
+	}
+	return query.Text("type") == "SELECT_NODE" && query.Text("aggregate_handling") == "STANDARD_HANDLING" &&
+		!slices.ContainsFunc(query.Children("select_list"), func(item Node) bool { return item.Any(changesColumns) }) &&
+		!slices.ContainsFunc(query.Children("modifiers"), func(m Node) bool { return m.Text("type") == "DISTINCT_MODIFIER" || m.Any(isStar) })
+}
+
+// moveToSelectList has a query compute a term of its ORDER BY as a column, which the term then names.
+func moveToSelectList(query, term Node, name string) {
+	item := term.Child("expression")
+	item["alias"] = name
+	query["select_list"] = append(query.List("select_list"), map[string]any(item))
+	term["expression"] = map[string]any{"class": "COLUMN_REF", "type": "COLUMN_REF", "alias": "", "column_names": []any{name}}
 }
 
 // outermostModifiers gives the place where the last run of DISTINCT, ORDER BY and LIMIT, in that sequence, begins.

@@ -333,3 +333,12 @@ SELECT id FROM (SELECT id, 'k' AS x FROM t1 ANTI JOIN t1 b USING (id)) WHERE x =
 SELECT id, x, row_number(ORDER BY x, id) OVER (PARTITION BY b) FROM (SELECT id, b, unnest([3, 1, 2]) AS x FROM t1);
 SELECT to_json(q) FROM (SELECT * FROM (SELECT id FROM t1) RIGHT JOIN (SELECT id AS "ID" FROM t2) USING (id) FULL JOIN (SELECT id FROM t3) USING (id)) q;
 SELECT to_json(q) FROM (SELECT ID FROM t1 FULL JOIN t2 USING (id)) q;
+-- A term after the brackets that is not a column of the output, and the remedy for a field without a name.
+(SELECT id, k FROM t1 ORDER BY id LIMIT 9) ORDER BY -k, j + id DESC, 1; -- ordered
+(SELECT -id AS k FROM t1 ORDER BY id LIMIT 9) ORDER BY k + 0, t1.k, id; -- ordered
+((SELECT s FROM t1 ORDER BY id LIMIT 20) ORDER BY hash(id) LIMIT 7) ORDER BY m, id; -- ordered
+(SELECT j FROM t1 GROUP BY j ORDER BY j LIMIT 4) ORDER BY sum(id), j; -- ordered
+(SELECT * EXCLUDE (m) FROM t1 ORDER BY id LIMIT 9) ORDER BY m, rank() OVER (PARTITION BY b ORDER BY id), id; -- ordered
+SELECT list(s) FROM ((SELECT s FROM t1 ORDER BY id LIMIT 9) ORDER BY (SELECT max(id) FROM t2 WHERE t2.j = t1.j), id);
+SELECT to_json(struct_pack(odd := j % 2, level := GROUPING(j % 2))), count(*) FROM t1 GROUP BY j % 2;
+SELECT to_json(struct_pack(j % 2)) FROM t1 x GROUP BY j % 2; -- whole
