@@ -44,20 +44,7 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 	w.write("odd/c.csv", "city:kg\nLyon\n")
 	w.refused("c", "odd/c.csv: line 2: it has only 1", "sql", sums)
 
-	// Both remedies for other flags: the same ones again change nothing, and after a detach the new ones hold.
-	w.write("moved/a.csv", "kg\n1\n-1\n")
-	w.Do("a", "attach", "moved", "s3://logs/moved")
-	w.refused("a", "repeat those, or detach it first", "attach", "moved", "s3://logs/moved", "--null", "-1")
-	w.Do("a", "attach", "moved", "s3://logs/moved")
-	const moved = "SELECT count(*) AS n, sum(kg) AS kg FROM moved"
-	if got := w.Do("c", "sql", moved); got != "n,kg\n2,0\n" {
-		t.Errorf("attached again as before, the answer is %q", got)
-	}
-	w.Do("a", "detach", "moved")
-	w.Do("a", "attach", "moved", "s3://logs/moved", "--null", "-1")
-	if got := w.Do("c", "sql", moved); got != "n,kg\n2,1\n" {
-		t.Errorf("attached anew, the answer is %q", got)
-	}
+	w.attachWithOtherFlags()
 
 	w.put("days/day=1/a.parquet", "SELECT 1 AS kg, 2 AS day")
 	w.refused("a", "a.parquet: row 1: .* differs from the folder's", "attach", "days", "s3://logs/days")
@@ -162,5 +149,22 @@ func TestAnAttachedFileCountsOnce(t *testing.T) {
 	w.s3.Remove(t, attempt)
 	if got := w.Do("c", "get", w.Wait(job).Id, "-"); !strings.HasSuffix(got, "\n119\n") {
 		t.Errorf("the job that waited for Spark gives %q", got)
+	}
+}
+
+// attachWithOtherFlags follows both remedies: the same flags again change nothing, and after a detach the new ones hold.
+func (w *world) attachWithOtherFlags() {
+	w.write("moved/a.csv", "kg\n1\n-1\n")
+	w.Do("a", "attach", "moved", "s3://logs/moved")
+	w.refused("a", "repeat those, or detach it first", "attach", "moved", "s3://logs/moved", "--null", "-1")
+	w.Do("a", "attach", "moved", "s3://logs/moved")
+	const moved = "SELECT count(*) AS n, sum(kg) AS kg FROM moved"
+	if got := w.Do("c", "sql", moved); got != "n,kg\n2,0\n" {
+		w.t.Errorf("attached again as before, the answer is %q", got)
+	}
+	w.Do("a", "detach", "moved")
+	w.Do("a", "attach", "moved", "s3://logs/moved", "--null", "-1")
+	if got := w.Do("c", "sql", moved); got != "n,kg\n2,1\n" {
+		w.t.Errorf("attached anew, the answer is %q", got)
 	}
 }

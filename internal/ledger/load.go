@@ -181,7 +181,7 @@ func (l *Ledger) Load(ctx context.Context, id piece.Owner) (Load, error) {
 			return Load{}, err
 		}
 		if kvs[0] == nil {
-			return Load{}, fmt.Errorf("load %q: %w; it may have been given up", id, ErrNotFound)
+			return Load{}, fmt.Errorf("load %q: %w; if it was given up, load the files again", id, ErrNotFound)
 		}
 		return decodeLoad(kvs[0])
 	})
