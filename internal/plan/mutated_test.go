@@ -161,13 +161,16 @@ func (f *fuzzer) check(number uint64) {
 	}
 }
 
+// documentedRefusal matches the refusals of docs/sql.md that a mutation can earn. Any other is a fault.
+var documentedRefusal = regexp.MustCompile(`^a struct's field needs a name|^an output cannot hold a UNION within a UNION`)
+
 func compare(o oracle, r *run, query string, want [][]string) (outcome, string) {
 	got, err := r.answerOrPanic(query)
 	if err != nil {
 		if r.plan != nil && failsAlike(o, query, err) {
 			return alsoFails, ""
 		}
-		if errors.As(err, new(*plan.Refusal)) && strings.HasPrefix(err.Error(), "a struct's field needs a name") {
+		if errors.As(err, new(*plan.Refusal)) && documentedRefusal.MatchString(err.Error()) {
 			return refused, ""
 		}
 		return wrong, "failed: " + err.Error()

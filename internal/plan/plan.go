@@ -185,6 +185,10 @@ func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err 
 			name = fmt.Sprintf("%s_%d", row[0], n)
 		}
 		taken[syntax.Fold(name)] = true
+		if nestsUnions(row[1]) {
+			return nil, &Refusal{Reason: fmt.Sprintf("an output cannot hold a UNION within a UNION, which DuckDB writes to Parquet "+
+				"but cannot read back; cast column %q to VARCHAR or JSON", name)}
+		}
 		columns = append(columns, piece.Column{Name: name, Type: storable(row[1])})
 	}
 	return columns, nil

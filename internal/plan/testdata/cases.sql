@@ -342,3 +342,4 @@ SELECT to_json(q) FROM (SELECT ID FROM t1 FULL JOIN t2 USING (id)) q;
 SELECT list(s) FROM ((SELECT s FROM t1 ORDER BY id LIMIT 9) ORDER BY (SELECT max(id) FROM t2 WHERE t2.j = t1.j), id);
 SELECT to_json(struct_pack(odd := j % 2, level := GROUPING(j % 2))), count(*) FROM t1 GROUP BY j % 2;
 SELECT to_json(struct_pack(j % 2)) FROM t1 x GROUP BY j % 2; -- whole
+SELECT union_value(a := {b: union_value(c := id)})::VARCHAR, to_json(union_value(a := union_value(c := k))), {x: union_value(a := id), y: union_value(b := s)} FROM t1;
