@@ -7,15 +7,25 @@ import (
 	"braid/internal/piece"
 )
 
-// markNeeded works back from the output. An earlier stage is needed again if a later one loses a part.
-func (d *Driver) markNeeded() {
-	for i, st := range slices.Backward(d.stages) {
-		needed := st.last || slices.ContainsFunc(d.stages[i+1:], func(later *stage) bool {
-			return later.underWay() && later.follows(st)
-		})
-		if needed != st.needed {
-			st.needed = needed
-			st.touchAll()
+// settle works out all that follows from the reports. It goes from the output back, since a stage
+// is needed only while a later one is not final, and begins again if it has undone any work.
+func (d *Driver) settle() {
+	for undone := -1; undone != d.retractions; {
+		undone = d.retractions
+		for i, st := range slices.Backward(d.stages) {
+			needed := st.last || slices.ContainsFunc(d.stages[i+1:], func(later *stage) bool { return later.underWay() && later.follows(st) })
+			if needed != st.needed {
+				st.needed = needed
+				st.touchAll()
+			}
+			d.settleGroups(st)
+			d.conclude(st)
+			if st.underWay() {
+				d.checkReruns(st)
+			}
+			if st.underWay() && st.layout != nil {
+				d.layAgain(st)
+			}
 		}
 	}
 }
@@ -41,6 +51,7 @@ func (d *Driver) feed(st *stage) {
 	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Limits)
 	d.reset(st)
 	d.setFeed(st, feed)
+	d.settle()
 }
 
 // inputSites lists the sites that hold the splits or the parts that a stage maps.

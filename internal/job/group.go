@@ -2,6 +2,7 @@ package job
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"braid/internal/order"
@@ -11,12 +12,13 @@ import (
 // A group is one range of a stage's keys. What sites hold of it is the truth;
 // everything else here is worked out from that.
 type group struct {
-	number      int
-	held        []order.Holding // by site
-	guess, real []int64         // by share: the size of its own piece
-	seen        piece.Cover     // shares that have been in some piece
-	visited     siteSet         // that have held another site's piece
-	dirty       bool
+	number               int
+	held                 []order.Holding // by site
+	guess, real          []int64         // by share: the size of its own piece
+	seen                 piece.Cover     // shares that have been in some piece
+	visited              siteSet         // that have held another site's piece
+	dirty, unsettled     bool
+	partSeen, packedSeen bool // the stage's sizes have learned from these
 
 	// part is the run of the group's output that the job goes by. It is kept even
 	// while no site has it, since later stages may have read it.
@@ -60,27 +62,45 @@ func (st *stage) touch(g *group) {
 	}
 }
 
-func (st *stage) touchAll() {
-	for _, g := range st.groups {
-		st.touch(g)
+// unsettle has a group's facts worked out again.
+func (st *stage) unsettle(g *group) {
+	if !g.unsettled {
+		g.unsettled, st.unsettled = true, append(st.unsettled, g)
 	}
 }
 
-// hold takes all that a site has of a group, and learns what it can from the sizes.
-func (st *stage) hold(g *group, site int, h order.Holding) {
-	if len(g.spread) == 1 && g.spread[0].from == site && h.Packed > 0 && g.held[site].Packed == 0 {
-		st.sizes.packed.add(h.Packed, st.unknown(g, g.spread[0].bases))
+func (st *stage) touchAll() {
+	for _, g := range st.groups {
+		st.unsettle(g)
 	}
-	g.held[site] = h
+}
+
+// hold takes all that a site has of a group.
+func (st *stage) hold(g *group, site int, h order.Holding) {
+	g.held[site], g.seen = h, g.seen|h.Cover(st.layout.Whole())
+	st.unsettle(g)
+}
+
+// learn takes what it can from the sizes of a group's files.
+func (st *stage) learn(g *group) {
 	st.touch(g)
-	for _, p := range h.Pieces {
-		if g.seen |= p.Cover; p.Cover&^st.own(site) != 0 {
-			g.visited |= 1 << site
+	for site, h := range g.held {
+		for _, p := range h.Pieces {
+			if p.Cover&^st.own(site) != 0 {
+				g.visited |= 1 << site
+			} else if share := st.shareAt(site); p.Cover != 0 && g.real[share] == 0 {
+				g.real[share], st.early.begun = p.Size, st.early.begun|piece.Share(share)
+				st.sizes.pieces.add(p.Size, g.guess[share])
+			}
 		}
-		if share := st.shareAt(site); share >= 0 && p.Cover == piece.Share(share) && g.real[share] == 0 {
-			g.real[share], st.early.begun = p.Size, st.early.begun|piece.Share(share)
-			st.sizes.pieces.add(p.Size, g.guess[share])
-		}
+	}
+	if g.holders != 0 && !g.partSeen {
+		g.partSeen = true
+		st.sizes.parts.add(g.part.File.Size, st.sizes.merged(g, st.layout.Whole()))
+	}
+	if len(g.spread) == 1 && !g.packedSeen && g.held[g.spread[0].from].Packed > 0 {
+		g.packedSeen = true
+		st.sizes.packed.add(g.held[g.spread[0].from].Packed, st.unknown(g, g.spread[0].bases))
 	}
 }
 
@@ -112,22 +132,31 @@ func (g *group) copyAt(site int, last bool) *order.HeldPart {
 	return nil
 }
 
-// reconcile brings the groups whose facts have changed up to date.
+func byNumber(a, b *group) int { return a.number - b.number }
+
+// settleGroups brings the facts of the groups that have news up to date.
+func (d *Driver) settleGroups(st *stage) {
+	slices.SortFunc(st.unsettled, byNumber)
+	for _, g := range st.unsettled {
+		wasFinal, wasDone := g.holders != 0, g.done
+		d.choosePart(st, g)
+		g.done = g.holders != 0 && (!st.last || d.keepers(g).count() >= d.copies())
+		g.reduced, g.unsettled = g.reduced || g.holders != 0, false
+		st.final += count(g.holders != 0) - count(wasFinal)
+		st.done += count(g.done) - count(wasDone)
+	}
+	st.news, st.unsettled = append(st.news, st.unsettled...), st.unsettled[:0]
+}
+
+// reconcile works out which hops the touched groups have yet to make.
 func (d *Driver) reconcile(st *stage) {
+	slices.SortFunc(st.dirty, byNumber)
 	for i := 0; i < len(st.dirty); i++ { // uncommitting a group adds it again
 		g := st.dirty[i]
 		g.dirty, st.changed = false, append(st.changed, g)
-		wasFinal, wasDone := g.holders != 0, g.done
-		d.choosePart(st, g)
 		owes := d.followRoute(st, g)
 		g.spread = d.spread(st, g)
 		d.owe(g, append(owes, g.spread...))
-		g.done = g.holders != 0 && (!st.last || d.keepers(g).count() >= d.copies())
-		if g.holders != 0 { // sites may now leave its pieces unmade until a route needs them
-			g.reduced, g.seen = true, st.layout.Whole()
-		}
-		st.final += count(g.holders != 0) - count(wasFinal)
-		st.done += count(g.done) - count(wasDone)
 	}
 	st.dirty = st.dirty[:0]
 }
@@ -167,9 +196,7 @@ func (d *Driver) choosePart(st *stage, g *group) {
 			continue
 		}
 		found := g.held[i].Parts[0]
-		if g.part == nil {
-			st.sizes.parts.add(found.File.Size, st.sizes.merged(g, st.layout.Whole()))
-		} else {
+		if g.part != nil {
 			d.resetAfter(st)
 			if st.spec.Program != nil && g.part.Sum != found.Sum {
 				d.out.Fail = fickle("reducer", s.name)

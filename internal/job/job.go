@@ -85,7 +85,10 @@ type Driver struct {
 	replan   bool // the plan has not seen all that is observed
 	planning bool // a new one has been asked for
 	recall   *recall
-	meter    meter
+	// glimpsed has the stages whose glimpses have been looked at, and foreseen those of which that is all the planner knows.
+	glimpsed, foreseen map[piece.ID]bool
+	retractions        int // times that orders were taken back
+	meter              meter
 
 	owed       matrix // committed bytes that have yet to cross each link
 	committed  int64  // groups so far
@@ -98,7 +101,7 @@ type Driver struct {
 
 // New returns a driver that has ordered nothing yet.
 func New(c Config, now time.Duration) *Driver {
-	d := &Driver{Config: c, now: now, began: now, rank: c.Rank, observed: map[piece.ID]piece.Observed{}, replan: true}
+	d := &Driver{Config: c, now: now, began: now, rank: c.Rank, observed: map[piece.ID]piece.Observed{}, replan: true, glimpsed: map[piece.ID]bool{}, foreseen: map[piece.ID]bool{}}
 	for _, name := range c.chooseSites() {
 		d.sites = append(d.sites, &site{name: name})
 	}
@@ -169,6 +172,7 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 	if review {
 		d.reviewAt = now + reviewEvery
 	}
+	d.settle()
 	d.finishRecall()
 	if len(d.stages) > 0 {
 		d.advance(review)
@@ -188,12 +192,20 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 	return out
 }
 
-// advance takes every stage as far as it can go.
+// advance takes every stage as far as it can go, and then routes its groups.
 func (d *Driver) advance(review bool) {
 	for _, st := range d.stages {
-		d.markNeeded()
 		d.feed(st)
+		d.observeParts(st)
 		d.lay(st)
+	}
+	for _, st := range d.stages {
+		for _, g := range st.news {
+			st.learn(g)
+		}
+		st.news = nil
+	}
+	for _, st := range d.stages {
 		if st.layout == nil {
 			continue
 		}
@@ -204,11 +216,6 @@ func (d *Driver) advance(review bool) {
 		d.match(st)
 		d.commit(st)
 		d.reconcile(st)
-		d.conclude(st)
-	}
-	d.markNeeded()
-	for _, st := range d.stages {
-		d.reconcile(st) // a stage just fed may want earlier parts somewhere new
 		d.orderChanged(st)
 	}
 }

@@ -15,13 +15,10 @@ func (d *Driver) lay(st *stage) {
 	if st.feed == nil || !st.underWay() {
 		return
 	}
-	d.checkReruns(st)
-	if st.layout != nil {
-		d.layAgain(st)
-		if st.layout.Open == 0 {
-			return
-		}
+	if st.layout != nil && st.layout.Open == 0 {
+		return
 	}
+	defer d.settle()
 	open := st.unsampled()
 	if open == 0 {
 		d.observeSides(st)
@@ -59,13 +56,13 @@ func (st *stage) lackSample() (shares piece.Cover) {
 
 // observeSides has the plan made again with the stage's whole sample, once.
 func (d *Driver) observeSides(st *stage) {
-	if _, seen := d.observed[st.spec.ID]; seen && !st.foreseen {
+	if _, seen := d.observed[st.spec.ID]; seen && !d.foreseen[st.spec.ID] {
 		return
 	}
 	sides := sample.Observe(len(st.spec.Sides), st.samples(0))
 	// A lone rollup leaves the planner no choice to think over, unless it took it for small.
-	if st.foreseen || len(d.stages) > 1 || st.spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
-		st.foreseen = false
+	if d.foreseen[st.spec.ID] || len(d.stages) > 1 || st.spec.Single || len(sides) > 1 || len(sides) == 1 && len(sides[0].Hot) > 0 {
+		delete(d.foreseen, st.spec.ID)
 		d.observe(st, piece.Observed{Sides: sides})
 	}
 }
@@ -74,7 +71,7 @@ func (d *Driver) observeSides(st *stage) {
 // glimpse, for the rest of the map would be wasted if the stage is then dropped. If
 // it is kept, the planner is told again when all is mapped.
 func (d *Driver) foreseeSkew(st *stage, open piece.Cover) {
-	if _, seen := d.observed[st.spec.ID]; seen || st.layout != nil || st.spec.Single {
+	if _, seen := d.observed[st.spec.ID]; seen || st.layout != nil || st.spec.Single || d.glimpsed[st.spec.ID] {
 		return
 	}
 	samples := make([]sample.Share, len(st.shares))
@@ -86,11 +83,9 @@ func (d *Driver) foreseeSkew(st *stage, open piece.Cover) {
 			return
 		}
 	}
-	for _, sh := range st.shares {
-		sh.glimpse = nil
-	}
+	d.glimpsed[st.spec.ID] = true
 	if sides := sample.Observe(len(st.spec.Sides), samples); slices.ContainsFunc(sides, piece.ObservedSide.Skewed) {
-		st.foreseen = true
+		d.foreseen[st.spec.ID] = true
 		d.observe(st, piece.Observed{Sides: sides})
 	}
 }
@@ -137,7 +132,6 @@ func (d *Driver) name(st *stage, open piece.Cover) {
 	// A driver that has taken over may lack the samples that the stage was cut by, and cannot judge it without.
 	if st.lackSample()&^open == 0 && d.amiss(st, samples, held) {
 		d.unlay(st)
-		d.lay(st)
 		return
 	}
 	layout.Runs = slices.Clone(layout.Runs)

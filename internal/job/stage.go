@@ -19,21 +19,21 @@ type stage struct {
 
 	feed   *order.Feed
 	shares []*share
-	// foreseen says that what the planner was told of its sides came from glimpses.
-	foreseen bool
 
 	exchange
 }
 
 // An exchange is all that a stage has under one layout, and loses with it.
 type exchange struct {
-	layout  *order.Layout
-	groups  []*group
-	dirty   []*group // whose facts have changed since they were reconciled
-	changed []*group // since orders were last given
-	final   int      // groups whose part a live site holds
-	done    int      // groups whose part is everywhere that it is wanted
-	rested  bool     // all groups were final once
+	layout    *order.Layout
+	groups    []*group
+	dirty     []*group // whose facts have changed since they were reconciled
+	unsettled []*group // whose facts are to be worked out again
+	news      []*group // whose facts have changed since the last routing
+	changed   []*group // since orders were last given
+	final     int      // groups whose part a live site holds
+	done      int      // groups whose part is everywhere that it is wanted
+	rested    bool     // all groups were final once
 
 	sizes    sizes
 	early    early
@@ -166,6 +166,7 @@ func (d *Driver) unlay(st *stage) {
 	st.exchange = exchange{}
 	d.resetAfter(st)
 	d.startOver()
+	d.retractions++
 }
 
 func (d *Driver) resetAfter(st *stage) {
@@ -189,7 +190,10 @@ func (d *Driver) conclude(st *stage) {
 	for _, earlier := range d.before(st) {
 		earlier.touchAll()
 	}
-	if seen := d.observed[st.spec.ID]; !seen.Reduced {
+}
+
+func (d *Driver) observeParts(st *stage) {
+	if seen := d.observed[st.spec.ID]; st.isFinal() && !st.last && !seen.Reduced {
 		seen.Reduced = true
 		for _, g := range st.groups {
 			seen.Rows += g.part.Rows

@@ -27,6 +27,7 @@ func (d *Driver) giveUp() {
 		d.out.Fail = cmp.Or(d.out.Fail, outputFailure(d.output(), d.Allowance, d.Atlas.defaultOutput()))
 	}
 	tooLarge := d.cannotFit()
+	d.settle()
 	why, hopeless := d.stall()
 	switch d.stalled = why != ""; {
 	case d.out.Fail != "" || d.publishing.manifest != nil:
