@@ -90,7 +90,7 @@ func (a *attempt) prepare(recall bool) {
 		return
 	}
 	a.term.with(func() {
-		a.query, a.config, a.small = query, config, a.term.atlas.LooksSmall(first.Stages)
+		a.query, a.config, a.small = query, config, job.LooksSmall(a.term.atlas, first.Stages)
 		a.waiting = wait{why: "it is queued behind other jobs", inTurn: true}
 	})
 }
@@ -138,6 +138,9 @@ func (a *attempt) decide() {
 		if o.To == t.self {
 			a.profileMemo(o.Memo)
 		}
+	}
+	if len(decisions.Refused) > 0 {
+		slog.Warn("a job's router made proposals that were refused", "job", a.record.ID, "count", len(decisions.Refused), "first", decisions.Refused[0])
 	}
 	if decisions.Plan != nil {
 		query := a.query

@@ -1,16 +1,19 @@
-package job
+package job_test
 
 import (
 	"testing"
 	"time"
 
+	"braid/internal/job"
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/place"
+	"braid/internal/sample"
 )
 
 // threeSites has links of 1 MB/s, but for a hundredth of that from a to b.
-func threeSites() *Atlas {
-	atlas, names := NewAtlas(), []piece.Site{"a", "b", "c"}
+func threeSites() *job.Atlas {
+	atlas, names := job.NewAtlas(), []piece.Site{"a", "b", "c"}
 	for _, from := range names {
 		links := map[piece.Site]order.Link{"a": {Rate: 1e6}, "b": {Rate: 1e6}, "c": {Rate: 1e6}}
 		if from == "a" {
@@ -25,8 +28,8 @@ func threeSites() *Atlas {
 
 func TestAForecastGoesByTheLinksAndByWhereKeysLie(t *testing.T) {
 	demand := piece.Demand{Held: map[piece.Site]int64{"a": 100e6, "b": 100e6, "c": 100e6}, Out: 3e6}
-	foresee := func() (f Forecast, all int64) {
-		f = Foresee(threeSites(), "a", []piece.Stage{{}}, []piece.Demand{demand})
+	foresee := func() (f job.Forecast, all int64) {
+		f = job.Foresee(threeSites(), "a", []piece.Stage{{}}, []piece.Demand{demand})
 		for _, row := range f.Bytes {
 			all += row[0] + row[1] + row[2]
 		}
@@ -41,26 +44,34 @@ func TestAForecastGoesByTheLinksAndByWhereKeysLie(t *testing.T) {
 	}
 }
 
+// mapping returns a driver that has heard, ten seconds after it fed the first stage, how far site c is with its map.
+func mapping(p order.Progress, plan ...piece.Stage) (*job.Driver, piece.ID) {
+	d := job.New(job.Config{Self: "a", Atlas: threeSites(), Options: job.Options{Rule: place.Single, Unpacked: true}, Holders: map[string][]piece.Site{"t": {"c"}}}, 0)
+	d.Decide(0)
+	d.Planned(plan)
+	p.Feed = d.Decide(0).Orders[0].Feeds[0].ID
+	d.Reported("c", order.Report{Progress: []order.Progress{p}})
+	d.Decide(10 * time.Second)
+	return d, p.Feed
+}
+
 func TestTheOutlookNamesWhatIsSlowest(t *testing.T) {
-	d := New(Config{Self: "a", Atlas: threeSites()}, 0)
-	d.watchSites()
-	d.now = 10 * time.Second
-	d.stages = []*stage{{spec: &piece.Stage{}, needed: true, shares: []*share{{site: 2, Progress: order.Progress{Mapped: 10, Batches: 40}}}}}
+	d, _ := mapping(order.Progress{Mapped: 10, Batches: 40}, stage)
 	if o := d.Outlook(); o.Left != 30*time.Second || o.Pace != "it waits for c to map its input: 10 of 40 batches are done" {
 		t.Errorf("while mapping: %+v", o)
 	}
-	d.owed[0][1], d.owed[1][2] = 1e6, 50e6
-	if o := d.Outlook(); o.Left != 100*time.Second || o.Pace != "it waits most for the link from a to b, which has 1.0 MB of it to carry at 80 kbit/s" {
+	d, feed := mapping(order.Progress{Mapped: 10, Batches: 40}, piece.Stage{ID: stage.ID, Sides: stage.Sides, Yield: 1})
+	whole := sample.Share{{Rows: 1e6, Bytes: 50e6, Marks: []sample.Mark{{Key: piece.Key("k"), Rows: 1, Bytes: 50e6}}}}
+	d.Reported("c", order.Report{Progress: []order.Progress{{Feed: feed, Mapped: 40, Batches: 40, Sample: whole}}})
+	d.Decide(10 * time.Second)
+	if o := d.Outlook(); o.Left.Round(time.Second) != 50*time.Second || o.Pace != "it waits most for the link from c to a, which has 50 MB of it to carry at 8 Mbit/s" {
 		t.Errorf("while sending: %+v", o)
 	}
 }
 
 func TestTheOutlookCountsExchangesThatHaveNotBegun(t *testing.T) {
-	d := New(Config{Self: "a", Atlas: threeSites()}, 0)
-	d.watchSites()
-	d.now = 10 * time.Second
-	mapping := &stage{spec: &piece.Stage{Bytes: 1}, needed: true, shares: []*share{{Progress: order.Progress{Mapped: 10, Batches: 40, Bytes: 75e6}}}}
-	d.stages = []*stage{mapping, {spec: &piece.Stage{Bytes: 150e6, Yield: 1}, needed: true, last: true}}
+	second := piece.Stage{ID: piece.Name("second"), Sides: []piece.Side{{From: stage.ID}}, Bytes: 150e6, Yield: 1}
+	d, _ := mapping(order.Progress{Mapped: 10, Batches: 40, Bytes: 75e6}, stage, second)
 	// 30 s of mapping; then two thirds of 300 MB and of 150 MB, and a copy of 150 MB, at 5 MB/s in all.
 	if left := d.Outlook().Left.Round(time.Second); left != 120*time.Second {
 		t.Errorf("it expects %v", left)

@@ -1,20 +1,17 @@
-// Package job decides how one attempt at a job goes, from its plan to its
-// manifest.
+// Package job decides how one attempt at a job goes, from its plan to its manifest.
 //
-// A Driver believes only what sites report, and works out the rest again whenever
-// that changes. So a loss needs no recovery path of its own, and another driver can
-// take over from the pieces that exist (recall.go). Each decision takes every stage
-// as far along this way as it can go:
+// A Driver believes only what sites report, and works out the rest again whenever that changes.
+// So a loss needs no recovery path of its own, and another driver can take over from the pieces
+// that exist. The work is divided so that a change to speed cannot be a change to safety:
 //
-//	feed.go     give it its input, once the stages before it are final
-//	layout.go   cut its keys into groups, once samples show how they lie
-//	match.go    offer each group a reducer and a route, again every second
-//	commit.go   bind to their offers enough groups to fill the links for a few seconds
-//	review.go   take back those that a link or a site would make late
-//	spread.go   send each group's part to the sites that need it
-//	orders.go   tell each site what has changed for it
-//	limits.go   fail the job if its output is over its limit
-//	publish.go  ask for the manifest to be written, once two sites confirm every part
+//	rules     the job's state, and rules 2, 4 and 5; nothing else can change that state
+//	route     reads a view of it, and proposes how keys are cut and where bytes go
+//	watch     reads the view, and says what the job waits for and when to give up
+//	explain   reads all three, for status and forecasts; it decides nothing
+//	atlas     what is known of sites and links, for all jobs
+//
+// This package joins them. It passes proposals to the rules, asks for plans (plan.go), recalls
+// an earlier driver's choices (recall.go), and keeps each site's orders flowing (orders.go).
 //
 // It is pure: no clock, socket or goroutine, and the same calls give the same
 // decisions. Tell it and its Atlas what happened, then call Decide, and call
@@ -23,16 +20,25 @@ package job
 
 import (
 	"cmp"
-	"maps"
-	"slices"
 	"time"
 
+	"braid/internal/job/explain"
+	"braid/internal/job/route"
+	"braid/internal/job/rules"
+	"braid/internal/job/watch"
 	"braid/internal/order"
 	"braid/internal/piece"
 )
 
-// Tick is the longest that a caller should leave between decisions.
-const Tick = 100 * time.Millisecond
+// These are all of the package's constants. Each was chosen by hand.
+const (
+	// Tick is the longest that a caller should leave between decisions.
+	Tick = 100 * time.Millisecond
+	// reviewEvery is the time between looks at all that is under way. It is half of that between matchings.
+	reviewEvery = 500 * time.Millisecond
+	// recallFor bounds the wait for sites' memos. Any one site's is usually whole.
+	recallFor = 3 * time.Second
+)
 
 // Config describes one attempt, whose input is pinned.
 type Config struct {
@@ -51,6 +57,15 @@ type Config struct {
 	// Allowance may be changed at any time, and applies from the next decision.
 	Allowance piece.Allowance
 	Options
+	// NewRouter, if it is set, makes the router to use in place of package route's.
+	NewRouter func(*rules.View) Router
+}
+
+// A Router proposes; see route.Router for each method. Whatever it proposes, the job's answer is right.
+type Router interface {
+	Home(*rules.Group) int
+	Cut(*rules.Stage) (cut rules.Cut, ok bool)
+	Route(changed []*rules.Group, review bool) []rules.Route
 }
 
 // Decisions are for the caller to carry out.
@@ -64,6 +79,8 @@ type Decisions struct {
 	Publish *piece.Manifest
 	// Fail, if it is not empty, is why the job cannot finish.
 	Fail string
+	// Refused says why the rules did not take some of the router's proposals. It is worth logging.
+	Refused []error
 }
 
 // Orders go to the lead of a site.
@@ -75,38 +92,39 @@ type Orders struct {
 // A Driver runs one attempt.
 type Driver struct {
 	Config
-	now, began time.Duration
-	sites      []*site  // by name; a site's number is its place here
-	net        *network // as the present decision sees it, once it has looked
-	rank       piece.Rank
+	explain.Job
+	rules *rules.Job
+	// proposer is the router, unless the configuration has another. Ranks and explanations always come from the router.
+	router   *route.Router
+	proposer Router
+	watch    *watch.Watch
 
-	stages   []*stage
-	observed map[piece.ID]piece.Observed
-	replan   bool // the plan has not seen all that is observed
-	planning bool // a new one has been asked for
-	recall   *recall
-	// glimpsed has the stages whose glimpses have been looked at, and foreseen those of which that is all the planner knows.
-	glimpsed, foreseen map[piece.ID]bool
-	retractions        int // times that orders were taken back
-	meter              meter
-
-	owed       matrix // committed bytes that have yet to cross each link
-	committed  int64  // groups so far
-	reviewAt   time.Duration
-	publishing publishing
-	disks      diskWatch
-	stalled    bool // as of the last review
-	out        Decisions
+	began, reviewAt time.Duration
+	rank            piece.Rank
+	planning        planning
+	recall          *recall
+	sites           []*site // by number
+	retractions     int     // of the rules, as of the last orders
+	out             Decisions
 }
 
 // New returns a driver that has ordered nothing yet.
 func New(c Config, now time.Duration) *Driver {
-	d := &Driver{Config: c, now: now, began: now, rank: c.Rank, observed: map[piece.ID]piece.Observed{}, replan: true, glimpsed: map[piece.ID]bool{}, foreseen: map[piece.ID]bool{}}
-	for _, name := range c.chooseSites() {
+	names := c.chooseSites()
+	d := &Driver{Config: c, began: now, rank: c.Rank, planning: newPlanning()}
+	d.rules = rules.New(rules.Config{Sites: names, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits}, now)
+	view := &d.rules.View
+	d.router = route.New(route.Config{
+		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Patient: c.Patient,
+	}, view)
+	d.watch = watch.New(watch.Config{Atlas: c.Atlas, Deadline: c.Deadline, TakenOver: c.Recall}, view, d.router)
+	d.Job, d.proposer = explain.New(c.Self, view, d.router, d.watch), d.router
+	if c.NewRouter != nil {
+		d.proposer = c.NewRouter(view)
+	}
+	for _, name := range names {
 		d.sites = append(d.sites, &site{name: name})
 	}
-	d.owed = newMatrix(len(d.sites))
-	d.meter.stalls = make([]order.Stall, len(d.sites))
 	if c.Recall {
 		d.recall = &recall{answered: map[piece.Site]bool{}}
 	}
@@ -116,75 +134,50 @@ func New(c Config, now time.Duration) *Driver {
 // Planned gives the plan that was asked for: its stages in an order in which
 // they can run, the output last. Stages that the last plan had go on as they are.
 func (d *Driver) Planned(specs []piece.Stage) {
-	d.planning = false
-	old := d.stages
-	d.stages = nil
-	for i := range specs {
-		last := i == len(specs)-1
-		at := slices.IndexFunc(old, func(st *stage) bool { return st.spec.ID == specs[i].ID && st.last == last })
-		if at < 0 {
-			d.stages = append(d.stages, &stage{spec: &specs[i], last: last})
-			continue
-		}
-		d.stages = append(d.stages, old[at])
-		old = slices.Delete(old, at, at+1)
+	d.planning.asked, d.reviewAt = false, d.rules.Now()
+	d.rules.Plan(specs)
+	if d.recall != nil {
+		d.rules.Adopt(d.recall.Memo)
+		d.recall = nil
 	}
-	for _, st := range old {
-		d.reset(st)
-	}
-	d.adopt()
-	d.reviewAt = d.now
 }
 
 // Reported takes a site's report.
 func (d *Driver) Reported(from piece.Site, r order.Report) {
-	s := d.number(from)
-	if s < 0 || r.Epoch != d.Epoch {
+	site := d.rules.Number(from)
+	if site < 0 || r.Epoch != d.Epoch {
 		return
 	}
-	if r.Failure != "" {
-		d.out.Fail = r.Failure
-	}
-	d.disks.hear(d.sites[s], r, d.now)
-	d.meter.hear(s, r)
+	d.fail(r.Failure)
 	if r.Recalled != nil && d.recall != nil {
 		d.recall.hear(from, r.Recalled)
-		if turn := r.Recalled.Turn; turn != 0 {
-			d.Rank.Turn = min(d.Rank.Turn, turn)
-		}
+		d.Rank.Turn = min(d.Rank.Turn, cmp.Or(r.Recalled.Turn, d.Rank.Turn))
 	}
-	for _, st := range d.stages {
-		st.hear(s, r, d.now)
-	}
-	if r.Confirmed != nil {
-		d.confirmed(s, r.Confirmed)
-	}
+	d.watch.Hear(site, r)
+	d.rules.Hear(site, r)
 }
+
+// Unpublished says that the manifest may not be in the ledger.
+func (d *Driver) Unpublished() { d.rules.Unpublished() }
 
 // Decide returns what to do now. Time is counted as for the Atlas.
 func (d *Driver) Decide(now time.Duration) Decisions {
-	if now-d.now > asleepAfter && d.publishing.manifest != nil {
-		d.Unpublished()
-	}
-	d.now, d.net = now, nil
-	d.askRules()
-	review := d.watchSites() || now >= d.reviewAt
+	wasLive := d.rules.Live()
+	d.tick(now)
+	review := d.rules.Live() != wasLive || now >= d.reviewAt
 	if review {
 		d.reviewAt = now + reviewEvery
 	}
-	d.settle()
 	d.finishRecall()
-	if len(d.stages) > 0 {
+	if d.rules.Output() != nil {
 		d.advance(review)
-		d.rerank()
 		d.publish()
 		if review {
-			d.giveUp()
-			d.out.Fail = cmp.Or(d.out.Fail, d.forbidden())
+			d.review()
 		}
 	}
-	if d.replan && !d.planning && (d.recall == nil || d.recall.over) {
-		d.replan, d.planning, d.out.Plan = false, true, maps.Clone(d.observed)
+	if d.recall == nil || d.recall.over {
+		d.out.Plan = d.planning.ask()
 	}
 	d.send()
 	out := d.out
@@ -192,76 +185,80 @@ func (d *Driver) Decide(now time.Duration) Decisions {
 	return out
 }
 
+func (d *Driver) tick(now time.Duration) {
+	var live rules.SiteSet
+	for number, s := range d.sites {
+		if d.Atlas.Live(s.name, now) {
+			live |= 1 << number
+		}
+	}
+	barred, lastResort := d.askPermit()
+	d.router.LastResort = lastResort
+	d.rules.Tick(now, live, barred)
+}
+
 // advance takes every stage as far as it can go, and then routes its groups.
+// No stage is fed or cut while the plan may be about to change.
 func (d *Driver) advance(review bool) {
-	for _, st := range d.stages {
-		d.feed(st)
-		d.observeParts(st)
-		d.lay(st)
+	stages := d.rules.Stages()
+	for _, st := range stages {
+		// A stage that is held up by a dark site is fed again, if its input has been remade elsewhere.
+		if st.IsNeeded() && !d.planning.isStale() && (!st.IsFed() || d.watch.DarkSite(st) != "") && st.InputIsFinal() {
+			d.note(d.rules.Feed(st, d.proposer.Home))
+		}
+		d.planning.look(st, len(stages) > 1)
+		if st.IsFed() && st.UnderWay() && !d.planning.isStale() {
+			if cut, ok := d.proposer.Cut(st); ok {
+				d.note(d.rules.Cut(st, cut))
+			}
+		}
 	}
-	for _, st := range d.stages {
-		for _, g := range st.news {
-			st.learn(g)
-		}
-		st.news = nil
+	for _, r := range d.proposer.Route(d.rules.Changed(), review) {
+		d.note(d.rules.Route(r))
 	}
-	for _, st := range d.stages {
-		if st.layout == nil {
-			continue
+	base := d.Rank
+	base.Stalled = d.watch.Stalled()
+	d.rank = d.router.Rerank(base)
+}
+
+func (d *Driver) publish() {
+	if d.rules.ReadyToConfirm() {
+		if why := d.watch.OverOutput(d.Allowance); why != "" {
+			d.fail(why)
+		} else {
+			d.rules.Confirm()
 		}
-		if review {
-			d.review(st)
-		}
-		d.reconcile(st)
-		d.match(st)
-		d.commit(st)
-		d.reconcile(st)
-		d.orderChanged(st)
+	}
+	manifest, failure := d.rules.Outcome()
+	d.out.Publish = manifest
+	d.fail(failure)
+}
+
+// review has work redone that has filled some site's disks, and fails a job that cannot finish.
+func (d *Driver) review() {
+	relief, tooLarge := d.watch.ReviewDisks()
+	for _, st := range relief.Redo {
+		d.rules.Reset(st)
+	}
+	for number := range relief.Purge.All() {
+		d.sites[number].purges++
+		d.startOver()
+	}
+	d.fail(d.watch.GiveUp(d.Allowance, tooLarge))
+	d.fail(d.forbidden())
+}
+
+// fail keeps the first reason, if it is given one.
+func (d *Driver) fail(why string) { d.out.Fail = cmp.Or(d.out.Fail, why) }
+
+func (d *Driver) note(refusal error) {
+	if refusal != nil {
+		d.out.Refused = append(d.out.Refused, refusal)
 	}
 }
 
-// planIsStale reports whether the plan may be about to change. No stage is fed or cut meanwhile.
-func (d *Driver) planIsStale() bool { return d.replan || d.planning }
+// Stalled reports whether the job waits for something that no other job's end will bring.
+func (d *Driver) Stalled() bool { return d.watch.Stalled() }
 
-// watchSites reports whether any site has gone dark or come back.
-func (d *Driver) watchSites() (changed bool) {
-	for _, s := range d.sites {
-		if live := d.Atlas.live(s.name, d.now); live != s.live {
-			s.live, changed = live, true
-		}
-	}
-	if changed {
-		for _, st := range d.stages {
-			st.touchAll()
-		}
-	}
-	return changed
-}
-
-func (d *Driver) number(name piece.Site) int {
-	return slices.IndexFunc(d.sites, func(s *site) bool { return s.name == name })
-}
-
-func (d *Driver) stage(id piece.ID) *stage {
-	for _, st := range d.stages {
-		if st.spec.ID == id {
-			return st
-		}
-	}
-	return nil
-}
-
-// output is the last stage, whose parts are the job's.
-func (d *Driver) output() *stage { return d.stages[len(d.stages)-1] }
-
-// copies says how many sites must keep each part of the output (rule 5).
-func (d *Driver) copies() int { return min(2, len(d.sites)) }
-
-func (d *Driver) liveSites() (sites siteSet) {
-	for i, s := range d.sites {
-		if s.live {
-			sites |= 1 << i
-		}
-	}
-	return sites
-}
+// Load returns the traffic that the attempt still plans, if it is enough for other drivers to reckon with.
+func (d *Driver) Load() (order.Load, bool) { return d.router.Load() }

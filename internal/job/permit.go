@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"braid/internal/job/rules"
 	"braid/internal/permit"
 	"braid/internal/piece"
 )
@@ -34,8 +35,8 @@ func (c Config) chooseSites() []piece.Site {
 
 // Forgone lists the savings that the job's plan must do without: those that were turned
 // off, and all that broadcast if a site that holds input may not receive the job's data.
-func (c Config) Forgone(rules permit.Rules) []piece.Saving {
-	barred := func(site piece.Site) bool { return rules.Ask(c.data(), site, permit.Work) == permit.No }
+func (c Config) Forgone(permits permit.Rules) []piece.Saving {
+	barred := func(site piece.Site) bool { return permits.Ask(c.data(), site, permit.Work) == permit.No }
 	for _, holders := range c.Holders {
 		if slices.ContainsFunc(holders, barred) {
 			return slices.Concat(c.Forgo, piece.Broadcasts)
@@ -44,40 +45,36 @@ func (c Config) Forgone(rules permit.Rules) []piece.Saving {
 	return c.Forgo
 }
 
-// askRules notes, for this decision, what each site may be sent. A site that may not keep
-// the output is sent nothing at all, since any reducer of the last stage keeps its part.
-func (d *Driver) askRules() {
+// askPermit finds what each site may be sent just now. A site that may not keep the
+// output is sent nothing at all, since any reducer of the last stage keeps its part.
+func (d *Driver) askPermit() (barred, lastResort rules.SiteSet) {
 	data := d.data()
-	for _, s := range d.sites {
+	for number, s := range d.sites {
 		output := d.Atlas.Rules.Ask(data, s.name, permit.Output)
-		s.barred = max(output, d.Atlas.Rules.Ask(data, s.name, permit.Work)) == permit.No
-		s.lastResort = output == permit.LastResort
-	}
-}
-
-func (d *Driver) barredSites() (sites siteSet) {
-	for i, s := range d.sites {
-		if s.barred {
-			sites |= 1 << i
+		if max(output, d.Atlas.Rules.Ask(data, s.name, permit.Work)) == permit.No {
+			barred |= 1 << number
+		}
+		if output == permit.LastResort {
+			lastResort |= 1 << number
 		}
 	}
-	return sites
+	return barred, lastResort
 }
 
 // forbidden says why the rules leave the job no way to finish, or is empty.
 func (d *Driver) forbidden() string {
-	barred := d.barredSites()
-	if barred&d.liveSites() == 0 {
+	barred := d.rules.Barred()
+	if barred&d.rules.Live() == 0 {
 		return "" // a removed site is never live, and the job waits for it as for a dark one
 	}
-	if open := len(d.sites) - barred.count(); open < d.copies() {
-		return fmt.Sprintf("its output must be kept at %d sites, and its data may go to only %d", d.copies(), open)
+	if open := len(d.sites) - barred.Len(); open < d.rules.Copies() {
+		return fmt.Sprintf("its output must be kept at %d sites, and its data may go to only %d", d.rules.Copies(), open)
 	}
-	for _, st := range d.stages {
-		broadcasts := slices.ContainsFunc(st.spec.Sides, func(side piece.Side) bool { return len(side.Wholes) > 0 })
-		for _, sh := range st.shares {
-			if broadcasts && barred.has(sh.site) {
-				return fmt.Sprintf("it must broadcast a table to site %s, where its data may not go; rewrite the subquery or join as a join on equal keys", d.sites[sh.site].name)
+	for _, st := range d.rules.Stages() {
+		broadcasts := slices.ContainsFunc(st.Spec().Sides, func(side piece.Side) bool { return len(side.Wholes) > 0 })
+		for _, sh := range st.Shares() {
+			if broadcasts && barred.Has(sh.Site) {
+				return fmt.Sprintf("it must broadcast a table to site %s, where its data may not go; rewrite the subquery or join as a join on equal keys", d.sites[sh.Site].name)
 			}
 		}
 	}

@@ -40,8 +40,8 @@ func (m Memo) check() error {
 		}
 	}
 	for _, l := range m.Layouts {
-		if l == nil || !l.sound() {
-			return errors.New("a layout does not match its shares and groups")
+		if err := l.Check(); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -63,6 +63,14 @@ func (f *Feed) sound() bool {
 		}
 	}
 	return len(f.Sites) <= piece.MaxShares && !slices.ContainsFunc(read, func(id piece.ID) bool { return f.Source(id) == nil })
+}
+
+// Check says why a lead could not follow the layout.
+func (l *Layout) Check() error {
+	if l == nil || !l.sound() {
+		return errors.New("a layout does not match its shares and groups")
+	}
+	return nil
 }
 
 func (l *Layout) sound() bool {

@@ -44,12 +44,7 @@ func (l *Layout) HasFewGroups() bool { return l.Groups() <= 4 }
 func (l *Layout) Whole() piece.Cover { return piece.Whole(len(l.Runs)) }
 
 // Bytes is the size of all shares' own pieces, by the sample.
-func (l *Layout) Bytes() (size int64) {
-	for _, o := range l.Overlaps {
-		size += o.Bytes * int64(o.Cover.Len())
-	}
-	return size
-}
+func (l *Layout) Bytes() int64 { return sample.Apart(l.Overlaps) }
 
 // Run is the fingerprint of all that these shares' maps wrote, in the runs that the layout names.
 func (l *Layout) Run(cover piece.Cover) (sum piece.Fingerprint) {

@@ -95,6 +95,14 @@ type Overlap struct {
 	Bytes int64
 }
 
+// Apart is the bytes of all shares' own pieces, before any are merged.
+func Apart(overlaps []Overlap) (size int64) {
+	for _, o := range overlaps {
+		size += o.Bytes * int64(o.Cover.Len())
+	}
+	return size
+}
+
 // Overlaps tells how far merging the shares will shrink them.
 func Overlaps(stage *piece.Stage, shares []Share) []Overlap {
 	sizes := map[piece.Cover]float64{}

@@ -1,4 +1,6 @@
-package job
+// Package atlas holds what the drivers at one site know of all sites and links. It is
+// shared by all their jobs, and all of it is a hint: it may be stale, or wrong.
+package atlas
 
 import (
 	"maps"
@@ -12,9 +14,9 @@ import (
 	"braid/internal/piece"
 )
 
-// darkAfter is how long a site may be out of touch before work moves away
-// from it. A change of lead takes less.
-const darkAfter = 4 * time.Second
+// DarkAfter is how long a site may be out of touch before work moves away
+// from it. It was chosen by hand, to be longer than a change of lead takes.
+const DarkAfter = 4 * time.Second
 
 // An Atlas is what the drivers at one site know of all sites and links.
 type Atlas struct {
@@ -32,8 +34,8 @@ type atlasSite struct {
 	order.Bulletin
 }
 
-// NewAtlas returns an atlas that knows of no site.
-func NewAtlas() *Atlas { return &Atlas{sites: map[piece.Site]*atlasSite{}} }
+// New returns an atlas that knows of no site.
+func New() *Atlas { return &Atlas{sites: map[piece.Site]*atlasSite{}} }
 
 // Add names a site, which is not connected yet.
 func (a *Atlas) Add(name piece.Site, now time.Duration) {
@@ -78,7 +80,13 @@ func (a *Atlas) UsualRate() int64 {
 	if len(known) == 0 {
 		return 0
 	}
-	return 1 << (bits.Len64(uint64(median(known))) - 1)
+	slices.Sort(known)
+	return 1 << (bits.Len64(uint64(known[len(known)/2])) - 1)
+}
+
+// Rate is the bytes a second to plan a link's work with, as package gauge gives it.
+func (a *Atlas) Rate(now time.Duration, from, to piece.Site) (rate float64, shaky bool) {
+	return a.gauge.Rate(now, from, to)
 }
 
 // Sites lists the sites by name.
@@ -88,23 +96,26 @@ func (a *Atlas) Sites() []piece.Site { return slices.Sorted(maps.Keys(a.sites)) 
 func (a *Atlas) Silent(name piece.Site, now time.Duration) time.Duration {
 	switch s := a.sites[name]; {
 	case s == nil:
-		return now + darkAfter
+		return now + DarkAfter
 	case s.connection == 0:
 		return max(now-s.since, 1)
 	}
 	return 0
 }
 
-func (a *Atlas) live(name piece.Site, now time.Duration) bool { return a.Silent(name, now) < darkAfter }
+// Live reports whether a site is in touch, or has not been silent for long enough to count as dark.
+func (a *Atlas) Live(name piece.Site, now time.Duration) bool { return a.Silent(name, now) < DarkAfter }
 
-func (a *Atlas) connection(name piece.Site) int {
+// Connection is a number that changes with each new connection to a site, and is 0 while there is none.
+func (a *Atlas) Connection(name piece.Site) int {
 	if s := a.sites[name]; s != nil {
 		return s.connection
 	}
 	return 0
 }
 
-func (a *Atlas) bulletin(name piece.Site) order.Bulletin {
+// Bulletin is the last that a site sent.
+func (a *Atlas) Bulletin(name piece.Site) order.Bulletin {
 	if s := a.sites[name]; s != nil {
 		return s.Bulletin
 	}

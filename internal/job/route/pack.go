@@ -1,4 +1,4 @@
-package job
+package route
 
 import (
 	"slices"
@@ -6,18 +6,9 @@ import (
 	"braid/internal/piece"
 )
 
-const (
-	// packAbove is the least part for which two more tasks are quicker than the
-	// bytes that they save.
-	packAbove = 48 << 10
-	// packRate is the link speed, for each task slot at its ends, above which
-	// processors are scarcer than the link.
-	packRate = 4 << 20
-)
-
 // packs reports whether a hop of the job's output is worth packing.
-func (d *Driver) packs(st *stage, h hop) bool {
-	return st.last && !d.Unpacked && h.size > packAbove && !d.network().links[h.from][h.to].Plain
+func (r *Router) packs(st *stage, h hop) bool {
+	return st.IsOutput() && !r.config.Unpacked && h.size > packAbove && !r.network().links[h.From][h.To].Plain
 }
 
 // markPlain finds the links that are too fast for that.
@@ -33,8 +24,8 @@ func (n *network) markPlain() {
 // rebate is how much of a piece that the second site has need not cross again in the
 // packed part. Only a rollup's part says what its pieces say, and then only if no filter has shrunk it.
 func (st *stage) rebate() float64 {
-	if len(st.spec.Sides) == 1 && st.sizes.parts.of(100) > 50 {
-		return 0.9
+	if len(st.Spec().Sides) == 1 && st.sizes.parts.of(100) > 50 {
+		return rebateShare
 	}
 	return 0
 }
@@ -47,8 +38,8 @@ func (st *stage) basesOf(g *group, hops []hop, from, reducer int) (bases []piece
 	}
 	var known piece.Cover
 	for _, h := range hops {
-		if h.from == from && h.to == reducer {
-			bases, known = append(bases, h.cover), known|h.cover
+		if h.From == from && h.To == reducer {
+			bases, known = append(bases, h.Cover), known|h.Cover
 		}
 	}
 	for _, cover := range g.covers(reducer) {
@@ -73,16 +64,17 @@ func (st *stage) unknown(g *group, bases []piece.Cover) int64 {
 
 // weigh sets what a hop of a part has yet to carry.
 func (st *stage) weigh(g *group, h hop) hop {
-	h.packed = h.packed && !g.held[h.from].Plain && !g.held[h.to].Plain
-	switch {
-	case !h.packed:
+	atSender, senderFailed := g.Packed(h.From)
+	atReceiver, receiverFailed := g.Packed(h.To)
+	switch h.Packed = h.Packed && !senderFailed && !receiverFailed; {
+	case !h.Packed:
 		h.size = st.sizes.part(g)
-	case g.held[h.to].Packed > 0:
+	case atReceiver > 0:
 		h.size = 0
-	case g.held[h.from].Packed > 0:
-		h.size = g.held[h.from].Packed
+	case atSender > 0:
+		h.size = atSender
 	default:
-		h.size = st.sizes.packed.of(st.unknown(g, h.bases))
+		h.size = st.sizes.packed.of(st.unknown(g, h.Bases))
 	}
 	return h
 }

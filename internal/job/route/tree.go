@@ -1,22 +1,23 @@
-package job
+package route
 
 import (
 	"cmp"
 	"slices"
 
+	"braid/internal/job/rules"
 	"braid/internal/piece"
 	"braid/internal/place"
 )
 
-// A hop is one file over one link: a piece, or the part if it has no cover.
+// A hop is one file over one link, with what it was expected to cost.
 type hop struct {
-	from, to int
-	cover    piece.Cover
-	size     int64
-	rate     float64 // of the link when the hop was chosen
-	// packed says that the part goes packed, against the pieces that the receiver sent.
-	packed bool
-	bases  []piece.Cover
+	rules.Hop
+	size int64
+	rate float64 // of the link when the hop was chosen
+}
+
+func (n *network) hop(from, to int, cover piece.Cover, size int64) hop {
+	return hop{rules.Hop{From: from, To: to, Cover: cover}, size, n.links[from][to].Rate}
 }
 
 // A route brings a group's pieces to its reducer, or those of them that can go
@@ -25,9 +26,6 @@ type route struct {
 	cover piece.Cover
 	hops  []hop
 }
-
-// reducing reports whether the group has a route for all of its pieces.
-func (st *stage) reducing(g *group) bool { return g.route != nil && g.route.cover == st.layout.Whole() }
 
 // A tile is a piece that a route starts from.
 type tile struct {
@@ -52,21 +50,19 @@ func (o *offer) cover() (cover piece.Cover) {
 
 // tiles picks pieces that add up to all of the group that live sites have, preferring
 // those that have come furthest. A live site can always make its own pieces again.
-func (d *Driver) tiles(st *stage, g *group) (tiles []tile, ok bool) {
+func (r *Router) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 	var all []tile
-	for i, s := range d.sites {
-		for _, p := range g.held[i].Pieces {
-			if s.live {
-				all = append(all, tile{i, p.Cover, max(p.Size, 1)})
-			}
+	for i := range r.view.Live().All() {
+		for p := range g.Pieces(i) {
+			all = append(all, tile{i, p.Cover, max(p.Size, 1)})
 		}
 	}
-	atOrigin := func(t tile) bool { return st.own(t.site).Contains(t.cover) }
+	atOrigin := func(t tile) bool { return st.Own(t.site).Contains(t.cover) }
 	slices.SortStableFunc(all, func(a, b tile) int {
 		return cmp.Or(b.cover.Len()-a.cover.Len(), count(b.site == g.toward)-count(a.site == g.toward), count(atOrigin(a))-count(atOrigin(b)))
 	})
-	for i, s := range d.sites {
-		if own := st.own(i); own != 0 && s.live {
+	for i := range r.view.Live().All() {
+		if own := st.Own(i); own != 0 {
 			all = append(all, tile{i, own, st.sizes.apart(g, own)})
 		}
 	}
@@ -74,9 +70,9 @@ func (d *Driver) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 	for i, t := range all {
 		covers[i], reach = t.cover, reach|t.cover
 	}
-	reach &= st.layout.Whole()
-	mayGoEarly := !g.gathered.Contains(reach) && !st.layout.HasFewGroups() && d.eager(st)
-	if reach != st.layout.Whole() && !mayGoEarly {
+	reach &= st.Whole()
+	mayGoEarly := !g.gathered.Contains(reach) && !st.HasFewGroups() && r.eager(st)
+	if reach != st.Whole() && !mayGoEarly {
 		return nil, false
 	}
 	picked, ok := reach.Tile(covers)
@@ -100,11 +96,11 @@ func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
 				continue
 			}
 			for _, t := range gather(from) {
-				hops = append(hops, hop{from: from, to: site, cover: t.cover, size: t.size, rate: net.links[from][site].Rate})
+				hops = append(hops, net.hop(from, site, t.cover, t.size))
 				carried = append(carried, t)
 			}
 		}
-		if len(carried) < 2 || !siteSet(o.Merge).has(site) {
+		if len(carried) < 2 || !rules.SiteSet(o.Merge).Has(site) {
 			return carried
 		}
 		var cover piece.Cover
@@ -119,21 +115,21 @@ func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
 
 // unmade walks a route back from its reducer, and returns the hops that it still
 // needs. It is sound if they can all be made.
-func (d *Driver) unmade(st *stage, g *group) (hops []hop, sound bool) {
+func (r *Router) unmade(st *stage, g *group) (hops []hop, sound bool) {
 	var supply func(site int, cover piece.Cover) bool
 	supply = func(site int, cover piece.Cover) bool {
-		if !d.sites[site].live {
+		if !r.isLive(site) {
 			return false
 		}
-		covers := append(g.covers(site), st.own(site))
+		covers := append(g.covers(site), st.Own(site))
 		here := len(covers)
 		if _, ok := cover.Tile(covers); ok {
 			return true
 		}
 		var inbound []hop
 		for _, h := range g.route.hops {
-			if h.to == site {
-				inbound, covers = append(inbound, h), append(covers, h.cover)
+			if h.To == site {
+				inbound, covers = append(inbound, h), append(covers, h.Cover)
 			}
 		}
 		picked, ok := cover.Tile(covers)
@@ -141,7 +137,7 @@ func (d *Driver) unmade(st *stage, g *group) (hops []hop, sound bool) {
 			if i >= here {
 				h := inbound[i-here]
 				hops = append(hops, h)
-				ok = ok && d.network().links[h.from][h.to].Rate > 0 && supply(h.from, h.cover)
+				ok = ok && r.network().links[h.From][h.To].Rate > 0 && supply(h.From, h.Cover)
 			}
 		}
 		return ok
@@ -149,6 +145,6 @@ func (d *Driver) unmade(st *stage, g *group) (hops []hop, sound bool) {
 	if !supply(g.toward, g.route.cover) {
 		return nil, false
 	}
-	slices.SortFunc(hops, func(a, b hop) int { return cmp.Compare(a.cover, b.cover) })
+	slices.SortFunc(hops, func(a, b hop) int { return cmp.Compare(a.Cover, b.Cover) })
 	return hops, true
 }

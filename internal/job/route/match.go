@@ -1,14 +1,11 @@
-package job
+package route
 
 import (
 	"slices"
 	"time"
 
-	"braid/internal/piece"
 	"braid/internal/place"
 )
-
-const matchEvery = time.Second
 
 // A matching is what package place last proposed for a stage's uncommitted groups.
 // It binds nobody, so it is simply made again as links and sizes become known.
@@ -31,22 +28,22 @@ func (m *matching) plannedFor(from, to int) int64 {
 	return max(0, m.planned[from][to])
 }
 
-func (d *Driver) match(st *stage) {
+func (r *Router) match(st *stage) {
 	m := &st.matching
 	switch {
-	case !st.underWay():
+	case !st.UnderWay():
 		m.clear()
-	case d.now >= m.due:
-		m.due = d.now + matchEvery
-		if !d.Frozen || len(m.queue) == 0 {
-			d.rematch(st)
+	case r.view.Now() >= m.due:
+		m.due = r.view.Now() + matchEvery
+		if !r.config.Frozen || len(m.queue) == 0 {
+			r.rematch(st)
 		}
 	}
 }
 
 // rematch makes new offers to the uncommitted groups, or to a window of them.
-func (d *Driver) rematch(st *stage) {
-	problem, groups := d.problem(st)
+func (r *Router) rematch(st *stage) {
+	problem, groups := r.problem(st)
 	m := &st.matching
 	m.clear()
 	if len(groups) == 0 {
@@ -69,16 +66,16 @@ func (d *Driver) rematch(st *stage) {
 
 // problem puts the stage to package place, and lists the groups that it has put.
 // Each of them is left with an offer that lacks only its route.
-func (d *Driver) problem(st *stage) (p place.Problem, groups []*group) {
-	p = place.Problem{Rule: d.Rule, Without: d.Without, Copy: st.last && d.copies() > 1, Home: d.number(d.Self)}
+func (r *Router) problem(st *stage) (p place.Problem, groups []*group) {
+	p = place.Problem{Rule: r.config.Rule, Without: r.config.Without, Copy: st.IsOutput() && r.view.Copies() > 1, Home: r.view.Number(r.config.Self)}
 	window, standsFor := st.window()
 	for _, g := range window {
-		tiles, ok := d.tiles(st, g)
+		tiles, ok := r.tiles(st, g)
 		if !ok {
 			continue
 		}
-		want := place.Group{Held: d.bySite(tiles), Out: st.sizes.part(g), Was: g.toward}
-		if p.Copy && !d.Unpacked && want.Out > packAbove {
+		want := place.Group{Held: r.bySite(tiles), Out: st.sizes.part(g), Was: g.toward}
+		if p.Copy && !r.config.Unpacked && want.Out > packAbove {
 			packed := st.sizes.packed.of(want.Out)
 			p.Packed, p.Loose, p.Rebate = true, float64(want.Out)/float64(packed), st.rebate()
 			want.Out = packed
@@ -92,14 +89,14 @@ func (d *Driver) problem(st *stage) (p place.Problem, groups []*group) {
 	if len(groups) == 0 {
 		return p, nil
 	}
-	p.Overlap, p.Sites = st.sizes.presences(st.shares), d.behindChores(st)
-	p.Links = d.network().linksWith(func(from, to int, others int64) int64 { return others + d.owed[from][to] })
+	p.Overlap, p.Sites = st.sizes.presences(st.Shares()), r.behindChores(st)
+	p.Links = r.network().linksWith(func(from, to int, others int64) int64 { return others + r.owed[from][to] })
 	return p, groups
 }
 
 // bySite adds up the tiles' bytes.
-func (d *Driver) bySite(tiles []tile) []int64 {
-	held := make([]int64, len(d.sites))
+func (r *Router) bySite(tiles []tile) []int64 {
+	held := make([]int64, len(r.sites))
 	for _, t := range tiles {
 		held[t.site] += t.size
 	}
@@ -111,7 +108,7 @@ func (d *Driver) bySite(tiles []tile) []int64 {
 // not do, for a stretch of keys may lie mostly at one site.
 func (st *stage) window() (groups []*group, standsFor float64) {
 	all := slices.DeleteFunc(slices.Clone(st.groups), func(g *group) bool { return !g.uncommitted() })
-	most := st.feed.Limited().Window
+	most := st.Limits().Window
 	if len(all) <= most {
 		return all, 1
 	}
@@ -139,9 +136,9 @@ func enlarged(g place.Group, times float64) place.Group {
 // behindChores returns the sites with queues as long as the stage's chores will make them.
 // A small site on good links is everyone's choice to merge and reduce, and by the time
 // that its lead reports a queue, seconds more are on their way to it.
-func (d *Driver) behindChores(st *stage) []place.Site {
-	sites := slices.Clone(d.network().sites)
-	for i, size := range d.chores(st) {
+func (r *Router) behindChores(st *stage) []place.Site {
+	sites := slices.Clone(r.network().sites)
+	for i, size := range r.chores(st) {
 		if s := &sites[i]; s.Compute > 0 {
 			s.Queue = max(s.Queue, time.Duration(float64(size)/s.Compute*float64(time.Second)))
 		}
@@ -151,30 +148,30 @@ func (d *Driver) behindChores(st *stage) []place.Site {
 
 // chores is, by site, the bytes that processors have yet to work through for a
 // stage, whatever becomes of its uncommitted groups.
-func (d *Driver) chores(st *stage) []int64 {
-	chores := make([]int64, len(d.sites))
+func (r *Router) chores(st *stage) []int64 {
+	chores := make([]int64, len(r.sites))
 	for _, g := range st.groups {
-		if g.done {
+		if g.IsDone() {
 			continue
 		}
-		for i, sh := range st.shares {
-			chores[sh.site] += st.sizes.apart(g, piece.Share(i)&^g.seen)
+		for site := range chores {
+			chores[site] += st.sizes.apart(g, st.Own(site)&^g.Seen())
 		}
 		for _, h := range g.spread {
-			if h.packed {
-				chores[h.to] += st.sizes.part(g)
+			if h.Packed {
+				chores[h.To] += st.sizes.part(g)
 			}
-			if h.packed && g.held[h.from].Packed == 0 {
-				chores[h.from] += st.sizes.part(g)
+			if size, _ := g.Packed(h.From); h.Packed && size == 0 {
+				chores[h.From] += st.sizes.part(g)
 			}
 		}
-		if !st.reducing(g) {
+		if !g.reducing() {
 			continue
 		}
-		chores[g.reducer] += st.sizes.merged(g, st.layout.Whole())
+		chores[g.reducer] += st.sizes.merged(g, st.Whole())
 		for _, h := range g.owes {
-			if h.cover.Len() > 1 && !slices.Contains(g.covers(h.from), h.cover) {
-				chores[h.from] += st.sizes.apart(g, h.cover)
+			if h.Cover.Len() > 1 && !slices.Contains(g.covers(h.From), h.Cover) {
+				chores[h.From] += st.sizes.apart(g, h.Cover)
 			}
 		}
 	}

@@ -1,7 +1,7 @@
-package job
+package route
 
 import (
-	"braid/internal/order"
+	"braid/internal/job/rules"
 	"braid/internal/piece"
 	"braid/internal/place"
 	"braid/internal/sample"
@@ -21,7 +21,7 @@ type sizes struct {
 // A ratio starts as a guess, which a little evidence outweighs.
 type ratio struct{ over, under float64 }
 
-func guessed(r float64) ratio { return ratio{r * (16 << 10), 16 << 10} }
+func guessed(r float64) ratio { return ratio{r * guessWeight, guessWeight} }
 
 func (r *ratio) add(over, under int64) {
 	r.over, r.under = r.over+float64(over), r.under+float64(under)
@@ -29,21 +29,21 @@ func (r *ratio) add(over, under int64) {
 
 func (r ratio) of(n int64) int64 { return max(1, int64(float64(n)*r.over/r.under)) }
 
-func newSizes(layout *order.Layout, spec *piece.Stage) sizes {
+func newSizes(overlaps []sample.Overlap, spec *piece.Stage) sizes {
 	// A rollup's part is about its merged piece. If a filter makes it less, that
 	// shows soon; guessing too little would swamp slow links with copies meanwhile.
 	yield := spec.Yield
-	if isRollup(spec) {
+	if IsRollup(spec) {
 		yield = max(yield, 1)
 	}
-	s := sizes{parts: guessed(yield), packed: guessed(0.8)}
-	s.revise(layout, nil, nil)
+	s := sizes{parts: guessed(yield), packed: guessed(packedShare)}
+	s.revise(overlaps, nil, nil)
 	return s
 }
 
 // revise goes by the layout's latest sample from now on.
-func (s *sizes) revise(layout *order.Layout, groups []*group, guesses [][]int64) {
-	s.overlaps, s.total = layout.Overlaps, layout.Bytes()
+func (s *sizes) revise(overlaps []sample.Overlap, groups []*group, guesses [][]int64) {
+	s.overlaps, s.total = overlaps, sample.Apart(overlaps)
 	s.shrinks, s.pieces = map[piece.Cover]float64{}, guessed(1)
 	for i, g := range groups {
 		g.guess = guesses[i]
@@ -88,14 +88,14 @@ func (s *sizes) merged(g *group, cover piece.Cover) int64 {
 }
 
 func (s *sizes) part(g *group) int64 {
-	if g.part != nil && g.part.File.Size > 0 {
-		return g.part.File.Size
+	if part, _ := g.Part(); part.File.Size > 0 {
+		return part.File.Size
 	}
 	return s.parts.of(s.merged(g, piece.Whole(len(g.guess))))
 }
 
 // presences restates the overlaps by site.
-func (s *sizes) presences(shares []*share) (presences []place.Presence) {
+func (s *sizes) presences(shares []rules.Share) (presences []place.Presence) {
 	var total float64
 	for _, o := range s.overlaps {
 		total += float64(o.Bytes)
@@ -103,7 +103,7 @@ func (s *sizes) presences(shares []*share) (presences []place.Presence) {
 	for _, o := range s.overlaps {
 		p := place.Presence{Share: float64(o.Bytes) / max(total, 1)}
 		for i := range o.Cover.Shares() {
-			p.Sites |= 1 << shares[i].site
+			p.Sites |= 1 << shares[i].Site
 		}
 		presences = append(presences, p)
 	}

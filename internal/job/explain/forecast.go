@@ -1,9 +1,10 @@
-package job
+package explain
 
 import (
 	"slices"
 	"time"
 
+	"braid/internal/job/rules"
 	"braid/internal/piece"
 	"braid/internal/place"
 	"braid/internal/sample"
@@ -16,17 +17,13 @@ type Forecast struct {
 	Time  time.Duration // of the exchanges alone, on links that carry nothing else
 }
 
-// forecastGroups is enough for a matching to spread as it would with more.
-const forecastGroups = 128
-
-// Foresee places each stage's demand as a driver would. It supposes that merging
+// Forecast places each stage's demand as a driver would. It supposes that merging
 // and packing on the way save nothing.
-func Foresee(atlas *Atlas, self piece.Site, stages []piece.Stage, demands []piece.Demand) Forecast {
-	d := New(Config{Self: self, Atlas: atlas}, 0)
-	d.watchSites()
-	net, f := d.newNetwork(), Forecast{Bytes: newMatrix(len(d.sites))}
-	for _, s := range d.sites {
-		f.Sites = append(f.Sites, s.name)
+func (j Job) Forecast(stages []piece.Stage, demands []piece.Demand) Forecast {
+	sites, links := j.router.Network()
+	f := Forecast{Sites: j.sites}
+	for range j.sites {
+		f.Bytes = append(f.Bytes, make([]int64, len(j.sites)))
 	}
 	for i, spec := range stages {
 		groups := groupsOf(demands[i], spec.Single, f.Sites)
@@ -34,7 +31,7 @@ func Foresee(atlas *Atlas, self piece.Site, stages []piece.Stage, demands []piec
 			continue
 		}
 		placement := place.Solve(place.Problem{
-			Rule: place.Priced, Sites: net.sites, Links: net.links, Groups: groups, Home: d.number(self), Copy: i == len(stages)-1 && len(f.Sites) > 1,
+			Rule: place.Priced, Sites: sites, Links: links, Groups: groups, Home: j.view.Number(j.driver), Copy: i == len(stages)-1 && len(f.Sites) > 1,
 		})
 		f.Time += placement.Time
 		parts := make([]int64, len(f.Sites)) // that every site needs
@@ -89,7 +86,7 @@ func groupsOf(demand piece.Demand, single bool, sites []piece.Site) (groups []pl
 
 func readWhole(stages []piece.Stage, id piece.ID) bool {
 	return slices.ContainsFunc(stages, func(later piece.Stage) bool {
-		_, whole := reads(&later, id)
+		_, whole := rules.Reads(&later, id)
 		return whole
 	})
 }

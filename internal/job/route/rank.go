@@ -1,0 +1,107 @@
+package route
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"braid/internal/job/atlas"
+	"braid/internal/job/rules"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// This file is the job among others. Its rank orders its tasks and parcels at every
+// site, and drivers tell each other their loads so as not to choose the same links.
+
+// A capacity is how fast the whole cluster works.
+type capacity struct {
+	slots float64
+	// exchange is the bytes a second that links can carry and slots can reduce, whichever is less.
+	exchange float64
+}
+
+// capacityOf goes by the usual link, which changes seldom, so that ranks do not swing with every measurement.
+func capacityOf(a *atlas.Atlas) (c capacity) {
+	sites := a.Sites()
+	for _, name := range sites {
+		c.slots += float64(a.Bulletin(name).Slots)
+	}
+	c.slots = max(c.slots, 1)
+	c.exchange = c.slots * slotRate
+	if n := float64(len(sites)); n > 1 {
+		c.exchange = min(c.exchange, n*(n-1)*cmp.Or(float64(a.UsualRate()), guessedRate))
+	}
+	return c
+}
+
+// LooksSmall reports whether a plan's guesses make it a job that is over in a moment on this cluster.
+func LooksSmall(a *atlas.Atlas, stages []piece.Stage) bool {
+	var bytes float64 // a wild guess must not overflow
+	for _, stage := range stages {
+		bytes += float64(stage.Bytes)
+	}
+	return piece.WorkOf(bytes/capacityOf(a).exchange) <= piece.SmallWork
+}
+
+// Rerank returns the job's rank by the work that is left of the stages under way: the seconds
+// that it would take the whole cluster. Later stages do not count, or a moment's work that they
+// all wait for would queue as if it were long. It gains on smaller jobs as it waits.
+func (r *Router) Rerank(base piece.Rank) piece.Rank {
+	r.sync()
+	cluster := capacityOf(r.config.Atlas)
+	var bytes, slotSeconds, guessed float64
+	r.rank = base
+	for _, st := range r.stages {
+		if !st.IsFed() {
+			continue
+		}
+		if done, all := st.Progress(); all > 0 {
+			bytes += float64(st.sizes.total / int64(all) * int64(all-done))
+			continue
+		}
+		for _, sh := range st.Shares() {
+			bytes += float64(sh.Bytes / int64(max(sh.Mapped, 1)) * int64(sh.Batches))
+			slotSeconds += cmp.Or(sh.Took, usualBatch).Seconds() * float64(sh.Batches-sh.Mapped)
+		}
+		if !slices.ContainsFunc(st.Shares(), func(sh rules.Share) bool { return sh.Batches > 0 }) {
+			guessed += float64(st.Spec().Bytes)
+		}
+	}
+	seconds := leastWork + bytes/cluster.exchange + slotSeconds/cluster.slots + min(guessed/cluster.exchange, mostGuessed)
+	r.rank.Work = piece.WorkOf(seconds) - bits.Len64(uint64((r.view.Now()-r.began)/ageStep))
+	return r.rank
+}
+
+// Load returns the traffic that the attempt still plans, if it is enough for
+// other drivers to reckon with.
+func (r *Router) Load() (order.Load, bool) {
+	load := order.Load{Attempt: r.config.Attempt, Rank: r.rank, Sites: r.sites, KiB: r.Unsent()}
+	var total int64
+	for _, row := range load.KiB {
+		for to, size := range row {
+			row[to], total = size>>10, total+size
+		}
+	}
+	return load, total > leastLoad
+}
+
+// addBacklog counts the jobs that go before this one, and those of about its
+// size: they share the links for most of its life, so they should be placed as
+// one. Far larger jobs only get what it leaves.
+func (r *Router) addBacklog(n *network, loads []order.Load) {
+	near := r.rank
+	near.Work += nearWork
+	for _, load := range loads {
+		if load.Attempt == r.config.Attempt || load.Rank.Compare(near) > 0 {
+			continue
+		}
+		for a, row := range load.KiB {
+			for b, kib := range row {
+				if i, j := r.view.Number(load.Sites[a]), r.view.Number(load.Sites[b]); kib > 0 && i >= 0 && j >= 0 {
+					n.links[i][j].Backlog += kib << 10
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package route
+
+import "time"
+
+// These are all of the package's constants. None bears on whether an answer is right. "By hand"
+// means that no measurement chose the value; the others name their entry in the journal.
+
+// Cutting a stage into groups, and each share's groups into bands.
+const (
+	// groupsPerSecond is the groups for each second that the slowest share needs to leave its site, on
+	// links that no other job wants. Among rivals, each of those groups must have slotsPerGroup task slots.
+	// Source: by hand, from the benchmark's rollups.
+	groupsPerSecond, slotsPerGroup = 12, 3
+	// Slow links make at most timesUsual times the groups that a stage's bytes call for, and at most
+	// finest groups. Beyond that each group's tasks cost more than its shorter wait saves. Source: by hand.
+	timesUsual, finest = 3, 2000
+	// broadcastRatio is the most bytes of broadcast tables that a reduce should read for each byte of its own
+	// group. It gives way to groupsPerSlot groups for each of the cluster's slots. Source: by hand.
+	broadcastRatio, groupsPerSlot = 4, 4
+	// beyondChance is how many times too large a group must be for an early layout to be given up.
+	// Source: by hand; a sample's own error makes groups two or three times too large.
+	beyondChance = 6
+
+	// usualBand is the bytes for one combine task: about a second of a slot (slotRate). The first tasks have
+	// leastBand bytes, below which more tasks only cost more. Source: by hand.
+	usualBand, leastBand = 12 << 20, 1536 << 10
+	// leastSlice is the bytes that one batch should write for one band, so that a large share takes larger bands
+	// in place of billions of files. They stop at largestBand bytes, for a small node's memory. Source: terabytes.md.
+	leastSlice, largestBand = 32 << 10, 256 << 20
+	// finerIfOpen is how many times smaller those bands are for a share whose keys are unknown. Source: by hand.
+	finerIfOpen = 4
+)
+
+// Matching groups to sites, and committing them.
+const (
+	// matchEvery is the time between matchings. A link's rate is measured about as often. Source: placement.md.
+	matchEvery = time.Second
+	// horizon is the time for which committed groups should fill the links. It must cover a group's whole way
+	// (hops, merges, reduce and copy), or links would run dry waiting for one another. Source: simulator.md.
+	horizon = 4 * time.Second
+	// A long exchange has slow links, where that way is long too. It commits a horizonShare-th of the
+	// time that it has left, up to longestHorizon. Source: by hand.
+	horizonShare, longestHorizon = 7, 3 * horizon
+	// For each longQueue groups that wait to be committed, the queue is left alone for queueRest after
+	// it has been gone through. That bounds the driver's CPU in a large stage. Source: by hand.
+	longQueue, queueRest = 500, 25 * time.Millisecond
+	// lateBy is how far behind a share's map must be for the others to go without it. It is as long
+	// as a site is given before it counts as dark. Source: by hand.
+	lateBy = 4 * time.Second
+	// A map's pace is known once it has done leastMapped batches, and a mappedShare-th of all. Source: by hand.
+	leastMapped, mappedShare = 2, 50
+)
+
+// Taking groups back.
+const (
+	// slowed is the share of its rate below which a link's hops are thought over. Gentler swings are
+	// left to later groups, so that none bounces. Source: by hand, checked in flapping.md.
+	slowed = 0.6
+	// overtaken is how many times the other links' time a hop must need, to be late. Source: by hand.
+	overtaken = 1.5
+	// bearable is a wait that is never worth a new route, and settle is how long a route is kept
+	// though it looks late. Each is about what a new route costs in round trips. Source: by hand.
+	bearable, settle = 2 * time.Second, 2 * time.Second
+	// A busy site is relieved of a reliefShare-th of its groups at a time, since its queue is heard of
+	// a little late. Source: by hand.
+	reliefShare = 8
+)
+
+// Sizes and speeds, until they are measured.
+const (
+	// slotRate is the bytes of pieces that one task slot reduces in a second. Source: placement.md,
+	// where real reduces ran at 7 to 27 MB/s.
+	slotRate = 12 << 20
+	// guessedRate is the bytes a second of every link, until one has been measured. Source: by hand;
+	// it is a quarter of the slowest link in the brief.
+	guessedRate = 10e6 / 8
+	// usualBatch is how long a batch needs a slot for, until some of its stage have been timed. Source: by hand.
+	usualBatch = 70 * time.Millisecond
+	// guessWeight is the bytes of evidence that a first guess at a ratio of sizes counts for. Source: by hand.
+	guessWeight = 16 << 10
+)
+
+// Packing the second copy. Source: packed-parts.md.
+const (
+	// packAbove is the least bytes of a part for which two more tasks are quicker than the bytes that they save.
+	packAbove = 48 << 10
+	// packRate is the bytes a second of a link, for each task slot at its ends, above which processors are scarcer than the link.
+	packRate = 4 << 20
+	// packedShare is the share of its bytes that a part is guessed to keep when it is packed against nothing.
+	packedShare = 0.8
+	// rebateShare is the share of a piece's bytes that need not cross again, if the second site has that piece.
+	rebateShare = 0.9
+)
+
+// The job among other jobs. Source: night-order.md for the order, by hand for the values.
+const (
+	// All jobs with less than leastWork seconds of the cluster's time left are alike, and go in their order.
+	leastWork = 1.0 / 32
+	// mostGuessed is the most seconds that a plan's guess counts for. It may be far too large, so it
+	// never puts a job before one that is known to be large.
+	mostGuessed = 0.5
+	// A job counts as half as large each time that its age doubles, from ageStep on.
+	ageStep = 2 * time.Minute
+	// nearWork is the steps of piece.WorkOf, each a doubling, within which a larger job's traffic is reckoned with.
+	nearWork = 3
+	// leastLoad is the unsent bytes above which other drivers are told of a job's traffic.
+	leastLoad = 4 << 20
+)

@@ -1,0 +1,142 @@
+package watch
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/internal/job/atlas"
+	"braid/internal/job/rules"
+	"braid/internal/piece"
+)
+
+// GiveUp says why the job should fail, if it waits for something that will not come, or not in time, or
+// if it or its output is too large. A job that is merely late goes on: a late answer is better than none.
+func (w *Watch) GiveUp(allowance piece.Allowance, tooLarge string) string {
+	why, hopeless := w.stall()
+	if w.stalled = why != ""; w.view.IsPublishing() {
+		return ""
+	}
+	switch tooLarge = cmp.Or(w.OverOutput(allowance), tooLarge); {
+	case tooLarge != "" || why == "":
+		return tooLarge
+	case hopeless:
+		return why + "; load its files again at that site, from any folder, then `braid retry` the job (`braid loads TABLE --lost` lists what is lost)"
+	case w.config.Deadline != 0 && w.view.Now() >= max(w.config.Deadline, w.began+atlas.DarkAfter): // a new driver has yet to hear of the pieces
+		return "the deadline passed while " + why
+	}
+	return ""
+}
+
+// Waiting says in one sentence what holds the job up, if anything does.
+func (w *Watch) Waiting() (why string) {
+	if w.view.Output() == nil {
+		return ""
+	}
+	why, _ = w.stall()
+	return cmp.Or(why, w.WaitsForDisk())
+}
+
+// Stalled reports whether the job waits for something that no other job's end will bring.
+func (w *Watch) Stalled() bool { return w.stalled }
+
+// stall says what that is. Waiting for other jobs' scratch is not, and fails no job at its deadline.
+func (w *Watch) stall() (why string, hopeless bool) {
+	why, hopeless = w.holdUp(w.view.Output())
+	return cmp.Or(why, w.blockedSite()), hopeless
+}
+
+// holdUp says what a stage cannot go on without, if anything.
+func (w *Watch) holdUp(st *rules.Stage) (why string, hopeless bool) {
+	if why, hopeless := w.missingSplit(st); why != "" {
+		return why, hopeless
+	}
+	if why := cmp.Or(w.DarkSite(st), w.noSecondSite(st)); why != "" || st.IsFinal() {
+		return why, false
+	}
+	for _, earlier := range st.Sources() {
+		if !st.IsCut() || slices.Contains(st.Spec().Wholes, earlier.Spec().ID) || w.lacksPieces(st) {
+			if why, hopeless := w.holdUp(earlier); why != "" {
+				return why, hopeless
+			}
+		}
+	}
+	return "", false
+}
+
+func (w *Watch) missingSplit(st *rules.Stage) (why string, hopeless bool) {
+	for _, sh := range st.Shares() {
+		m, s, since := sh.Missing, w.sites[sh.Site], w.view.Now()-sh.MissingSince
+		if m == nil || !w.isLive(sh.Site) || since <= missedAfter || st.IsFinal() {
+			continue
+		}
+		if m.Unread != "" {
+			return fmt.Sprintf("site %s cannot read table %s: %s", s.name, m.Table, m.Unread), false
+		}
+		why = fmt.Sprintf("every copy of split %v of table %s at %s is gone", m.Split, m.Table, s.name)
+		if len(m.Absent) == 0 {
+			return why, since > goneAfter
+		}
+		return fmt.Sprintf("%s, or on nodes that are down: %v", why, m.Absent), w.config.Deadline == 0 && since > absentFor
+	}
+	return "", false
+}
+
+func (w *Watch) noSecondSite(st *rules.Stage) (why string) {
+	if st.IsOutput() && w.router.IsStranded() && !w.LacksRoom() {
+		return "no second site can be reached to keep a copy of the output"
+	}
+	return ""
+}
+
+// lacksPieces reports whether some live share has no piece for a group that
+// needs one, so that the stage may have to read its input again.
+func (w *Watch) lacksPieces(st *rules.Stage) bool {
+	return w.lacking(st, st.Whole()) > 0
+}
+
+// DarkSite names a dark site whose input the stage still needs.
+func (w *Watch) DarkSite(st *rules.Stage) (why string) {
+	for i, sh := range st.Shares() {
+		s := w.sites[sh.Site]
+		if w.isLive(sh.Site) {
+			continue
+		}
+		if what := w.onlyAt(st, i); what != "" {
+			return fmt.Sprintf("site %s has been dark for %v, and %s", s.name, w.config.Atlas.Silent(s.name, w.view.Now()).Round(time.Second), what)
+		}
+	}
+	return ""
+}
+
+// onlyAt says what the live sites lack of a dark share, if anything.
+func (w *Watch) onlyAt(st *rules.Stage, share int) (what string) {
+	if st.Open().Contains(piece.Share(share)) {
+		if !st.Unmapped().Contains(piece.Share(share)) {
+			return ""
+		}
+		return fmt.Sprintf("its input to %q is not mapped", st.Spec().Title)
+	}
+	if lacking := w.lacking(st, piece.Share(share)); lacking > 0 {
+		_, groups := st.Progress()
+		return fmt.Sprintf("only it has its pieces of %d of the %d groups of %q", lacking, groups, st.Spec().Title)
+	}
+	return ""
+}
+
+// lacking counts the groups that have no part, and of which live sites' pieces miss some of these shares.
+func (w *Watch) lacking(st *rules.Stage, shares piece.Cover) (groups int) {
+	for g := range st.Groups() {
+		missed := shares
+		for site := range w.view.Live().All() {
+			for p := range g.Pieces(site) {
+				missed &^= p.Cover
+			}
+		}
+		if g.Holders() == 0 && missed != 0 {
+			groups++
+		}
+	}
+	return groups
+}
