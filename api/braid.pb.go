@@ -4400,6 +4400,8 @@ type BeginLoadResponse struct {
 	Columns []*Column `protobuf:"bytes,3,rep,name=columns,proto3" json:"columns,omitempty"`
 	// How many nodes the site has, to spread the splits over.
 	Nodes int32 `protobuf:"varint,4,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	// About how many tasks they run at once. A load should have a split for each.
+	Slots int32 `protobuf:"varint,6,opt,name=slots,proto3" json:"slots,omitempty"`
 	// The sources are those of lost splits. Once they are committed, offer the later ones.
 	Heals bool      `protobuf:"varint,10,opt,name=heals,proto3" json:"heals,omitempty"`
 	Later []*Source `protobuf:"bytes,11,rep,name=later,proto3" json:"later,omitempty"`
@@ -4474,6 +4476,13 @@ func (x *BeginLoadResponse) GetColumns() []*Column {
 func (x *BeginLoadResponse) GetNodes() int32 {
 	if x != nil {
 		return x.Nodes
+	}
+	return 0
+}
+
+func (x *BeginLoadResponse) GetSlots() int32 {
+	if x != nil {
+		return x.Slots
 	}
 	return 0
 }
@@ -6421,12 +6430,13 @@ const file_braid_proto_rawDesc = "" +
 	"\vskip_loaded\x18\f \x01(\bR\n" +
 	"skipLoaded\x12\x18\n" +
 	"\areplace\x18\r \x03(\tR\areplace\x12\x18\n" +
-	"\apresent\x18\x0e \x03(\x06R\apresent\"\xd0\x03\n" +
+	"\apresent\x18\x0e \x03(\x06R\apresent\"\xe6\x03\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
 	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x14\n" +
 	"\x05nodes\x18\x04 \x01(\x05R\x05nodes\x12\x14\n" +
+	"\x05slots\x18\x06 \x01(\x05R\x05slots\x12\x14\n" +
 	"\x05heals\x18\n" +
 	" \x01(\bR\x05heals\x12&\n" +
 	"\x05later\x18\v \x03(\v2\x10.braid.v1.SourceR\x05later\x12\x1a\n" +

@@ -40,6 +40,8 @@ type lot struct {
 	Load  piece.Owner
 	First int // the place of its first file among all that are read
 	Files []file
+	// SplitBytes is for each file, should it be converted.
+	SplitBytes []int64
 	// Columns are the table's so far.
 	Columns       []piece.Column
 	PartitionedBy []string
@@ -57,13 +59,17 @@ type yield struct {
 }
 
 func (l *lister) lots(table string, files []file) (lots []lot) {
+	sizer := load.Sizer{Slots: len(l.Mesh.Roster()) * l.Pool.Slots()}
+	for _, f := range files {
+		sizer.Add(f.Partition, f.Name, f.Size)
+	}
 	var size int64
 	for i, f := range files {
 		if i == 0 || size+f.Size > lotBytes || len(lots[len(lots)-1].Files) == kernel.FilesAtOnce {
 			lots, size = append(lots, lot{Table: table, Load: l.Load, First: i, PartitionedBy: l.partitionedBy, Types: l.Types, Text: l.Text}), 0
 		}
 		last := &lots[len(lots)-1]
-		last.Files, size = append(last.Files, f), size+f.Size
+		last.Files, last.SplitBytes, size = append(last.Files, f), append(last.SplitBytes, sizer.SplitBytes(f.Partition)), size+f.Size
 	}
 	return lots
 }
@@ -145,6 +151,9 @@ type reader struct {
 func (d *desk) read(ctx context.Context, given *lot) (*yield, error) {
 	if mesh.Caller(ctx).Site() != d.site {
 		return nil, errOtherSite
+	}
+	if len(given.SplitBytes) != len(given.Files) {
+		return nil, errors.New("a lot must give the size of each file's splits")
 	}
 	dir, err := d.Store.TempDir()
 	if err != nil {
@@ -248,7 +257,9 @@ func (r reader) convert(ctx context.Context, i int, chosen load.Choice) (splits 
 		return nil, err
 	}
 	defer os.RemoveAll(dir)
-	converted, err := r.Pool.Convert(ctx, r.target().Conversion(r.sources[i:i+1], chosen, dir))
+	conversion := r.target().Conversion(r.sources[i:i+1], chosen, dir)
+	conversion.SplitBytes = r.SplitBytes[i]
+	converted, err := r.Pool.Convert(ctx, conversion)
 	for n, c := range converted {
 		stored, err := r.keep(ctx, c.Path, r.First+i+n)
 		if err != nil {

@@ -168,3 +168,31 @@ func BenchmarkSmallTasks(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkSplitSize maps 16 million rows in one task, with the least memory that the lab gives a slot, from small splits and from a large one.
+func BenchmarkSplitSize(b *testing.B) {
+	const rows = 16_000_000
+	maker := newBench(b)
+	source := maker.source("all.parquet", fmt.Sprintf("SELECT %s FROM range(%d) r(i)", shapes[2].table+", h(i, 9) AS tag", rows))
+	for _, splitBytes := range []int64{0, 1 << 30} {
+		stage, _ := shapes[2].stage(maker, 0, 1)
+		splits, err := maker.pool.Convert(b.Context(), Conversion{Sources: []Source{source}, Columns: maker.columns("FROM '" + source.Path + "'"), Dir: maker.folder(), SplitBytes: splitBytes})
+		check(b, err)
+		task := Task{Op: Map, Stage: stage}
+		for _, split := range splits {
+			task.Inputs = append(task.Inputs, split.Path)
+		}
+		for _, c := range [][2]string{{"all", "true"}, {"one-32nd", "t < TIMESTAMP '2027-01-04 06:00'"}} {
+			b.Run(fmt.Sprintf("%s/%d-splits", c[0], len(splits)), func(b *testing.B) {
+				r, side := newRig(b, Config{Memory: 256 << 20}), &stage.Sides[0]
+				side.Map = fmt.Sprintf("SELECT %s FROM input WHERE %s GROUP BY %s", shapes[2].mapSQL, c[1], shapes[2].key)
+				for b.Loop() {
+					b.ReportMetric(r.run(task).CPU.Seconds(), "cpu-s")
+				}
+				status := string(r.read(fmt.Sprintf("/proc/%d/status", r.pool.idle[0].cmd.Process.Pid)))
+				_, peak, _ := strings.Cut(status, "VmHWM:")
+				b.ReportMetric(float64(number(strings.Fields(peak)[0]))/1024, "peak-MB")
+			})
+		}
+	}
+}

@@ -15,11 +15,12 @@ import (
 )
 
 const (
-	// A split of about half a million rows is one short task. Its row groups let
-	// a filter skip most of it.
-	splitRowGroups = 8
-	splitOptions   = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}'"
-	maxSplitBytes  = 128 << 20
+	// A row group is what a map decodes at a time, and what its filter can skip, however large the split.
+	splitOptions = "FORMAT parquet, COMPRESSION zstd, COMPRESSION_LEVEL 1, PARQUET_VERSION v2, ROW_GROUP_SIZE 63488, FILENAME_PATTERN '{i}'"
+	// A small split, of about half a million rows, is one short task. Few rows are so wide that it reaches the second limit.
+	smallRowGroups, mostSmallBytes = 8, 128 << 20
+	// A large split goes by bytes. Few rows are so narrow that it reaches this limit, of 32 million.
+	mostRowGroups = 512
 )
 
 // A Conversion turns some sources of one partition into splits.
@@ -31,6 +32,8 @@ type Conversion struct {
 	Declared []string
 	Text     textfile.Options
 	Dir      string // an empty folder for the splits
+	// SplitBytes, if set, is the size at which a split is cut, in place of half a million rows.
+	SplitBytes int64
 }
 
 func (v *Conversion) declares(column string) bool {
@@ -126,12 +129,32 @@ func (v converter) writeSplits(sources []Source, kept []piece.Column, dir string
 			}
 			return v.db.Run(fmt.Sprintf("COPY (%s) TO %s (%s, %s)", shaped(stored, query), sqltext.Quote(dir), splitOptions, limit), scans...)
 		}
-		// DuckDB takes one limit at a time, and few rows are so wide as to need the second.
-		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", splitRowGroups)); err != nil || largestFile(dir) <= maxSplitBytes {
+		// DuckDB takes one limit at a time, so the rare split that passes the other is written again.
+		if v.SplitBytes > 0 {
+			if err := write(fmt.Sprint("FILE_SIZE_BYTES ", v.SplitBytes)); err != nil {
+				return err
+			} else if groups, err := v.mostRowGroupsIn(dir); err != nil || groups <= mostRowGroups {
+				return err
+			}
+			return write(fmt.Sprint("ROW_GROUPS_PER_FILE ", mostRowGroups/2))
+		}
+		if err := write(fmt.Sprint("ROW_GROUPS_PER_FILE ", smallRowGroups)); err != nil || largestFile(dir) <= mostSmallBytes {
 			return err
 		}
-		return write(fmt.Sprint("FILE_SIZE_BYTES ", maxSplitBytes/2))
+		return write(fmt.Sprint("FILE_SIZE_BYTES ", mostSmallBytes/2))
 	})
+}
+
+func (v converter) mostRowGroupsIn(dir string) (int64, error) {
+	paths, err := splitsIn(dir)
+	if err != nil || len(paths) == 0 {
+		return 0, err
+	}
+	rows, err := v.db.Texts("SELECT max(num_row_groups) FROM parquet_file_metadata(" + sqltext.List(literally(paths)) + ")")
+	if err != nil {
+		return 0, err
+	}
+	return number(rows[0][0]), nil
 }
 
 func largestFile(dir string) (size int64) {

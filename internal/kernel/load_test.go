@@ -107,6 +107,15 @@ func TestLargeSourceIsCutInOrder(t *testing.T) {
 	equal(t, rows, int64(1200000))
 }
 
+func TestALargeSplitGoesByBytesAndKeepsSmallRowGroups(t *testing.T) {
+	r := newRig(t, Config{})
+	const rows = "SELECT range AS i, hash(range) AS noise FROM range(1500000)"
+	splits, err := r.pool.Convert(r.Context(), Conversion{Sources: []Source{r.source("big.parquet", rows)}, Columns: r.columns(rows), Dir: r.folder(), SplitBytes: 8 << 20})
+	check(t, err)
+	equal(t, []int64{int64(len(splits)), splits[0].Rows + splits[1].Rows}, []int64{2, 1500000})
+	equal(t, r.rows("SELECT max(row_group_num_rows), sum(total_compressed_size) BETWEEN 7e6 AND 10e6 FROM parquet_metadata('%s')", splits[0].Path), [][]string{{"63488", "true"}})
+}
+
 func TestBadSourceIsNamed(t *testing.T) {
 	r := newRig(t, Config{})
 	good := r.source("good.csv", "a,b\n1,2\n")

@@ -101,6 +101,9 @@ func emptyPool(config Config) *Pool {
 	return p
 }
 
+// Slots is how many tasks it runs at once.
+func (p *Pool) Slots() int { return p.config.Slots }
+
 // Aside is one more slot, with little memory, for tasks that should not wait for
 // the others. It closes with the pool.
 func (p *Pool) Aside() *Pool { return p.aside }

@@ -8,7 +8,6 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -218,7 +217,7 @@ func (l *loader) add(ctx context.Context, sources []*source) (err error) {
 	if err := l.chooseColumns(ctx, sources); err != nil {
 		return err
 	}
-	batches := pack(sources, int(l.open.Nodes))
+	batches := pack(sources, int(l.open.Nodes), int(l.open.Slots))
 	if err := inParallel(ctx, batches, l.store); err != nil {
 		return err
 	}
@@ -251,41 +250,6 @@ func (l *loader) note(change func(*Progress)) {
 	}
 }
 
-// A batch is sources of one partition that are converted together.
-type batch struct {
-	sources []*source
-	splits  []*api.Split
-}
-
-// Every node should have a few splits to map, but each costs a task and a line
-// in the ledger.
-const (
-	batchesPerNode = 4
-	smallestBatch  = 1 << 20
-	largestBatch   = 64 << 20
-)
-
-// pack gathers small files, so that thousands of them make few splits. A large
-// one is a batch alone, and the kernel cuts it.
-func pack(sources []*source, nodes int) (batches []*batch) {
-	var all int64
-	for _, s := range sources {
-		all += s.weight()
-	}
-	limit := min(max(all/int64(batchesPerNode*max(nodes, 1)), smallestBatch), largestBatch)
-	sources = slices.Clone(sources)
-	slices.SortStableFunc(sources, func(a, b *source) int { return cmp.Compare(a.partition, b.partition) })
-	var weight int64
-	for i, s := range sources {
-		if i == 0 || s.partition != sources[i-1].partition || weight+s.weight() > limit || len(batches[len(batches)-1].sources) == kernel.FilesAtOnce {
-			batches, weight = append(batches, new(batch)), 0
-		}
-		last := batches[len(batches)-1]
-		last.sources, weight = append(last.sources, s), weight+s.weight()
-	}
-	return batches
-}
-
 // store converts a batch, and has the site store its splits.
 func (l *loader) store(ctx context.Context, b *batch) error {
 	dir, err := os.MkdirTemp("", "braid-load-")
@@ -293,7 +257,9 @@ func (l *loader) store(ctx context.Context, b *batch) error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	converted, err := l.pool.Convert(ctx, l.target().Conversion(forKernel(b.sources), l.chosen, dir))
+	conversion := l.target().Conversion(forKernel(b.sources), l.chosen, dir)
+	conversion.SplitBytes = b.splitBytes
+	converted, err := l.pool.Convert(ctx, conversion)
 	if err != nil {
 		return err
 	}

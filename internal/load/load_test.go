@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -84,7 +85,7 @@ func TestBatchesAreFewButFeedEveryNodeAndMixNoPartitions(t *testing.T) {
 		{files: 10, bytes: 100, partitions: 3, nodes: 1, want: 3},
 		{files: kernel.FilesAtOnce + 1, bytes: 100, partitions: 1, nodes: 1, want: 2},
 		{files: 24, bytes: smallestBatch, partitions: 1, nodes: 3, want: 3 * batchesPerNode},
-		{files: 64, bytes: largestBatch / 8, partitions: 1, nodes: 1, want: 8},
+		{files: 64, bytes: largestSmallBatch / 8, partitions: 1, nodes: 1, want: 8},
 	} {
 		info, err := fs.Stat(fstest.MapFS{"a": {Data: make([]byte, c.bytes)}}, "a")
 		must(t, err)
@@ -92,7 +93,7 @@ func TestBatchesAreFewButFeedEveryNodeAndMixNoPartitions(t *testing.T) {
 		for i := range c.files {
 			sources = append(sources, &source{path: "a.parquet", partition: fmt.Sprint("day=", i%c.partitions), info: info})
 		}
-		batches, packed := pack(sources, c.nodes), map[*source]bool{}
+		batches, packed := pack(sources, c.nodes, c.nodes), map[*source]bool{}
 		for _, b := range batches {
 			for _, s := range b.sources {
 				if packed[s] || s.partition != b.sources[0].partition {
@@ -103,6 +104,48 @@ func TestBatchesAreFewButFeedEveryNodeAndMixNoPartitions(t *testing.T) {
 		}
 		if len(batches) != c.want || len(packed) != c.files {
 			t.Errorf("%+v: %d files are in %d batches", c, len(packed), len(batches))
+		}
+	}
+}
+
+// sized is a file of which only the size is known.
+type sized struct {
+	fs.FileInfo
+	size int64
+}
+
+func (s sized) Size() int64 { return s.size }
+
+// parquetFiles makes files of 8 MB each, in equal shares for some partitions.
+func parquetFiles(count int, partitions ...string) (sources []*source) {
+	for i := range count {
+		sources = append(sources, &source{path: "a.parquet", partition: partitions[i%len(partitions)], info: sized{size: 8e6}})
+	}
+	return sources
+}
+
+func TestSplitsGrowWithTheLoadAndLeaveWorkForEverySlot(t *testing.T) {
+	// The reference night: 1.75 million files, in five tables at seven sites whose nodes have eight slots.
+	splits := 0
+	for nodes, ofSite := range map[int]float64{400: .40, 200: .20, 150: .15, 100: .10, 70: .07, 50: .05, 30: .03} {
+		for _, ofTable := range []float64{40, 24, 16, 12, 12} {
+			files := int(1.75e6 * ofSite * ofTable / 104)
+			batches := pack(parquetFiles(files, "day=1"), nodes, 8*nodes)
+			if splits += len(batches); len(batches) < 8*nodes || len(batches[0].sources)*8e6 > largestSplit || batches[0].splitBytes < int64(len(batches[0].sources))*8e6 {
+				t.Errorf("%d files at %d nodes are in %d batches, the first of %d files, cut at %d bytes", files, nodes, len(batches), len(batches[0].sources), batches[0].splitBytes)
+			}
+		}
+	}
+	if t.Logf("the reference night has %d splits", splits); splits > 65_000 {
+		t.Error("that is too many")
+	}
+	days := make([]string, 90)
+	for i := range days {
+		days[i] = fmt.Sprintf("day=%d/hour=0", i)
+	}
+	for name, sources := range map[string][]*source{"a small load": parquetFiles(400, ""), "ninety small days": parquetFiles(90*400, days...)} {
+		if batches := pack(sources, 13, 13); slices.ContainsFunc(batches, func(b *batch) bool { return b.splitBytes != 0 }) {
+			t.Errorf("%s has large splits", name)
 		}
 	}
 }

@@ -28,14 +28,7 @@ type source struct {
 
 func isParquet(path string) bool { return strings.EqualFold(filepath.Ext(path), ".parquet") }
 
-// weight guesses the size of the source's splits.
-func (s *source) weight() int64 {
-	const textPerSplitByte = 5
-	if ext := strings.ToLower(filepath.Ext(s.path)); isParquet(s.path) || ext == ".gz" || ext == ".zst" {
-		return s.info.Size()
-	}
-	return s.info.Size() / textPerSplitByte
-}
+func (s *source) weight() int64 { return weight(s.path, s.info.Size()) }
 
 func forKernel(sources []*source) (list []kernel.Source) {
 	for _, s := range sources {

@@ -53,9 +53,10 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		auth.Audit(ctx, "begin to replace input", nil, "table", req.Table, "load", begun.ID)
 	}
 	crash.LoadBegun.Reach()
+	nodes := len(s.Mesh.Roster())
 	return &api.BeginLoadResponse{
 		Load:    &api.Load{Id: string(begun.ID), Table: req.Table, Site: req.Site, SourcesHash: begun.SourcesHash[:]},
-		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(len(s.Mesh.Roster())),
+		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(nodes), Slots: int32(nodes * s.Pool.Slots()),
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
 		Notes: begun.Notes,
