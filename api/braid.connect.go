@@ -105,6 +105,8 @@ const (
 	BraidDrainProcedure = "/braid.v1.Braid/Drain"
 	// BraidRemoveProcedure is the fully-qualified name of the Braid's Remove RPC.
 	BraidRemoveProcedure = "/braid.v1.Braid/Remove"
+	// BraidDeclareLostProcedure is the fully-qualified name of the Braid's DeclareLost RPC.
+	BraidDeclareLostProcedure = "/braid.v1.Braid/DeclareLost"
 )
 
 // BraidClient is a client for the braid.v1.Braid service.
@@ -181,6 +183,8 @@ type BraidClient interface {
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Remove locks a node or a site out for good.
 	Remove(context.Context, *RemoveRequest) (*Done, error)
+	// DeclareLost has a dark site's outputs copied again at once. It holds until the site returns.
+	DeclareLost(context.Context, *DeclareLostRequest) (*Done, error)
 }
 
 // NewBraidClient constructs a client for the braid.v1.Braid service. By default, it uses the
@@ -404,46 +408,53 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Remove")),
 			connect.WithClientOptions(opts...),
 		),
+		declareLost: connect.NewClient[DeclareLostRequest, Done](
+			httpClient,
+			baseURL+BraidDeclareLostProcedure,
+			connect.WithSchema(braidMethods.ByName("DeclareLost")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // braidClient implements BraidClient.
 type braidClient struct {
-	submit     *connect.Client[SubmitRequest, Job]
-	jobs       *connect.Client[JobsRequest, Job]
-	getJob     *connect.Client[JobRequest, Job]
-	status     *connect.Client[JobRequest, JobStatus]
-	watch      *connect.Client[WatchRequest, JobStatus]
-	explain    *connect.Client[ExplainRequest, Explanation]
-	cancel     *connect.Client[ChangeRequest, Change]
-	retry      *connect.Client[ChangeRequest, Change]
-	getOutput  *connect.Client[OutputRequest, Output]
-	readPart   *connect.Client[ReadPartRequest, Chunk]
-	tables     *connect.Client[TablesRequest, TablesResponse]
-	catalog    *connect.Client[CatalogRequest, CatalogResponse]
-	declare    *connect.Client[DeclareRequest, Done]
-	seal       *connect.Client[SealRequest, Done]
-	drop       *connect.Client[DropRequest, Done]
-	loads      *connect.Client[LoadsRequest, LoadsResponse]
-	revert     *connect.Client[RevertRequest, RevertResponse]
-	attach     *connect.Client[AttachRequest, AttachResponse]
-	detach     *connect.Client[DetachRequest, Done]
-	beginLoad  *connect.Client[BeginLoadRequest, BeginLoadResponse]
-	putSplit   *connect.Client[PutSplitRequest, PutSplitResponse]
-	listSplits *connect.Client[ListSplitsRequest, File]
-	commitLoad *connect.Client[CommitLoadRequest, Done]
-	renewLoad  *connect.Client[Load, Done]
-	abortLoad  *connect.Client[AbortLoadRequest, Done]
-	keep       *connect.Client[Policy, Policy]
-	backup     *connect.Client[BackupRequest, Chunk]
-	users      *connect.Client[UsersRequest, UsersResponse]
-	setUser    *connect.Client[SetUserRequest, Done]
-	revokeUser *connect.Client[RevokeUserRequest, Done]
-	nodes      *connect.Client[NodesRequest, NodesResponse]
-	doctor     *connect.Client[DoctorRequest, DoctorResponse]
-	invite     *connect.Client[InviteRequest, Invitation]
-	drain      *connect.Client[DrainRequest, DrainResponse]
-	remove     *connect.Client[RemoveRequest, Done]
+	submit      *connect.Client[SubmitRequest, Job]
+	jobs        *connect.Client[JobsRequest, Job]
+	getJob      *connect.Client[JobRequest, Job]
+	status      *connect.Client[JobRequest, JobStatus]
+	watch       *connect.Client[WatchRequest, JobStatus]
+	explain     *connect.Client[ExplainRequest, Explanation]
+	cancel      *connect.Client[ChangeRequest, Change]
+	retry       *connect.Client[ChangeRequest, Change]
+	getOutput   *connect.Client[OutputRequest, Output]
+	readPart    *connect.Client[ReadPartRequest, Chunk]
+	tables      *connect.Client[TablesRequest, TablesResponse]
+	catalog     *connect.Client[CatalogRequest, CatalogResponse]
+	declare     *connect.Client[DeclareRequest, Done]
+	seal        *connect.Client[SealRequest, Done]
+	drop        *connect.Client[DropRequest, Done]
+	loads       *connect.Client[LoadsRequest, LoadsResponse]
+	revert      *connect.Client[RevertRequest, RevertResponse]
+	attach      *connect.Client[AttachRequest, AttachResponse]
+	detach      *connect.Client[DetachRequest, Done]
+	beginLoad   *connect.Client[BeginLoadRequest, BeginLoadResponse]
+	putSplit    *connect.Client[PutSplitRequest, PutSplitResponse]
+	listSplits  *connect.Client[ListSplitsRequest, File]
+	commitLoad  *connect.Client[CommitLoadRequest, Done]
+	renewLoad   *connect.Client[Load, Done]
+	abortLoad   *connect.Client[AbortLoadRequest, Done]
+	keep        *connect.Client[Policy, Policy]
+	backup      *connect.Client[BackupRequest, Chunk]
+	users       *connect.Client[UsersRequest, UsersResponse]
+	setUser     *connect.Client[SetUserRequest, Done]
+	revokeUser  *connect.Client[RevokeUserRequest, Done]
+	nodes       *connect.Client[NodesRequest, NodesResponse]
+	doctor      *connect.Client[DoctorRequest, DoctorResponse]
+	invite      *connect.Client[InviteRequest, Invitation]
+	drain       *connect.Client[DrainRequest, DrainResponse]
+	remove      *connect.Client[RemoveRequest, Done]
+	declareLost *connect.Client[DeclareLostRequest, Done]
 }
 
 // Submit calls braid.v1.Braid.Submit.
@@ -741,6 +752,15 @@ func (c *braidClient) Remove(ctx context.Context, req *RemoveRequest) (*Done, er
 	return nil, err
 }
 
+// DeclareLost calls braid.v1.Braid.DeclareLost.
+func (c *braidClient) DeclareLost(ctx context.Context, req *DeclareLostRequest) (*Done, error) {
+	response, err := c.declareLost.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // BraidHandler is an implementation of the braid.v1.Braid service.
 type BraidHandler interface {
 	// Submit plans a job, to refuse bad SQL, and records it.
@@ -815,6 +835,8 @@ type BraidHandler interface {
 	Drain(context.Context, *DrainRequest) (*DrainResponse, error)
 	// Remove locks a node or a site out for good.
 	Remove(context.Context, *RemoveRequest) (*Done, error)
+	// DeclareLost has a dark site's outputs copied again at once. It holds until the site returns.
+	DeclareLost(context.Context, *DeclareLostRequest) (*Done, error)
 }
 
 // NewBraidHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -1034,6 +1056,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("Remove")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidDeclareLostHandler := connect.NewUnaryHandlerSimple(
+		BraidDeclareLostProcedure,
+		svc.DeclareLost,
+		connect.WithSchema(braidMethods.ByName("DeclareLost")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/braid.v1.Braid/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case BraidSubmitProcedure:
@@ -1106,6 +1134,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidDrainHandler.ServeHTTP(w, r)
 		case BraidRemoveProcedure:
 			braidRemoveHandler.ServeHTTP(w, r)
+		case BraidDeclareLostProcedure:
+			braidDeclareLostHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1253,4 +1283,8 @@ func (UnimplementedBraidHandler) Drain(context.Context, *DrainRequest) (*DrainRe
 
 func (UnimplementedBraidHandler) Remove(context.Context, *RemoveRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Remove is not implemented"))
+}
+
+func (UnimplementedBraidHandler) DeclareLost(context.Context, *DeclareLostRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.DeclareLost is not implemented"))
 }

@@ -1082,7 +1082,9 @@ type JobStatus struct {
 	// Set while the job waits for a late site: what would let it go on.
 	Remedy string `protobuf:"bytes,30,opt,name=remedy,proto3" json:"remedy,omitempty"`
 	// For the job's tables that are not all sealed, and so may be incomplete. Only Status gives them.
-	Unsealed      []*LastLoad `protobuf:"bytes,31,rep,name=unsealed,proto3" json:"unsealed,omitempty"`
+	Unsealed []*LastLoad `protobuf:"bytes,31,rep,name=unsealed,proto3" json:"unsealed,omitempty"`
+	// Set while dark sites leave a finished job's output short of copies: how, and what happens next. Only Status gives it.
+	Exposure      string `protobuf:"bytes,40,opt,name=exposure,proto3" json:"exposure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1171,6 +1173,13 @@ func (x *JobStatus) GetUnsealed() []*LastLoad {
 		return x.Unsealed
 	}
 	return nil
+}
+
+func (x *JobStatus) GetExposure() string {
+	if x != nil {
+		return x.Exposure
+	}
+	return ""
 }
 
 // A LastLoad is when a site last added to a table, as the job sees that table.
@@ -5868,6 +5877,50 @@ func (x *DrainResponse) GetObstacles() []string {
 	return nil
 }
 
+type DeclareLostRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeclareLostRequest) Reset() {
+	*x = DeclareLostRequest{}
+	mi := &file_braid_proto_msgTypes[79]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeclareLostRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeclareLostRequest) ProtoMessage() {}
+
+func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[79]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
+func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{79}
+}
+
+func (x *DeclareLostRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
 type RemoveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A site, or site/node.
@@ -5880,7 +5933,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5892,7 +5945,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5905,7 +5958,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -5934,6 +5987,8 @@ type Policy struct {
 	History *durationpb.Duration `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	// How long a site may be out of reach before its copies are made again.
 	DarkSite *durationpb.Duration `protobuf:"bytes,5,opt,name=dark_site,json=darkSite,proto3" json:"dark_site,omitempty"`
+	// The same for a node.
+	AbsentNode *durationpb.Duration `protobuf:"bytes,20,opt,name=absent_node,json=absentNode,proto3" json:"absent_node,omitempty"`
 	// How long a load stays open without RenewLoad.
 	IdleLoad *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_load,json=idleLoad,proto3" json:"idle_load,omitempty"`
 	// For every job. In a change, a limit of zero goes back to its default.
@@ -5946,7 +6001,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5958,7 +6013,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5971,7 +6026,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -6009,6 +6064,13 @@ func (x *Policy) GetDarkSite() *durationpb.Duration {
 	return nil
 }
 
+func (x *Policy) GetAbsentNode() *durationpb.Duration {
+	if x != nil {
+		return x.AbsentNode
+	}
+	return nil
+}
+
 func (x *Policy) GetIdleLoad() *durationpb.Duration {
 	if x != nil {
 		return x.IdleLoad
@@ -6038,7 +6100,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6050,7 +6112,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6063,7 +6125,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -6159,7 +6221,7 @@ const file_braid_proto_rawDesc = "" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\"C\n" +
 	"\x06Change\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
-	"\achanged\x18\x02 \x01(\bR\achanged\"\xaf\x02\n" +
+	"\achanged\x18\x02 \x01(\bR\achanged\"\xcb\x02\n" +
 	"\tJobStatus\x12\x1f\n" +
 	"\x03job\x18\x01 \x01(\v2\r.braid.v1.JobR\x03job\x12\x18\n" +
 	"\awaiting\x18\x02 \x01(\tR\awaiting\x12-\n" +
@@ -6168,7 +6230,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x04pace\x18\x05 \x01(\tR\x04pace\x12-\n" +
 	"\x04late\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\x04late\x12\x16\n" +
 	"\x06remedy\x18\x1e \x01(\tR\x06remedy\x12.\n" +
-	"\bunsealed\x18\x1f \x03(\v2\x12.braid.v1.LastLoadR\bunsealed\"d\n" +
+	"\bunsealed\x18\x1f \x03(\v2\x12.braid.v1.LastLoadR\bunsealed\x12\x1a\n" +
+	"\bexposure\x18( \x01(\tR\bexposure\"d\n" +
 	"\bLastLoad\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12.\n" +
@@ -6531,16 +6594,20 @@ const file_braid_proto_rawDesc = "" +
 	"\x04undo\x18\x02 \x01(\bR\x04undo\x12\x12\n" +
 	"\x04heir\x18\x03 \x01(\tR\x04heir\"-\n" +
 	"\rDrainResponse\x12\x1c\n" +
-	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"9\n" +
+	"\tobstacles\x18\x01 \x03(\tR\tobstacles\"(\n" +
+	"\x12DeclareLostRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x9b\x03\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xd7\x03\n" +
 	"\x06Policy\x123\n" +
 	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
 	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
 	"\breplaced\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\breplaced\x123\n" +
 	"\ahistory\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\ahistory\x126\n" +
-	"\tdark_site\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdarkSite\x126\n" +
+	"\tdark_site\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdarkSite\x12:\n" +
+	"\vabsent_node\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
+	"absentNode\x126\n" +
 	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\x12(\n" +
 	"\x06limits\x18\a \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12!\n" +
 	"\fledger_quota\x18\b \x01(\x03R\vledgerQuota\"\x0f\n" +
@@ -6552,7 +6619,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xa3\x0f\n" +
+	"\tCANCELLED\x10\x052\xe0\x0f\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -6591,7 +6658,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Doctor\x12\x17.braid.v1.DoctorRequest\x1a\x18.braid.v1.DoctorResponse\x127\n" +
 	"\x06Invite\x12\x17.braid.v1.InviteRequest\x1a\x14.braid.v1.Invitation\x128\n" +
 	"\x05Drain\x12\x16.braid.v1.DrainRequest\x1a\x17.braid.v1.DrainResponse\x121\n" +
-	"\x06Remove\x12\x17.braid.v1.RemoveRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
+	"\x06Remove\x12\x17.braid.v1.RemoveRequest\x1a\x0e.braid.v1.Done\x12;\n" +
+	"\vDeclareLost\x12\x1c.braid.v1.DeclareLostRequest\x1a\x0e.braid.v1.DoneB\vZ\tbraid/apib\x06proto3"
 
 var (
 	file_braid_proto_rawDescOnce sync.Once
@@ -6606,7 +6674,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 86)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -6689,36 +6757,37 @@ var file_braid_proto_goTypes = []any{
 	(*Invitation)(nil),            // 78: braid.v1.Invitation
 	(*DrainRequest)(nil),          // 79: braid.v1.DrainRequest
 	(*DrainResponse)(nil),         // 80: braid.v1.DrainResponse
-	(*RemoveRequest)(nil),         // 81: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 82: braid.v1.Policy
-	(*BackupRequest)(nil),         // 83: braid.v1.BackupRequest
-	nil,                           // 84: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 85: braid.v1.Program.FilesEntry
-	nil,                           // 86: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 87: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 88: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 89: google.protobuf.Duration
+	(*DeclareLostRequest)(nil),    // 81: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 82: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 83: braid.v1.Policy
+	(*BackupRequest)(nil),         // 84: braid.v1.BackupRequest
+	nil,                           // 85: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 86: braid.v1.Program.FilesEntry
+	nil,                           // 87: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 88: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 89: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 90: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	88,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	88,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	88,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	89,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	89,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	89,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	89,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	84,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	90,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	85,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	89,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	85,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	89,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	90,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	86,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	90,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	89,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	90,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	89,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	90,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	88,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	89,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -6726,12 +6795,12 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	89,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	90,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	89,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	90,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -6743,13 +6812,13 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
 	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	86,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	87,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	87,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	88,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	51,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	88,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	88,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	89,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	89,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	55,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
 	54,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
@@ -6773,90 +6842,93 @@ var file_braid_proto_depIdxs = []int32{
 	66,  // 70: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
 	71,  // 71: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
 	76,  // 72: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	89,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	88,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	89,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	89,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	89,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	89,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	89,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	89,  // 80: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	6,   // 81: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	5,   // 82: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	9,   // 83: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	8,   // 84: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	8,   // 85: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	10,  // 86: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	23,  // 87: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	11,  // 88: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	11,  // 89: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	29,  // 90: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	33,  // 91: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	38,  // 92: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	35,  // 93: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	46,  // 94: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	47,  // 95: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	48,  // 96: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	49,  // 97: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	52,  // 98: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	42,  // 99: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	45,  // 100: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	56,  // 101: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	59,  // 102: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	61,  // 103: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	62,  // 104: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	58,  // 105: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	63,  // 106: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	82,  // 107: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	83,  // 108: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	67,  // 109: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	69,  // 110: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	70,  // 111: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	72,  // 112: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	74,  // 113: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	77,  // 114: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	79,  // 115: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	81,  // 116: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	3,   // 117: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 118: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 119: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 120: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 121: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 122: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 123: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 124: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 125: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 126: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 127: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 128: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 129: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 130: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 131: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	50,  // 132: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	53,  // 133: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 134: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 135: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	57,  // 136: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	60,  // 137: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	31,  // 138: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 139: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 140: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 141: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	82,  // 142: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 143: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	68,  // 144: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 145: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 146: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	73,  // 147: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	75,  // 148: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	78,  // 149: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	80,  // 150: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 151: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	117, // [117:152] is the sub-list for method output_type
-	82,  // [82:117] is the sub-list for method input_type
-	82,  // [82:82] is the sub-list for extension type_name
-	82,  // [82:82] is the sub-list for extension extendee
-	0,   // [0:82] is the sub-list for field type_name
+	90,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	89,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	90,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	90,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	90,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	90,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	90,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	90,  // 80: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	90,  // 81: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	6,   // 82: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	5,   // 83: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	9,   // 84: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	8,   // 85: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	8,   // 86: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	10,  // 87: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	23,  // 88: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	11,  // 89: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	11,  // 90: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	29,  // 91: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	33,  // 92: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	38,  // 93: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	35,  // 94: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	46,  // 95: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	47,  // 96: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	48,  // 97: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	49,  // 98: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	52,  // 99: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	42,  // 100: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	45,  // 101: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	56,  // 102: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	59,  // 103: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	61,  // 104: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	62,  // 105: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	58,  // 106: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	63,  // 107: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	83,  // 108: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	84,  // 109: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	67,  // 110: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	69,  // 111: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	70,  // 112: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	72,  // 113: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	74,  // 114: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	77,  // 115: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	79,  // 116: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	82,  // 117: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	81,  // 118: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	3,   // 119: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 120: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 121: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 122: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 123: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 124: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 125: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 126: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 127: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 128: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 129: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 130: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 131: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 132: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 133: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	50,  // 134: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	53,  // 135: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 136: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 137: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	57,  // 138: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	60,  // 139: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	31,  // 140: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 141: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 142: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 143: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	83,  // 144: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 145: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	68,  // 146: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 147: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 148: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	73,  // 149: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	75,  // 150: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	78,  // 151: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	80,  // 152: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 153: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	2,   // 154: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	119, // [119:155] is the sub-list for method output_type
+	83,  // [83:119] is the sub-list for method input_type
+	83,  // [83:83] is the sub-list for extension type_name
+	83,  // [83:83] is the sub-list for extension extendee
+	0,   // [0:83] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -6883,7 +6955,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   86,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,7 @@ from history import UNFOLLOWED, History
 from probe import all_reach, processes
 
 # Short, so that expiry and repair happen within a run. In seconds.
-POLICY = {"replaced": 5, "dark-site": 8, "idle-load": 12}
+POLICY = {"replaced": 5, "dark-site": 8, "absent-node": 10, "idle-load": 12}
 
 
 def sha256(path):

@@ -44,3 +44,9 @@ func (c *Client) Remove(ctx context.Context, name string, force bool) error {
 	_, err := ask(ctx, c, api.BraidClient.Remove, &api.RemoveRequest{Name: name, Force: force})
 	return err
 }
+
+// DeclareLost has a dark site's outputs copied again at once.
+func (c *Client) DeclareLost(ctx context.Context, site string) error {
+	_, err := ask(ctx, c, api.BraidClient.DeclareLost, &api.DeclareLostRequest{Site: site})
+	return err
+}

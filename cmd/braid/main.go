@@ -75,7 +75,7 @@ func allVerbs() *cobra.Command {
 	section("Tables", loadVerb(), attachVerb(), detachVerb(), tablesVerb(), declareVerb(), sealVerb(), loadsVerb(), revertVerb(), dropVerb())
 	section("Jobs", sqlVerb(), submitVerb(), jobsVerb(), statusVerb(), waitVerb(), getVerb(), explainVerb(), cancelVerb(), retryVerb(), envVerb())
 	section("Set a cluster up", initVerb(), inviteVerb(), joinVerb(), nodeVerb(), userVerb())
-	section("Look after it", doctorVerb(), dashboardVerb(), nodesVerb(), drainVerb(), removeVerb(), policyVerb(), backupVerb(), restoreVerb())
+	section("Look after it", doctorVerb(), dashboardVerb(), nodesVerb(), drainVerb(), removeVerb(), lostVerb(), policyVerb(), backupVerb(), restoreVerb())
 	return root
 }
 

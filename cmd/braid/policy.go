@@ -23,6 +23,7 @@ var policyTimes = []struct {
 	{"replaced", "an output whose name a newer one took", func(p *api.Policy) **durationpb.Duration { return &p.Replaced }},
 	{"history", "the record of a job without an output, from its end", func(p *api.Policy) **durationpb.Duration { return &p.History }},
 	{"dark-site", "trust in the copies at a site that does not answer", func(p *api.Policy) **durationpb.Duration { return &p.DarkSite }},
+	{"absent-node", "trust in the copies on a node that is down", func(p *api.Policy) **durationpb.Duration { return &p.AbsentNode }},
 	{"idle-load", "an open load whose loader has gone", func(p *api.Policy) **durationpb.Duration { return &p.IdleLoad }},
 }
 

@@ -16,7 +16,10 @@ which means the newest job of that name. The exit code is 0 whatever the job's
 state; "braid wait" exits as the job did.
 
 Only a seal shows that a site has loaded all it has. So unless the job's input is
-sealed, this also gives the time of each site's last load.`,
+sealed, this also gives the time of each site's last load.
+
+If dark sites leave a finished job's output at only one site, this says so, and
+when it will be copied again.`,
 		Args: cobra.ExactArgs(1),
 	}
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -25,6 +28,6 @@ sealed, this also gives the time of each site's last load.`,
 			return err
 		}
 		defer warnOfInput(status.Job)
-		return s.say(status, "%s", strings.TrimSpace(progress(status)+lastLoads(status)))
+		return s.say(status, "%s", strings.TrimSpace(strings.TrimSpace(progress(status)+lastLoads(status))+"\n"+status.Exposure))
 	})
 }

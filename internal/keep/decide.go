@@ -1,82 +1,12 @@
 package keep
 
 import (
-	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
 	"braid/internal/ledger"
-	"braid/internal/piece"
 )
-
-// A peer is what one lead knows of a site, which may be its own.
-type peer struct {
-	serving bool // package permit lets it keep the output
-	linked  bool // the direct link to it works
-	silent  bool // its lead did not answer just now
-	lost    bool // nor for as long as the policy allows
-	lacks   map[piece.Hash]bool
-}
-
-// A repair sends one part from this site to another.
-type repair struct {
-	piece.File
-	to piece.Site
-}
-
-// repairs lists what this site must send to bring an output back to two sites.
-// Of the sites that could send a part, the first that its manifest names does.
-func repairs(self piece.Site, sites map[piece.Site]peer, m piece.Manifest) (due []repair) {
-	serving := 0
-	for _, s := range sites {
-		if s.serving {
-			serving++
-		}
-	}
-	for _, part := range m.Parts {
-		var sender piece.Site
-		var safe []piece.Site
-		for _, name := range part.Sites {
-			s, known := sites[name]
-			if !known || s.lost || s.lacks[part.Hash] {
-				continue
-			}
-			if sender == "" && !s.silent {
-				sender = name
-			}
-			if s.serving && !slices.Contains(safe, name) {
-				safe = append(safe, name)
-			}
-		}
-		if short := min(2, serving) - len(safe); sender == self && short > 0 {
-			to := receivers(sites, part, safe)
-			for _, site := range to[:min(short, len(to))] {
-				due = append(due, repair{part.File, site})
-			}
-		}
-	}
-	return due
-}
-
-// receivers lists the sites that could take a part: first those that should have
-// it already, then the others in an order that spreads parts over the links.
-func receivers(sites map[piece.Site]peer, part piece.Part, safe []piece.Site) []piece.Site {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(sites)), func(name piece.Site) bool {
-		s := sites[name]
-		return !s.serving || !s.linked || s.silent || slices.Contains(safe, name)
-	})
-	lot := func(name piece.Site) []byte {
-		id, named := piece.Name(part.Hash, name), byte(1)
-		if slices.Contains(part.Sites, name) {
-			named = 0
-		}
-		return append([]byte{named}, id[:]...)
-	}
-	slices.SortFunc(names, func(a, b piece.Site) int { return bytes.Compare(lot(a), lot(b)) })
-	return names
-}
 
 // expiry says why a finished job's output must go, if it must.
 func (p Policy) expiry(j ledger.Job, now time.Time, replacedFor time.Duration) (reason string) {

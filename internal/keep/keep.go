@@ -1,12 +1,18 @@
 // Package keep looks after what jobs and loads leave behind.
 //
-// Each site's lead runs a Keeper. It brings outputs back to two sites, gives up
-// loads whose loader has gone, and applies the cluster's Policy to outputs and
-// to the history of jobs. It also keeps the ledger within its quota.
+// Each site's lead runs a Keeper. It keeps every file of an output at two sites, no fewer
+// and in the end no more. It gives up loads whose loader has gone, applies the cluster's
+// Policy to outputs and to the history of jobs, and keeps the ledger within its quota.
 //
-// A Keeper deletes no file. It only writes to the ledger that an owner is dead,
-// and package site does the rest. It remembers nothing that matters, and two at
-// once do no harm.
+//	audit.go     which files this site should hold, and does not
+//	sites.go     which other sites are dark, which are lost, and what they lack
+//	repair.go    what to copy where, and which copies are surplus
+//	mend.go      doing that
+//	exposure.go  telling people what is short of copies meanwhile
+//
+// A Keeper deletes no file. It only writes to the ledger that an owner is dead or that a
+// copy is surplus, and package site does the rest. It remembers nothing that matters, and two
+// at once do no harm: ledger/copies.go has the argument.
 package keep
 
 import (
@@ -17,20 +23,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"braid/api"
 	"braid/internal/ledger"
 	"braid/internal/mesh"
+	"braid/internal/order"
 	"braid/internal/piece"
 )
 
 const (
-	lacksMethod = "keep.Lacks"
 	renewMethod = "keep.Renew"
 
 	roundEvery = 3 * time.Second
 	askTimeout = 5 * time.Second
-	// restEach is at least ten times what a round spends on one job or part.
-	restEach = 200 * time.Microsecond
 )
 
 // Config is what a node lends to its keeper.
@@ -39,8 +45,15 @@ type Config struct {
 	Ledger *ledger.Ledger
 	// Locate lists the live nodes of a site that hold each file.
 	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
-	// Ship sends a file from this site to another, and returns once it is synced there.
-	Ship func(context.Context, piece.Owner, piece.File, piece.Site) error
+	// Ship sends a file from this site to another, and returns once it is synced there. Unless it
+	// is urgent, it gets only what jobs leave of the link.
+	Ship func(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site, urgent bool) error
+	// Stock counts the files that the site's live nodes have for each attempt. Its version changes after any
+	// loss, and is 0 until there is a count.
+	Stock func() (files map[piece.Owner]int, version uint64)
+	// Links are the site's outgoing ones, and Room is the share of its disks that is free.
+	Links func() map[piece.Site]order.Link
+	Room  func() float64
 }
 
 // A Keeper is a node's readiness to keep its site.
@@ -48,22 +61,26 @@ type Keeper struct {
 	Config
 	site piece.Site
 	term atomic.Pointer[term]
-	// records counts the jobs and parts that the last round went through.
-	records atomic.Int64
 }
 
 // A term is one unbroken spell as the lead.
 type term struct {
 	*Keeper
-	missing   spells[piece.Hash]
-	silent    spells[piece.Site]
+	recordsChanged atomic.Bool
+	outputs        index
+	auditor        auditor
+	holdings       atomic.Pointer[holdings]
+	watcher        watcher
+	situation      atomic.Pointer[situation] // empty, and so calling for nothing, while the site has no output
+	queues         [tasks]queue
+	underWay       [trim]*semaphore.Weighted // bytes, for each kind of copy
+
 	replaced  spells[ledger.JobID]
 	tidied    time.Time
 	toCompact checkpoint
 
-	mu    sync.Mutex
-	lacks []piece.Hash
-	idle  spells[piece.Owner]
+	mu   sync.Mutex
+	idle spells[piece.Owner]
 }
 
 var errNotLead = errors.New("this node does not lead its site now; ask again")
@@ -71,15 +88,8 @@ var errNotLead = errors.New("this node does not lead its site now; ask again")
 // New offers the keeper's services on the node's port.
 func New(config Config) *Keeper {
 	k := &Keeper{Config: config, site: config.Mesh.Self().Site()}
-	mesh.Serve(k.Mesh, lacksMethod, func(context.Context, *struct{}) (*[]piece.Hash, error) {
-		t := k.term.Load()
-		if t == nil {
-			return nil, errNotLead
-		}
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		return new(t.lacks), nil
-	})
+	mesh.Serve(k.Mesh, reportMethod, k.report)
+	mesh.Serve(k.Mesh, confirmMethod, k.confirm)
 	mesh.Serve(k.Mesh, renewMethod, func(_ context.Context, load *piece.Owner) (*struct{}, error) {
 		t := k.term.Load()
 		if t == nil {
@@ -111,40 +121,54 @@ func Hold(ctx context.Context, m *mesh.Mesh, site piece.Site, load piece.Owner) 
 	}
 }
 
-// Lacks asks a site's lead for the parts of outputs that it should hold, and does not.
-func Lacks(ctx context.Context, m *mesh.Mesh, site piece.Site) ([]piece.Hash, error) {
-	return ask[struct{}, []piece.Hash](ctx, m, site, lacksMethod, struct{}{})
-}
-
 func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method string, question Q) (A, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	return mesh.CallLead[Q, A](ctx, m, site, method, question)
 }
 
+func (k *Keeper) newTerm() *term {
+	t := &term{Keeper: k}
+	t.auditor = auditor{counts: map[ledger.JobID]int{}, suspects: map[ledger.JobID]bool{}, missing: map[ledger.JobID]gap{}}
+	t.watcher.heard = map[piece.Site]holdings{}
+	t.holdings.Store(new(holdings))
+	t.situation.Store(new(situation))
+	for i := range t.underWay {
+		t.underWay[i] = semaphore.NewWeighted(bytesUnderWay)
+	}
+	return t
+}
+
 // Run keeps the site until the context ends.
 func (k *Keeper) Run(ctx context.Context) {
-	t := &term{Keeper: k}
+	t := k.newTerm()
 	k.term.Store(t)
 	defer k.term.CompareAndSwap(t, nil)
+	mend := func(kind task) func(context.Context, Policy) error {
+		return func(ctx context.Context, _ Policy) error { return t.mend(ctx, kind) }
+	}
 	var duties sync.WaitGroup
 	for name, duty := range map[string]func(context.Context, Policy) error{
-		"check this site's parts": t.audit, "copy parts": t.mend, "give up idle loads": t.abandon, "expire": t.expire,
-		"free space in the ledger": t.reclaim,
+		"check this site's files": t.audit, "watch the other sites": t.watch,
+		"replace lost copies": mend(rescue), "replace absent copies": mend(relocate), "drop surplus copies": mend(trim),
+		"give up idle loads": t.abandon, "expire": t.expire, "free space in the ledger": t.reclaim,
 	} {
 		duties.Go(func() { k.repeat(ctx, name, duty) })
 	}
+	k.Ledger.FollowFates(ctx, func(owner piece.Owner) {
+		if _, isAttempt := ledger.JobOf(owner); isAttempt {
+			t.recordsChanged.Store(true)
+		}
+	}, func() { t.recordsChanged.Store(true) })
 	duties.Wait()
 }
 
-// repeat rests in proportion to the history, so that a long one slows the rounds and not the lead.
-// It does not go by a round's time: faults make that long, just when the next is urgent.
 func (k *Keeper) repeat(ctx context.Context, name string, duty func(context.Context, Policy) error) {
-	for rest := roundEvery; ; {
+	for {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(rest):
+		case <-time.After(roundEvery):
 		}
 		policy, err := ReadPolicy(ctx, k.Ledger.Local())
 		if err == nil {
@@ -153,6 +177,5 @@ func (k *Keeper) repeat(ctx context.Context, name string, duty func(context.Cont
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("keep: "+name, "err", err)
 		}
-		rest = min(roundEvery+time.Duration(k.records.Load())*restEach, 10*roundEvery)
 	}
 }

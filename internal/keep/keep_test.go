@@ -1,10 +1,13 @@
 package keep_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -66,6 +69,70 @@ func TestAnOutputOutlivesBothItsFirstSites(t *testing.T) {
 	c.Fault("kill: " + string(second))
 	_, err := c.At(third).Get(c.Context(), job.Id, filepath.Join(t.TempDir(), "out"))
 	c.Must(err)
+}
+
+func awaitHolders(t *testing.T, c *labtest.Cluster, at piece.Site, job *api.Job, want ...piece.Site) {
+	t.Helper()
+	labtest.Eventually(t, func() error {
+		if sites := holders(c, at, job); fmt.Sprint(sites) != fmt.Sprint(want) {
+			return fmt.Errorf("the part is at %v, want %v", sites, want)
+		}
+		return nil
+	})
+}
+
+func awaitWords(t *testing.T, c *labtest.Cluster, at piece.Site, pattern string, args ...string) {
+	t.Helper()
+	labtest.Eventually(t, func() error {
+		if printed, err := c.Braid(c.Context(), at, args...); !regexp.MustCompile(pattern).MatchString(fmt.Sprint(printed, err)) {
+			return fmt.Errorf("braid %v does not say %q, but %s (%v)", args, pattern, printed, err)
+		}
+		return nil
+	})
+}
+
+func TestADarkSiteIsWaitedForAndASurplusCopyIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	job, first, second := finish(t, c)
+	restart := c.Fault("kill: " + string(first))
+	third := slices.DeleteFunc(c.SitesUp(), func(s piece.Site) bool { return s == second })[0]
+
+	// The hours are counted from when a keeper noticed, so one has been through some rounds by then.
+	awaitWords(t, c, second, `(?s)without `+string(first)+`, 1 file can be reached at only one site.*waits for a return until .* \(in 3h59m5[0-3]s|in 3h59m[0-4]?[0-9]s|in 3h5[0-8]m`, "status", job.Id)
+	awaitWords(t, c, third, `(?s)1 output is short of copies.*`+job.Id+`.*waits for a return until`, "doctor")
+	awaitFiles(t, c, string(third), job.Attempt, 0)
+	awaitWords(t, c, third, "answers, so it is not lost", "lost", string(second))
+	c.Do(third, "lost", string(first))
+	awaitHolders(t, c, third, job, first, second, third)
+	if status := c.Do(second, "status", job.Id); strings.Contains(status, "short of copies") {
+		t.Errorf("with two live copies the status is %s", status)
+	}
+
+	old, err := c.At(third).Output(c.Context(), job.Id)
+	c.Must(err)
+	c.Must(c.At(third).Save(c.Context(), old, filepath.Join(t.TempDir(), "out"))) // so that its node remembers this manifest
+	restart()
+	awaitHolders(t, c, third, job, first, second)
+	awaitFiles(t, c, string(third), job.Attempt, 0)
+	c.Must(c.At(third).Save(c.Context(), old, filepath.Join(t.TempDir(), "out")))
+
+	// The site that deleted its copy takes one again. The site that returns has a spoiled copy,
+	// which nobody knows until it is read, and for which no sound one may be given up.
+	c.Do(second, "policy", "--dark-site", "1s")
+	restart = c.Fault("kill: " + string(first))
+	awaitHolders(t, c, third, job, first, second, third)
+	_, err = c.Nodes(string(first))[0].Corrupt()
+	c.Must(err)
+	restart()
+	awaitHolders(t, c, third, job, first, second)
+	for _, site := range []piece.Site{first, second} {
+		part, err := os.ReadFile(filepath.Join(c.Nodes(string(site))[0].Data, "store", "kept", job.Attempt, fmt.Sprintf("%x", old.Parts[0].File.Hash)))
+		if sum := sha256.Sum256(part); err != nil || !bytes.Equal(sum[:], old.Parts[0].File.Hash) {
+			t.Errorf("the third copy was dropped, and that at %s is not sound (%v)", site, err)
+		}
+	}
+	awaitFiles(t, c, string(third), job.Attempt, 0)
 }
 
 func TestAWipedSiteGetsItsPartsBack(t *testing.T) {

@@ -20,6 +20,8 @@ type Policy struct {
 	History time.Duration
 	// DarkSite is how long a site may be out of reach before its copies are made again.
 	DarkSite time.Duration
+	// AbsentNode is the same for a node.
+	AbsentNode time.Duration
 	// IdleLoad is how long a load stays open without word from its loader.
 	IdleLoad time.Duration
 	// LedgerQuota is the size of the ledger, in bytes, above which it takes no new work.
@@ -28,11 +30,11 @@ type Policy struct {
 
 const day = 24 * time.Hour
 
-// defaults leave alone a site that is dark for a minute, since copying its
-// outputs would take the links from that night's jobs.
+// defaults wait for a node as long as a reboot takes, and for a site as long as a cut cable or a
+// power cut usually lasts. Copying a large site's outputs takes days of the links.
 var defaults = Policy{
 	Outputs: 30 * day, Unnamed: day, Replaced: time.Minute, History: 30 * day,
-	DarkSite: 90 * time.Second, IdleLoad: time.Minute,
+	DarkSite: 4 * time.Hour, AbsentNode: 10 * time.Minute, IdleLoad: time.Minute,
 	LedgerQuota: defaultLedgerQuota,
 }
 
@@ -42,7 +44,7 @@ const policyKey = "cluster"
 func (p Policy) over(q Policy) Policy {
 	return Policy{
 		cmp.Or(p.Outputs, q.Outputs), cmp.Or(p.Unnamed, q.Unnamed), cmp.Or(p.Replaced, q.Replaced),
-		cmp.Or(p.History, q.History), cmp.Or(p.DarkSite, q.DarkSite), cmp.Or(p.IdleLoad, q.IdleLoad),
+		cmp.Or(p.History, q.History), cmp.Or(p.DarkSite, q.DarkSite), cmp.Or(p.AbsentNode, q.AbsentNode), cmp.Or(p.IdleLoad, q.IdleLoad),
 		cmp.Or(p.LedgerQuota, q.LedgerQuota),
 	}
 }
@@ -58,7 +60,7 @@ func ReadPolicy(ctx context.Context, l *ledger.Ledger) (Policy, error) {
 // ChangePolicy sets the fields that are not zero.
 func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
 	p := change.over(defaults)
-	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite) < time.Second || p.IdleLoad < 2*api.RenewEvery {
+	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode) < time.Second || p.IdleLoad < 2*api.RenewEvery {
 		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, 2*api.RenewEvery)
 	}
 	if p.LedgerQuota < leastLedgerQuota {

@@ -237,5 +237,13 @@ func compareKeys(a, b holdKey) int {
 
 func compareHashes(a, b piece.Hash) int { return slices.Compare(a[:], b[:]) }
 
-// Losses changes whenever a synced copy goes.
-func (l *Lead) Losses() int { return l.catalog.era }
+// Stock counts each owner's files on live nodes, and gives a number that changes whenever a synced copy goes.
+func (l *Lead) Stock(known int) (files map[piece.Owner]int, era int) {
+	if known != l.catalog.era {
+		files = map[piece.Owner]int{}
+		for owner, held := range l.catalog.owners {
+			files[owner] = len(held)
+		}
+	}
+	return files, l.catalog.era
+}

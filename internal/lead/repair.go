@@ -156,9 +156,10 @@ func (l *Lead) Short() (n, fresh int) {
 	return n, fresh
 }
 
-// Ship sends a synced file to another site, behind the traffic of jobs, and calls
-// ended when that has succeeded or failed.
-func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, ended func(Outcome)) {
+// Ship sends a synced file to another site, and calls ended when that has succeeded or failed.
+// Urgent files together get the share of the link that one user of ordinary priority would.
+// The others go behind all jobs.
+func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, urgent bool, ended func(Outcome)) {
 	carrier := l.links.carriers[to]
 	if carrier == nil || len(l.Locate(file.Hash)) == 0 {
 		ended(Outcome{Fault: Lost, Error: "no live node holds the file, or none carries the link"})
@@ -167,6 +168,9 @@ func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, ended fun
 	task := Task{
 		Op: Send, Owner: owner, Inputs: l.catalog.inputs([]piece.File{file}), Durable: true,
 		To: to, Rank: piece.Rank{Work: math.MaxInt8}, Again: true,
+	}
+	if !urgent {
+		task.Rank.Priority = math.MinInt32
 	}
 	l.start(carrier, task, nil, func(_ *run, o Outcome) { ended(o) })
 }

@@ -195,7 +195,7 @@ func (s *scene) fromShell(command string, words []string) (known bool) {
 		for _, name := range words {
 			s.Left(piece.Node(name))
 		}
-		s.Ship("load", splits[0].File, "b", func(o lead.Outcome) { s.say("shipped: %v", o.Fault == lead.None) })
+		s.Ship("load", splits[0].File, "b", true, func(o lead.Outcome) { s.say("shipped: %v", o.Fault == lead.None) })
 	default:
 		return false
 	}

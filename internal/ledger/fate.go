@@ -30,7 +30,8 @@ type Fate struct {
 	Pinned bool
 }
 
-// Keeps reports whether a file must stay. Once false, it is false for ever.
+// Keeps reports whether a file must stay at this node's site. Once it has been false, the file may
+// be deleted there at any later time; copies.go says why that holds for a surplus copy too.
 func (f Fate) Keeps(file piece.Hash) bool {
 	return f.Life == Unknown || f.Life == Alive || f.Files[file]
 }
@@ -62,15 +63,11 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner)
 	if err != nil || life != Kept {
 		return Fate{Life: life}, err
 	}
-	m, err := l.Manifest(ctx, job)
+	contents, err := l.Copies().Contents(ctx, job)
 	if err != nil {
 		return Fate{}, err
 	}
-	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
-	for _, p := range m.Parts {
-		fate.Files[p.Hash] = true
-	}
-	return fate, nil
+	return Fate{Life: Kept, Files: contents.keptAt(l.self.Node().Site())}, nil
 }
 
 func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fate, error) {

@@ -106,11 +106,13 @@ type Job struct {
 type Output struct {
 	Rows     int64        `cbor:"1,keyasint"`
 	Bytes    int64        `cbor:"2,keyasint"`
-	Sites    []piece.Site `cbor:"3,keyasint"` // that hold any part
+	Sites    []piece.Site `cbor:"3,keyasint"` // that hold any of its files
 	Manifest Blob         `cbor:"4,keyasint"`
 	Story    Blob         `cbor:"5,keyasint"`
 	// Dropped says why the output is gone, if it is.
 	Dropped string `cbor:"6,keyasint,omitempty"`
+	// Spread shows whether the output is short of copies without reading its manifest.
+	Spread []Spread `cbor:"7,keyasint,omitempty"`
 }
 
 // NewJob is the record of a job that was just submitted.

@@ -10,8 +10,6 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
-
-	"braid/internal/piece"
 )
 
 // key moves as a job ends and as its output goes, so that open jobs and outputs are each listed without the rest.
@@ -131,16 +129,6 @@ func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
 		}
 		return t.job(named(kvs[0].Value))
 	})
-}
-
-// Manifest reads a finished job's manifest. It gives ErrNotFound if the output
-// was dropped.
-func (l *Ledger) Manifest(ctx context.Context, j Job) (m piece.Manifest, err error) {
-	if j.Life(j.Attempt) != Kept {
-		return m, fmt.Errorf("output of job %s (%s): %w", j.ID, cmp.Or(j.Output.Dropped, string(j.State)), ErrNotFound)
-	}
-	err = l.readBlob(ctx, j.Attempt, j.Output.Manifest, &m)
-	return m, err
 }
 
 // Story reads what a finished job's driver had to say.

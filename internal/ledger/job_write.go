@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"reflect"
-	"slices"
 	"strings"
 	"time"
 
@@ -175,11 +174,11 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 	if err := m.Check(l.sites()); err != nil {
 		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, ErrInvalid, err)
 	}
-	out := outputOf(m)
+	catalog, out := newCatalog(m)
 	var last [2]clientv3.Op
 	var both errgroup.Group // the job is waiting, so they share their rounds
 	both.Go(func() (err error) {
-		out.Manifest, last[0], err = l.stage(ctx, attempt, m)
+		out.Manifest, last[0], err = l.stage(ctx, attempt, catalog)
 		return err
 	})
 	both.Go(func() (err error) {
@@ -199,17 +198,6 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 		}
 		return j.Publish(attempt, epoch, out, time.Now().UTC())
 	})
-}
-
-func outputOf(m piece.Manifest) (out Output) {
-	for _, p := range m.Parts {
-		out.Rows += p.Rows
-		out.Bytes += p.Size
-		out.Sites = append(out.Sites, p.Sites...)
-	}
-	slices.Sort(out.Sites)
-	out.Sites = slices.Compact(out.Sites)
-	return out
 }
 
 // Fail ends an attempt with a reason, or gives ErrFenced.

@@ -17,7 +17,7 @@ import (
 //	job/over/<job>                 a job that has ended, and has none
 //	named/..., ended/...           indexes of jobs; see job_index.go
 //	name/<name>                    the newest job that published under a name
-//	read/<job>                     written by each pin of a job's output
+//	read/<job>                     the manifest that the latest pin of a job's output took
 //	version/<table>                written by every change to a table; its revision is the table's version
 //	table/<table>                  a table's head; written by every change but those that commute
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go

@@ -26,19 +26,28 @@ type Reading struct {
 // OutputTable gives a finished job's output as a table of the given name, to be
 // pinned like any other. Its version is negative, and so is no table's.
 func (l *Ledger) OutputTable(ctx context.Context, name string, j Job, avoid []piece.Site) (Table, error) {
-	if j.Life(j.Attempt) != Kept {
-		return Table{}, fmt.Errorf("output of job %s: %w", j.ID, ErrNotFound)
+	catalog, j, err := l.catalogOf(ctx, j)
+	if err != nil {
+		return Table{}, err
 	}
-	table, err := l.readingTable(ctx, Pin{Table: name, Version: -j.Seq, Reading: &Reading{Attempt: j.Attempt, Manifest: j.Output.Manifest, Avoid: avoid}})
+	table, err := l.catalogTable(ctx, Pin{Table: name, Version: -j.Seq, Reading: &Reading{Attempt: j.Attempt, Manifest: j.Output.Manifest, Avoid: avoid}}, catalog)
 	table.Partial = j.Partial
 	return table, err
 }
 
 func (l *Ledger) readingTable(ctx context.Context, pin Pin) (Table, error) {
-	var m piece.Manifest
+	catalog, err := l.readCatalog(ctx, pin.Reading.Attempt, pin.Reading.Manifest)
+	if err != nil {
+		return Table{}, fmt.Errorf("read the manifest of %s: %w", pin.Reading.Attempt, err)
+	}
+	return l.catalogTable(ctx, pin, catalog)
+}
+
+func (l *Ledger) catalogTable(ctx context.Context, pin Pin, catalog catalog) (Table, error) {
 	r := pin.Reading
-	if err := l.readBlob(ctx, r.Attempt, r.Manifest, &m); err != nil {
-		return Table{}, fmt.Errorf("read the manifest of %s: %w", r.Attempt, err)
+	m, err := l.contents(ctx, r.Attempt, catalog)
+	if err != nil {
+		return Table{}, err
 	}
 	table := Table{Name: pin.Table, Version: pin.Version, Columns: AsStored(m.Columns), reading: r}
 	for _, part := range m.Parts {
@@ -89,17 +98,17 @@ func (l *Ledger) PinnedBy(ctx context.Context, attempt piece.Owner, pin Pin) (Ta
 	return Table{}, fmt.Errorf("%s is %w", attempt, ErrFenced)
 }
 
-// beginReading makes a pin fail if the output is dropped first, and a drop fail
-// if the pin comes first.
+// beginReading makes a pin fail if the output is dropped or its holders change first,
+// and makes either of those see the pin if it comes first.
 func (t *txn) beginReading(r *Reading) error {
 	id, _ := JobOf(r.Attempt)
 	j, _, _, err := t.findJob(id)
-	if err == nil && j.Life(r.Attempt) != Kept {
+	if err == nil && (j.Life(r.Attempt) != Kept || j.Output.Manifest != r.Manifest) {
 		return fmt.Errorf("pin the output of job %s: %w", id, ErrChanged)
 	}
 	// One job may read an output under two names, and etcd refuses a key twice.
 	if key := readPrefix + string(id); !slices.ContainsFunc(t.writes, func(op clientv3.Op) bool { return string(op.KeyBytes()) == key }) {
-		t.put(key, true)
+		t.put(key, r.Manifest)
 	}
 	return err
 }

@@ -23,7 +23,7 @@ func TestAPinnedOutputIsReadOnceWhateverIsRepairedLater(t *testing.T) {
 	f.same(reader.State, ledger.Waiting)
 	table := ok(f.OutputTable(f.ctx, "x", first, []piece.Site{"a", "c"}))
 	ok(f.Pin(f.ctx, reader.Attempt, reader.Epoch, []ledger.Table{table}))
-	f.is(f.AddCopies(f.ctx, first.ID, map[piece.Hash][]piece.Site{hash("part2"): {"b"}}), nil)
+	f.is(f.Copies().Add(f.ctx, first.ID, []ledger.Copy{{File: 2, Site: "b"}}), nil)
 
 	readAt := map[piece.Site][]piece.Hash{}
 	for _, load := range ok(f.PinnedBy(f.ctx, reader.Attempt, ledger.Pin{Table: "x", Version: table.Version})).Loads {

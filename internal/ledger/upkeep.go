@@ -10,43 +10,6 @@ import (
 	"braid/internal/piece"
 )
 
-// AddCopies records that sites hold parts of a finished job's output, synced. A
-// manifest only ever gains holders, so a reader with an older one is not misled.
-// The older one stays, since a job that reads the output may have pinned it.
-func (l *Ledger) AddCopies(ctx context.Context, id JobID, copies map[piece.Hash][]piece.Site) error {
-	for amended := false; !amended; {
-		read, err := l.Job(ctx, id)
-		if err != nil {
-			return err
-		}
-		m, err := l.Manifest(ctx, read)
-		if err != nil {
-			return err
-		}
-		for i, p := range m.Parts {
-			for _, site := range copies[p.Hash] {
-				if !slices.Contains(m.Parts[i].Sites, site) {
-					m.Parts[i].Sites = append(m.Parts[i].Sites, site)
-				}
-			}
-		}
-		blob, last, err := l.stage(ctx, read.Attempt, m)
-		if err != nil {
-			return err
-		}
-		if _, err = l.change(ctx, id, func(t *txn, j Job) (Job, error) {
-			if amended = j.Output.Manifest == read.Output.Manifest && j.Output.Dropped == ""; amended {
-				t.writes = append(t.writes, last)
-				j.Output.Manifest, j.Output.Sites = blob, outputOf(m).Sites
-			}
-			return j, nil
-		}); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // Forget deletes the record of a job whose last attempt is dead. Its id stays
 // taken, so that its request is never run twice and its files are known to be dead.
 func (l *Ledger) Forget(ctx context.Context, attempt piece.Owner) error {

@@ -20,7 +20,7 @@ func TestCopiesFromTwoSitesAreBothRecorded(t *testing.T) {
 	f.loseNextAnswer(func() {})
 	var both sync.WaitGroup
 	for _, site := range []piece.Site{"c", "d"} {
-		both.Go(func() { ok(0, f.AddCopies(f.ctx, before.ID, map[piece.Hash][]piece.Site{hash("part0"): {site}})) })
+		both.Go(func() { ok(0, f.Copies().Add(f.ctx, before.ID, []ledger.Copy{{Site: site}})) })
 	}
 	both.Wait()
 	after := ok(f.Job(f.ctx, before.ID))
@@ -29,7 +29,7 @@ func TestCopiesFromTwoSitesAreBothRecorded(t *testing.T) {
 	f.same(ok(f.Manifest(f.ctx, before)).Parts[0].Sites, "[a b]")
 
 	ok(f.DropOutput(f.ctx, before.ID, ""))
-	f.is(f.AddCopies(f.ctx, before.ID, nil), ledger.ErrNotFound)
+	f.is(f.Copies().Add(f.ctx, before.ID, nil), ledger.ErrNotFound)
 }
 
 func TestAForgottenJobStaysDead(t *testing.T) {

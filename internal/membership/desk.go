@@ -49,7 +49,7 @@ type Config struct {
 	// Seats lists the ledger's members.
 	Seats func(context.Context) []voter.Standing
 	// Ship sends a file from this site to another, and returns once it is synced there.
-	Ship func(context.Context, piece.Owner, piece.File, piece.Site) error
+	Ship func(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site, urgent bool) error
 }
 
 // A Desk is one node's part in membership. It is safe for concurrent use.

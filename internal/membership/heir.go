@@ -120,7 +120,7 @@ func (d *Desk) bequeath(ctx context.Context, b bequest, splits []piece.Split, he
 	shipping, shipCtx := errgroup.WithContext(ctx)
 	shipping.SetLimit(splitsAtOnce)
 	for _, split := range splits {
-		shipping.Go(func() error { return d.Ship(shipCtx, b.To, split.File, heir) })
+		shipping.Go(func() error { return d.Ship(shipCtx, b.To, split.File, heir, true) })
 	}
 	if err := shipping.Wait(); err != nil {
 		return fmt.Errorf("send the splits of %s to %s: %w", b.From, heir, err)

@@ -234,6 +234,8 @@ func calls() (doors []door) {
 		{"survey.Run", aJob},
 		{"site.Locate", []piece.Hash{file.Hash}},
 		{"keep.Renew", aLoad},
+		{"keep.Report", fields{"Known": 1}},
+		{"keep.Confirm", fields{"Owner": "job-0123456789ab-1-x", "Files": []piece.File{file}}},
 		{"attach.List", fields{"Table": "w", "Ticket": 1, "New": fields{"Site": "a", "Location": "/x", "Types": fields{"k": "INT"}}}},
 		{"attach.Read", fields{"Load": aLoad, "Files": []fields{{"Name": "/x/y.csv"}}, "Columns": []piece.Column{{Name: "k", Type: "INT"}}}},
 		{"attach.Hold", []fields{hold}},

@@ -85,7 +85,7 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: leading.Ship})
+	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: leading.Ship, Stock: leading.Stock, Links: leading.Links, Room: leading.Room})
 	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: driving.Docket, Seats: seat.Standings})
 	web.Register(m, gate, surveyor)
 	service.Register(service.Config{

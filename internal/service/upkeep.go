@@ -3,6 +3,9 @@ package service
 import (
 	"bufio"
 	"context"
+	"fmt"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -10,6 +13,9 @@ import (
 	"braid/api"
 	"braid/internal/auth"
 	"braid/internal/keep"
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
 )
 
 // Keep gives the policy in force, after changing the times and limits that are set.
@@ -18,7 +24,7 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 	defer cancel()
 	if change := (keep.Policy{
 		Outputs: req.Outputs.AsDuration(), Unnamed: req.Unnamed.AsDuration(), Replaced: req.Replaced.AsDuration(),
-		History: req.History.AsDuration(), DarkSite: req.DarkSite.AsDuration(), IdleLoad: req.IdleLoad.AsDuration(),
+		History: req.History.AsDuration(), DarkSite: req.DarkSite.AsDuration(), AbsentNode: req.AbsentNode.AsDuration(), IdleLoad: req.IdleLoad.AsDuration(),
 		LedgerQuota: req.LedgerQuota,
 	}); change != (keep.Policy{}) {
 		err := auth.From(ctx).Need(auth.Administer)
@@ -46,9 +52,38 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 	return &api.Policy{
 		Limits:  api.LimitsOf(limits),
 		Outputs: durationpb.New(p.Outputs), Unnamed: durationpb.New(p.Unnamed), Replaced: durationpb.New(p.Replaced),
-		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), IdleLoad: durationpb.New(p.IdleLoad),
+		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), AbsentNode: durationpb.New(p.AbsentNode), IdleLoad: durationpb.New(p.IdleLoad),
 		LedgerQuota: p.LedgerQuota,
 	}, err
+}
+
+// DeclareLost has a dark site's outputs copied again at once.
+func (s *Service) DeclareLost(ctx context.Context, req *api.DeclareLostRequest) (*api.Done, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	err := keep.DeclareLost(ctx, s.Mesh, s.Ledger, piece.Site(req.Site))
+	auth.Audit(ctx, "declare a site lost", err, "site", req.Site)
+	return new(api.Done), err
+}
+
+// exposure says how dark sites leave a job's output short of copies, or is empty.
+func (s *Service) exposure(ctx context.Context, j ledger.Job) (string, error) {
+	dark := slices.DeleteFunc(s.Mesh.Sites(), s.Mesh.Reachable)
+	whole := !slices.ContainsFunc(j.Output.Sites, func(site piece.Site) bool {
+		return slices.Contains(dark, site) || s.Mesh.SiteStanding(site) == mesh.Removed
+	})
+	if j.Life(j.Attempt) != ledger.Kept || whole {
+		return "", nil
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	var e keep.Exposure
+	outage, err := keep.ReadOutage(ctx, s.Mesh, s.Ledger, dark)
+	if err != nil || !outage.Add(&e, j, time.Now()) {
+		return "", err
+	}
+	state, next := e.Describe(time.Now())
+	return fmt.Sprintf("its output is short of copies: %s\n%s", state, next), nil
 }
 
 // checkLedgerQuota comes before the first write of any new work.

@@ -31,6 +31,9 @@ func (s *Service) Status(ctx context.Context, req *api.JobRequest) (*api.JobStat
 		s.remarkOnInput(ctx, j, status.Job)
 		status.Unsealed, err = s.lastLoads(ctx, j)
 	}
+	if err == nil {
+		status.Exposure, err = s.exposure(ctx, j)
+	}
 	return status, err
 }
 

@@ -40,13 +40,13 @@ func Overview(ctx context.Context, m *mesh.Mesh, site piece.Site) (View, error) 
 
 // Ship sends a file from this site to another, and returns once it is synced
 // there. Only the node that leads can.
-func (o *Office) Ship(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site) error {
+func (o *Office) Ship(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site, urgent bool) error {
 	t, err := o.present()
 	if err != nil {
 		return err
 	}
 	ended := make(chan lead.Outcome, 1)
-	t.with(func(l *lead.Lead) { l.Ship(owner, file, to, func(outcome lead.Outcome) { ended <- outcome }) })
+	t.with(func(l *lead.Lead) { l.Ship(owner, file, to, urgent, func(outcome lead.Outcome) { ended <- outcome }) })
 	select {
 	case outcome := <-ended:
 		if outcome.Fault != lead.None {
@@ -58,16 +58,44 @@ func (o *Office) Ship(ctx context.Context, owner piece.Owner, file piece.File, t
 	}
 }
 
-// Losses returns a number that changes whenever a synced copy may have gone from the site,
-// and with each term as its lead. Until it does, what was found at the site is still there.
-func (o *Office) Losses() int64 {
+// Stock counts the files that the site's live nodes have for each owner. The version changes after
+// any loss, and is 0 until there is a count. Callers share the map.
+func (o *Office) Stock() (files map[piece.Owner]int, version uint64) {
 	t := o.term.Load()
 	if t == nil {
-		return 0
+		return nil, 0
 	}
+	<-t.settled
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.began.UnixNano() + int64(t.decider.Losses())
+	if files, era := t.decider.Stock(t.stockEra); files != nil {
+		t.stock, t.stockEra = files, era
+	}
+	return t.stock, uint64(t.stockEra)
+}
+
+// Links describes the site's outgoing links, if this node leads.
+func (o *Office) Links() (links map[piece.Site]order.Link) {
+	o.look(func(v lead.View) { links = v.Links() })
+	return links
+}
+
+// Room is the share of the site's disks that is free, if this node leads. What running jobs
+// hold counts as free, since they give it back.
+func (o *Office) Room() (share float64) {
+	o.look(func(v lead.View) {
+		space, _ := v.Space()
+		share = float64(space.Room) / float64(max(space.Size, 1))
+	})
+	return share
+}
+
+func (o *Office) look(read func(lead.View)) {
+	if t := o.term.Load(); t != nil {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		read(t.decider.View())
+	}
 }
 
 func (o *Office) serveQuestions() {

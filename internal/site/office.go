@@ -53,6 +53,8 @@ type term struct {
 	loads    []order.Load
 	bulletin order.Bulletin // as last posted
 	postedAt time.Time
+	stock    map[piece.Owner]int
+	stockEra int
 }
 
 // NewOffice offers the lead's services on the node's port.

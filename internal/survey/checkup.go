@@ -126,11 +126,11 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 	if err != nil {
 		return nil, err
 	}
-	lacks, err := keep.Lacks(ctx, s.Mesh, here)
+	lacks, err := keep.Missing(ctx, s.Mesh, here)
 	if err != nil {
 		return nil, err
 	}
-	c := &Checkup{Room: 1, Lacks: len(lacks), Clocks: map[piece.Node]time.Duration{}}
+	c := &Checkup{Room: 1, Lacks: lacks, Clocks: map[piece.Node]time.Duration{}}
 	ctx, cancel := context.WithTimeout(ctx, askLimit*2/3)
 	defer cancel()
 	counted := make(chan error)

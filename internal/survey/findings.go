@@ -165,8 +165,10 @@ func (p Picture) checkLedger(tell tell) string {
 }
 
 func (p Picture) checkCopies(tell tell) string {
-	if p.Thin > 0 {
-		tell(Warning, "bring the dark sites back; after `braid policy`'s dark-site time, braid copies what it can elsewhere", "%s at fewer than two live sites", some(p.Thin, "part of outputs is", "parts of outputs are"))
+	if p.Thin.Exposed() {
+		state, next := p.Thin.Describe(p.Now)
+		tell(Warning, next+"; `braid status JOB` tells of one output", "%s short of copies: %s; the newest: %s",
+			some(p.Thin.Outputs, "output is", "outputs are"), state, strings.Join(p.Thin.Newest, ", "))
 	}
 	for _, s := range p.lit() {
 		for _, table := range slices.Sorted(maps.Keys(s.Checkup.Lost)) {
@@ -177,7 +179,7 @@ func (p Picture) checkCopies(tell tell) string {
 			tell(Warning, "braid is copying them; if this lasts, free some disk or bring nodes back", "too few nodes have %s at %s", some(s.Short, "file", "files"), s.Name)
 		}
 		if s.Checkup.Lacks > 0 {
-			tell(Warning, "braid is copying them from their other site; if this lasts, they are lost there too, so run their jobs again", "%s lacks %s of outputs", s.Name, some(s.Checkup.Lacks, "part", "parts"))
+			tell(Warning, "braid copies them from their other site, at once unless a node that is down may have them (see absent-node in `braid policy`); if this lasts, they are lost there too, so run their jobs again", "%s lacks %s of outputs", s.Name, some(s.Checkup.Lacks, "part", "parts"))
 		}
 		if s.Checkup.Forged {
 			tell(Failure, "some node's key is in wrong hands; see docs/security.md on a stolen node", "%s", s.Checkup.Uncounted)

@@ -53,7 +53,7 @@ type Surveyor struct {
 	Config
 	history  memo[history]
 	seats    memo[[]voter.Standing]
-	thin     memo[int]
+	thin     memo[Thin]
 	usage    memo[keep.LedgerUsage]
 	reports  memos[piece.Site, report]
 	checkups memos[piece.Site, Checkup]
@@ -86,8 +86,15 @@ type Picture struct {
 	Ledger keep.LedgerUsage `json:"ledger"`
 	// Unread says why the list of jobs may be out of date.
 	Unread string `json:"unread"`
-	// Thin counts the parts of outputs that dark sites leave with one live site or none.
-	Thin int `json:"thin"`
+	Thin   Thin   `json:"thin"`
+}
+
+// Thin is the outputs that dark or removed sites leave with one live site or none.
+type Thin struct {
+	keep.Exposure
+	// Outputs counts them, and Newest names the last few.
+	Outputs int
+	Newest  []string
 }
 
 // A Site that is Dark did not answer, and is shown as it last did.
@@ -182,8 +189,11 @@ func (s *Surveyor) picture(ctx context.Context, oldest ages) Picture {
 	if asking.Wait(); err != nil {
 		p.Unread = err.Error()
 	}
-	if dark := p.dark(); len(dark) > 0 {
-		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ int) (int, error) { return s.countThin(ctx, dark) })
+	removed := func(d mesh.Decree) bool {
+		return d.Standing == mesh.Removed && string(piece.Node(d.Name).Site()) == d.Name
+	}
+	if dark := p.dark(); len(dark) > 0 || slices.ContainsFunc(s.Mesh.Decrees(), removed) {
+		p.Thin, _ = s.thin.get(ctx, oldest.seats, func(ctx context.Context, _ Thin) (Thin, error) { return s.findThin(ctx, dark) })
 	}
 	p.Now, p.Mismatched = time.Now(), s.Mesh.Mismatched()
 	for _, site := range p.Sites {
@@ -282,27 +292,22 @@ func (s *Surveyor) listSeats(ctx context.Context, maxAge time.Duration) (seats [
 	return seats
 }
 
-func (s *Surveyor) countThin(ctx context.Context, dark []piece.Site) (thin int, err error) {
-	kept, err := s.Ledger.Local().KeptJobs(ctx)
+func (s *Surveyor) findThin(ctx context.Context, dark []piece.Site) (thin Thin, err error) {
+	outage, err := keep.ReadOutage(ctx, s.Mesh, s.Ledger, dark)
 	if err != nil {
-		return 0, err
+		return thin, err
 	}
-	isDark := func(site piece.Site) bool { return slices.Contains(dark, site) }
-	for _, j := range kept {
-		if !slices.ContainsFunc(j.Output.Sites, isDark) {
+	kept, err := s.Ledger.Local().KeptJobs(ctx)
+	now := time.Now()
+	for _, j := range slices.Backward(kept) {
+		if !outage.Add(&thin.Exposure, j, now) {
 			continue
 		}
-		manifest, err := s.Ledger.Local().Manifest(ctx, j)
-		if err != nil {
-			return thin, err
-		}
-		for _, part := range manifest.Parts {
-			if len(slices.DeleteFunc(part.Sites, isDark)) < 2 {
-				thin++
-			}
+		if thin.Outputs++; thin.Outputs <= jobsNamed {
+			thin.Newest = append(thin.Newest, cmp.Or(j.Name, string(j.ID)))
 		}
 	}
-	return thin, nil
+	return thin, err
 }
 
 // Bulletins describes each site as drivers hear of it. One that does not answer has an empty one.

@@ -53,7 +53,7 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"quorum failure: a/0 cannot read":           func(p *Picture, _ *Site) { p.Unread = "timeout" },
 		"ledger warning: the ledger is nearly full": func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
 		"ledger failure: the ledger is full":        func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
-		"copies warning: 2 parts of outputs are":    func(p *Picture, _ *Site) { p.Thin = 2 },
+		"copies warning: 1 output is short":         func(p *Picture, _ *Site) { p.Thin.Outputs, p.Thin.Single = 1, 2 },
 		"copies warning: too few nodes have 3":      func(_ *Picture, b *Site) { b.Short = 3 },
 		"copies warning: b lacks 1 part":            func(_ *Picture, b *Site) { b.Checkup.Lacks = 1 },
 		"copies failure: no live node has 4 splits": func(_ *Picture, b *Site) { b.Checkup.Lost = map[string]int{"t": 4} },

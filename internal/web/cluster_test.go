@@ -116,7 +116,7 @@ func TestADarkSiteShowsEverywhere(t *testing.T) {
 
 	n.revive = n.Fault("kill: c")
 	waiting := n.Submit("b", "SELECT sum(k) FROM t")
-	n.doctorSays(t, "reach +FAILURE +site c is dark", "quorum +WARNING +the ledger can lose 0", "copies +WARNING .* fewer than two live sites", "jobs +WARNING .*site c has been dark")
+	n.doctorSays(t, "reach +FAILURE +site c is dark", "quorum +WARNING +the ledger can lose 0", "copies +WARNING +1 output is short of copies: without c, .* at only one site", "jobs +WARNING .*site c has been dark")
 	t.Run("metrics", n.checkMetrics)
 	t.Run("browser", func(t *testing.T) {
 		p := profile(n.Cluster)

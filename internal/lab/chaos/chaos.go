@@ -114,8 +114,9 @@ func (r *run) load(ctx context.Context) (err error) {
 	if err := r.cluster.Load(ctx, r.data); err != nil {
 		return err
 	}
-	// Replaced outputs are then deleted among the faults, and not a minute after them.
-	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--replaced", "2s"); err != nil {
+	// Replaced outputs are then deleted among the faults, and not a minute after them. Likewise, sites
+	// that are dark for a few seconds have their outputs copied again, and leave a surplus when they return.
+	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--replaced", "2s", "--dark-site", "1s", "--absent-node", "10s"); err != nil {
 		return err
 	}
 	r.input = map[piece.Site][]string{}

@@ -1,0 +1,219 @@
+package ledger
+
+// This file records which sites hold each file of an output, and is the half of rule 6 that
+// lets a site delete a surplus copy.
+//
+// A site deletes its copy of a kept file only after the ledger lists the site as Unwanted for
+// it. That is written by Copies.Drop, which demands two survivors that are named as holders and
+// whose copy has never been dropped. The write is a compare-and-swap, so of two keepers that
+// each drop the other's survivor, the second is refused.
+//
+// "Never dropped" matters because a deletion cannot be called back. A lead that read an old
+// record, or a node that was paused with the order in hand, may carry it out at any later time.
+// A site that is Unwanted can be asked to hold the file again, since a small cluster has no other
+// to ask. But a late deletion may then take that new copy, as a failed disk might, and so no
+// other copy is ever given up on the strength of it. For a survivor, no order to delete has ever
+// existed.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/piece"
+)
+
+// ErrRead refuses to take away what a job that has not ended may read.
+var ErrRead = fmt.Errorf("%w: a job reads the output", ErrInvalid)
+
+// Holders says where one file of an output is.
+type Holders struct {
+	// Sites have synced it, the earliest first.
+	Sites []piece.Site `cbor:"1,keyasint"`
+	// Former lists every site whose copy has ever been dropped. It only grows.
+	Former []piece.Site `cbor:"2,keyasint,omitempty"`
+	// Unwanted are those of them that must delete it, as they have not been asked to hold it again.
+	Unwanted []piece.Site `cbor:"3,keyasint,omitempty"`
+}
+
+// MaySurvive reports whether a site's copy can be one of the two for which another is given up.
+func (h Holders) MaySurvive(site piece.Site) bool {
+	return slices.Contains(h.Sites, site) && !slices.Contains(h.Former, site)
+}
+
+func withSite(sites []piece.Site, site piece.Site) []piece.Site {
+	if slices.Contains(sites, site) {
+		return sites
+	}
+	return append(slices.Clip(sites), site)
+}
+
+func withoutSite(sites []piece.Site, site piece.Site) []piece.Site {
+	return slices.DeleteFunc(slices.Clone(sites), func(s piece.Site) bool { return s == site })
+}
+
+// A Spread counts the files of an output that lie at exactly these sites.
+type Spread struct {
+	_     struct{} `cbor:",toarray"`
+	Sites []piece.Site
+	Files int
+}
+
+// FilesAt counts the output's files that a site should hold.
+func (o Output) FilesAt(site piece.Site) (files int) {
+	for _, s := range o.Spread {
+		if slices.Contains(s.Sites, site) {
+			files += s.Files
+		}
+	}
+	return files
+}
+
+// summarize sets what an output's record says of where its files are.
+func (o *Output) summarize(files []Holders) {
+	o.Sites, o.Spread = nil, nil
+	for _, h := range files {
+		i := slices.IndexFunc(o.Spread, func(s Spread) bool {
+			return len(s.Sites) == len(h.Sites) && !slices.ContainsFunc(h.Sites, func(site piece.Site) bool { return !slices.Contains(s.Sites, site) })
+		})
+		if i < 0 {
+			i, o.Spread = len(o.Spread), append(o.Spread, Spread{Sites: slices.Sorted(slices.Values(h.Sites))})
+			o.Sites = append(o.Sites, h.Sites...)
+		}
+		o.Spread[i].Files++
+	}
+	slices.Sort(o.Sites)
+	o.Sites = slices.Compact(o.Sites)
+}
+
+// A Copy is one of an output's files, by its place in Contents.Files, at one site.
+type Copy struct {
+	File int
+	Site piece.Site
+}
+
+// A Surplus is a copy to give up, with the two sites that have just read theirs from disk.
+type Surplus struct {
+	Copy
+	Survivors [2]piece.Site
+}
+
+// Copies changes where the ledger says that outputs are.
+type Copies struct{ l *Ledger }
+
+// Copies goes by this handle.
+func (l *Ledger) Copies() Copies { return Copies{l} }
+
+// Expect comes before a file is sent to a site where it is Unwanted, which would delete it on arrival.
+func (c Copies) Expect(ctx context.Context, id JobID, copies []Copy) error {
+	return c.amend(ctx, id, false, func(files []Holders) {
+		for _, copy := range copies {
+			files[copy.File].Unwanted = withoutSite(files[copy.File].Unwanted, copy.Site)
+		}
+	})
+}
+
+// Add records that sites have synced some files. It passes over a site that is Unwanted by now.
+func (c Copies) Add(ctx context.Context, id JobID, copies []Copy) error {
+	return c.amend(ctx, id, false, func(files []Holders) {
+		for _, copy := range copies {
+			if h := &files[copy.File]; !slices.Contains(h.Unwanted, copy.Site) {
+				h.Sites = withSite(h.Sites, copy.Site)
+			}
+		}
+	})
+}
+
+// Drop gives up surplus copies, and their sites then delete them. It passes over one whose
+// survivors no longer qualify. It gives ErrRead while a job reads the output, since that job
+// has fixed the site at which it reads each part.
+func (c Copies) Drop(ctx context.Context, id JobID, surplus []Surplus) error {
+	return c.amend(ctx, id, true, func(files []Holders) {
+		for _, s := range surplus {
+			h, a, b := &files[s.File], s.Survivors[0], s.Survivors[1]
+			if a != b && s.Site != a && s.Site != b && h.MaySurvive(a) && h.MaySurvive(b) {
+				h.Sites, h.Former, h.Unwanted = withoutSite(h.Sites, s.Site), withSite(h.Former, s.Site), withSite(h.Unwanted, s.Site)
+			}
+		}
+	})
+}
+
+// CheckUnread gives ErrRead if Drop would, so that no disks are read in vain.
+func (c Copies) CheckUnread(ctx context.Context, id JobID) error {
+	_, err := view(ctx, c.l.Local(), func(t *txn) (struct{}, error) { return struct{}{}, t.checkUnread(id) })
+	return err
+}
+
+// amend replaces an output's catalog by one with other holders.
+func (c Copies) amend(ctx context.Context, id JobID, takesAway bool, change func([]Holders)) error {
+	for {
+		read, err := c.l.Job(ctx, id)
+		if err != nil {
+			return err
+		}
+		old, read, err := c.l.catalogOf(ctx, read)
+		if err != nil {
+			return err
+		}
+		files, next := old.holders(), old
+		change(files)
+		if next.setHolders(files); slices.Equal(encode(next), encode(old)) {
+			return nil
+		}
+		next.Version++
+		blob, last, err := c.l.stage(ctx, read.Attempt, next)
+		if err != nil {
+			return err
+		}
+		_, err = c.l.change(ctx, id, func(t *txn, j Job) (Job, error) {
+			if j.Output.Manifest != read.Output.Manifest || j.Output.Dropped != "" {
+				return j, ErrChanged
+			}
+			if err := t.retireCatalog(j, takesAway); err != nil {
+				return j, err
+			}
+			t.writes = append(t.writes, last)
+			j.Output.Manifest = blob
+			j.Output.summarize(files)
+			return j, nil
+		})
+		if !errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+}
+
+// retireCatalog deletes the catalog that is being replaced, unless a job has pinned it. Reading the
+// key of pins guards it, so a pin that comes first is seen, and one that comes later is refused.
+func (t *txn) retireCatalog(j Job, takesAway bool) error {
+	var pinned Blob
+	found, err := t.get(readPrefix+string(j.ID), &pinned)
+	if err == nil && found && takesAway {
+		err = t.checkUnread(j.ID)
+	}
+	if pinned != j.Output.Manifest {
+		t.delete(j.Output.Manifest.prefix(j.Attempt), clientv3.WithPrefix())
+	}
+	return err
+}
+
+func (t *txn) checkUnread(output JobID) error {
+	open, err := t.jobs(openPrefix)
+	for _, j := range open {
+		if slices.ContainsFunc(j.Pin, func(p Pin) bool { return p.reads(output) }) {
+			return fmt.Errorf("%w: job %s", ErrRead, j.ID)
+		}
+	}
+	return err
+}
+
+func (p Pin) reads(output JobID) bool {
+	if p.Reading == nil {
+		return false
+	}
+	id, _ := JobOf(p.Reading.Attempt)
+	return id == output
+}
