@@ -49,7 +49,7 @@ func (p planner) planBand(band int, needed bool, lacking *[]cut) {
 	last := len(st.rounds) - 1
 	files, whole := p.gather(last, band, 0, len(st.rounds[last].sheaves), lacking)
 	if run, known := st.run(); whole && known && st.layout.Accepts(piece.Share(st.share), run) {
-		p.planCombine(band, slices.Clone(files))
+		p.planCombine(band, files)
 	}
 }
 
@@ -65,11 +65,11 @@ func (p planner) isMade(band int, needed bool) bool {
 	return true
 }
 
-func (p planner) planCombine(band int, inputs []piece.File) {
+func (p planner) planCombine(band int, inputs []*Product) {
 	st := p.stage
 	lo, hi := st.band(band)
 	cover := piece.Share(st.share)
-	p.want(workKey{op: Combine, of: st.layout.ID, index: band, own: cover, run: st.layout.Run(cover)}, inputs, func(t *Task) {
+	p.wantMerged(workKey{op: Combine, of: st.layout.ID, index: band, own: cover, run: st.layout.Run(cover)}, inputs, func(t *Task) {
 		t.Bounds = st.layout.Bounds[lo : hi-1]
 		for g := lo; g < hi; g++ {
 			t.Outputs = append(t.Outputs, p.output(Piece, g, cover))
@@ -101,7 +101,7 @@ func (p planner) planCut(c cut, lacking *[]cut) {
 		return
 	}
 	key := workKey{op: Cut, of: layout.ID, round: c.round, index: c.parent*len(to.sheaves) + c.sheaf, run: to.sheaves[c.sheaf].run}
-	w := p.want(key, inputs, func(t *Task) {
+	w := p.wantMerged(key, inputs, func(t *Task) {
 		t.Keyed = to.span > 1
 		for band := c.parent * from.span; band < min((c.parent+1)*from.span, len(st.made)); band += to.span {
 			if len(t.Outputs) > 0 {
@@ -125,7 +125,7 @@ func (p planner) planCut(c cut, lacking *[]cut) {
 //
 // There are too many slices to look up at each decision. So those that were found
 // are remembered, and none is looked for whose task is wanted already.
-func (p planner) gather(n, span, lo, hi int, lacking *[]cut) (files []piece.File, whole bool) {
+func (p planner) gather(n, span, lo, hi int, lacking *[]cut) (files []*Product, whole bool) {
 	r, parent := p.stage.rounds[n], 0
 	if n > 0 {
 		parent = span * r.span / p.stage.rounds[n-1].span
@@ -140,7 +140,7 @@ func (p planner) gather(n, span, lo, hi int, lacking *[]cut) (files []piece.File
 		if *r.ask(maker) {
 			whole = false
 		} else if found := p.find(n, s, span); found != nil {
-			r.files[first+s], r.held[first+s] = found.File, n > 0
+			r.files[first+s], r.held[first+s] = found, n > 0
 		} else {
 			whole, *r.ask(maker), *lacking = false, true, append(*lacking, maker)
 		}

@@ -172,7 +172,7 @@ func (l *Lead) feed(a *attempt, feed *order.Feed) {
 	if st.share >= 0 && scans {
 		l.out.Resolve = append(l.out.Resolve, Resolve{a.owner, feed})
 	} else if st.share >= 0 {
-		st.divide(nil)
+		a.divide(st, nil)
 	}
 }
 
@@ -190,7 +190,7 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 		st.refusal, a.report.Failure = err.Error(), err.Error()
 	default:
 		st.noteTerms(splits)
-		st.divide(splits)
+		a.divide(st, splits)
 	}
 }
 

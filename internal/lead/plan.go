@@ -37,6 +37,7 @@ type need struct {
 	key    workKey
 	stage  *stage
 	inputs []piece.File
+	reads  []*Product // the inputs whose rows it maps or merges, with their labels; not splits
 	fill   func(*Task)
 	done   func() // if it is set, follows a task that succeeds
 }
@@ -164,6 +165,13 @@ func (p planner) want(key workKey, inputs []piece.File, fill func(*Task)) *need 
 	return &a.needs[len(a.needs)-1]
 }
 
+// wantMerged wants a cut, a combine or a reduce.
+func (p planner) wantMerged(key workKey, reads []*Product, fill func(*Task)) *need {
+	n := p.want(key, filesOf(reads), fill)
+	n.reads = reads
+	return n
+}
+
 func (p planner) label(kind Kind, group int) Label {
 	return Label{Attempt: p.attempt.owner, Kind: kind, Of: p.stage.layout.ID, Group: group}
 }
@@ -172,23 +180,15 @@ func (p planner) label(kind Kind, group int) Label {
 func (p planner) output(kind Kind, group int, cover piece.Cover) Label {
 	label := p.label(kind, group)
 	label.Cover = cover
-	label.Run = p.stage.layout.Run(p.sumsUp(label))
+	label.Run = p.stage.layout.Run(p.stage.sharesOf(label))
 	return label
-}
-
-// sumsUp is the shares whose rows are in a piece, a part or a packed part.
-func (p planner) sumsUp(label Label) piece.Cover {
-	if label.Kind == Piece {
-		return label.Cover
-	}
-	return p.stage.layout.Whole()
 }
 
 // held lists the site's files of one kind for a group. It is the only way to them, and it
 // passes over those of any run that the layout does not name (rule 4).
 func (p planner) held(kind Kind, group int) []*Product {
 	all := p.catalog.held(p.label(kind, group))
-	stray := func(q *Product) bool { return !p.stage.layout.Accepts(p.sumsUp(q.Label), q.Label.Run) }
+	stray := func(q *Product) bool { return !p.stage.accepts(q.Label) }
 	if !slices.ContainsFunc(all, stray) {
 		return all
 	}

@@ -1,7 +1,5 @@
 package lead
 
-import "braid/internal/piece"
-
 // This file is the shape of the way from a share's batches to one piece for each group:
 //
 //	batch -map-> Mapped -cut-> one Slice a band -combine-> one Piece a group
@@ -18,7 +16,7 @@ type round struct {
 	width, span int // batches in a sheaf, and bands in a span
 	sheaves     []sheaf
 	// These are by span, then sheaf, so that one task's inputs lie together.
-	files []piece.File
+	files []*Product
 	held  []bool // the file was found, and nothing has happened to it since
 	// asked marks the round's tasks that the present plan has looked at.
 	asked []bool
@@ -28,7 +26,7 @@ type round struct {
 func newRounds(batches []*batch, bands, fan int) (rounds []*round) {
 	add := func(width, span, parents int) {
 		r := &round{width: width, span: span, sheaves: make([]sheaf, ceil(len(batches), width))}
-		r.files = make([]piece.File, len(r.sheaves)*ceil(bands, span))
+		r.files = make([]*Product, len(r.sheaves)*ceil(bands, span))
 		r.held, r.asked = make([]bool, len(r.files)), make([]bool, len(r.sheaves)*parents)
 		for i, b := range batches {
 			if r.sheaves[i/width].unmapped++; b.output != nil {
@@ -66,6 +64,14 @@ func (r *round) replace(batch int, was, now *Product) {
 	if was != nil && was.Sum != now.Sum {
 		clear(r.held)
 	}
+}
+
+// groupsOfSlice returns the groups whose keys a slice has: from lo, and before hi.
+func (st *stage) groupsOfSlice(slice Label) (lo, hi int) {
+	span := st.rounds[slice.Round].span
+	lo, _ = st.band(slice.Group * span)
+	_, hi = st.band(min((slice.Group+1)*span, len(st.made)) - 1)
+	return lo, hi
 }
 
 // doubt has a slice looked up again.

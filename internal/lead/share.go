@@ -69,13 +69,17 @@ func weight(split piece.Split) int64 {
 }
 
 // divide makes the share's batches, given the splits of each side that scans.
-func (st *stage) divide(splits [][]piece.Split) {
+func (a *attempt) divide(st *stage, splits [][]piece.Split) {
 	for s, side := range st.feed.Stage.Sides {
 		if side.Scan != nil {
 			st.batchSplits(s, splits[s])
 		} else {
 			st.batchParts(s, st.feed.Source(side.From))
 		}
+	}
+	if err := st.verifyBatches(splits); err != nil {
+		st.batches, st.refusal = nil, a.failForBug(st, "the batches", err)
+		return
 	}
 	st.pickProbes()
 	st.resolved, st.all = true, sheaf{unmapped: len(st.batches)}
@@ -234,7 +238,6 @@ func (p planner) mappedLabel(i int) Label {
 func (p planner) planMap(i int) {
 	st, b := p.stage, p.stage.batches[i]
 	side := st.feed.Stage.Sides[b.side]
-	inputs := b.splits
 	if b.present != p.catalog.era {
 		if at := slices.IndexFunc(b.splits, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }); at >= 0 {
 			st.progress.missing = &order.Missing{Table: side.Scan.Table, Split: b.splits[at].Hash}
@@ -242,12 +245,14 @@ func (p planner) planMap(i int) {
 		}
 		b.present = p.catalog.era
 	}
+	inputs := b.splits
+	var parts []*Product
 	for _, g := range b.groups {
 		part := p.sourcePart(st.feed.Source(side.From), g)
 		if part == nil {
 			return
 		}
-		inputs = append(inputs, part.File)
+		inputs, parts = append(inputs, part.File), append(parts, part)
 	}
 	if !p.hasWholes(side.Wholes) {
 		return
@@ -259,5 +264,5 @@ func (p planner) planMap(i int) {
 		t.InPlace, t.Hidden = b.inPlace, b.hidden
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
 		t.Outputs = []Label{p.mappedLabel(i)}
-	})
+	}).reads = parts
 }

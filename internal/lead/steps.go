@@ -1,7 +1,6 @@
 package lead
 
 import (
-	"fmt"
 	"slices"
 
 	"braid/internal/order"
@@ -84,39 +83,20 @@ func tile(pieces []*Product, cover piece.Cover) ([]*Product, bool) {
 	return tiles, ok
 }
 
-// sum applies rule 2 to pieces that are about to be merged.
-func sum(tiles []*Product) (merged piece.Piece, files []piece.File) {
-	if len(tiles) == 0 {
-		return merged, nil
-	}
-	pieces := make([]piece.Piece, len(tiles))
-	for i, t := range tiles {
-		pieces[i] = piece.Piece{Layout: t.Label.Of, Group: t.Label.Group, Cover: t.Label.Cover, Run: t.Label.Run}
-		files = append(files, t.File)
-	}
-	merged, err := piece.Merge(pieces...)
-	if err != nil {
-		panic(fmt.Sprintf("tiling broke rule 2: %v", err))
-	}
-	return merged, files
-}
-
 func (p planner) planMerge(tiles []*Product) {
-	label := tiles[0].Label
-	merged, files := sum(tiles)
-	label.Cover, label.Run = merged.Cover, merged.Run
-	p.want(workKey{op: Combine, of: label.Of, index: label.Group, cover: label.Cover, run: label.Run}, files, func(t *Task) {
+	var cover piece.Cover
+	for _, t := range tiles {
+		cover |= t.Label.Cover
+	}
+	label := p.output(Piece, tiles[0].Label.Group, cover)
+	p.wantMerged(workKey{op: Combine, of: label.Of, index: label.Group, cover: cover, run: label.Run}, tiles, func(t *Task) {
 		t.Outputs = []Label{label}
 	})
 }
 
 func (p planner) planReduce(group int, tiles []*Product) {
 	st, label := p.stage, p.output(Part, group, 0)
-	merged, files := sum(tiles)
-	if merged.Cover != st.layout.Whole() || merged.Run != label.Run {
-		panic(fmt.Sprintf("%v of run %x would be final, though all shares are %v of run %x", merged, merged.Run, st.layout.Whole(), label.Run))
-	}
-	p.want(workKey{op: Reduce, of: st.layout.ID, index: group, run: label.Run}, files, func(t *Task) {
+	p.wantMerged(workKey{op: Reduce, of: st.layout.ID, index: group, run: label.Run}, tiles, func(t *Task) {
 		t.Wholes, t.Durable = p.wholes(st.feed.Stage.Wholes), st.feed.Publish
 		t.Outputs = []Label{label}
 	})

@@ -42,7 +42,7 @@ type run struct {
 	ended     func(*run, Outcome)
 }
 
-// startWork is the only place where a job's task is made.
+// startWork is the only place where a job's task is made. It returns nil if that would break a rule.
 func (l *Lead) startWork(w *Work, n *node, way Way) *run {
 	a, need := w.job, w.need
 	task := Task{Op: w.key.op, Owner: a.owner, Inputs: l.catalog.inputs(w.inputs), Rank: a.rank, Aside: way == Aside}
@@ -50,6 +50,10 @@ func (l *Lead) startWork(w *Work, n *node, way Way) *run {
 		task.Stage, task.Allowance = w.stage.feed.Stage, a.meter.allowance
 	}
 	w.fill(&task)
+	if err := need.verify(&task); err != nil {
+		a.failForBug(w.stage, "a "+task.Op.String(), err)
+		return nil
+	}
 	if recipe := w.recipe(); recipe != (piece.ID{}) {
 		task.Recipe = &recipe
 	}
@@ -72,6 +76,14 @@ func (l *Lead) startWork(w *Work, n *node, way Way) *run {
 	})
 	r.work, w.runs, w.started = w, append(w.runs, r), w.started+1
 	return r
+}
+
+// failForBug fails the job, and returns why. A panic would not do: the next lead would
+// make the same mistake, and one job would cost the site all its nodes.
+func (a *attempt) failForBug(st *stage, what string, err error) string {
+	a.dirty = true
+	a.report.Failure = fmt.Sprintf("braid has a bug, so please report this: %s of %q could have given a wrong answer: %v", what, st.feed.Stage.Title, err)
+	return a.report.Failure
 }
 
 // judge decides what the end of a task means for its job. Success needs no

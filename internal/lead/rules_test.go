@@ -1,0 +1,107 @@
+package lead
+
+import (
+	"slices"
+	"testing"
+
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+// A site is share 0 of two. It has two batches, with the runs 3 and 5, and
+// two bands of two groups each. The other share's run is 100.
+func verifiedStage() *stage {
+	feed := &order.Feed{ID: piece.ID{1}, Stage: &piece.Stage{Sides: []piece.Side{{Scan: &piece.Scan{}}}}}
+	st := &stage{feed: feed, mapping: mapping{batches: []*batch{{splits: []piece.File{{Size: 1}}}, {splits: []piece.File{{Size: 2}}}}}}
+	st.lay(&order.Layout{
+		ID: piece.ID{2}, Feed: feed.ID, Runs: []piece.Fingerprint{8, 100},
+		Bounds: piece.Bounds{piece.Key("b"), piece.Key("c"), piece.Key("d")}, Bands: [][]int{{2}, {2}},
+	})
+	st.rounds = newRounds(st.batches, 2, 2)
+	return st
+}
+
+func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
+	st := verifiedStage()
+	bounds, files := st.layout.Bounds, int64(10)
+	product := func(l Label, sum piece.Fingerprint) *Product {
+		files++
+		return &Product{Label: l, File: piece.File{Size: files}, Sum: sum}
+	}
+	mapped := Label{Kind: Mapped, Of: st.feed.ID}
+	slice := func(band int, run piece.Fingerprint) Label {
+		return Label{Kind: Slice, Of: st.layout.ID, Round: 1, Group: band, Run: run}
+	}
+	pieceOf := func(group int, cover piece.Cover, run piece.Fingerprint) Label {
+		return Label{Kind: Piece, Of: st.layout.ID, Group: group, Cover: cover, Run: run}
+	}
+	part := Label{Kind: Part, Of: st.layout.ID, Run: 108}
+	own, other := product(pieceOf(0, 1, 8), 0), product(pieceOf(0, 2, 100), 0)
+	first, second := product(slice(0, 3), 0), product(slice(0, 5), 0)
+
+	type job struct {
+		Task
+		reads []*Product
+	}
+	cut := job{Task{Op: Cut, Bounds: bounds[1:2], Outputs: []Label{slice(0, 3), slice(1, 3)}}, []*Product{product(mapped, 3)}}
+	combine := job{Task{Op: Combine, Bounds: bounds[:1], Outputs: []Label{pieceOf(0, 1, 8), pieceOf(1, 1, 8)}}, []*Product{first, second}}
+	merge := job{Task{Op: Combine, Outputs: []Label{pieceOf(0, 3, 108)}}, []*Product{own, other}}
+	reduce := job{Task{Op: Reduce, Outputs: []Label{part}}, []*Product{own, other}}
+	send := job{Task{Op: Send, Product: own}, []*Product{own}}
+	mapping := job{Task{Op: Map, Inputs: []Input{{File: piece.File{Size: 1}}}, Outputs: []Label{mapped}}, nil}
+	verify := func(j job) error {
+		for _, f := range filesOf(j.reads) {
+			j.Inputs = append(j.Inputs, Input{File: f})
+		}
+		return need{key: workKey{op: j.Op}, stage: st, reads: j.reads}.verify(&j.Task)
+	}
+	for _, c := range []struct {
+		mistake string
+		job
+		make func(*job)
+	}{
+		{"a map of another batch", mapping, func(j *job) { j.Outputs[0].Batch = 1 }},
+		{"a map of another feed", mapping, func(j *job) { j.Outputs[0].Of = piece.ID{9} }},
+		{"a cut at the wrong key", cut, func(j *job) { j.Bounds = bounds[:1] }},
+		{"a cut that puts two bands in one's file", cut, func(j *job) { j.Bounds, j.Outputs = nil, j.Outputs[:1] }},
+		{"a slice with another's run", cut, func(j *job) { j.Outputs[1].Run = 5 }},
+		{"a batch left out", combine, func(j *job) { j.reads = j.reads[:1] }},
+		{"a batch left out, and labelled so", combine, func(j *job) { j.reads, j.Outputs[0].Run, j.Outputs[1].Run = j.reads[:1], 3, 3 }},
+		{"a batch read twice", combine, func(j *job) { j.reads = append(j.reads, first) }},
+		{"a batch of another run", combine, func(j *job) { j.reads[1] = product(slice(0, 6), 0) }},
+		{"a slice of another band", combine, func(j *job) { j.reads[1] = product(slice(1, 5), 0) }},
+		{"a file without a label", combine, func(j *job) { j.Inputs = []Input{{File: own.File}} }},
+		{"a group passed over", combine, func(j *job) { j.Outputs[1].Group = 2 }},
+		{"a cover that claims too much", merge, func(j *job) { j.reads = j.reads[:1] }},
+		{"a piece of another group", merge, func(j *job) { j.reads[1] = product(pieceOf(1, 2, 100), 0) }},
+		{"an empty piece merged twice", merge, func(j *job) { j.reads = append(j.reads, product(pieceOf(0, 1, 0), 0)) }},
+		{"a piece of another layout", reduce, func(j *job) { j.reads[1] = product(Label{Kind: Piece, Of: piece.ID{9}, Cover: 2, Run: 100}, 0) }},
+		{"a part without a share", reduce, func(j *job) { j.reads, j.Outputs[0].Run = j.reads[:1], 8 }},
+		{"a stray run sent on", send, func(j *job) { j.Product = product(pieceOf(0, 1, 9), 0); j.reads[0] = j.Product }},
+		{"a file sent under another's label", send, func(j *job) { j.Product = other }},
+	} {
+		if err := verify(c.job); err != nil {
+			t.Fatalf("a sound %v is refused: %v", c.Op, err)
+		}
+		c.Outputs, c.reads = slices.Clone(c.Outputs), slices.Clone(c.reads)
+		if c.make(&c.job); verify(c.job) == nil {
+			t.Errorf("%s is let through", c.mistake)
+		}
+	}
+}
+
+func TestBatchesMustHoldEachSplitOnce(t *testing.T) {
+	split := func(size int64) piece.Split { return piece.Split{File: piece.File{Size: size}} }
+	for _, c := range []struct {
+		share []piece.Split
+		sound bool
+	}{
+		{[]piece.Split{split(1), split(2)}, true},
+		{[]piece.Split{split(1)}, false},
+		{[]piece.Split{split(1), split(2), split(2)}, false},
+	} {
+		if err := verifiedStage().verifyBatches([][]piece.Split{c.share}); (err == nil) != c.sound {
+			t.Errorf("for the share %v: %v", c.share, err)
+		}
+	}
+}
