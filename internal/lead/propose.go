@@ -138,7 +138,9 @@ func (l *Lead) isUnderWay(r *run) bool { return r != nil && l.runs[r.id] == r }
 // Pause frees a task's slot at once, since a node obeys pauses before it starts anything. The
 // task keeps its memory, unless its node runs short and ends it as Evicted.
 func (p Proposals) Pause(r *TaskRun) bool {
-	if !p.accept("pause", unless(p.l.isUnderWay(r) && r.takesSlot() && !r.paused, "the task holds no slot")) {
+	unsent := func(t Task) bool { return t.ID == r.id }
+	if !p.accept("pause", unless(p.l.isUnderWay(r) && r.takesSlot() && !r.paused, "the task holds no slot")) ||
+		!p.accept("pause", unless(!slices.ContainsFunc(r.node.directive.Start, unsent), "its node has yet to hear of the task")) {
 		return false
 	}
 	r.vacate()

@@ -20,6 +20,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/order"
 	"braid/internal/permit"
@@ -75,6 +76,8 @@ type settings struct {
 	// tidying has leads give up the small tables that they keep for later jobs, as
 	// dropping every output would.
 	tidying bool
+	// wildScheduler, if it is set, makes each lead's scheduler. Its proposals may be refused.
+	wildScheduler func() lead.Scheduler
 }
 
 // pace is how often the deciders are called.

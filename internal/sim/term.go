@@ -43,8 +43,12 @@ func newTerm(p *process) *term {
 		}
 		return 2
 	}
+	var scheduler lead.Scheduler = schedule.New()
+	if p.wildScheduler != nil {
+		scheduler = p.wildScheduler()
+	}
 	t := &term{
-		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
+		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies, Scheduler: scheduler, Stalls: explain.Stalls}),
 		workers: map[piece.Node]*shift{}, drivers: make([]*line, len(p.sites)),
 	}
 	p.say("%s leads", p.name)
@@ -123,7 +127,9 @@ func (t *term) decide() {
 	decisions := t.decider.Decide(t.clock())
 	t.witness.overhear(&decisions)
 	for _, why := range decisions.Refusals {
-		t.violate("%s refused its scheduler's proposal to %s", t.name, why)
+		if t.reach("refused to " + why); t.wildScheduler == nil {
+			t.violate("%s refused its scheduler's proposal to %s", t.name, why)
+		}
 	}
 	for _, d := range decisions.Directives {
 		s := t.workers[d.Node]

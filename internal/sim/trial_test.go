@@ -65,16 +65,21 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 // chaos plays the trial of a seed.
 func chaos(seed uint64, trace io.Writer) *trial {
 	w := newTrial(seed, trace)
-	if seed >= firstCramped {
-		w.limits = order.Limits{Batches: pick(w.rng, []int{2, 5, 100}), Fan: pick(w.rng, []int{2, 2, 3, 4}), Effort: pick(w.rng, []int{1, 4}), Window: pick(w.rng, []int{3, 8}), Early: 1}
-	}
-	w.hasty, w.crowded = seed >= firstHasty && seed < firstCrowded, seed >= firstCrowded && seed < firstTight
+	w.drawLimits(seed)
 	if seed >= firstTight {
 		w.play(w.tight)
 	} else {
 		w.play(w.chaos)
 	}
 	return w
+}
+
+// drawLimits makes the world of the seed's kind.
+func (w *trial) drawLimits(seed uint64) {
+	if seed >= firstCramped {
+		w.limits = order.Limits{Batches: pick(w.rng, []int{2, 5, 100}), Fan: pick(w.rng, []int{2, 2, 3, 4}), Effort: pick(w.rng, []int{1, 4}), Window: pick(w.rng, []int{3, 8}), Early: 1}
+	}
+	w.hasty, w.crowded = seed >= firstHasty && seed < firstCrowded, seed >= firstCrowded && seed < firstTight
 }
 
 func (w *trial) chaos() {
