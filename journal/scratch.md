@@ -2,7 +2,7 @@
 
 **Conclusion.** Each lead takes jobs in one order that all sites agree on, and lets them map while their estimated peaks fit. Estimates
 only save time. What makes every job finish is that the first job may evict all others, and that a job which cannot go on is never first.
-A job fails only on what was measured. The argument is at the top of `lead/schedule/admission.go` (`79ea4e8`).
+A job fails only on what was measured. With disks of twice a job's peak none of 2,000 fresh seeds fails a job needlessly, and with 1.25 times one does ([below](#the-last-needless-failures)). The argument is at the top of `lead/schedule/admission.go` (`79ea4e8`).
 
 All real runs here had four cores of a shared machine, with a load of 80 to 130, and were made once. They are `TestSmallDisks`: three sites of two nodes, each on a tmpfs.
 
@@ -47,7 +47,7 @@ for each of its user's jobs before it.
 pass the disks' (`lead/schedule/oversize.go`). Any other job fails only after it has been refused for 8 s with the site to itself.
 
 **Reducing elsewhere first.** Placement does not know about disks, so a job that fits alone may be placed where it does not. The driver now moves its groups off such a site before it gives up.
-With disks of twice the peak that changed nothing. With 1.25 times, 15 of 400 seeds failed a job without it, and 5 with it. Those five are not mended.
+With disks of twice the peak that changed nothing. With 1.25 times, 15 of 400 seeds failed a job without it, and 5 with it. What became of those is below.
 
 ## Rank by cost
 
@@ -69,11 +69,39 @@ of which the input takes 390. On disks of 1,400 MB it took 351 s, and 143 s with
 - **That a full node is a fault, to be waited out.** One that braid's own copies had filled kept a job waiting for ever. Only space that something else has taken counts (`386c714`).
 - **That a job's planned transfers say how long to wait for it.** They include the guessed size of a part that can never be written.
 
+## The last needless failures
+
+Three changes were aimed at the failures that remained: a job that others had displaced begins again alone before it is said not to fit (`82b713b`), and a repair that
+would take the jobs' room waits for the node to return (`57c9f92`, `64621b7`). They mended seed 4000001117. Fresh seeds then showed one more cause, which I had not guessed.
+**Draining a node copied all that it held, scratch too,** and a copy is synced, so it can never be evicted. A drain of one second took 15 MB of a site's 36. All five failing seeds
+had a drain, and all pass since only synced files are copied (`d21292f`). On a real night, draining a node would have synced every piece on it onto two others.
+
+| Tight seeds, **simulated** | Twice the peak | 1.25 times |
+|---|---|---|
+| before those three | 1 of 1,500 | 5 of 400 |
+| `b02c717` | 1 of 600, from 4,000,030,000 | 4 of 1,900, from 4,000,020,000 and 4,000,040,000 |
+| `d21292f`, other seeds | 0 of 2,000, from 4,000,060,000 | 1 of 2,000, from 4,000,050,000 |
+
+    go test ./internal/sim -run 'TestChaos$' -margin 1.25 -first 50000 -seeds 32000    # a sixteenth of them are tight
+
+The night on 1,000 nodes with disks of 1,400 MB no longer stands still, though I did not find which change cured that. These are single runs, **simulated**, of
+`reference.py night --seed 2 --shrink 100` with `disk_mb` set, and `braid lab predict --step 500ms`. All 200 jobs finished in each.
+
+| | Makespan, s | On the links, GB |
+|---|---|---|
+| `b02c717`, no limit | 115 | 73 |
+| `b02c717`, 1,400 MB | 185; and 158 with `--trace`, which shifts events | 80; 74 |
+| `b791dd8`, no limit | 111 | 79 |
+| **`b791dd8`, 1,400 MB** | 169 | 79 |
+| the same, reserving twice the maps' bytes in place of three times | 210 | 102 |
+
+In the traced run nothing was evicted. The night was longer because the largest job, which expected 221 to 248 GB of Hamburg's 426, waited a minute behind two others that expected 143 and 82.
+I thought that smaller reservations would win that back, and they made it worse.
+
 ## Still wrong
 
-- On 1,000 nodes with disks of 1,400 MB, reservations cost time. The largest job expected 247 GB of Hamburg's 396, and was held back for 66 s though it would have fitted. That explains
-  a night of about 145 s. The rest is one job that stood still with all its pieces made and 606 of 971 groups done, and no shortage reported by 140 s. Gateways were full in that run, but the cause is not known.
+- Placement does not know about disks. In seed 4000050961, at 1.25 times, a job exhausts one site after another, begins again alone, and still fails.
+- On disks that by the estimates hold only two of the three largest jobs, the night is half as long again.
 - A first job that hangs keeps the files that it has until its time limit. Only its reservation lapses.
 - Gateways hold all that arrives, so theirs can be full while the site has room. A job that fills them alone fails, and the reason speaks of the whole site.
-- Copies made while a node was away are never deleted, so faults shrink the room. That fails a job in 1 of the first 1,500 seeds (4000001117), with the right reason.
 - A job that does not fit for any reason but its maps has all others evicted at that site before it fails.

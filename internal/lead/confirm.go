@@ -5,7 +5,17 @@ import (
 	"braid/internal/piece"
 )
 
-// A confirmation is one round of asking nodes to read their disks (rule 5).
+// This file is a site's part in rule 5: it says that it has a job's output only from its disks.
+//
+// The catalog is not enough. It is what nodes last said, and a disk may have failed since, or this lead may
+// be a stale one that hears few of the nodes. So the catalog only says whom to ask. A file is seen when a node
+// that holds it synced for this attempt has found it on its disk, in this round, and the answer is yes
+// only when every file has been. A node that is lost or slow can thus make the answer no, but never yes.
+// An answer bears its round's number, and a new round or a new driver drops the old one unanswered, so
+// what was seen for one question never answers another. From then on rule 6 keeps the files: the attempt is
+// alive until the write that publishes, and after it the manifest names them.
+
+// A confirmation is one round of asking nodes to read their disks.
 type confirmation struct {
 	round   int
 	unseen  map[piece.Hash]bool

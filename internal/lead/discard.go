@@ -8,10 +8,27 @@ import (
 	"braid/internal/piece"
 )
 
-// A job gives up its own scratch files once they have served: a cut's inputs when
-// it is done, and a group's pieces when the driver says that it is spent. To the
-// rest of the lead that is a loss like any other, so whatever turns out to be
-// needed after all is made again. Synced files are never given up (rule 6).
+// This file is the half of rule 6 that comes before an owner's end: scratch may go at any time, and nothing else may.
+//
+// A job gives up its own scratch files once they have served: a cut's inputs when it is done, and a group's
+// pieces when the driver says that it is spent. The scheduler may evict all of them. To the rest of the
+// lead that is a loss like any other, so whatever turns out to be needed after all is made again.
+// No promise rests on scratch, since a restart of its node loses it too.
+
+// discard is the only place where a live owner's file is deleted. It asks only the nodes that hold it
+// unsynced, and returns them. One may have synced its copy since it last spoke, and a second lead may
+// be about to confirm that copy. So the node looks again, and keeps it if so (store.Discard).
+func (c *catalog) discard(owner piece.Owner, hash piece.Hash) (nodes []*node) {
+	if f := c.files[hash]; f != nil {
+		for _, h := range f.holders {
+			if h.owner == owner && !h.durable {
+				h.node.directive.Discard = append(h.node.directive.Discard, Hold{Owner: owner, File: piece.File{Hash: hash, Size: f.size}})
+				nodes = append(nodes, h.node)
+			}
+		}
+	}
+	return nodes
+}
 
 // discardSpent looks at the groups that have changed.
 func (p planner) discardSpent(groups []int) {
@@ -63,13 +80,7 @@ func (p planner) discard(place Label, keep func(*Product) bool) {
 		if kept || q.Rows == 0 || len(known.byFile[hash]) == 0 || slices.ContainsFunc(known.byFile[hash], func(o Label) bool { return o != place }) {
 			continue
 		}
-		if f := p.catalog.files[hash]; f != nil {
-			for _, h := range f.holders {
-				if h.owner == place.Attempt && !h.durable {
-					h.node.directive.Discard = append(h.node.directive.Discard, Hold{Owner: h.owner, File: q.File})
-				}
-			}
-		}
+		p.catalog.discard(place.Attempt, hash)
 		if place.Kind != Mapped {
 			known.forget(place, hash)
 			p.stage.doubt(place)
@@ -80,12 +91,8 @@ func (p planner) discard(place Label, keep func(*Product) bool) {
 // discardScratch has nodes delete all of an owner's unsynced files.
 func (l *Lead) discardScratch(owner piece.Owner) {
 	for _, hash := range slices.SortedFunc(maps.Keys(l.catalog.owners[owner]), compareHashes) {
-		f := l.catalog.files[hash]
-		for _, h := range f.holders {
-			if h.owner == owner && !h.durable {
-				h.node.directive.Discard = append(h.node.directive.Discard, Hold{Owner: owner, File: piece.File{Hash: hash, Size: f.size}})
-				h.node.fullUntil = min(h.node.fullUntil, l.now+fullAfterDiscard)
-			}
+		for _, n := range l.catalog.discard(owner, hash) {
+			n.fullUntil = min(n.fullUntil, l.now+fullAfterDiscard)
 		}
 	}
 }

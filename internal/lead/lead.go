@@ -1,24 +1,3 @@
-// Package lead decides what one site's nodes do.
-//
-// A Lead compares what drivers have ordered (orders.go) with what its nodes hold
-// (catalog.go), and hands out the tasks that close the gap. It remembers nothing
-// that nodes and drivers cannot tell it again, so any node can take its place.
-// Each decision goes this way:
-//
-//	admission.go say which jobs the disks have room for, and evict others if they run short
-//	plan.go      list afresh the work that each job wants: the steps for groups
-//	             under way (steps.go), then combines, cuts (bands.go) and maps (share.go)
-//	limits.go    count each job's running time, and fail one that is over a limit
-//	report.go    tell each driver what has changed
-//	turns.go     say in what order jobs are offered the free slots, by their shares (shares.go)
-//	dispatch.go  give each piece of work to a node, and race the stragglers
-//	preempt.go   pause the tasks whose slots are owed to other jobs
-//	repair.go    copy the synced files that are on too few nodes
-//	links.go     have a node carry each outgoing link, and keep it measured
-//
-// It is pure: no clock, socket or goroutine, and the same calls give the same
-// decisions. Tell it what happened, then call Decide, and call Decide at least
-// every Tick besides.
 package lead
 
 import (

@@ -67,7 +67,7 @@ func (l *Lead) enforceLimits(elapsed time.Duration) {
 			r.attempt.meter.count(r, !r.paused && r.Ran(l.now) >= r.work.lost)
 		}
 	}
-	slots := l.slots()
+	slots := l.View().Slots()
 	for _, a := range l.attempts {
 		a.meter.Usable = min(len(a.wanted), slots)
 		a.meter.advance(min(elapsed, longestStep))

@@ -148,15 +148,6 @@ func (l *Lead) spare(n *node) {
 	n.fullUntil, l.shelf = l.now+FullFor, nil
 }
 
-func (l *Lead) slots() (slots int) {
-	for _, n := range l.nodes {
-		if !l.spared(n) {
-			slots += n.slots
-		}
-	}
-	return slots
-}
-
 // Absent lists the nodes that the site has had and that are not connected.
 func (l *Lead) Absent() []piece.Node {
 	return slices.DeleteFunc(slices.Clone(l.roster), func(name piece.Node) bool { return l.node(name) != nil })

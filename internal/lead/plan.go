@@ -81,7 +81,7 @@ func (l *Lead) plan(a *attempt) {
 	stands := a.stands()
 	a.standsUntil, a.wake = l.now+stands, l.now+listEvery+restfulLists*stands
 	for _, r := range a.carryOver(l.now) {
-		l.cancel(r)
+		r.cancel()
 	}
 }
 

@@ -13,9 +13,9 @@ import (
 //
 // # Why no scheduler can change an answer
 //
-// A scheduler never makes a task. It picks among the Work that the lead has listed, and the lead
-// fills in the task, with its inputs and the labels of its outputs. So whatever a task writes is
-// what its label says, wherever it runs, however often, and in whatever order. Every other proposal
+// A scheduler never makes a task. It picks among the Work that the lead has listed, and the lead fills
+// in the task, with its inputs and the labels of its outputs, and verifies it (rules.go). So whatever a task
+// writes is what its label says, wherever it runs, however often, and in whatever order. Every other proposal
 // delays or stops work, or deletes scratch, and none reaches a synced file. A node that is slow or
 // restarts does all of that too, and the rules must hold through it anyway. What a bad scheduler
 // can do is waste time, keep a job waiting for ever, or fail one by warning that it cannot fit.
@@ -94,35 +94,34 @@ const (
 // Start runs some work on a node. If it is under way already, the tasks race: either's files
 // are as good as the other's, and the loser is stopped once the work is wanted no more.
 func (p Proposals) Start(w *Work, n *Node, way Way) *TaskRun {
-	l := p.l
-	if !p.accept("start", cmp.Or(l.checkNode(n), l.checkWork(w))) || !p.accept("start", l.checkWay(w, n, way)) {
+	if !p.accept("start", p.checkNode(n), p.checkWork(w)) || !p.accept("start", p.checkWay(w, n, way)) {
 		return nil
 	}
-	return l.startWork(w, n, way)
+	return p.l.startWork(w, n, way)
 }
 
-func (l *Lead) checkNode(n *node) string {
-	return unless(n != nil && l.node(n.name) == n, "the node is not connected")
+func (p Proposals) checkNode(n *node) string {
+	return unless(n != nil && p.l.node(n.name) == n, "the node is not connected")
 }
 
 // checkWork is what makes it safe to fill a task in long after it was listed. A list may be
 // stale, for it may have work that is done or whose inputs are lost: that wastes a task. But what
 // a task is filled in from, the stage's layout and the broadcast tables' parts, must be as it was
 // when the work was listed. Whatever changes those makes the list due at once.
-func (l *Lead) checkWork(w *Work) string {
+func (p Proposals) checkWork(w *Work) string {
 	switch {
-	case w == nil || l.byOwner[w.job.owner] != w.job || !w.IsWanted():
+	case w == nil || p.l.byOwner[w.job.owner] != w.job || !w.IsWanted():
 		return "the work is not wanted"
-	case w.job.isDue(l.now):
+	case w.job.isDue(p.l.now):
 		return "the job's work must be listed again"
 	}
 	return unless(len(w.runs) < MostRuns, "the work has as many tasks as it may")
 }
 
-func (l *Lead) checkWay(w *Work, n *node, way Way) string {
+func (p Proposals) checkWay(w *Work, n *node, way Way) string {
 	switch op := w.key.op; {
 	case way == OverLink && op == Send:
-		return unless(l.links.carriers[w.key.to] == n, "the node does not carry the link")
+		return unless(p.l.links.carriers[w.key.to] == n, "the node does not carry the link")
 	case way == FromMemory && op == Map:
 		return unless(w.recipe() != piece.ID{}, "the map has no recipe")
 	case way == Aside && op.Computes():
@@ -133,13 +132,13 @@ func (l *Lead) checkWay(w *Work, n *node, way Way) string {
 	return "the work cannot be run that way"
 }
 
-func (l *Lead) isUnderWay(r *run) bool { return r != nil && l.runs[r.id] == r }
+func (p Proposals) isUnderWay(r *run) bool { return r != nil && p.l.runs[r.id] == r }
 
 // Pause frees a task's slot at once, since a node obeys pauses before it starts anything. The
 // task keeps its memory, unless its node runs short and ends it as Evicted.
 func (p Proposals) Pause(r *TaskRun) bool {
 	unsent := func(t Task) bool { return t.ID == r.id }
-	if !p.accept("pause", unless(p.l.isUnderWay(r) && r.takesSlot() && !r.paused, "the task holds no slot")) ||
+	if !p.accept("pause", unless(p.isUnderWay(r) && r.takesSlot() && !r.paused, "the task holds no slot")) ||
 		!p.accept("pause", unless(!slices.ContainsFunc(r.node.directive.Start, unsent), "its node has yet to hear of the task")) {
 		return false
 	}
@@ -153,7 +152,7 @@ func (p Proposals) Pause(r *TaskRun) bool {
 
 // Resume gives a paused task a slot of its own node.
 func (p Proposals) Resume(r *TaskRun) bool {
-	if !p.accept("resume", unless(p.l.isUnderWay(r) && r.paused && r.node.Idle() > 0, "the task is not paused, or its node has no free slot")) {
+	if !p.accept("resume", unless(p.isUnderWay(r) && r.paused && r.node.Idle() > 0, "the task is not paused, or its node has no free slot")) {
 		return false
 	}
 	r.since, r.paused = p.l.now, false
@@ -166,11 +165,11 @@ func (p Proposals) Resume(r *TaskRun) bool {
 // Stop cancels a task, which counts towards no limit on failures. Its slot is free once its node says so.
 // If it is its work's first task and is paused, the work is at once as if it had not begun.
 func (p Proposals) Stop(r *TaskRun) {
-	if p.accept("stop", unless(p.l.isUnderWay(r), "the task has ended")) {
+	if p.accept("stop", unless(p.isUnderWay(r), "the task has ended")) {
 		if w := r.work; r.paused && !r.cancelled && w.runs[0] == r {
 			w.runs, w.lost = w.runs[1:], max(w.lost, r.ranBefore)
 		}
-		p.l.cancel(r)
+		r.cancel()
 	}
 }
 
@@ -210,7 +209,7 @@ func (p Proposals) Carry(to piece.Site, n *Node) {
 	k := &p.l.links
 	if n == nil {
 		delete(k.carriers, to)
-	} else if p.accept("carry", p.l.checkNode(n), unless(slices.Contains(k.gateways, n.name), "the node is no gateway"),
+	} else if p.accept("carry", p.checkNode(n), unless(slices.Contains(k.gateways, n.name), "the node is no gateway"),
 		unless(to != p.l.Site && slices.Contains(k.sites, to), "there is no such link")) {
 		if k.carriers[to] = n; n.directive.Carry == nil {
 			n.directive.Carry = map[piece.Site]order.Link{}

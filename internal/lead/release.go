@@ -30,7 +30,7 @@ func (l *Lead) Ended(owner piece.Owner) {
 		delete(l.byOwner, owner)
 		l.attempts = slices.DeleteFunc(l.attempts, func(b *attempt) bool { return b == a })
 		for _, r := range l.sortedRuns(func(r *run) bool { return r.attempt == a }) {
-			l.cancel(r)
+			r.cancel()
 		}
 	}
 	delete(l.catalog.labels, owner)

@@ -19,15 +19,22 @@ type progress struct {
 	missing  *order.Missing // as the planner last found it
 }
 
+// A reporter tells a driver of one stage.
+type reporter struct {
+	lead *Lead
+	planner
+}
+
 func (l *Lead) report(a *attempt) {
 	for _, st := range a.stages {
+		r := reporter{l, planner{&l.catalog, a, st}}
 		if st.resolved {
-			l.reportProgress(a, st)
+			r.reportProgress()
 		} else {
-			l.reportUnlisted(a, st)
+			r.reportUnlisted()
 		}
 		if st.layout != nil {
-			l.reportHoldings(a, st)
+			r.reportHoldings()
 		}
 	}
 	if a.shortage.State != a.shortageTold {
@@ -52,12 +59,12 @@ func (a *attempt) reportUsage(now order.Usage) {
 }
 
 // reportProgress tells at once of a run or a missing split, and now and then of more batches.
-func (l *Lead) reportProgress(a *attempt, st *stage) {
-	p := &st.progress
+func (r reporter) reportProgress() {
+	a, st, p := r.attempt, r.stage, &r.stage.progress
 	if !p.begun {
-		p.begun, p.toldAt = true, l.now
+		p.begun, p.toldAt = true, r.lead.now
 	}
-	now := l.progressOf(a, st)
+	now := r.progress()
 	mapped := now.Mapped == now.Batches
 	// A layout that names this run and all others has no more use for the sample.
 	sampling := mapped && (st.layout == nil || st.layout.Open != 0 || !st.layout.Accepts(piece.Share(st.share), now.Run))
@@ -70,40 +77,42 @@ func (l *Lead) reportProgress(a *attempt, st *stage) {
 		}
 	case now.Mapped == p.told.Mapped:
 		return
-	case !mapped && l.now < p.toldAt+progressEvery:
+	case !mapped && r.lead.now < p.toldAt+progressEvery:
 		a.wake = min(a.wake, p.toldAt+progressEvery)
 		return
 	}
 	if !p.glimpsed && !mapped && st.layout == nil {
 		now.Glimpse, p.glimpsed = st.glimpse()
 	}
-	p.told, p.toldAt = now, l.now
+	p.told, p.toldAt = now, r.lead.now
 	a.report.Progress = append(a.report.Progress, now)
 }
 
 // reportUnlisted tells when a share cannot be divided for want of a list, and when that is over.
 // Its batches are not known yet, and count as one that is not mapped.
-func (l *Lead) reportUnlisted(a *attempt, st *stage) {
+func (r reporter) reportUnlisted() {
+	a, st := r.attempt, r.stage
 	now := order.Progress{Feed: st.feed.ID, Batches: 1}
-	if l.now < st.unlistedUntil {
+	if r.lead.now < st.unlistedUntil {
 		now.Missing = new(st.unlisted)
-		now.Missing.Absent = l.Absent()
+		now.Missing.Absent = r.lead.Absent()
 	}
 	if !sameMissing(now.Missing, st.progress.told.Missing) {
 		st.progress.told, a.report.Progress = now, append(a.report.Progress, now)
 	}
 }
 
-// progressOf leaves out the samples, which are costly.
-func (l *Lead) progressOf(a *attempt, st *stage) order.Progress {
+// progress leaves out the samples, which are costly.
+func (r reporter) progress() order.Progress {
+	a, st := r.attempt, r.stage
 	now := order.Progress{
 		Feed: st.feed.ID, Mapped: len(st.batches) - st.all.unmapped, Batches: len(st.batches), Bytes: st.all.bytes, Missing: st.progress.missing,
-		Rivals: slices.ContainsFunc(l.attempts, func(b *attempt) bool { return b != a && b.rank.Work >= piece.LongWork }),
+		Rivals: slices.ContainsFunc(r.lead.attempts, func(b *attempt) bool { return b != a && b.rank.Work >= piece.LongWork }),
 	}
 	now.Run, _ = st.run()
 	now.Took = st.took[Map].median
 	if now.Missing != nil {
-		now.Missing.Absent = l.Absent()
+		now.Missing.Absent = r.lead.Absent()
 	}
 	return now
 }
@@ -132,16 +141,17 @@ func sampled(batches []*batch, side int) (files []sample.File) {
 	return files
 }
 
-func (l *Lead) reportHoldings(a *attempt, st *stage) {
+func (r reporter) reportHoldings() {
+	a, st := r.attempt, r.stage
 	if st.unreportedAll {
 		for g := range st.layout.Groups() {
 			st.unreported[g] = true
 		}
 	}
-	p, changed := planner{&l.catalog, a, st}, slices.Sorted(maps.Keys(st.unreported))
-	p.discardSpent(changed)
+	changed := slices.Sorted(maps.Keys(st.unreported))
+	r.discardSpent(changed)
 	for _, g := range changed {
-		if h := l.holding(p, g); !h.SaysTheSame(st.reported[g]) {
+		if h := r.holding(g); !h.SaysTheSame(st.reported[g]) {
 			st.reported[g] = h
 			a.report.Holdings = append(a.report.Holdings, h)
 		}
@@ -154,21 +164,21 @@ func (l *Lead) reportHoldings(a *attempt, st *stage) {
 
 // holding is all that the site has of a group. A part of the job's output that is
 // on too few nodes is put up for repair.
-func (l *Lead) holding(p planner, group int) order.Holding {
-	st := p.stage
+func (r reporter) holding(group int) order.Holding {
+	st := r.stage
 	h := order.Holding{Layout: st.layout.ID, Group: group, Plain: st.plain[group]}
-	for _, q := range p.held(Piece, group) {
+	for _, q := range r.held(Piece, group) {
 		h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})
 	}
-	for _, q := range p.held(Part, group) {
-		key := holdKey{p.attempt.owner, q.File.Hash}
-		kept := l.kept(key)
+	for _, q := range r.held(Part, group) {
+		key := holdKey{r.attempt.owner, q.File.Hash}
+		kept := r.lead.kept(key)
 		if st.feed.Publish && !kept {
-			l.suspect(key)
+			r.lead.suspect(key)
 		}
 		h.Parts = append(h.Parts, order.HeldPart{File: q.File, Rows: q.Rows, Sum: q.Sum, Kept: kept})
 	}
-	if packed := p.held(Packed, group); len(packed) > 0 {
+	if packed := r.held(Packed, group); len(packed) > 0 {
 		h.Packed = packed[0].File.Size
 	}
 	h.Run = st.layout.Run(h.Cover(st.layout.Whole()))

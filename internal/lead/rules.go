@@ -36,7 +36,7 @@ import (
 // # Why it is checked, and not only planned so
 //
 // The planners (plan.go) are meant to list only such tasks, but they are long, and are written for
-// speed, with caches. verify shares no state with them but the layout, the batches and the inputs' labels. So the way
+// speed, with caches. verify shares no state with them but the layout, the batches and what labels mean. So the way
 // from split to piece can be rewritten with no new argument: a mistake in it fails the job, and cannot give a wrong answer.
 
 // verify says why a task would write a file with a false label.

@@ -13,13 +13,6 @@ import (
 // gives another hash, so the shelf cannot be stale; and it is only a hint, which
 // a new lead or a full disk empties.
 
-const (
-	// worthAsking is the least file that takes longer to send than to ask about.
-	worthAsking = 8 << 10
-	// A node may hold all of the shelf. It has room for a few of the largest wholes.
-	shelfBytes, shelfFiles = 512 << 20, 1024
-)
-
 // A shelf lists files that outlive their job, the least lately used first.
 type shelf []shelved
 

@@ -2,7 +2,7 @@ package lead
 
 import "time"
 
-// These are all the numbers of this package but those of storage. None can change an answer. Each
+// These are all the numbers of this package but those of repair. None can change an answer. Each
 // says where it comes from: "chosen" means by judgement, with no measurement of another value.
 
 // The pace of decisions.
@@ -58,4 +58,12 @@ const (
 	// shareMarks bounds the sampled keys that a lead keeps for a share, and leastMarks
 	// is what each batch keeps all the same. Chosen, to bound the lead's memory.
 	shareMarks, leastMarks = 1 << 19, 32
+)
+
+// Keeping small tables for later jobs (journal/small-tables.md).
+const (
+	// worthAsking is the bytes of the least file that takes longer to send than to ask about. Chosen.
+	worthAsking = 8 << 10
+	// A node may hold all of the shelf. Chosen: it has room for a few of the largest broadcast tables.
+	shelfBytes, shelfFiles = 512 << 20, 1024
 )

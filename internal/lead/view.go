@@ -59,7 +59,14 @@ func (v View) Absent() []piece.Node { return v.l.Absent() }
 func (v View) Computing() List[*TaskRun] { return List[*TaskRun]{v.l.computing} }
 
 // Slots counts those of the nodes that are not spared.
-func (v View) Slots() int { return v.l.slots() }
+func (v View) Slots() (slots int) {
+	for _, n := range v.l.nodes {
+		if !v.l.spared(n) {
+			slots += n.slots
+		}
+	}
+	return slots
+}
 
 // IsFull reports whether a node has lately refused a file for want of space.
 func (v View) IsFull(n *Node) bool { return v.l.isFull(n) }

@@ -67,7 +67,7 @@ func (l *Lead) startWork(w *Work, n *node, way Way) *run {
 			l.Scheduler.Hear(RecipeKnown{n, *task.Recipe})
 		}
 		if !r.cancelled {
-			l.judge(need, r, o)
+			need.judge(r, o, l.now)
 		}
 		if o.Fault == None && need.done != nil {
 			need.done()
@@ -88,17 +88,17 @@ func (a *attempt) failForBug(st *stage, what string, err error) string {
 
 // judge decides what the end of a task means for its job. Success needs no
 // bookkeeping: the work stops being wanted once its outputs are in the catalog.
-func (l *Lead) judge(n need, r *run, o Outcome) {
+func (n need) judge(r *run, o Outcome, now time.Duration) {
 	switch {
 	case r.op == Reuse, r.aside && o.Fault == Crashed: // a short cut, whose failure is not the work's
 		return
 	case o.Fault == Evicted:
-		r.work.lost = max(r.work.lost, r.Ran(l.now))
+		r.work.lost = max(r.work.lost, r.Ran(now))
 	case o.Fault != None:
 		n.failed(r, o)
 	case r.op != Send:
 		r.attempt.meter.progressed()
-		n.stage.took[r.op].add(r.Ran(l.now))
+		n.stage.took[r.op].add(r.Ran(now))
 	}
 	if r.op == Map && (o.Fault == None || o.Fault == Lost) {
 		if b := n.stage.batches[n.key.index]; len(b.inPlace) > 0 {
@@ -160,7 +160,7 @@ func (r *run) vacate() {
 }
 
 // cancel asks a node to stop a task. Its slot is free once the node says so.
-func (l *Lead) cancel(r *run) {
+func (r *run) cancel() {
 	if !r.cancelled {
 		r.cancelled = true
 		r.node.directive.Cancel = append(r.node.directive.Cancel, r.id)

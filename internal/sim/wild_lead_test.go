@@ -43,7 +43,9 @@ func (s *wildScheduler) Admit(v lead.View, p lead.Proposals, elapsed time.Durati
 			p.Carry(to, anyOf(s.world, v.Nodes()))
 		}
 	}
-	s.meddle(v, p, elapsed)
+	if s.meddle(v, p, elapsed); s.chance(25) {
+		s.Dispatch(v, p, 0) // too soon: the lists of work are still those of the last decision
+	}
 }
 
 func (s *wildScheduler) Dispatch(v lead.View, p lead.Proposals, elapsed time.Duration) {

@@ -1,0 +1,101 @@
+package house
+
+import (
+	"go/ast"
+	"go/types"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const mostMethods = 50
+
+func TestDecidersTypesHaveFewMethods(t *testing.T) {
+	methods := map[string]int{}
+	for _, s := range sources(t) {
+		for _, declaration := range s.Decls {
+			if f, ok := declaration.(*ast.FuncDecl); ok && f.Recv != nil && !s.isTest() && slices.Contains(pure, family(s.path)) {
+				methods[path.Dir(s.path)+"."+receiver(f)]++
+			}
+		}
+	}
+	delete(methods, "internal/job.Driver")
+	for name, n := range methods {
+		if n > mostMethods {
+			t.Errorf("%s has %d methods; the most is %d", name, n, mostMethods)
+		}
+	}
+}
+
+func receiver(f *ast.FuncDecl) string {
+	return strings.TrimPrefix(types.ExprString(f.Recv.List[0].Type), "*")
+}
+
+// The compiler keeps a lead's fields from packages schedule and explain. This shuts the other ways in (rule 7).
+func TestALeadIsOnlyReadThroughItsView(t *testing.T) {
+	// Whoever has one of these can change a lead.
+	barred := map[string][]string{"internal/lead/schedule": {"Lead", "New"}, "internal/lead/explain": {"Lead", "New", "Proposals"}}
+	seen := 0
+	for _, s := range sources(t) {
+		if !strings.HasPrefix(s.path, "internal/lead/") || s.isTest() {
+			continue
+		}
+		dir := path.Dir(s.path)
+		ast.Inspect(s.File, func(node ast.Node) bool {
+			if e, ok := node.(*ast.SelectorExpr); ok {
+				if types.ExprString(e.X) == "lead" && slices.Contains(barred[dir], e.Sel.Name) {
+					t.Errorf("%v: this package may not name lead.%s", files.Position(e.Pos()), e.Sel.Name)
+				}
+				if dir == "internal/lead" && e.Sel.Name == "Note" {
+					t.Errorf("%v: the rules may not depend on the scheduler's notes", files.Position(e.Pos()))
+				}
+			}
+			return true
+		})
+		if dir == "internal/lead" {
+			seen += checkViewed(t, s)
+		}
+	}
+	if seen != len(viewed) {
+		t.Errorf("found %d of the types %v", seen, viewed)
+	}
+}
+
+// viewed are the types of package lead that a View leads to.
+var viewed = []string{"View", "node", "attempt", "stage", "Work", "run"}
+
+// checkViewed demands that those types export no field but Note, and no method outside view.go, where
+// nothing is assigned to a field. It returns how many of them the file declares.
+func checkViewed(t *testing.T, s source) (declared int) {
+	inView := path.Base(s.path) == "view.go"
+	ast.Inspect(s.File, func(node ast.Node) bool {
+		var written []ast.Expr
+		switch node := node.(type) {
+		case *ast.TypeSpec:
+			if fields, ok := node.Type.(*ast.StructType); ok && slices.Contains(viewed, node.Name.Name) {
+				declared++
+				for _, field := range fields.Fields.List {
+					if slices.ContainsFunc(field.Names, func(name *ast.Ident) bool { return name.IsExported() && name.Name != "Note" }) {
+						t.Errorf("%v: a scheduler could change this field", files.Position(field.Pos()))
+					}
+				}
+			}
+		case *ast.FuncDecl:
+			if !inView && node.Recv != nil && node.Name.IsExported() && slices.Contains(viewed, receiver(node)) {
+				t.Errorf("%v: a scheduler could call %s; move it to view.go if it only reads", files.Position(node.Pos()), node.Name)
+			}
+		case *ast.AssignStmt:
+			written = node.Lhs
+		case *ast.IncDecStmt:
+			written = []ast.Expr{node.X}
+		}
+		for _, e := range written {
+			if to, _, _ := strings.Cut(types.ExprString(e), "["); inView && strings.Contains(to, ".") {
+				t.Errorf("%v: a view changes nothing", files.Position(e.Pos()))
+			}
+		}
+		return true
+	})
+	return declared
+}
