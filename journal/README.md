@@ -58,6 +58,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A full ledger](full-ledger.md): the quota is braid's own and refuses only new work, since etcd's also refuses the writes that would make room
 - [Checking a copy](checking-a-copy.md): a wrong answer under faults, and why verifying after the read was not enough
 - [Reading after a drop](reading-after-a-drop.md): wait for the ledger, and only then read without it, by id and with a warning
+- [Parting a site's scheduler from its rules](scheduler-boundary.md): a view, checked proposals and a verifier of every task; traces did not change, and a random scheduler gives right answers
 
 ## Users and operators
 

@@ -3,7 +3,6 @@ package lead
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
@@ -203,9 +202,6 @@ func (l *Lead) Unlisted(r Resolve, list order.Missing) {
 		}
 	}
 }
-
-// unlistedFor is several of the site's tries, and well under the time after which a driver gives a missing file up.
-const unlistedFor = 5 * time.Second
 
 func (st *stage) lay(layout *order.Layout) {
 	if st.isUnder(layout.ID) {

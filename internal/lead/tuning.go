@@ -19,6 +19,9 @@ const (
 	restfulLists = 50
 	// progressEvery spaces out news of an unfinished map, which only informs. Chosen.
 	progressEvery = 500 * time.Millisecond
+	// unlistedFor is how long a list of splits counts as missing after the site last said so. It is several of
+	// the site's tries, and well under the time after which a driver gives a missing file up.
+	unlistedFor = 5 * time.Second
 	// A job's use of disk is worth a message when it has changed by one of usageParts, and by usageStep bytes. Chosen.
 	usageParts, usageStep = 8, 1 << 20
 )
