@@ -145,5 +145,4 @@ func BenchmarkRead(b *testing.B) {
 	seconds(b, "s/job", func() { c.Do("a", "submit", "--wait", "--name", "rows", "FROM t") })
 	seconds(b, "s/get", func() { c.Do("b", "get", "rows", filepath.Join(b.TempDir(), "rows")) })
 	seconds(b, "s/get-csv", func() { c.Do("b", "get", "rows", filepath.Join(b.TempDir(), "rows.csv")) })
-	seconds(b, "s/job+psql", func() { c.Do("b", "env", "--", "psql", "-XAt", "-o", os.DevNull, "-c", "FROM t") })
 }

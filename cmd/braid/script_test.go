@@ -11,7 +11,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -31,10 +30,8 @@ func TestScripts(t *testing.T) {
 		Deadline: time.Now().Add(4 * labtest.Patience),
 		Setup: func(env *testscript.Env) error {
 			env.Vars = append(env.Vars, userEnv(t, c, "a", env.WorkDir)...)
-			env.Setenv("PYTHON", python())
 			return nil
 		},
-		Condition: func(string) (bool, error) { return python() != "", nil }, // the only one is [python]
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
 			"at": func(ts *testscript.TestScript, _ bool, args []string) {
 				ts.Setenv(client.ProfileEnv, c.Profile(piece.Site(args[0])))
@@ -48,12 +45,6 @@ func TestScripts(t *testing.T) {
 		},
 	})
 }
-
-// python is the path of an interpreter that has the Postgres clients, or is empty.
-var python = sync.OnceValue(func() string {
-	path, _ := exec.Command("python3", "-c", "import psycopg, pandas, sqlalchemy, sys; print(sys.executable, end='')").Output()
-	return string(path)
-})
 
 // userEnv is the environment of a user at a site.
 func userEnv(t *testing.T, c *labtest.Cluster, site piece.Site, home string) []string {

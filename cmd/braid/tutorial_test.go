@@ -58,10 +58,13 @@ func followTutorial(t *testing.T, c *labtest.Cluster, path string) {
 	}
 	for i, step := range steps {
 		t.Run(fmt.Sprint("command ", i+1), func(t *testing.T) {
-			if _, err := exec.LookPath("psql"); err != nil && strings.Contains(step[2], "psql") || python() == "" && strings.Contains(step[2], "frame.py") {
-				t.Skip("its Postgres client is not installed")
+			command := step[2]
+			if strings.Contains(command, "psql") {
+				labtest.Tool(t, "psql")
+			} else if strings.Contains(command, "frame.py") {
+				command = strings.Replace(command, "python3", labtest.Python(t, "psycopg", "pandas", "sqlalchemy"), 1)
 			}
-			cmd := exec.CommandContext(c.Context(), "bash", "-o", "pipefail", "-c", strings.Replace(step[2], "python3 frame.py", python()+" frame.py", 1))
+			cmd := exec.CommandContext(c.Context(), "bash", "-o", "pipefail", "-c", command)
 			cmd.Dir, cmd.Env = dir, append(os.Environ(), userEnv(t, c, piece.Site(step[1]), os.Getenv("HOME"))...) // where Go keeps its cache
 			got, err := cmd.CombinedOutput()
 			want := regexp.MustCompile("^" + strings.ReplaceAll(regexp.QuoteMeta(printed[i+1]), "…", ".+") + "$")

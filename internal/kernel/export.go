@@ -43,6 +43,15 @@ func (p *Pool) Read(ctx context.Context, parts []string, columns []piece.Column,
 	return err
 }
 
+// Spool writes the rows of published parts as a file of lanes, cast to the columns' types. Unlike
+// Read, it holds a slot only for as long as DuckDB needs, however slowly the rows are then taken.
+func (p *Pool) Spool(ctx context.Context, parts []string, columns []piece.Column, path string) (*lane.File, error) {
+	if _, err := p.ask(ctx, request{Spool: &export{Parts: parts, Columns: columns, Path: path}}, nil); err != nil {
+		return nil, err
+	}
+	return lane.Open(path)
+}
+
 // eachRow reads a child's block of text. Each column has its NULL flags, and then its strings.
 func eachRow(block *lane.Block, columns int, each func(row []*string) error) error {
 	if !isText(block, columns) {
@@ -108,10 +117,7 @@ func (c clerk) export(x *export) error {
 
 // read sends the rows as text, a chunk at a time.
 func (e *engine) read(x *export, send func(reply) error) error {
-	if err := e.setTimeZone(""); err != nil {
-		return err
-	}
-	parts, err := e.admit(x.Parts)
+	rows, err := e.admitParts(x)
 	if err != nil {
 		return err
 	}
@@ -120,8 +126,37 @@ func (e *engine) read(x *export, send func(reply) error) error {
 		return err
 	}
 	block := lane.NewBlock(duck.Kinds(types...))
-	return e.db.Stream("SELECT COLUMNS(*)::VARCHAR FROM ("+readParts(parts, x.Columns)+")", nil, types, block, func() error {
+	return e.db.Stream("SELECT COLUMNS(*)::VARCHAR FROM ("+rows+")", nil, types, block, func() error {
 		defer block.Reset()
 		return send(reply{More: true, Block: block})
 	})
+}
+
+func (e *engine) spool(x *export) error {
+	rows, err := e.admitParts(x)
+	if err != nil {
+		return err
+	}
+	types, err := typesOf(e.db, x.Columns)
+	if err != nil {
+		return err
+	}
+	file, block := lane.NewWriter(x.Path, nil), lane.NewBlock(duck.Kinds(types...))
+	err = (&scope{engine: e}).fill(rows, types, block, func() error {
+		defer block.Reset()
+		return file.Write(0, block, lane.Quick)
+	})
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// admitParts gives a query for the parts' rows. Instants that it casts to text are in UTC.
+func (e *engine) admitParts(x *export) (string, error) {
+	if err := e.setTimeZone(""); err != nil {
+		return "", err
+	}
+	parts, err := e.admit(x.Parts)
+	return readParts(parts, x.Columns), err
 }

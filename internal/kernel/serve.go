@@ -32,6 +32,7 @@ type request struct {
 	Survey       *Conversion
 	FirstRows    string
 	Export, Read *export
+	Spool        *export
 	EndSession   bool
 }
 
@@ -130,6 +131,8 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task, req.Hidden); return err })
 	case req.Read != nil:
 		return w.withEngine(func(e *engine) error { return e.read(req.Read, func(r reply) error { return w.replies.Encode(r) }) })
+	case req.Spool != nil:
+		return w.withEngine(func(e *engine) error { return e.spool(req.Spool) })
 	case req.Inspect != nil:
 		return w.withClerk(func(c clerk) error { rep.Found, err = c.inspect(req.Inspect); return err })
 	case req.Infer != nil:

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
@@ -19,8 +20,9 @@ type monologue struct {
 	said io.Reader
 }
 
-func (m monologue) Read(p []byte) (int, error)  { return m.said.Read(p) }
-func (m monologue) Write(p []byte) (int, error) { return len(p), nil }
+func (m monologue) Read(p []byte) (int, error)       { return m.said.Read(p) }
+func (m monologue) Write(p []byte) (int, error)      { return len(p), nil }
+func (m monologue) SetWriteDeadline(time.Time) error { return nil }
 
 // No fixed bytes can complete a TLS handshake, so none may lead to a login.
 func FuzzNoSessionBeginsWithoutTLS(f *testing.F) {
@@ -39,7 +41,7 @@ func FuzzNoSessionBeginsWithoutTLS(f *testing.F) {
 		f.Add(said)
 	}
 	f.Fuzz(func(t *testing.T, said []byte) {
-		if wire, _ := s.greet(monologue{said: bytes.NewReader(said)}, new(choices)); wire != nil {
+		if wire, _, _ := s.greet(monologue{said: bytes.NewReader(said)}); wire != nil {
 			t.Error("a session began")
 		}
 	})
@@ -50,13 +52,15 @@ func FuzzAParameterStaysOneValue(f *testing.F) {
 	f.Add(uint32(pgtype.Int8OID), true, []byte{255, 0, 0, 0, 0, 0, 0, 1})
 	f.Add(uint32(pgtype.ByteaOID), false, []byte(`\x'; --`))
 	f.Add(uint32(pgtype.DateOID), false, []byte(`\'; /*`))
+	f.Add(uint32(pgtype.TextArrayOID), false, []byte(`{"a\"';",NULL}`))
+	f.Add(uint32(pgtype.Int2ArrayOID), true, []byte{0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 21, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 0, 2, 0, 7})
 	f.Add(uint32(pgtype.NumericOID), true, []byte{0, 1, 0, 0, 0, 0, 0, 0, 0, 7})
 	f.Fuzz(func(t *testing.T, oid uint32, binary bool, value []byte) {
 		bind := &pgproto3.Bind{Parameters: [][]byte{value}}
 		if binary {
 			bind.ParameterFormatCodes = []int16{pgproto3.BinaryFormat}
 		}
-		sql, err := withValues(&pgproto3.Parse{Query: "SELECT $1;", ParameterOIDs: []uint32{oid}}, bind)
+		sql, err := new(session).withValues(&statement{sql: "SELECT $1;", declared: []uint32{oid}}, bind)
 		if statements, rest := sqltext.Split(sql); err == nil && (len(statements) != 1 || rest != "") {
 			t.Errorf("%q is not one statement", sql)
 		}

@@ -1,10 +1,14 @@
-// Package pgwire lets Postgres clients run queries: psql, psycopg and pandas.
+// Package pgwire serves Postgres's protocol, so that psql, drivers and BI tools can run queries.
 //
-// It is only a client of the public API. A connection must use TLS, and its
-// password is a user's token, which goes with every call; so roles, limits and
-// revocation are the API's. Each SELECT is a job, in DuckDB's dialect, whose
-// output is dropped once it has been sent. There are no transactions: BEGIN is
-// accepted, but each query pins its own input. Results are sent as text.
+// It is only a client of the public API. A connection must use TLS, and its password is
+// a user's token, which goes with every call; so roles, limits and revocation are the API's.
+//
+// A statement takes one of three ways. One that belongs to the session, such as SET or FETCH,
+// is carried out here (command.go). A query that reads no table, or only the catalog, is
+// answered on this node by package catalog. Any other query is a job, in DuckDB's dialect,
+// whose output is dropped once it has been sent (query.go, rows.go). Package value converts
+// parameters and results. There are no transactions: BEGIN bounds the life of cursors and
+// settings as it does in Postgres, but each query pins its own input.
 package pgwire
 
 import (
@@ -22,9 +26,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"braid/api"
 	"braid/client"
 	"braid/internal/auth"
+	"braid/internal/fair"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/pki"
@@ -33,7 +37,7 @@ import (
 const (
 	// loginLimit bounds what a silent stranger can hold.
 	loginLimit = 30 * time.Second
-	// A client that reads nothing for this long gives up its turn at the kernel.
+	// A client that reads nothing of a result for this long is cut off, which frees the result.
 	writeLimit = 5 * time.Minute
 	patience   = time.Minute
 	maxLogin   = 4 << 10
@@ -54,7 +58,7 @@ type Config struct {
 
 type server struct {
 	Config
-	// pool is not the node's, so that a slow reader never holds a task's slot.
+	// pool is not the node's, so that results and the catalog never wait behind tasks.
 	pool     *kernel.Pool
 	sessions sync.Map // by the secret that cancels their query
 }
@@ -90,99 +94,90 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	if err := conn.SetDeadline(time.Now().Add(loginLimit)); err != nil {
 		return err
 	}
-	var chosen choices
-	wire, err := s.greet(conn, &chosen)
-	if wire == nil {
+	w, chosen, err := s.greet(conn)
+	if w == nil {
 		return err
 	}
-	profile := client.Profile{Addresses: []string{s.Address}, Authority: string(pki.PEM(s.Identity.Authority()))}
-	if profile.Token, err = s.login(ctx, wire); errors.Is(err, ledger.ErrUnavailable) {
-		return fatal(wire, unavailable, err) // the token may be good
+	session := &session{server: s, wire: w, settings: chosen, defaults: chosen, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	if session.token, session.user, err = s.login(ctx, w); errors.Is(err, ledger.ErrUnavailable) {
+		return w.fatal(unavailable, err) // the token may be good
 	} else if err != nil {
-		return fatal(wire, invalidPassword, err)
+		return w.fatal(invalidPassword, err)
 	}
-	c, err := client.New(profile, client.Options{Patience: patience, LateSites: func(status *api.JobStatus) { warnOfLateSites(conn, wire, status) }})
-	if err != nil {
+	profile := client.Profile{Addresses: []string{s.Address}, Authority: string(pki.PEM(s.Identity.Authority())), Token: session.token}
+	if session.client, err = client.New(profile, client.Options{Patience: patience, LateSites: session.warnOfLateSites}); err != nil {
 		return err
 	}
-	defer c.Close()
+	defer session.client.Close()
 	secret := rand.Text()[:8] // 40 bits, in the key's two fields
-	session := newSession(s, c, conn, wire)
-	session.choices = chosen
 	s.sessions.Store(secret, session)
 	defer s.sessions.Delete(secret)
-	wire.Send(&pgproto3.AuthenticationOk{})
-	wire.Send(&pgproto3.BackendKeyData{ProcessID: binary.BigEndian.Uint32([]byte(secret)), SecretKey: []byte(secret[4:])})
-	for name, value := range settings {
-		wire.Send(&pgproto3.ParameterStatus{Name: name, Value: value})
-	}
-	wire.SetMaxBodyLen(maxMessage)
+	w.send(&pgproto3.AuthenticationOk{})
+	w.send(&pgproto3.BackendKeyData{ProcessID: binary.BigEndian.Uint32([]byte(secret)), SecretKey: []byte(secret[4:])})
+	w.in.SetMaxBodyLen(maxMessage)
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return err
 	}
-	return session.run(ctx)
+	return session.run(fair.For(ctx, session.user, 0))
 }
 
-// greet returns once a client has begun a session over TLS. It gives nil for
-// one that only came to cancel a query.
-func (s *server) greet(conn net.Conn, chosen *choices) (*pgproto3.Backend, error) {
-	wire := pgproto3.NewBackend(conn, conn)
+// greet returns once a client has begun a session over TLS, with the settings that
+// it asks for. It gives no wire for one that only came to cancel a query.
+func (s *server) greet(conn net.Conn) (*wire, settings, error) {
+	w := newWire(conn)
 	for range 3 { // ask for GSS, ask for TLS, begin
-		message, err := wire.ReceiveStartupMessage()
+		message, err := w.in.ReceiveStartupMessage()
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
-		_, secure := conn.(*tls.Conn)
 		switch m := message.(type) {
 		case *pgproto3.GSSEncRequest:
-			_, err = conn.Write([]byte{'N'})
+			_, err = w.conn.Write([]byte{'N'})
 		case *pgproto3.SSLRequest:
-			_, err = conn.Write([]byte{'S'})
-			conn = tls.Server(conn, s.Identity.PublicTLS())
-			wire = pgproto3.NewBackend(conn, conn)
+			_, err = w.conn.Write([]byte{'S'})
+			w = newWire(tls.Server(w.conn, s.Identity.PublicTLS()))
 		case *pgproto3.CancelRequest:
 			if found, ok := s.sessions.Load(string(append(binary.BigEndian.AppendUint32(nil, m.ProcessID), m.SecretKey...))); ok {
 				found.(*session).interrupt()
 			}
-			return nil, nil
+			return nil, nil, nil
 		case *pgproto3.StartupMessage:
-			if !secure {
-				return nil, fatal(wire, invalidPassword, errors.New("braid needs TLS; connect as `braid env` shows"))
+			if _, secure := w.conn.(*tls.Conn); !secure {
+				return nil, nil, w.fatal(invalidPassword, errors.New("braid needs TLS; connect as `braid env` shows"))
 			}
-			if err := chosen.start(m.Parameters); err != nil {
-				return nil, fatal(wire, unsupported, err)
+			chosen, err := startingSettings(m.Parameters)
+			if err != nil {
+				return nil, nil, w.fatal(unsupported, err)
 			}
-			return wire, nil
+			if m.ProtocolVersion != pgproto3.ProtocolVersion30 {
+				w.send(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30})
+			}
+			return w, chosen, nil
 		}
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
-	return nil, errors.New("the client never began")
+	return nil, nil, errors.New("the client never began")
 }
 
-func (s *server) login(ctx context.Context, wire *pgproto3.Backend) (token string, err error) {
-	wire.SetMaxBodyLen(maxLogin)
-	wire.Send(&pgproto3.AuthenticationCleartextPassword{})
-	if err := errors.Join(wire.SetAuthType(pgproto3.AuthTypeCleartextPassword), wire.Flush()); err != nil {
-		return "", err
+func (s *server) login(ctx context.Context, w *wire) (token, name string, err error) {
+	w.in.SetMaxBodyLen(maxLogin)
+	w.send(&pgproto3.AuthenticationCleartextPassword{})
+	if err := errors.Join(w.in.SetAuthType(pgproto3.AuthTypeCleartextPassword), w.flush()); err != nil {
+		return "", "", err
 	}
-	message, err := wire.Receive()
+	message, err := w.in.Receive()
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
 	password, ok := message.(*pgproto3.PasswordMessage)
 	if !ok {
-		return "", fmt.Errorf("got %T in place of a token", message)
+		return "", "", fmt.Errorf("got %T in place of a token", message)
 	}
 	user, err := s.Gate.Check(ctx, password.Password)
 	if err != nil {
-		return "", err
+		return "", "", err
 	}
-	return password.Password, user.Need(auth.Read)
-}
-
-func fatal(wire *pgproto3.Backend, code string, err error) error {
-	wire.Send(&pgproto3.ErrorResponse{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: code, Message: err.Error()})
-	return errors.Join(err, wire.Flush())
+	return password.Password, user.Name, user.Need(auth.Read)
 }

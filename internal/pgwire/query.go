@@ -1,136 +1,117 @@
 package pgwire
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
-	"strings"
+	"time"
 
 	"braid/api"
-	"braid/internal/piece"
-	"braid/internal/sqltext"
+	"braid/internal/kernel"
+	"braid/internal/pgwire/catalog"
+	"braid/internal/pgwire/value"
 )
 
-// A result is the rows of a query, or for any other statement only its tag.
-type result struct {
-	tag     string
-	columns []piece.Column
-	each    func(context.Context, func(row []*string) error) error
-	close   func()
-}
+// localLimit is how long a query that reads nothing may run on the node before it is made a job,
+// which has slots and limits for hard work. It is below the CPU time of a kernel.Function's first try.
+// A busy machine can pass it, but that costs only time.
+const localLimit = time.Second
 
-// listed is a result whose rows are at hand.
-func listed(tag string, columns []piece.Column, rows ...[]string) *result {
-	return &result{tag: tag, columns: columns, close: func() {}, each: func(_ context.Context, send func([]*string) error) error {
-		for _, row := range rows {
-			values := make([]*string, len(row))
-			for i := range row {
-				if row[i] != "" {
-					values[i] = &row[i]
-				}
-			}
-			if err := send(values); err != nil {
-				return err
-			}
-		}
-		return nil
-	}}
-}
-
-var (
-	beginning  = regexp.MustCompile(`(?i)^(BEGIN|START TRANSACTION)\b`)
-	ending     = regexp.MustCompile(`(?i)^(COMMIT|END|ROLLBACK|ABORT)( WORK| TRANSACTION)?$`)
-	harmless   = regexp.MustCompile(`(?i)^(SAVEPOINT|RELEASE|ROLLBACK TO)\b`)
-	setting    = regexp.MustCompile(`(?i)^SET (?:SESSION |LOCAL )?(TIME ZONE|[\w.]+)(?: ?= ?| TO | )(.+)$`)
-	forgetting = regexp.MustCompile(`(?i)^DEALLOCATE "?(\w+)"?$`)
-)
-
-func (s *session) query(ctx context.Context, sql string) (*result, error) {
-	line := strings.TrimRight(sqltext.OneLine(sql), "; ")
-	switch {
-	case beginning.MatchString(line):
-		s.inTransaction = true
-	case ending.MatchString(line):
-		s.inTransaction = false
-	case strings.EqualFold(line, "DEALLOCATE ALL"):
-		clear(s.statements)
-	case forgetting.MatchString(line):
-		delete(s.statements, forgetting.FindStringSubmatch(line)[1])
-	case setting.MatchString(line):
-		set := setting.FindStringSubmatch(line)
-		if err := s.set(set[1], strings.Trim(set[2], `'"`)); err != nil {
-			return nil, err
-		}
-	case line == "", harmless.MatchString(line):
-	default:
-		if r, err := s.aboutCatalog(ctx, line); r != nil || err != nil {
-			return r, err
-		}
+// query runs a SELECT wherever it belongs.
+func (s *session) query(ctx context.Context, sql string) (*rows, error) {
+	reads, err := s.inspect(ctx, sql)
+	if err != nil {
+		return nil, err
+	}
+	if reads.Source == catalog.Tables {
 		return s.runJob(ctx, sql)
 	}
-	verb, _, _ := strings.Cut(line, " ")
-	return listed(strings.ToUpper(verb), nil), nil
+	q, err := s.localQuery(ctx, sql, reads)
+	if err != nil {
+		return nil, err
+	}
+	q.Now = time.Now()
+	if reads.Source == catalog.Catalog {
+		return s.askCatalog(ctx, q)
+	}
+	brief, cancel := context.WithTimeout(ctx, localLimit)
+	defer cancel()
+	answer, err := catalog.Run(brief, s.pool, q)
+	switch {
+	case answer.Rows != nil:
+		return heldRows(value.Columns(answer.Columns), answer.Rows), nil
+	case kernel.ClassOf(err) == kernel.Query || ctx.Err() != nil:
+		return nil, err
+	}
+	return s.runJob(ctx, sql)
 }
 
-// A failure is a job that was accepted and did not finish.
-type failure struct{ *api.Job }
-
-func (f failure) Error() string {
-	return fmt.Sprintf("job %s is %s: %s", f.Id, f.State.Word(), f.Reason)
+// inspect checks the token first, since a query that stays on the node may never show it to the API.
+func (s *session) inspect(ctx context.Context, sql string) (catalog.Reads, error) {
+	if _, err := s.Gate.Check(ctx, s.token); err != nil {
+		return catalog.Reads{}, err
+	}
+	return catalog.Inspect(ctx, s.pool, sql)
 }
 
-func (s *session) runJob(ctx context.Context, sql string) (*result, error) {
-	job, err := s.client.Run(ctx, &api.SubmitRequest{Sql: sql, AllowPartial: s.allowPartial}, nil)
+// localQuery gathers what package catalog needs to run or describe a query.
+func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Reads) (catalog.Query, error) {
+	q := catalog.Query{SQL: sql, User: s.user, Settings: s.settings, TimeZone: s.settings.zone()}
+	if reads.Source == catalog.Nothing {
+		return q, nil
+	}
+	relations, err := s.client.Catalog(ctx, reads.Tables...)
+	for _, r := range relations {
+		shown := catalog.Relation{Schema: r.Schema, Name: r.Name, Kind: catalog.Table, Owner: r.Owner, Columns: api.Columns(r.Columns)}
+		if reads.Source == catalog.Catalog { // a description is cached, and does not depend on these
+			shown.Rows, shown.Bytes = r.Rows, r.Bytes
+		}
+		if r.Kind == api.Relation_OUTPUT {
+			shown.Comment = "The output of job " + r.Job
+		}
+		q.Relations = append(q.Relations, shown)
+	}
+	return q, err
+}
+
+func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error) {
+	answer, err := catalog.Run(ctx, s.pool, q)
+	if err != nil {
+		return nil, err
+	}
+	if answer.Rows == nil {
+		return nil, errorf(overLimit, "a query on the catalog may give %d MiB; add a filter", catalog.MaxBytes>>20)
+	}
+	for _, set := range answer.Sets {
+		err = errors.Join(err, s.set(set.Name, set.Value, set.Local))
+	}
+	return heldRows(value.Columns(answer.Columns), answer.Rows), err
+}
+
+func (s *session) runJob(ctx context.Context, sql string) (*rows, error) {
+	job, err := s.client.Run(ctx, &api.SubmitRequest{Sql: sql, AllowPartial: s.settings[partialSetting] == "on", TimeZone: s.settings.zone()}, nil)
 	if err != nil {
 		return nil, err
 	}
 	if job.State != api.State_FINISHED {
-		return nil, failure{job}
+		return nil, errorf(badData, "job %s is %s: %s", job.Id, job.State.Word(), job.Reason)
 	}
 	if len(job.Partial) > 0 {
-		s.wire.Send(warning("this result is partial: "+job.Shortfalls(), ""))
+		s.wire.warn("this result is partial: "+job.Shortfalls(), "")
 	}
 	for _, text := range job.Warnings {
-		s.wire.Send(warning(text, ""))
+		s.wire.warn(text, "")
 	}
 	out, err := s.client.Output(ctx, job.Id)
 	if err != nil {
+		go s.client.Discard(job)
 		return nil, err
 	}
-	r := &result{columns: api.Columns(out.Columns), close: func() { go s.client.Discard(job) }}
-	r.each = func(ctx context.Context, send func([]*string) error) error { return s.readParts(ctx, out, send) }
-	return r, nil
+	return s.outputRows(ctx, out), nil
 }
 
-// readParts holds one part at a time, however large the output.
-func (s *session) readParts(ctx context.Context, out *api.Output, send func([]*string) error) error {
-	if err := os.MkdirAll(s.Dir, 0o700); err != nil {
-		return err
-	}
-	dir, err := os.MkdirTemp(s.Dir, "postgres-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(dir)
-	columns := api.Columns(out.Columns)
-	for i, c := range columns {
-		columns[i].Type = cmp.Or(typeOf(c.Type).readAs, c.Type)
-	}
-	for i, part := range out.Parts {
-		if part.Rows == 0 {
-			continue
-		}
-		path := filepath.Join(dir, fmt.Sprint(i, ".parquet"))
-		if err := s.client.SavePart(ctx, out, i, path); err != nil {
-			return err
-		}
-		if err := errors.Join(s.pool.Read(ctx, []string{path}, columns, send), os.Remove(path)); err != nil {
-			return err
-		}
-	}
-	return nil
+// warnOfLateSites is sent at once, while the query waits.
+func (s *session) warnOfLateSites(status *api.JobStatus) {
+	s.wire.warn(fmt.Sprintf("job %s is waiting: %s", status.Job.Id, status.Waiting), status.Remedy+"; in this session, that is SET "+partialSetting+" = on")
+	_ = s.wire.flush() // the wire remembers an error
 }

@@ -2,66 +2,36 @@ package pgwire
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"slices"
-	"strings"
 	"sync/atomic"
-	"time"
 
-	"connectrpc.com/connect"
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"braid/client"
-	"braid/internal/piece"
+	"braid/internal/kernel/lane"
+	"braid/internal/pgwire/value"
 	"braid/internal/sqltext"
 )
 
-// Postgres's codes for errors.
-const (
-	invalidPassword = "28P01"
-	forbidden       = "42501"
-	unsupported     = "0A000"
-	badQuery        = "42000"
-	failedJob       = "22000"
-	cancelled       = "57014"
-	unavailable     = "58000"
-)
-
-const (
-	maxPrepared = 128 // psycopg keeps 100
-	maxPortals  = 16
-	flushAfter  = 64 << 10
-)
-
-// A session is one logged-in connection. Only interrupt may be called from
-// another goroutine.
+// A session is one logged-in connection. Only interrupt may be called from another goroutine.
 type session struct {
 	*server
-	client *client.Client
-	conn   net.Conn
-	wire   *pgproto3.Backend
+	wire        *wire
+	client      *client.Client
+	token, user string
+	decoder     value.Decoder
 
-	statements    map[string]*pgproto3.Parse
-	portals       map[string]*portal
-	inTransaction bool
-	choices
-	skipping bool // after an error, until the next Sync
-	stop     atomic.Pointer[context.CancelFunc]
+	statements map[string]*statement
+	portals    map[string]*portal // cursors too
+	// settings are those in force, defaults those that the connection began with, and reported those that the client was last told.
+	settings, defaults, reported settings
+	transaction                  *transaction // nil outside one
+	skipping                     bool         // after an error, until the next Sync
+	stop                         atomic.Pointer[context.CancelFunc]
 }
 
-// A portal is a statement with its values. It runs when its columns or rows are
-// first asked for.
-type portal struct {
-	sql    string
-	result *result
-}
-
-func newSession(s *server, c *client.Client, conn net.Conn, wire *pgproto3.Backend) *session {
-	return &session{server: s, client: c, conn: conn, wire: wire, statements: map[string]*pgproto3.Parse{}, portals: map[string]*portal{}}
-}
-
+// interrupt cancels the message that is being answered, if there is one.
 func (s *session) interrupt() {
 	if stop := s.stop.Load(); stop != nil {
 		(*stop)()
@@ -69,21 +39,22 @@ func (s *session) interrupt() {
 }
 
 func (s *session) run(ctx context.Context) error {
-	defer s.closePortals()
-	for err := s.ready(); err == nil; {
-		message, failure := s.wire.Receive()
+	defer s.closePortals(func(*portal) bool { return true })
+	err := s.ready()
+	for err == nil {
+		message, failure := s.wire.in.Receive()
 		switch message.(type) {
 		case nil, *pgproto3.Terminate:
 			return failure
 		case *pgproto3.Sync:
 			err = s.ready()
 		case *pgproto3.Flush:
-			err = s.flush()
+			err = s.wire.flush()
 		default:
 			err = s.answer(ctx, message)
 		}
 	}
-	return net.ErrClosed
+	return err
 }
 
 // answer tells the client of any error but the connection's own.
@@ -95,201 +66,248 @@ func (s *session) answer(ctx context.Context, message pgproto3.FrontendMessage) 
 	defer stop()
 	s.stop.Store(&stop)
 	if err := s.obey(ctx, message); err != nil {
-		s.wire.Send(errorResponse(err))
+		s.wire.send(errorResponse(err))
 		s.skipping = true
 	}
 	if _, simple := message.(*pgproto3.Query); simple {
 		return s.ready()
 	}
-	return s.flush()
+	if s.skipping { // a client may be waiting after a Flush, which is skipped in Postgres too
+		return s.wire.flush()
+	}
+	return s.wire.flushIfFull()
 }
 
 func (s *session) obey(ctx context.Context, message pgproto3.FrontendMessage) error {
-	switch m := message.(type) {
-	case *pgproto3.Query:
-		return s.simple(ctx, m.String)
-	case *pgproto3.Parse:
-		return s.parse(m)
-	case *pgproto3.Bind:
-		return s.bind(m)
-	case *pgproto3.Describe:
-		if m.ObjectType != 'P' {
-			return errors.New("a statement has no columns until its values are bound")
-		}
-		r, err := s.open(ctx, m.Name)
-		if err == nil {
-			s.wire.Send(describe(r.columns))
-		}
-		return err
-	case *pgproto3.Execute:
-		if m.MaxRows != 0 {
-			return errors.New("a result cannot be fetched in steps; it streams by itself")
-		}
-		defer s.closePortal(m.Portal)
-		r, err := s.open(ctx, m.Portal)
-		if err != nil {
-			return err
-		}
-		return s.send(ctx, r)
-	case *pgproto3.Close:
-		if m.ObjectType == 'P' {
-			s.closePortal(m.Name)
-		} else {
-			delete(s.statements, m.Name)
-		}
-		s.wire.Send(&pgproto3.CloseComplete{})
-		return nil
+	if query, simple := message.(*pgproto3.Query); simple {
+		return s.simple(ctx, query.String)
 	}
-	return fmt.Errorf("%T is not supported", message)
+	return s.timed(ctx, func(ctx context.Context) error {
+		switch m := message.(type) {
+		case *pgproto3.Parse:
+			return s.parse(m)
+		case *pgproto3.Bind:
+			return s.bind(ctx, m)
+		case *pgproto3.Describe:
+			if m.ObjectType == 'S' {
+				return s.describeStatement(ctx, m.Name)
+			}
+			return s.describePortal(ctx, m.Name)
+		case *pgproto3.Execute:
+			p, err := s.portal(m.Portal)
+			if err != nil {
+				return err
+			}
+			return s.execute(ctx, p, int64(m.MaxRows))
+		case *pgproto3.Close:
+			if m.ObjectType == 'S' {
+				delete(s.statements, m.Name)
+			} else {
+				s.closePortal(m.Name)
+			}
+			s.wire.send(&pgproto3.CloseComplete{})
+			return nil
+		}
+		return errorf(protocolError, "the message %T is not supported", message)
+	})
+}
+
+// timed applies the setting statement_timeout.
+func (s *session) timed(ctx context.Context, work func(context.Context) error) error {
+	limit := s.settings.timeout()
+	if limit == 0 {
+		return work(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	err := work(ctx)
+	if err != nil && ctx.Err() == context.DeadlineExceeded {
+		return errorf(cancelled, "the query was cancelled, since it passed the statement_timeout of %v", limit)
+	}
+	return err
 }
 
 func (s *session) ready() error {
 	status := byte('T')
-	if s.skipping = false; !s.inTransaction {
+	if s.skipping = false; s.transaction == nil {
 		status = 'I'
-		s.closePortals()
+		s.closePortals(func(p *portal) bool { return !p.hold })
 	}
-	s.wire.Send(&pgproto3.ReadyForQuery{TxStatus: status})
-	return s.flush()
-}
-
-func (s *session) flush() error {
-	err := errors.Join(s.conn.SetWriteDeadline(time.Now().Add(writeLimit)), s.wire.Flush())
-	if err != nil {
-		s.conn.Close() // a message may be half written
+	for _, d := range definitions {
+		if now := s.settings[d.name]; d.reported && (s.reported == nil || s.reported[d.name] != now) {
+			s.wire.send(&pgproto3.ParameterStatus{Name: d.name, Value: now})
+		}
 	}
-	return err
+	s.reported = s.settings
+	s.wire.send(&pgproto3.ReadyForQuery{TxStatus: status})
+	return s.wire.flush()
 }
 
 func (s *session) simple(ctx context.Context, sql string) error {
-	statements, _ := sqltext.Split(sql + "\n;")
-	if len(statements) == 0 {
-		statements = []string{sql}
+	statements, rest := sqltext.Split(sql)
+	if rest != "" || len(statements) == 0 {
+		statements = append(statements, rest)
 	}
-	for _, statement := range statements {
-		r, err := s.query(ctx, statement)
+	for _, text := range statements {
+		c, err := parseCommand(text)
 		if err != nil {
 			return err
 		}
-		if len(r.columns) > 0 {
-			s.wire.Send(describe(r.columns))
-		}
-		err = s.send(ctx, r)
-		if r.close(); err != nil {
+		p := &portal{command: c}
+		err = s.timed(ctx, func(ctx context.Context) error {
+			defer p.close()
+			if c.givesRows {
+				if err := s.describeRows(ctx, p); err != nil {
+					return err
+				}
+			}
+			return s.execute(ctx, p, 0)
+		})
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *session) parse(m *pgproto3.Parse) error {
-	if len(s.statements) >= maxPrepared && m.Name != "" {
-		return fmt.Errorf("a connection may prepare %d statements", maxPrepared)
+// maxPortals bounds a connection's open results. Each may hold some megabytes, and a few parts on disk.
+const maxPortals = 32
+
+// A portal is a command with its values. It runs when its columns or rows are first asked for.
+type portal struct {
+	command
+	statement *statement // nil unless Bind made it
+	formats   []int16
+	hold      bool // it outlives its transaction
+	described bool
+	result    *result
+}
+
+// isBinary reads a list of formats, in which a single one is for all.
+func isBinary(formats []int16, i int) bool {
+	return len(formats) > 0 && formats[min(i, len(formats)-1)] == pgproto3.BinaryFormat
+}
+
+func (p *portal) close() {
+	if p.result != nil && p.result.rows != nil && !p.result.borrowed {
+		p.result.rows.close()
 	}
-	s.statements[m.Name] = &pgproto3.Parse{Query: m.Query, ParameterOIDs: slices.Clone(m.ParameterOIDs)}
-	s.wire.Send(&pgproto3.ParseComplete{})
+}
+
+func (s *session) portal(name string) (*portal, error) {
+	if p := s.portals[name]; p != nil {
+		return p, nil
+	}
+	return nil, errorf(noCursor, "there is no cursor or portal %q", name)
+}
+
+func (s *session) addPortal(name string, p *portal) error {
+	switch {
+	case name == "":
+		s.closePortal(name)
+	case s.portals[name] != nil:
+		return errorf(cursorExists, "there is already a cursor or portal %q", name)
+	case len(s.portals) >= maxPortals:
+		return errorf(overLimit, "a connection may have %d cursors and portals open; close some", maxPortals)
+	}
+	s.portals[name] = p
 	return nil
 }
 
-func (s *session) bind(m *pgproto3.Bind) error {
-	statement := s.statements[m.PreparedStatement]
-	s.closePortal(m.DestinationPortal)
-	switch {
-	case statement == nil:
-		return fmt.Errorf("there is no prepared statement %q", m.PreparedStatement)
-	case len(s.portals) >= maxPortals:
-		return fmt.Errorf("a connection may have %d portals", maxPortals)
-	case slices.Contains(m.ResultFormatCodes, pgproto3.BinaryFormat):
-		return errors.New("results are sent only as text; turn off binary mode")
+func (s *session) closePortal(name string) {
+	if p := s.portals[name]; p != nil {
+		p.close()
+		delete(s.portals, name)
 	}
-	sql, err := withValues(statement, m)
-	if err == nil {
-		s.portals[m.DestinationPortal] = &portal{sql: sql}
-		s.wire.Send(&pgproto3.BindComplete{})
+}
+
+func (s *session) closePortals(which func(*portal) bool) {
+	for name, p := range s.portals {
+		if which(p) {
+			s.closePortal(name)
+		}
+	}
+}
+
+// open runs a portal's command, unless it has run.
+func (s *session) open(ctx context.Context, p *portal) (err error) {
+	if p.result == nil {
+		p.result, err = p.run(s, ctx)
 	}
 	return err
 }
 
-func (s *session) open(ctx context.Context, name string) (_ *result, err error) {
-	p := s.portals[name]
-	if p == nil {
-		return nil, fmt.Errorf("there is no portal %q", name)
+func (s *session) describePortal(ctx context.Context, name string) error {
+	p, err := s.portal(name)
+	if err != nil {
+		return err
 	}
-	if p.result == nil {
-		p.result, err = s.query(ctx, p.sql)
+	if !p.givesRows {
+		s.wire.send(&pgproto3.NoData{})
+		return nil
 	}
-	return p.result, err
+	return s.describeRows(ctx, p)
 }
 
-func (s *session) closePortal(name string) {
-	if p := s.portals[name]; p != nil && p.result != nil {
-		p.result.close()
+// describeRows runs the command, since that gives the columns exactly, and Execute nearly always follows.
+func (s *session) describeRows(ctx context.Context, p *portal) error {
+	if err := s.open(ctx, p); err != nil {
+		return err
 	}
-	delete(s.portals, name)
+	if p.described = true; p.statement != nil && p.statement.columns == nil {
+		p.statement.columns = p.result.rows.columns
+	}
+	s.wire.send(rowDescription(p.result.rows.columns, p.formats))
+	return nil
 }
 
-func (s *session) closePortals() {
-	for name := range s.portals {
-		s.closePortal(name)
-	}
-}
-
-func describe(columns []piece.Column) pgproto3.BackendMessage {
-	if len(columns) == 0 {
-		return &pgproto3.NoData{}
-	}
+func rowDescription(columns []value.Column, formats []int16) pgproto3.BackendMessage {
 	row := new(pgproto3.RowDescription)
-	for _, c := range columns {
-		row.Fields = append(row.Fields, pgproto3.FieldDescription{Name: []byte(c.Name), DataTypeOID: typeOf(c.Type).oid, DataTypeSize: -1, TypeModifier: -1})
+	for i, c := range columns {
+		f := pgproto3.FieldDescription{Name: []byte(field(c.Name)), DataTypeOID: c.OID(), DataTypeSize: c.Size(), TypeModifier: c.Modifier}
+		if isBinary(formats, i) {
+			f.Format = pgproto3.BinaryFormat
+		}
+		row.Fields = append(row.Fields, f)
 	}
 	return row
 }
 
-func (s *session) send(ctx context.Context, r *result) error {
-	var types []pgType
-	for _, c := range r.columns {
-		types = append(types, typeOf(c.Type))
+// execute sends at most so many rows, or all for 0.
+func (s *session) execute(ctx context.Context, p *portal, most int64) error {
+	if err := s.open(ctx, p); err != nil {
+		return err
 	}
-	rows, unsent, values := 0, 0, make([][]byte, len(types))
-	err := r.each(ctx, func(row []*string) error {
-		for i, value := range row {
-			values[i] = types[i].encode(value)
-			unsent += len(values[i]) + 4
-		}
-		s.wire.Send(&pgproto3.DataRow{Values: values})
-		if rows++; unsent < flushAfter {
-			return nil
-		}
-		unsent = 0
-		return s.flush()
-	})
+	r := p.result
 	switch {
-	case err != nil:
-	case len(r.columns) > 0:
-		s.wire.Send(&pgproto3.CommandComplete{CommandTag: fmt.Append(nil, "SELECT ", rows)})
 	case r.tag == "":
-		s.wire.Send(&pgproto3.EmptyQueryResponse{})
-	default:
-		s.wire.Send(&pgproto3.CommandComplete{CommandTag: []byte(r.tag)})
+		s.wire.send(&pgproto3.EmptyQueryResponse{})
+		return nil
+	case r.rows == nil:
+		s.wire.send(&pgproto3.CommandComplete{CommandTag: []byte(r.tag)})
+		return nil
 	}
-	return err
-}
-
-func errorResponse(err error) *pgproto3.ErrorResponse {
-	response := &pgproto3.ErrorResponse{Severity: "ERROR", SeverityUnlocalized: "ERROR", Code: badQuery, Message: err.Error()}
-	if refusal, ok := errors.AsType[*connect.Error](err); ok {
-		response.Message = refusal.Message()
+	// A client that has not asked for this portal's columns reads the rows by those that it was told before.
+	sameType := func(a, b value.Column) bool { return a.Kind == b.Kind }
+	if st := p.statement; !p.described && st != nil && st.columns != nil && !slices.EqualFunc(st.columns, r.rows.columns, sameType) {
+		return errChangedColumns
 	}
-	switch code := connect.CodeOf(err); {
-	case errors.Is(err, context.Canceled):
-		response.Code, response.Message = cancelled, "the query was cancelled"
-	case errors.As(err, new(failure)):
-		response.Code = failedJob
-	case client.IsUnavailable(err):
-		response.Code = unavailable
-	case code == connect.CodePermissionDenied, code == connect.CodeUnauthenticated:
-		response.Code = forbidden
+	if most <= 0 || most > r.left {
+		most = r.left
 	}
-	response.Message = strings.ReplaceAll(response.Message, "\x00", `\0`) // which would end the field
-	return response
+	encoder := value.NewEncoder(r.rows.columns, func(i int) bool { return isBinary(p.formats, i) }, s.settings.location())
+	sent, err := r.rows.take(ctx, most, func(b *lane.Block, row int) error {
+		start := s.wire.begin('D')
+		s.wire.out = encoder.Row(s.wire.out, b, row)
+		return s.wire.end(start)
+	})
+	if r.left -= sent; err != nil {
+		return err
+	}
+	if sent == most && r.left > 0 {
+		s.wire.send(&pgproto3.PortalSuspended{})
+	} else {
+		s.wire.send(&pgproto3.CommandComplete{CommandTag: fmt.Append(nil, r.tag, " ", sent)})
+	}
+	return nil
 }

@@ -1,99 +1,303 @@
 package pgwire
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
+	_ "time/tzdata" // a node's machine need not have the zones
+
+	"braid/internal/plan/syntax"
 )
 
-// settings are what clients are told of the server. They cannot be changed.
-var settings = map[string]string{
-	"server_version": "15.0", "server_encoding": "UTF8", "client_encoding": "UTF8", "DateStyle": "ISO, MDY",
-	"IntervalStyle": "postgres", "TimeZone": "UTC", "standard_conforming_strings": "on", "integer_datetimes": "on",
+// settings has a value for each of the definitions. One is never changed, only replaced, so a transaction can keep old ones.
+type settings map[string]string
+
+// A definition is one of Postgres's settings. Braid accepts a value only if it acts on it, or
+// if ignoring it changes no answer.
+type definition struct {
+	name, initial string
+	// reported says that a client is told its value, and each change.
+	reported bool
+	// accept gives a value as SHOW spells it. If it is nil, only the initial value is accepted.
+	accept func(string) (string, error)
 }
 
-var utc = regexp.MustCompile(`(?i)^((Etc/)?(UTC|UCT|GMT|Universal|Zulu|Greenwich)|Z|(UTC|GMT|Etc/GMT)?[+-]?0+(:00)?|DEFAULT|LOCAL)$`)
+const (
+	partialSetting = "braid.allow_partial"
+	zoneSetting    = "TimeZone"
+	timeoutSetting = "statement_timeout"
+	maxSetting     = 256
+)
 
-// choices are the settings that a client can change.
-type choices struct {
-	allowPartial bool
+var definitions = []definition{
+	{partialSetting, "off", false, onOrOff},
+	{zoneSetting, "UTC", true, zoneName},
+	{timeoutSetting, "0", false, duration},
+	{"application_name", "", true, anything},
+	{"client_encoding", "UTF8", true, oneOf("use UTF8", "UTF8", "UTF-8", "UNICODE", "SQL_ASCII")}, // under the last, a client takes the bytes as they come
+	{"client_min_messages", "notice", false, anything},                                            // warnings of missing input are always sent
+	{"DateStyle", "ISO, MDY", true, oneOf("dates are read and written only as in 2027-01-31; use ISO", "ISO, MDY", "ISO", "ISO, DMY", "ISO, YMD")},
+	{"default_transaction_isolation", "read committed", false, oneOf(errIsolation.Error(), "read committed", "read uncommitted")},
+	{"transaction_isolation", "read committed", false, oneOf(errIsolation.Error(), "read committed", "read uncommitted")},
+	{"default_transaction_read_only", "off", true, onOrOff}, // nothing can be written either way
+	{"transaction_read_only", "off", false, onOrOff},
+	{"extra_float_digits", "1", false, anything}, // a float always has the digits that give it back
+	{"jit", "off", false, onOrOff},
+	{"lock_timeout", "0", false, duration}, // there are no locks
+	{"search_path", syntax.Schema, false, searchPath},
+	{"bytea_output", "hex", false, nil},
+	{"default_table_access_method", "parquet", false, nil},
+	{"idle_in_transaction_session_timeout", "0", false, nil},
+	{"in_hot_standby", "off", true, nil},
+	{"integer_datetimes", "on", true, nil},
+	{"IntervalStyle", "postgres", true, nil},
+	{"is_superuser", "off", true, nil},
+	{"max_identifier_length", "128", false, nil},
+	{"max_index_keys", "32", false, nil},
+	{"server_encoding", "UTF8", true, nil},
+	{"server_version", "15.0", true, nil},
+	{"server_version_num", "150000", false, nil},
+	{"standard_conforming_strings", "on", true, nil},
 }
 
-// set applies a client's setting, or checks that ignoring it is harmless.
-func (c *choices) set(name, value string) error {
-	if !strings.EqualFold(name, partialSetting) {
-		return checkSetting(name, value)
+var errIsolation = errors.New("each query reads the tables as they are when it starts, so the only isolation level is READ COMMITTED; " +
+	"to read one state twice, keep it with `braid submit --name`")
+
+func define(name string) (definition, error) {
+	for _, d := range definitions {
+		if strings.EqualFold(d.name, name) {
+			return d, nil
+		}
 	}
-	switch strings.ToLower(value) {
-	case "on", "true", "yes", "1":
-		c.allowPartial = true
-	case "off", "false", "no", "0", "default":
-		c.allowPartial = false
+	return definition{}, errorf(noSuchObject, "the setting %s is not supported; leave it out", name)
+}
+
+// parseSetting gives a setting's name and value as they are kept.
+func parseSetting(name, value string) (_, _ string, err error) {
+	d, err := define(name)
+	if err != nil {
+		return "", "", err
+	}
+	if d.accept == nil {
+		d.accept = oneOf("it is always "+d.initial, d.initial)
+	}
+	kept, err := d.accept(value)
+	if len(value) > maxSetting || strings.Contains(value, "\x00") {
+		err = fmt.Errorf("a setting has at most %d bytes, and no NUL", maxSetting)
+	}
+	if err != nil {
+		return "", "", errorf(badSetting, "%s cannot be set to %.80q: %v", d.name, value, err)
+	}
+	return d.name, kept, nil
+}
+
+func (s settings) with(name, value string) settings {
+	changed := maps.Clone(s)
+	changed[name] = value
+	return changed
+}
+
+// zone is the time zone as a job names it.
+func (s settings) zone() string {
+	if s[zoneSetting] == "UTC" {
+		return ""
+	}
+	return s[zoneSetting]
+}
+
+func (s settings) location() *time.Location {
+	location, _ := time.LoadLocation(s.zone()) // zoneName has loaded it
+	return location
+}
+
+func (s settings) timeout() time.Duration {
+	limit, _ := time.ParseDuration(strings.TrimSuffix(s[timeoutSetting], "in")) // duration has written it
+	return limit
+}
+
+func anything(value string) (string, error) { return value, nil }
+
+// oneOf accepts spellings that all mean the first.
+func oneOf(otherwise string, spellings ...string) func(string) (string, error) {
+	plain := strings.NewReplacer(" ", "", "'", "").Replace
+	return func(value string) (string, error) {
+		if !slices.ContainsFunc(spellings, func(s string) bool { return strings.EqualFold(plain(s), plain(value)) }) {
+			return "", errors.New(otherwise)
+		}
+		return spellings[0], nil
+	}
+}
+
+func onOrOff(value string) (string, error) {
+	if on, err := oneOf("", "on", "true", "yes", "1")(value); err == nil {
+		return on, nil
+	}
+	return oneOf("it is on or off", "off", "false", "no", "0")(value)
+}
+
+var durationForm = regexp.MustCompile(`^(\d{1,9}) ?(ms|s|min|h|)$`)
+
+func duration(value string) (string, error) {
+	switch parts := durationForm.FindStringSubmatch(value); {
+	case parts == nil:
+		return "", errors.New("write it as 500ms, 30s, 5min or 1h")
+	case strings.Trim(parts[1], "0") == "":
+		return "0", nil
+	case parts[2] == "":
+		return parts[1] + "ms", nil
 	default:
-		return fmt.Errorf("%s is on or off, and cannot be %s", partialSetting, value)
+		return parts[1] + parts[2], nil
 	}
-	return nil
 }
 
-// checkSetting accepts a client's setting only if ignoring it changes no answer. Under
-// another time zone, for one, the same SQL would put rows in other days.
-func checkSetting(name, value string) error {
-	switch strings.ToLower(name) {
-	case "application_name", "extra_float_digits", "client_min_messages":
-	case "datestyle":
-		if !strings.Contains(strings.ToUpper(value), "ISO") {
-			return fmt.Errorf("the date style %s cannot be set, as dates are read and written only as in 2027-01-31; use ISO", value)
-		}
-	case "client_encoding":
-		// Under SQL_ASCII a client takes the bytes as they come.
-		if !slices.Contains([]string{"UTF8", "UTF-8", "UNICODE", "SQL_ASCII"}, strings.ToUpper(strings.Trim(value, "'"))) {
-			return fmt.Errorf("the encoding %s cannot be set; use UTF8", value)
-		}
-	case "timezone", "time zone":
-		if !utc.MatchString(value) {
-			return fmt.Errorf("the time zone %s cannot be set, as every job runs in UTC; connect with the time zone UTC (for psql, PGTZ=UTC), and convert in the query with AT TIME ZONE", value)
-		}
-	case "search_path":
-		if !slices.Contains(strings.FieldsFunc(value, func(r rune) bool { return strings.ContainsRune(`, "'`, r) }), "public") {
-			return fmt.Errorf("the search path %s cannot be set, as all tables are in the schema public; leave it out", value)
-		}
-	default:
-		return fmt.Errorf("the setting %s is not supported; leave it out", name)
+func searchPath(value string) (string, error) {
+	if !slices.Contains(strings.FieldsFunc(value, func(r rune) bool { return strings.ContainsRune(`, "'`, r) }), syntax.Schema) {
+		return "", fmt.Errorf("all tables are in the schema %s; name that, or leave it out", syntax.Schema)
 	}
-	return nil
+	return value, nil
+}
+
+var (
+	utc = regexp.MustCompile(`(?i)^((Etc/)?(UTC|UCT|GMT|Universal|Zulu|Greenwich)|Z|(UTC|GMT|Etc/GMT)?[+-]?0+(:00)?)$`)
+	// offset is a whole number of hours. Alone that is east of Greenwich; with a prefix or minutes it is
+	// POSIX's, and west. Postgres reads them so, and JDBC turns its sign round to match.
+	offset = regexp.MustCompile(`(?i)^(UTC|GMT)?([+-]?\d\d?)(:00)?$`)
+)
+
+// zoneName gives a zone's name in the tz database, on which Go and DuckDB agree.
+func zoneName(value string) (string, error) {
+	if utc.MatchString(value) {
+		return "UTC", nil
+	}
+	if parts := offset.FindStringSubmatch(value); parts != nil {
+		west, _ := strconv.Atoi(parts[2])
+		if parts[1] == "" && parts[3] == "" {
+			west = -west
+		}
+		value = fmt.Sprintf("Etc/GMT%+d", west)
+	}
+	if _, err := time.LoadLocation(value); err != nil || value == "" || strings.HasPrefix(syntax.Fold(value), "local") {
+		return "", errors.New("give a zone's name with its capitals, such as Asia/Kolkata, or a whole number of hours")
+	}
+	return value, nil
 }
 
 // option is one setting in libpq's `options`, where a backslash escapes a space.
 var option = regexp.MustCompile(`(?:-c\s*|--)([\w.-]+)=((?:\\.|\S)*)`)
 
-// start takes the settings that a client gives as it connects.
-func (c *choices) start(parameters map[string]string) error {
+// startingSettings takes the settings that a client gives as it connects.
+func startingSettings(parameters map[string]string) (settings, error) {
+	chosen := settings{}
+	for _, d := range definitions {
+		chosen[d.name] = d.initial
+	}
+	options := parameters["options"]
+	if rest := strings.TrimSpace(option.ReplaceAllString(options, "")); rest != "" {
+		return nil, fmt.Errorf("the option %s is not supported; leave it out", rest)
+	}
+	var pairs [][2]string
+	for _, found := range option.FindAllStringSubmatch(options, -1) {
+		pairs = append(pairs, [2]string{strings.ReplaceAll(found[1], "-", "_"), strings.ReplaceAll(found[2], `\`, "")})
+	}
 	for _, name := range slices.Sorted(maps.Keys(parameters)) {
-		var err error
-		switch value := parameters[name]; name {
-		case "user", "database": // the token says who the user is
-		case "options":
-			err = c.setOptions(value)
-		default:
-			err = c.set(name, value)
-		}
-		if err != nil {
-			return err
+		if name != "options" && name != "user" && name != "database" { // the token says who the user is
+			pairs = append(pairs, [2]string{name, parameters[name]})
 		}
 	}
-	return nil
+	for _, pair := range pairs {
+		name, value, err := parseSetting(pair[0], pair[1])
+		if err != nil {
+			return nil, err
+		}
+		chosen[name] = value
+	}
+	return chosen, nil
 }
 
-func (c *choices) setOptions(options string) error {
-	if rest := strings.TrimSpace(option.ReplaceAllString(options, "")); rest != "" {
-		return fmt.Errorf("the option %s is not supported; leave it out", rest)
+func (s *session) set(name, value string, local bool) error {
+	name, value, err := parseSetting(name, value)
+	if err == nil {
+		s.change(local, func(old settings) settings { return old.with(name, value) })
 	}
-	for _, pair := range option.FindAllStringSubmatch(options, -1) {
-		if err := c.set(strings.ReplaceAll(pair[1], "-", "_"), strings.ReplaceAll(pair[2], `\`, "")); err != nil {
-			return err
+	return err
+}
+
+func (s *session) reset(name string, local bool) error {
+	d, err := define(name)
+	if err != nil {
+		return err
+	}
+	return s.set(name, s.defaults[d.name], local)
+}
+
+// settingName reads the name in SET, RESET or SHOW.
+func (p *parser) settingName() string {
+	for phrase, name := range map[string]string{"time zone": zoneSetting, "transaction isolation level": "transaction_isolation", "schema": "search_path", "names": "client_encoding"} {
+		if p.take(phrase) {
+			return name
 		}
 	}
-	return nil
+	name := p.next()
+	for p.take(".") {
+		name += "." + p.next()
+	}
+	return name
+}
+
+func parseSet(p *parser) command {
+	if p.take("transaction", "session characteristics as transaction") {
+		p.transactionModes()
+		return does("SET", nothing)
+	}
+	if p.take("role", "session authorization") {
+		p.fail(unsupported, "SET ROLE and SET SESSION AUTHORIZATION are not supported; connect with that user's token")
+	}
+	local := p.take("local")
+	p.take("session")
+	name := p.settingName()
+	if p.take("to", "="); p.take("default") || name == zoneSetting && p.take("local") {
+		return does("SET", func(s *session) error { return s.reset(name, local) })
+	}
+	value := p.next()
+	for !p.done() { // a list, or a number with its sign
+		if p.take(",") {
+			value += ", "
+		}
+		value += p.next()
+	}
+	return does("SET", func(s *session) error { return s.set(name, value, local) })
+}
+
+func parseReset(p *parser) command {
+	if p.take("all") {
+		return does("RESET", func(s *session) error {
+			s.change(false, func(settings) settings { return s.defaults })
+			return nil
+		})
+	}
+	name := p.settingName()
+	return does("RESET", func(s *session) error { return s.reset(name, false) })
+}
+
+func parseShow(p *parser) command {
+	if p.take("all") {
+		return queryCommand("SELECT name, setting FROM pg_catalog.pg_settings ORDER BY lower(name)")
+	}
+	if p.take("tables", "databases", "schemas") {
+		p.fail(unsupported, `SHOW gives only settings; list tables with \dt in psql, or from information_schema.tables`)
+	}
+	name := p.settingName()
+	return command{givesRows: true, run: func(s *session, _ context.Context) (*result, error) {
+		d, err := define(name)
+		if err != nil {
+			return nil, err
+		}
+		return &result{tag: "SHOW", rows: oneValue(d.name, s.settings[d.name]), left: all}, nil
+	}}
 }

@@ -218,3 +218,11 @@ func TestPruneAllowsForAChangeOfClocks(t *testing.T) {
 		t.Errorf("kept %v, want only the split of that night", kept)
 	}
 }
+
+func TestALimitThatWasAParameterIsStillSplit(t *testing.T) {
+	want := must(planLogs(t, "FROM logs ORDER BY hour LIMIT 10 OFFSET 5"))
+	got := must(planLogs(t, "FROM logs ORDER BY hour LIMIT ('10'::BIGINT) OFFSET ('5'::INTEGER)::INTEGER"))
+	if show(got) != show(want) {
+		t.Errorf("the plan is\n%s", show(got))
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
@@ -21,10 +20,7 @@ type browser struct {
 }
 
 func open(t *testing.T, address string) browser {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("no chromium is installed; .ci/tools installs it")
-	}
+	path := labtest.Tool(t, "chromium")
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.NoSandbox, chromedp.IgnoreCertErrors,
 		chromedp.WindowSize(1440, 1000), chromedp.WSURLReadTimeout(labtest.Patience), chromedp.Flag("no-proxy-server", true))
 	ctx, quit := chromedp.NewExecAllocator(context.Background(), options...)

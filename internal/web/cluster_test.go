@@ -192,9 +192,7 @@ func TestALateJobIsToldOfWhileItRuns(t *testing.T) {
 }
 
 func TestTheExampleAlertsFire(t *testing.T) {
-	if _, err := exec.LookPath("promtool"); err != nil {
-		t.Skip("no promtool is installed; .ci/tools installs it")
-	}
+	labtest.Tool(t, "promtool")
 	for _, args := range []string{"test rules ../../deploy/alerts_test.yaml", "check config --syntax-only ../../deploy/prometheus.yaml"} {
 		if printed, err := exec.Command("promtool", strings.Fields(args)...).CombinedOutput(); err != nil {
 			t.Errorf("promtool %s: %v\n%s", args, err, printed)

@@ -2,6 +2,7 @@ package bind
 
 import (
 	"strconv"
+	"strings"
 
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -34,6 +35,13 @@ func (k *block) readModifiers() modifiers {
 }
 
 func count(n syntax.Node, absent int64) int64 {
+	// A Postgres driver's parameter comes as '10'::BIGINT. DuckDB has bound the query, so the cast is known to succeed.
+	for n.Text("class") == "CAST" && !n.Flag("try_cast") && rel.IsInteger(strings.ToUpper(n.Child("type_expr").Text("type_name"))) {
+		n = n.Child("child")
+	}
+	if value, err := strconv.ParseUint(n.Child("literal").Text("text"), 10, 60); err == nil && n.Child("literal").Text("kind") == "STRING" {
+		return int64(value)
+	}
 	if n == nil || n.Child("literal").Text("kind") == "NULL_LITERAL" {
 		return absent
 	}

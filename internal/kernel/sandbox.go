@@ -1,0 +1,59 @@
+package kernel
+
+import (
+	"braid/internal/kernel/duck"
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+// A Sandbox is a DuckDB that reaches no file, like a Function's own, but that keeps what is put
+// in it for as long as its process lives. It is for a Function that needs much set up and changes
+// little. Its errors have a Class, and it stays usable after one of class Query.
+type Sandbox struct{ db *duck.DB }
+
+// NewSandbox opens a sandbox, which the caller keeps in a variable of the child process.
+func (db *Database) NewSandbox() (*Sandbox, error) {
+	opened, err := duck.Open(db.worker.settings("") + lockDown)
+	return &Sandbox{opened}, err
+}
+
+// Query is Session.Query.
+func (s *Sandbox) Query(sql string, args ...string) ([][]string, error) {
+	rows, err := s.db.Texts(sql, args...)
+	return rows, classified(err)
+}
+
+// Exec is Session.Exec.
+func (s *Sandbox) Exec(script string) error { return classified(s.db.Exec(script)) }
+
+// Describe gives a query's columns.
+func (s *Sandbox) Describe(query string) ([]piece.Column, error) {
+	columns, err := described(s.db.Script("DESCRIBE " + query))
+	return columns, classified(err)
+}
+
+// ParameterTypes is duck.DB.ParameterTypes.
+func (s *Sandbox) ParameterTypes(query string) (map[string]string, error) {
+	types, err := s.db.ParameterTypes(query)
+	return types, classified(err)
+}
+
+// Rows runs a query, and casts its columns, by position, to the given types. It
+// stops once the rows take more than so many bytes, and then gives no block.
+func (s *Sandbox) Rows(query string, columns []piece.Column, maxBytes int) (*lane.Block, error) {
+	types, err := typesOf(s.db, columns)
+	if err != nil {
+		return nil, classified(err)
+	}
+	block := lane.NewBlock(duck.Kinds(types...))
+	err = s.db.Stream(shaped(columns, query), nil, types, block, func() error {
+		if block.Size() > maxBytes {
+			return lane.ErrTooWide
+		}
+		return nil
+	})
+	if block.Size() > maxBytes {
+		return nil, nil
+	}
+	return block, classified(err)
+}

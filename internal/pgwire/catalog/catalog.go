@@ -1,0 +1,220 @@
+// Package catalog answers, on the node itself, the queries that need no job: those on
+// Postgres's pg_catalog and information_schema, and those that read no table at all.
+// It also describes any query without running it.
+//
+// The catalog is a set of ordinary DuckDB tables, views and macros with Postgres's names
+// (catalog.sql), filled from a list of Relations. A query is parsed, the few things that
+// Postgres says differently are rewritten in its tree (translate.go), and DuckDB runs it.
+// Nothing is known by its text, so a client's next version works as far as it keeps to
+// what is defined here. What is not defined is an error. A table of the catalog is empty
+// only where braid truly has no such things, as with indexes and triggers.
+//
+// The SQL is the user's, so all of this runs where the planner does: in a child process with
+// limits on CPU time and memory, on a DuckDB that reaches no file, after the check that a job passes.
+package catalog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"braid/internal/kernel"
+	"braid/internal/kernel/lane"
+	"braid/internal/pgwire/value"
+	"braid/internal/piece"
+	"braid/internal/plan/syntax"
+)
+
+// A Relation is anything that a query can read by name. The catalog has a schema for each one that is named here.
+type Relation struct {
+	Schema, Name string
+	Kind         RelationKind
+	Owner        string // empty if it is nobody's
+	Comment      string
+	Columns      []piece.Column
+	Rows, Bytes  int64
+}
+
+// A RelationKind is a value of pg_class.relkind.
+type RelationKind string
+
+// The kinds that the catalog knows.
+const (
+	Table RelationKind = "r"
+	View  RelationKind = "v"
+)
+
+// A Source says what a query reads, and so who can answer it.
+type Source int
+
+const (
+	// Nothing is read by a query that a job would answer in the same way.
+	Nothing Source = iota
+	// Catalog is read by a query that names any of Postgres's own tables, functions or types.
+	Catalog
+	// Tables are read by a query that needs a job.
+	Tables
+)
+
+// Reads is what Inspect finds.
+type Reads struct {
+	Source Source
+	Tables []string
+}
+
+// A Query is one SELECT, and all that its answer depends on.
+type Query struct {
+	SQL string
+	// Relations are all that there are if the query reads the Catalog, and else the Tables that it names.
+	Relations []Relation
+	User      string
+	// Settings are the session's, by the names that Postgres shows.
+	Settings map[string]string
+	TimeZone string // empty for UTC
+	Now      time.Time
+}
+
+// An Answer is a query's result.
+type Answer struct {
+	Columns []piece.Column
+	// Rows has the types that value.ReadAs gives. It is nil if they take over MaxBytes.
+	Rows *lane.Block
+	// Sets lists the query's calls of set_config, which the caller must carry out.
+	Sets []Set
+}
+
+// A Set gives a setting a value, for the session or only until the transaction ends.
+type Set struct {
+	Name, Value string
+	Local       bool
+}
+
+// MaxBytes bounds an answer, which the node holds in memory. The columns of 20,000 outputs fit.
+const MaxBytes = 8 << 20
+
+// Inspect says what a query reads. It refuses what is not one SELECT.
+func Inspect(ctx context.Context, pool *kernel.Pool, sql string) (Reads, error) {
+	return inspect.Call(ctx, pool, sql)
+}
+
+// Run answers a query that reads no Tables.
+func Run(ctx context.Context, pool *kernel.Pool, q Query) (Answer, error) {
+	return run.Call(ctx, pool, q)
+}
+
+var inspect = kernel.Define("catalog.Inspect", func(db *kernel.Database, sql string) (Reads, error) {
+	tree, err := syntax.Parse(db.Query, sql)
+	if err != nil {
+		return Reads{}, users(err)
+	}
+	reads, err := findReads(tree)
+	return reads, users(err)
+})
+
+var run = kernel.Define("catalog.Run", func(db *kernel.Database, q Query) (Answer, error) {
+	answer, err := answer(db, q)
+	return answer, users(err)
+})
+
+func answer(db *kernel.Database, q Query) (a Answer, err error) {
+	p, err := prepare(db, q)
+	if err != nil {
+		return a, err
+	}
+	if p.source == Tables {
+		return a, errors.New("a query on tables was not made a job")
+	}
+	if a.Sets, err = p.sets(); err != nil {
+		return a, err
+	}
+	if err := syntax.FixClock(p.Query, p.tree, q.Now, q.TimeZone, aliases(p.tree)); err != nil {
+		return a, err
+	}
+	sql, err := syntax.Print(p.Query, p.tree)
+	if err != nil {
+		return a, err
+	}
+	described := sql
+	if p.source == Nothing {
+		described = q.SQL // whose columns are named as a job's would be
+	}
+	if a.Columns, err = p.columns(described); err != nil {
+		return a, err
+	}
+	a.Rows, err = p.Rows(sql, value.ReadAs(value.Columns(a.Columns)), MaxBytes)
+	return a, err
+}
+
+// A prepared query has been checked, and its database is ready for it.
+type prepared struct {
+	*database
+	tree   syntax.Node
+	source Source
+	names  []string // of the columns, where Postgres's differ from DuckDB's
+}
+
+func prepare(db *kernel.Database, q Query) (p prepared, err error) {
+	if p.tree, err = syntax.Parse(db.Query, q.SQL); err != nil {
+		return p, err
+	}
+	reads, err := findReads(p.tree)
+	if p.source = reads.Source; err != nil {
+		return p, err
+	}
+	if err := check(q.SQL, p.tree, p.source); err != nil {
+		return p, err
+	}
+	if p.database, err = open(db, q, p.source == Catalog); err != nil {
+		return p, err
+	}
+	if p.source == Catalog {
+		p.names = columnNames(p.tree)
+		if err := p.translate(p.tree); err != nil {
+			return p, err
+		}
+	}
+	return p, syntax.NestModifiers(p.Query, p.tree)
+}
+
+// columns describes SQL that was printed from the tree.
+func (p prepared) columns(sql string) ([]piece.Column, error) {
+	columns, err := p.Describe(sql)
+	for i := range columns {
+		if p.source == Catalog {
+			columns[i].Type = catalogType(columns[i].Type)
+		}
+		if len(p.names) == len(columns) && p.names[i] != "" {
+			columns[i].Name = p.names[i]
+		}
+	}
+	return columns, err
+}
+
+// catalogType undoes the way in which catalog.sql spells the types oid and "char".
+func catalogType(duck string) string {
+	if strings.HasPrefix(duck, "ENUM('', ") && strings.HasSuffix(duck, ")") {
+		return value.CharType
+	}
+	if rest, isOID := strings.CutPrefix(duck, "UINTEGER"); isOID {
+		return value.OIDType + rest
+	}
+	return duck
+}
+
+// users marks a refusal as the query's fault, and drops DuckDB's quotation of SQL that the user never wrote.
+func users(err error) error {
+	if refusal, ok := errors.AsType[*syntax.Refusal](err); ok {
+		return &kernel.Error{Class: kernel.Query, Text: refusal.Reason}
+	}
+	if kernel.ClassOf(err) == kernel.Query {
+		text, _, _ := strings.Cut(err.Error(), "\n\nLINE ")
+		return &kernel.Error{Class: kernel.Query, Text: text}
+	}
+	return err
+}
+
+func refuse(format string, args ...any) error {
+	return &syntax.Refusal{Reason: fmt.Sprintf(format, args...)}
+}
