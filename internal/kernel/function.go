@@ -96,12 +96,22 @@ func Define[In, Out any](name string, body func(*Database, In) (Out, error)) Fun
 
 // Call runs the function. It never waits behind tasks. An error that is neither of
 // class Query nor a *Breakdown is the machine's, and another call may succeed.
-func (f Function[In, Out]) Call(ctx context.Context, p *Pool, in In) (out Out, err error) {
+func (f Function[In, Out]) Call(ctx context.Context, p *Pool, in In) (Out, error) {
+	return f.call(ctx, p, in, true)
+}
+
+// Try is Call with the first try only, for a caller that has another way to do what proves costly.
+// Its *Breakdown says only that: the call might succeed with the full limits.
+func (f Function[In, Out]) Try(ctx context.Context, p *Pool, in In) (Out, error) {
+	return f.call(ctx, p, in, false)
+}
+
+func (f Function[In, Out]) call(ctx context.Context, p *Pool, in In, insist bool) (out Out, err error) {
 	argument, err := callEncoding.Marshal(in)
 	if err != nil {
 		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
 	}
-	result, err := p.caller.call(ctx, f.name, argument)
+	result, err := p.caller.call(ctx, f.name, argument, insist)
 	if err != nil {
 		return out, err
 	}
@@ -143,7 +153,7 @@ func (c *caller) close() {
 	c.lastTry.Close()
 }
 
-func (c *caller) call(ctx context.Context, name string, argument []byte) (result []byte, err error) {
+func (c *caller) call(ctx context.Context, name string, argument []byte, insist bool) (result []byte, err error) {
 	key := sha256.Sum256(append([]byte(name+"\n"), argument...))
 	if result, known := c.cached(key); known {
 		return result, nil
@@ -153,6 +163,9 @@ func (c *caller) call(ctx context.Context, name string, argument []byte) (result
 		return err
 	})
 	if errors.As(err, new(*Breakdown)) {
+		if !insist {
+			return nil, err
+		}
 		err = c.lastTry.inTurn(ctx, func(fresh *child) (err error) {
 			defer fresh.kill()
 			result, err = fresh.try(ctx, &call{name, argument, c.cpu})

@@ -12,11 +12,6 @@ import (
 	"braid/internal/pgwire/value"
 )
 
-// localLimit is how long a query that reads nothing may run on the node before it is made a job,
-// which has slots and limits for hard work. It is below the CPU time of a kernel.Function's first try.
-// A busy machine can pass it, but that costs only time.
-const localLimit = time.Second
-
 // query runs a SELECT wherever it belongs.
 func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	reads, err := s.inspect(ctx, sql)
@@ -34,16 +29,14 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 	if reads.Source == catalog.Catalog {
 		return s.askCatalog(ctx, q)
 	}
-	brief, cancel := context.WithTimeout(ctx, localLimit)
-	defer cancel()
-	answer, err := catalog.Run(brief, s.pool, q)
+	answer, err := catalog.Run(ctx, s.pool, q)
 	switch {
 	case answer.Rows != nil:
 		return heldRows(value.Columns(answer.Columns), answer.Rows), nil
-	case kernel.ClassOf(err) == kernel.Query || ctx.Err() != nil:
-		return nil, err
+	case err == nil, errors.As(err, new(*kernel.Breakdown)): // too many rows or too much work, for which there are jobs
+		return s.runJob(ctx, sql)
 	}
-	return s.runJob(ctx, sql)
+	return nil, err
 }
 
 // inspect checks the token first, since a query that stays on the node may never show it to the API.

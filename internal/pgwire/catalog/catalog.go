@@ -99,9 +99,10 @@ func Inspect(ctx context.Context, pool *kernel.Pool, sql string) (Reads, error) 
 	return inspect.Call(ctx, pool, sql)
 }
 
-// Run answers a query that reads no Tables.
+// Run answers a query that reads no Tables. It allows only the two seconds of CPU time of a
+// kernel.Function's first try, and gives a *kernel.Breakdown for a query that needs more.
 func Run(ctx context.Context, pool *kernel.Pool, q Query) (Answer, error) {
-	return run.Call(ctx, pool, q)
+	return run.Try(ctx, pool, q)
 }
 
 var inspect = kernel.Define("catalog.Inspect", func(db *kernel.Database, sql string) (Reads, error) {
