@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"syscall"
 
+	"golang.org/x/sync/errgroup"
+
 	"braid/internal/crash"
 	"braid/internal/piece"
 )
@@ -80,31 +82,43 @@ func (s *Store) clear() error {
 	return os.MkdirAll(filepath.Join(s.dir, keptDir), 0o700)
 }
 
+// load reads the names and sizes of the kept files, and none of their bytes. After ninety
+// nights there are tens of thousands of owners, and on a cold disk each is a seek or two.
 func (s *Store) load() error {
-	return filepath.WalkDir(filepath.Join(s.dir, keptDir), func(path string, file fs.DirEntry, err error) error {
-		if err != nil || file.IsDir() {
-			return err
-		}
-		info, err := file.Info()
-		if err != nil {
-			return err
-		}
-		h := Hold{Owner: piece.Owner(filepath.Base(filepath.Dir(path))), Durable: true}
-		h.Size = info.Size()
-		if h.Hash, err = piece.ParseHash(file.Name()); err != nil || path != s.keptPath(h) {
-			slog.Warn("ignoring a stray file in the store", "path", path)
-			return nil
-		}
-		e := s.find(h.Hash)
-		if e == nil {
-			e = newEntry(h.File, nil)
-			if err := os.Link(path, s.path(h.Hash)); err != nil {
-				return err
-			}
-		}
-		s.record(e, h)
+	const ownersAtOnce = 16
+	owners, err := os.ReadDir(filepath.Join(s.dir, keptDir))
+	var loading errgroup.Group
+	loading.SetLimit(ownersAtOnce)
+	for _, owner := range owners {
+		loading.Go(func() error { return filepath.WalkDir(filepath.Join(s.dir, keptDir, owner.Name()), s.loadFile) })
+	}
+	return errors.Join(err, loading.Wait())
+}
+
+func (s *Store) loadFile(path string, file fs.DirEntry, err error) error {
+	if err != nil || file.IsDir() {
+		return err
+	}
+	info, err := file.Info()
+	if err != nil {
+		return err
+	}
+	h := Hold{Owner: piece.Owner(filepath.Base(filepath.Dir(path))), Durable: true}
+	h.Size = info.Size()
+	if h.Hash, err = piece.ParseHash(file.Name()); err != nil || path != s.keptPath(h) {
+		slog.Warn("ignoring a stray file in the store", "path", path)
 		return nil
-	})
+	}
+	defer s.lock(h.Hash)()
+	e := s.find(h.Hash)
+	if e == nil {
+		e = newEntry(h.File, nil)
+		if err := os.Link(path, s.path(h.Hash)); err != nil {
+			return err
+		}
+	}
+	s.record(e, h)
+	return nil
 }
 
 // TempDir makes a folder on the store's disk, for files that will be adopted.

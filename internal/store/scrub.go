@@ -13,13 +13,19 @@ import (
 const (
 	firstScrubAfter = 3 * time.Second
 	scrubRest       = 20 * time.Second
-	scrubRate       = 16 << 20 // bytes a second: a tenth of a slow disk
-	hurriedRate     = 512 << 20
-	leastScrubCost  = 32 << 10 // what opening a small file counts as
+	// scrubRate is in bytes a second. Hashing that takes under half a percent of a core, however much the
+	// node keeps. It goes through the 5 TB of ninety reference nights in two weeks; HDFS's default is three.
+	scrubRate   = 4 << 20
+	hurriedRate = 512 << 20
+	// leastScrubCost is what a small file counts as: opening one takes about as long as hashing this.
+	leastScrubCost = 256 << 10
+	// scrubBurst is how much unused time the scrub may catch up on, so that a small store is read at one go.
+	scrubBurst = time.Minute
 )
 
 // Scrub verifies all files over and over, slowly, until the context ends.
 func (s *Store) Scrub(ctx context.Context) {
+	var paidUntil time.Time
 	for rest := firstScrubAfter; ; rest = scrubRest {
 		rate := scrubRate
 		select {
@@ -29,11 +35,13 @@ func (s *Store) Scrub(ctx context.Context) {
 			rate = hurriedRate
 		case <-time.After(rest):
 		}
-		s.scrubOnce(ctx, rate)
+		paidUntil = s.scrubOnce(ctx, rate, paidUntil)
 	}
 }
 
-func (s *Store) scrubOnce(ctx context.Context, rate int) {
+// scrubOnce goes in no fixed order, so that a node which restarts often neglects no file. Each
+// file moves paidUntil on by its cost at the rate, and the scrub waits whenever that is ahead.
+func (s *Store) scrubOnce(ctx context.Context, rate int, paidUntil time.Time) time.Time {
 	s.mu.Lock()
 	entries := slices.Collect(maps.Values(s.files))
 	s.mu.Unlock()
@@ -41,14 +49,23 @@ func (s *Store) scrubOnce(ctx context.Context, rate int) {
 		if s.Verify(e.Hash) == nil {
 			s.restoreNames(e)
 		}
+		if earliest := time.Now().Add(-scrubBurst); paidUntil.Before(earliest) {
+			paidUntil = earliest
+		}
+		paidUntil = paidUntil.Add(time.Duration(float64(max(e.Size, leastScrubCost)) / float64(rate) * float64(time.Second)))
+		wait := time.Until(paidUntil)
+		if wait < time.Second { // waking for each small file would cost more than reading it
+			wait = 0
+		}
 		select {
 		case <-ctx.Done():
-			return
+			return paidUntil
 		case <-s.suspect:
 			rate = hurriedRate
-		case <-time.After(time.Duration(float64(max(e.Size, leastScrubCost)) / float64(rate) * float64(time.Second))):
+		case <-time.After(wait):
 		}
 	}
+	return paidUntil
 }
 
 // restoreNames makes sure that each durable hold's name leads to the copy that

@@ -136,6 +136,12 @@ func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
 	return nil
 }
 
+// Drop ends one hold, even a durable one.
+func (s *Store) Drop(owner piece.Owner, hash piece.Hash) error {
+	defer s.lock(hash)()
+	return s.end(owner, hash)
+}
+
 // Discard ends a hold unless it is durable, as it may have become meanwhile.
 func (s *Store) Discard(owner piece.Owner, hash piece.Hash) error {
 	defer s.lock(hash)()

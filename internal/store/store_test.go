@@ -13,6 +13,7 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -104,7 +105,10 @@ func TestABadFileIsDroppedForAllOwners(t *testing.T) {
 		"verify": func(s *Store, h Hold) bool { return errors.Is(s.Verify(h.Hash), ErrCorrupt) },
 		"open":   func(s *Store, h Hold) bool { _, err := s.Open(h.Hash); return errors.Is(err, ErrCorrupt) },
 		"link":   func(s *Store, h Hold) bool { found, err := s.Link(h); return !found && err == nil },
-		"scrub":  func(s *Store, h Hold) bool { s.scrubOnce(t.Context(), hurriedRate); return s.find(h.Hash) == nil },
+		"scrub": func(s *Store, h Hold) bool {
+			s.scrubOnce(t.Context(), hurriedRate, time.Time{})
+			return s.find(h.Hash) == nil
+		},
 	}
 	for name, finds := range finders {
 		for _, restart := range []bool{false, true} {
@@ -145,7 +149,7 @@ func TestScrubRestoresADurableName(t *testing.T) {
 	s := open(t, t.TempDir())
 	h := put(t, s, "a", "rows", true)
 	must(t, os.RemoveAll(filepath.Dir(s.keptPath(h))))
-	s.scrubOnce(t.Context(), hurriedRate)
+	s.scrubOnce(t.Context(), hurriedRate, time.Time{})
 	must(t, open(t, s.dir).Verify(h.Hash))
 }
 
