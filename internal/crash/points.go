@@ -26,3 +26,9 @@ var Points = []Point{
 	LoadBegun, FileUnsynced, SplitStored, LoadConfirmed, LoadCommitted, JobSubmitted, JobChanged,
 	PartsConfirmed, BeforePublish, Published, PartHalfRead, Dropped, OwnerJudged, HalfReleased,
 }
+
+// The steps of deleting a surplus copy. They are not among Points, since a cluster reaches them only after some faults.
+const (
+	SurplusConfirmed Point = "surplus-confirmed" // the survivors have, and the lead has not told the victim
+	SurplusUndeleted Point = "surplus-undeleted" // the victim has accepted the task, and still has the file
+)

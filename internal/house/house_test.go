@@ -28,14 +28,14 @@ var layers = [][]string{
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel", "origin"},
 	{"mesh", "client"},
-	{"order", "splitlist", "permit", "await", "gauge", "place", "sample"},
+	{"order", "replica", "splitlist", "permit", "await", "gauge", "place", "sample"},
 	{"pki", "api"},
 	{"piece", "period", "fair", "crash", "sqltext", "textfile"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,
 // so that the simulator can replay them.
-var pure = []string{"piece", "period", "permit", "await", "sample", "order", "place", "gauge", "job", "lead"}
+var pure = []string{"piece", "period", "permit", "await", "sample", "order", "place", "gauge", "job", "lead", "replica"}
 
 var (
 	impureImports = []string{"context", "crypto/rand", "io/fs", "log", "math/rand", "net", "os", "runtime", "sync", "syscall"}

@@ -8,6 +8,7 @@ import (
 
 	"braid/api"
 	"braid/internal/ledger"
+	"braid/internal/replica"
 )
 
 // A Policy says how long things are kept. There is one for the whole cluster.
@@ -34,7 +35,7 @@ const day = 24 * time.Hour
 // power cut usually lasts. Copying a large site's outputs takes days of the links.
 var defaults = Policy{
 	Outputs: 30 * day, Unnamed: day, Replaced: time.Minute, History: 30 * day,
-	DarkSite: 4 * time.Hour, AbsentNode: 10 * time.Minute, IdleLoad: time.Minute,
+	DarkSite: 4 * time.Hour, AbsentNode: replica.DefaultGrace, IdleLoad: time.Minute,
 	LedgerQuota: defaultLedgerQuota,
 }
 
@@ -55,6 +56,11 @@ func policies(l *ledger.Ledger) ledger.Shelf[Policy] { return ledger.NewShelf[Po
 func ReadPolicy(ctx context.Context, l *ledger.Ledger) (Policy, error) {
 	all, err := policies(l).All(ctx)
 	return all[policyKey].over(defaults), err
+}
+
+// FollowPolicy calls back with the policy in force, at once and after each change, until the context ends.
+func FollowPolicy(ctx context.Context, l *ledger.Ledger, each func(Policy)) {
+	policies(l).Follow(ctx, func(all map[string]Policy) { each(all[policyKey].over(defaults)) })
 }
 
 // ChangePolicy sets the fields that are not zero.

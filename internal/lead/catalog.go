@@ -10,15 +10,18 @@ import (
 
 // The catalog knows which node holds which file, and what each file contains.
 // The two are kept apart: a label outlives the loss of its file, and is good
-// again if the file comes back.
+// again if the file comes back. It has synced files only while they are in use (lookup.go).
 type catalog struct {
 	files  map[piece.Hash]*file
 	owners map[piece.Owner]map[piece.Hash]int // how many nodes hold each file
 	usage  map[piece.Owner]order.Usage        // the bytes of those copies
 	labels map[piece.Owner]*labels
-	// scratch adds up all owners'. Synced does too, but counts a node's file once, whoever holds it.
-	scratch, synced int64
-	era             int // changes whenever a synced copy goes
+	// unsynced counts each owner's holds that are, and scratch adds up their bytes.
+	unsynced map[piece.Owner]int
+	scratch  int64
+	// answered is the last lookup that every connected node has answered.
+	answered uint64
+	era      int // changes whenever a synced copy goes
 }
 
 type file struct {
@@ -46,23 +49,22 @@ type labels struct {
 func newCatalog() catalog {
 	return catalog{
 		files: map[piece.Hash]*file{}, owners: map[piece.Owner]map[piece.Hash]int{},
-		usage: map[piece.Owner]order.Usage{}, labels: map[piece.Owner]*labels{}, era: 1,
+		usage: map[piece.Owner]order.Usage{}, labels: map[piece.Owner]*labels{}, unsynced: map[piece.Owner]int{}, era: 1,
 	}
 }
 
-// count adds a hold to the totals if sign is 1, or takes it away if sign is -1. The
-// hold must not be among the file's holders.
+// count adds a hold to the totals if sign is 1, or takes it away if sign is -1.
 func (c *catalog) count(f *file, h holder, sign int64) {
 	u, size := c.usage[h.owner], sign*f.size
 	if n := h.node; !h.durable {
 		u.Scratch, c.scratch, n.scratch = u.Scratch+size, c.scratch+size, n.scratch+size
+		if c.unsynced[h.owner] += int(sign); c.unsynced[h.owner] == 0 {
+			delete(c.unsynced, h.owner)
+		}
 	} else {
 		u.Synced += size
 		if n.synced[h.owner] += size; n.synced[h.owner] == 0 {
 			delete(n.synced, h.owner)
-		}
-		if !slices.ContainsFunc(f.holders, func(o holder) bool { return o.node == n && o.durable }) {
-			c.synced, n.stored = c.synced+size, n.stored+size
 		}
 	}
 	if c.usage[h.owner] = u; u == (order.Usage{}) {
@@ -72,6 +74,12 @@ func (c *catalog) count(f *file, h holder, sign int64) {
 
 func (l *Lead) gain(n *node, h Hold) {
 	key := holdKey{h.Owner, h.File.Hash}
+	if h.Durable {
+		l.lookups.use(h.Owner)
+		if n.holds[key] && slices.Contains(l.catalog.files[key.hash].holders, holder{n, h.Owner, true}) {
+			return // the node has listed what it had told of
+		}
+	}
 	l.drop(n, key)
 	f := l.catalog.files[key.hash]
 	if f == nil {
@@ -228,22 +236,8 @@ func names(nodes []*node) []piece.Node {
 	return out
 }
 
-// Locate lists the live nodes that hold a file.
-func (l *Lead) Locate(hash piece.Hash) []piece.Node { return names(l.catalog.holders(hash)) }
-
 func compareKeys(a, b holdKey) int {
 	return cmp.Or(cmp.Compare(a.owner, b.owner), compareHashes(a.hash, b.hash))
 }
 
 func compareHashes(a, b piece.Hash) int { return slices.Compare(a[:], b[:]) }
-
-// Stock counts each owner's files on live nodes, and gives a number that changes whenever a synced copy goes.
-func (l *Lead) Stock(known int) (files map[piece.Owner]int, era int) {
-	if known != l.catalog.era {
-		files = map[piece.Owner]int{}
-		for owner, held := range l.catalog.owners {
-			files[owner] = len(held)
-		}
-	}
-	return files, l.catalog.era
-}

@@ -12,6 +12,11 @@ import (
 
 // Check says why a lead cannot take the news.
 func (n News) Check() error {
+	for _, a := range n.Answers {
+		if err := a.Check(); err != nil {
+			return err
+		}
+	}
 	for _, p := range n.Products {
 		if err := p.Check(); err != nil {
 			return err
@@ -47,7 +52,7 @@ func (t Task) sound() bool {
 		return computable && t.Product != nil && (t.Op == Pack || len(t.Product.Recipe) > 0)
 	case Reuse:
 		return computable && t.Recipe != nil
-	case Send, Copy:
+	case Send, Copy, Trim:
 		return len(t.Inputs) > 0
 	}
 	return t.Op == Confirm

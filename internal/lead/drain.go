@@ -11,6 +11,7 @@ import (
 // connected they work on as before.
 func (l *Lead) Drain(nodes []piece.Node) {
 	l.draining = nodes
+	l.Replicas.SetDraining(nodes)
 	l.markDraining()
 }
 
@@ -34,21 +35,6 @@ func (l *Lead) markDraining() {
 func staying(nodes []*node) (count int) {
 	for _, n := range nodes {
 		if !n.draining {
-			count++
-		}
-	}
-	return count
-}
-
-// stranded counts the synced files that would be on too few nodes without a draining one.
-func (l *Lead) stranded(n *node) (count int) {
-	if !n.draining {
-		return 0
-	}
-	most := staying(l.nodes)
-	for key := range n.holds {
-		keepers := l.catalog.keepers(key)
-		if slices.Contains(keepers, n) && staying(keepers) < min(l.Copies(key.owner), most) {
 			count++
 		}
 	}

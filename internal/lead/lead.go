@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
 
 // Config says who leads.
@@ -25,6 +26,8 @@ type Decisions struct {
 	Reports    []Report
 	// Resolve lists feeds whose splits the caller must look up, for Resolved.
 	Resolve []Resolve
+	// Found is what has been learned of the files at rest. The caller must ask the ledger about the unjudged owners.
+	Found replica.Findings
 	// Refusals says which of the scheduler's proposals were refused, and why. Each is a bug in it, and costs only time.
 	Refusals []string
 }
@@ -44,6 +47,9 @@ type Resolve struct {
 // A Lead holds one site's state.
 type Lead struct {
 	Config
+	// Replicas looks after the files at rest. The lead tells it of nodes and files; the caller, of racks and policy.
+	Replicas *replica.Manager
+
 	now time.Duration
 	out Decisions
 
@@ -53,6 +59,7 @@ type Lead struct {
 	links    links
 
 	catalog catalog
+	lookups lookups
 	repairs repairs
 	shelf   shelf
 
@@ -65,7 +72,7 @@ type Lead struct {
 
 // New returns a lead that knows of no node and no job.
 func New(c Config) *Lead {
-	return &Lead{
+	l := &Lead{
 		Config:  c,
 		byOwner: map[piece.Owner]*attempt{},
 		catalog: newCatalog(),
@@ -73,12 +80,15 @@ func New(c Config) *Lead {
 		repairs: repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
 		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
 	}
+	l.Replicas, l.lookups = replica.New(replicaSite{l}), lookups{lead: l, uses: map[piece.Owner]*use{}, reads: map[piece.Owner][]piece.Owner{}}
+	return l
 }
 
 // Decide returns what to do now. Time is counted from any fixed moment.
 func (l *Lead) Decide(now time.Duration) Decisions {
 	elapsed := now - l.now
 	l.now = now
+	l.lookups.advance()
 	l.enforceLimits(elapsed)
 	slices.SortStableFunc(l.attempts, func(a, b *attempt) int { return a.rank.Compare(b.rank) })
 	l.Scheduler.Admit(l.View(), Proposals{l}, elapsed)
@@ -90,6 +100,8 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	}
 	l.Scheduler.Dispatch(l.View(), Proposals{l}, elapsed)
 	l.repair()
+	l.out.Found = l.Replicas.Decide(now)
+	l.lookups.send()
 
 	for _, n := range l.nodes {
 		if d := n.directive; !d.empty() {

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
 
 // A node is one that is connected.
@@ -19,7 +20,6 @@ type node struct {
 	slots    int
 	slotted  []*run // the tasks that hold one
 	aside    *run   // one more, beside the slots
-	copying  int    // repairs
 	lastRun  uint64 // the latest to take a slot
 
 	holds     map[holdKey]bool
@@ -27,8 +27,8 @@ type node struct {
 	fullUntil time.Duration
 	disk      *Disk                 // as it last said
 	scratch   int64                 // bytes of its unsynced holds
-	synced    map[piece.Owner]int64 // and of the others
-	stored    int64                 // their sum, with each file counted once
+	synced    map[piece.Owner]int64 // and of the others that are in the catalog
+	answered  uint64                // the last lookup
 	draining  bool
 }
 
@@ -45,24 +45,20 @@ type links struct {
 // sites can reach, and the names of all sites.
 func (l *Lead) Members(roster, gateways []piece.Node, sites []piece.Site) {
 	l.roster, l.links.gateways, l.links.sites = roster, gateways, sites
+	l.Replicas.SetRoster(roster)
 }
 
 // Heard takes a node's news.
 func (l *Lead) Heard(name piece.Node, news News) {
 	if news.Slots > 0 {
-		l.join(name, news.Slots)
+		l.join(name, news.Slots, news.Session)
 		l.node(name).diskSize = news.DiskSize
 	}
 	n := l.node(name)
 	if n == nil {
 		return
 	}
-	for _, h := range news.Dropped {
-		l.drop(n, holdKey{h.Owner, h.File.Hash})
-	}
-	for _, h := range news.Gained {
-		l.gain(n, h)
-	}
+	l.hearOfFiles(n, news)
 	for _, owner := range news.Refused {
 		if a := l.byOwner[owner]; a != nil {
 			l.Scheduler.Hear(ParcelRefused{a})
@@ -92,10 +88,33 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	}
 }
 
-func (l *Lead) join(name piece.Node, slots int) {
+// hearOfFiles takes the changes first, since the answers were given after them.
+func (l *Lead) hearOfFiles(n *node, news News) {
+	for _, h := range news.Dropped {
+		if l.drop(n, holdKey{h.Owner, h.File.Hash}); h.Durable {
+			l.Replicas.Changed(n.name, h.Owner, h.File.Hash, false)
+		}
+	}
+	for _, h := range news.Gained {
+		if l.gain(n, h); h.Durable {
+			l.Replicas.Changed(n.name, h.Owner, h.File.Hash, true)
+		}
+	}
+	for _, a := range news.Answers {
+		if a.Purpose == replica.Lookup {
+			l.lookups.hear(n, a)
+		} else {
+			l.Replicas.Answered(n.name, a)
+		}
+	}
+}
+
+func (l *Lead) join(name piece.Node, slots int, session uint64) {
 	l.Left(name)
 	at, _ := l.find(name)
 	l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: slots, holds: map[holdKey]bool{}, synced: map[piece.Owner]int64{}, labelled: map[piece.Owner]bool{}})
+	l.lookups.joined(l.nodes[at])
+	l.Replicas.Joined(name, session)
 	l.markDraining()
 	l.touchAll()
 }
@@ -109,6 +128,7 @@ func (l *Lead) Left(name piece.Node) {
 	}
 	n := l.nodes[at]
 	l.nodes = slices.Delete(l.nodes, at, at+1)
+	l.Replicas.Left(name)
 	maps.DeleteFunc(l.links.carriers, func(_ piece.Site, carrier *node) bool { return carrier == n })
 	for key := range n.holds {
 		l.drop(n, key)

@@ -73,6 +73,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	if a == nil && o.Fresh {
 		a = &attempt{owner: o.Attempt, agenda: agenda{work: map[workKey]*Work{}}}
 		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
+		l.lookups.pin(a.owner, a.owner) // it may have made parts under another lead
 	}
 	if a == nil || o.Epoch < a.epoch {
 		return
@@ -188,8 +189,19 @@ func (l *Lead) Resolved(r Resolve, splits [][]piece.Split, err error) {
 	case err != nil:
 		st.refusal, a.report.Failure = err.Error(), err.Error()
 	default:
-		st.noteTerms(splits)
-		a.divide(st, splits)
+		divide := func() {
+			if a.dirty = true; !st.resolved {
+				st.noteTerms(splits)
+				a.divide(st, splits)
+			}
+		}
+		// Maps are listed once their splits have been found, so that they begin in their proper order.
+		var found bool
+		if st.listing, found = l.lookups.pinSplits(a.owner, splits); found {
+			divide()
+		} else {
+			l.lookups.await(lookup{question: st.listing, then: divide})
+		}
 	}
 }
 

@@ -7,12 +7,27 @@ import (
 	"braid/internal/piece"
 )
 
-// This file is the end of an owner's files at the site (rule 6). Only the ledger
-// ends an owner; the caller asks it about all Owners, and passes the answer on.
+// This file is the end of an owner's files at the site (rule 6). Only the ledger ends an owner. The
+// caller passes on what it says of all Owners, of those that Decide finds unjudged, and of any that changes.
 
-// Owners lists everyone for whom the site holds or does anything.
-func (l *Lead) Owners() []piece.Owner {
-	owners := slices.Collect(maps.Keys(l.catalog.owners))
+// Owners lists those for whom the site runs anything, or holds labels or scratch. It leaves out the finished
+// jobs whose scratch is all on the shelf, so at a site with nothing to do it is empty.
+func (l *Lead) Owners() (owners []piece.Owner) {
+	unshelved := maps.Clone(l.catalog.unsynced)
+	for _, shelved := range l.shelf {
+		if f := l.catalog.files[shelved.hash]; f != nil {
+			for _, h := range f.holders {
+				if h.owner == shelved.owner && !h.durable {
+					unshelved[h.owner]--
+				}
+			}
+		}
+	}
+	for owner, holds := range unshelved {
+		if holds > 0 {
+			owners = append(owners, owner)
+		}
+	}
 	owners = slices.AppendSeq(owners, maps.Keys(l.catalog.labels))
 	owners = slices.AppendSeq(owners, maps.Keys(l.byOwner))
 	for _, n := range l.nodes {
@@ -28,6 +43,8 @@ func (l *Lead) Ended(owner piece.Owner) {
 	if a := l.byOwner[owner]; a != nil {
 		l.shelve(a)
 		delete(l.byOwner, owner)
+		l.lookups.unpin(owner)
+		l.Replicas.Finished(owner)
 		l.attempts = slices.DeleteFunc(l.attempts, func(b *attempt) bool { return b == a })
 		for _, r := range l.sortedRuns(func(r *run) bool { return r.attempt == a }) {
 			r.cancel()
@@ -41,6 +58,7 @@ func (l *Lead) Ended(owner piece.Owner) {
 // those on the shelf.
 func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 	l.Ended(owner)
+	l.Replicas.Judged(owner, keeps) // for the synced files that are not in the catalog
 	releases := map[*node][]Hold{}
 	for _, n := range l.nodes {
 		if n.labelled[owner] {
@@ -48,7 +66,7 @@ func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 			releases[n] = nil // it may have only labels to forget
 		}
 	}
-	for hash := range l.catalog.owners[owner] { // a kept load has many, and is asked about again and again
+	for hash := range l.catalog.owners[owner] {
 		f := l.catalog.files[hash]
 		for _, h := range f.holders {
 			if h.owner == owner && (!h.durable || !keeps(hash)) && !l.shelf.has(holdKey{owner, hash}) {

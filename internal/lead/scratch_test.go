@@ -2,6 +2,7 @@ package lead_test
 
 import (
 	"reflect"
+	"slices"
 	"testing"
 	"time"
 
@@ -20,7 +21,7 @@ func TestAPartHeldOnlyAsScratchIsSyncedAgain(t *testing.T) {
 	l.Heard("a/0", lead.News{Slots: 1, Gained: []lead.Hold{{Owner: "job", File: part.File}}, Products: []lead.Product{part}})
 	l.Ordered("a", order.Orders{Attempt: "job", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}, Layouts: []*order.Layout{layout}}})
 
-	directives := l.Decide(0).Directives
+	directives := slices.DeleteFunc(decideWithAnswers(l, 0).Directives, func(d lead.Directive) bool { return len(d.Start) == 0 })
 	if len(directives) != 1 || len(directives[0].Start) != 1 {
 		t.Fatalf("want one task, got %+v", directives)
 	}

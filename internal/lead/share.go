@@ -34,6 +34,7 @@ type batch struct {
 type mapping struct {
 	resolved bool   // the share has been divided
 	refusal  string // why it never will be
+	listing  uint64 // the lookup after which the catalog has all holders of its splits
 	batches  []*batch
 	meets    []map[piece.Hash]uint64 // by side and split, as Split.Meets
 	stored   int64                   // the bytes of the splits
@@ -240,7 +241,9 @@ func (p planner) planMap(i int) {
 	side := st.feed.Stage.Sides[b.side]
 	if b.present != p.catalog.era {
 		if at := slices.IndexFunc(b.splits, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }); at >= 0 {
-			st.progress.missing = &order.Missing{Table: side.Scan.Table, Split: b.splits[at].Hash}
+			if st.listing <= p.catalog.answered { // or else a node has yet to say whether it has it
+				st.progress.missing = &order.Missing{Table: side.Scan.Table, Split: b.splits[at].Hash}
+			}
 			return
 		}
 		b.present = p.catalog.era

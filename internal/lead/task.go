@@ -3,6 +3,7 @@ package lead
 import (
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
 
 // A Kind is a sort of file that a job makes.
@@ -63,10 +64,11 @@ const (
 	Copy                  // one file onto this node, synced
 	Confirm               // that files are on this node, synced
 	Reuse                 // what a Map of the same recipe wrote
+	Trim                  // this node's copy of one synced file, which is surplus
 )
 
 func (op Op) String() string {
-	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "reuse"}[op]
+	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "reuse", "trim"}[op]
 }
 
 // Computes reports whether the task runs in the kernel.
@@ -83,6 +85,9 @@ type Task struct {
 	Aside bool `cbor:",omitempty"`
 	// Durable says that outputs, or the file sent, must be synced.
 	Durable bool `cbor:",omitempty"`
+
+	// Session is that in which a Trim may run. A node refuses it in any other (replica/trim.go).
+	Session uint64 `cbor:",omitempty"`
 
 	// Allowance has the job's limit on what one task may write.
 	Allowance piece.Allowance `cbor:",omitzero"`
@@ -153,10 +158,11 @@ type Outcome struct {
 	Remembered bool `cbor:",omitempty"`
 }
 
-// News is what a node tells its lead. The first on a connection has Slots, and
-// everything that the node holds.
+// News is what a node tells its lead. The first on a connection has Slots, all that the
+// node has unsynced, and the synced files that it has labels for. Each later change is told.
 type News struct {
 	Slots    int                       `cbor:",omitempty"`
+	Session  uint64                    `cbor:",omitempty"` // names this connection; only in the first
 	DiskSize int64                     `cbor:",omitempty"` // in bytes; only in the first
 	Full     bool                      `cbor:",omitempty"` // its disk is, just now
 	Recipes  []piece.ID                `cbor:",omitempty"` // that it can Reuse; only in the first
@@ -164,6 +170,7 @@ type News struct {
 	Refused  []piece.Owner             `cbor:",omitempty"` // it had no space for a parcel of theirs
 	Gained   []Hold                    `cbor:",omitempty"`
 	Dropped  []Hold                    `cbor:",omitempty"`
+	Answers  []replica.Answer          `cbor:",omitempty"` // true once those changes are made
 	Products []Product                 `cbor:",omitempty"`
 	Outcomes []Outcome                 `cbor:",omitempty"`
 	Links    map[piece.Site]order.Link `cbor:",omitempty"` // that it carries
@@ -176,11 +183,13 @@ type Disk struct {
 	// Size is the most that its files and its free space have added up to since it started.
 	// So it leaves out what others always use of the disk, but not what they take for a while.
 	Size int64
+	// Synced is what its synced files take, with each counted once.
+	Synced int64
 }
 
 // Empty reports whether there is nothing to tell.
 func (n News) Empty() bool {
-	return !n.Full && n.Disk == nil && n.Slots+len(n.Refused)+len(n.Gained)+len(n.Dropped)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
+	return !n.Full && n.Disk == nil && n.Slots+len(n.Refused)+len(n.Gained)+len(n.Dropped)+len(n.Answers)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
 }
 
 // A Release ends an owner: the node forgets its labels, and drops these holds.
@@ -199,6 +208,8 @@ type Directive struct {
 	// before it resumes or starts anything, since those may be given the same slots.
 	Pause  []uint64 `cbor:",omitempty"`
 	Resume []uint64 `cbor:",omitempty"`
+	// Questions are about synced files, and are answered in order.
+	Questions []replica.Question `cbor:",omitempty"`
 	// Discard lists scratch files that their owners have no more use for.
 	Discard []Hold `cbor:",omitempty"`
 	// Carry gives the node links, each with what its last carrier had learned.
@@ -210,5 +221,5 @@ type Directive struct {
 }
 
 func (d Directive) empty() bool {
-	return len(d.Start)+len(d.Cancel)+len(d.Pause)+len(d.Resume)+len(d.Release)+len(d.Discard)+len(d.Carry) == 0 && d.Probe <= 0
+	return len(d.Start)+len(d.Cancel)+len(d.Pause)+len(d.Resume)+len(d.Release)+len(d.Discard)+len(d.Questions)+len(d.Carry) == 0 && d.Probe <= 0
 }

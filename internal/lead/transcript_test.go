@@ -17,6 +17,7 @@ import (
 	"braid/internal/lead/schedule"
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
 
 // The files in testdata are conversations with the lead of site a, which has
@@ -55,7 +56,7 @@ func TestAFailedPackSaysNothingOfTheNextLayout(t *testing.T) {
 }
 
 var (
-	splits = []piece.Split{{File: piece.File{Hash: piece.Hash{1}, Size: 1}, Rows: 1e6}, {File: piece.File{Hash: piece.Hash{2}, Size: 1}, Rows: 1e6}}
+	splits = []piece.Split{{File: piece.File{Hash: piece.Hash{1}, Size: 1}, Rows: 1e6, Owner: "load"}, {File: piece.File{Hash: piece.Hash{2}, Size: 1}, Rows: 1e6, Owner: "load"}}
 	stage  = &piece.Stage{ID: piece.Name("rollup"), Title: "rollup", Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}, Map: "FROM input"}}}
 	feed   = &order.Feed{ID: piece.Name("feed"), Stage: stage, Sites: []piece.Site{"a", "b"}, Publish: true}
 	layout = &order.Layout{ID: piece.Name("layout"), Stage: stage.ID, Feed: feed.ID, Runs: []piece.Fingerprint{2, 9}, Bands: [][]int{nil, nil}}
@@ -206,7 +207,7 @@ func (s *scene) say(format string, args ...any) { fmt.Fprintf(&s.out, format+"\n
 
 func (s *scene) decide() string {
 	defer s.out.Reset()
-	decisions := s.Decide(s.now)
+	decisions := decideWithAnswers(s.Lead, s.now)
 	for _, d := range decisions.Directives {
 		s.describeDirective(d)
 	}
@@ -214,6 +215,24 @@ func (s *scene) decide() string {
 		s.describeReport(r.Report)
 	}
 	return s.out.String()
+}
+
+// decideWithAnswers decides again if nodes are asked to look files up. They have told of all that they hold already.
+func decideWithAnswers(l *lead.Lead, now time.Duration) lead.Decisions {
+	first, asked := l.Decide(now), false
+	for _, d := range first.Directives {
+		for _, q := range d.Questions {
+			if q.Purpose == replica.Lookup {
+				l.Heard(d.Node, lead.News{Answers: []replica.Answer{{Purpose: q.Purpose, Seq: q.Seq}}})
+				asked = true
+			}
+		}
+	}
+	if asked {
+		second := l.Decide(now)
+		first.Directives, first.Reports = append(first.Directives, second.Directives...), append(first.Reports, second.Reports...)
+	}
+	return first
 }
 
 // describeDirective also has the node drop what it is told to.

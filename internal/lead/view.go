@@ -74,9 +74,6 @@ func (v View) IsFull(n *Node) bool { return v.l.isFull(n) }
 // IsSpared reports whether a node should be given nothing new, because it is full or draining.
 func (v View) IsSpared(n *Node) bool { return v.l.spared(n) }
 
-// Stranded counts a draining node's files that have yet to be copied.
-func (v View) Stranded(n *Node) int { return v.l.stranded(n) }
-
 // Holders lists the nodes that have a file.
 func (v View) Holders(hash piece.Hash) []*Node { return v.l.catalog.holders(hash) }
 
@@ -104,15 +101,14 @@ type Space struct {
 
 // Space adds up the site's disks. It is not known until some node has described its own.
 func (v View) Space() (_ Space, known bool) {
-	var size, free, held int64
+	var size, free, held, kept int64
 	for _, n := range v.l.nodes {
 		if n.disk != nil {
-			if size, known = size+n.disk.Size, true; !n.draining {
+			if size, kept, known = size+n.disk.Size, kept+n.disk.Synced, true; !n.draining {
 				free += n.disk.Free
 			}
 		}
 	}
-	kept := v.l.catalog.synced
 	for _, a := range v.l.attempts {
 		held, kept = held+v.Usage(a).Total(), kept-v.Usage(a).Synced
 	}
@@ -128,7 +124,7 @@ func (v View) SpaceOn(n *Node) (_ Space, known bool) {
 	for _, a := range v.l.attempts {
 		outputs += n.synced[a.owner]
 	}
-	return Space{Size: n.disk.Size, Free: n.disk.Free, Room: n.disk.Free + n.scratch + outputs, Kept: n.stored - outputs}, true
+	return Space{Size: n.disk.Size, Free: n.disk.Free, Room: n.disk.Free + n.scratch + outputs, Kept: n.disk.Synced - outputs}, true
 }
 
 // Site is the lead's own.

@@ -83,13 +83,16 @@ func (d *Desk) nodeObstacles(ctx context.Context, node piece.Node) (found notes)
 		// What a dead node held is unknown, but no file was on it alone.
 		others := slices.DeleteFunc(view.Absent, func(n piece.Node) bool { return n == node })
 		found.addIf(len(others) > 0, "it is down, and so are %v, so it may have a file's last copy: start any of them, or use --force", others)
+		found.addIf(view.Auditing, "its site's lead has yet to find out which files it had")
 		found.addIf(view.Short > 0, "files still to be copied: %d", view.Short)
 		return found
 	}
 	n := view.Nodes[at]
 	found.addIf(!n.Draining, "its site's lead has not heard yet")
 	found.addIf(n.Busy > 0, "tasks still running: %d", n.Busy)
-	found.addIf(n.Stranded > 0, "files still to be copied: %d", n.Stranded)
+	stranded, counted := view.Stranded[node]
+	found.addIf(n.Draining && !counted, "its site's lead has yet to list its files")
+	found.addIf(stranded > 0, "files still to be copied: %d", stranded)
 	return found
 }
 

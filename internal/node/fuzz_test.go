@@ -232,7 +232,7 @@ func calls() (doors []door) {
 		{"membership.Inherit", fields{"From": aLoad, "To": aLoad}},
 		{"driver.Ask", fields{"Job": aJob, "WithGroups": true}},
 		{"survey.Run", aJob},
-		{"site.Locate", []piece.Hash{file.Hash}},
+		{"site.Locate", struct{ Files []piece.Hash }{[]piece.Hash{file.Hash}}},
 		{"keep.Renew", aLoad},
 		{"keep.Report", fields{"Known": 1}},
 		{"keep.Confirm", fields{"Owner": "job-0123456789ab-1-x", "Files": []piece.File{file}}},

@@ -68,7 +68,7 @@ func TestChaos(t *testing.T) {
 func mustReach() []string {
 	all := []string{
 		"a batch was mapped again", "a committed group moved", "a corrupt file was found",
-		"a file was copied inside a site", "a part could not go packed", "a job failed for a bad row", "a job failed for its deadline",
+		"a file was copied inside a site", "a surplus copy was deleted", "a part could not go packed", "a job failed for a bad row", "a job failed for its deadline",
 		"a job finished while a site was dark", "a job was taken over", "a new driver recalled a layout",
 		"a plan changed under way", "a rerun differed, and its stage was laid out again", "a retried job finished",
 		"a site had two leads", "a stale driver was refused", "pieces were merged on the way", "a piece was relayed",

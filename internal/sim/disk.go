@@ -33,6 +33,13 @@ func (s *stored) find(owner piece.Owner) int {
 	return slices.IndexFunc(s.holds, func(h lead.Hold) bool { return h.Owner == owner })
 }
 
+func (d disk) hold(owner piece.Owner, hash piece.Hash) (_ lead.Hold, held bool) {
+	if s := d[hash]; s != nil && s.find(owner) >= 0 {
+		return s.holds[s.find(owner)], true
+	}
+	return lead.Hold{}, false
+}
+
 // synced is what a restart would find.
 func (d disk) synced() disk {
 	kept := disk{}

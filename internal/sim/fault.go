@@ -48,6 +48,13 @@ func (n *node) swapDisk(other disk, restart bool) (cure func()) {
 		n.disk = was
 		return nil
 	}
+	for _, file := range was {
+		for _, h := range file.holds {
+			if !n.keeps(h.Owner, file.Hash) {
+				n.destroyed[copyOn{n, h.Owner, file.Hash}] = n.now
+			}
+		}
+	}
 	for _, c := range lost {
 		n.lost[c] = n.now
 	}

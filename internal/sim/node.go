@@ -8,20 +8,22 @@ import (
 	"braid/internal/lead"
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
 
 // A node's process may die; its disk stays.
 type node struct {
 	*world
-	name    piece.Node
-	number  int
-	site    *site
-	slots   int
-	machine *machine
-	worked  time.Duration
-	disk    disk
-	size    int64    // of the disk, in bytes; 0 for no limit
-	process *process // nil while it is down
+	name     piece.Node
+	number   int
+	site     *site
+	slots    int
+	machine  *machine
+	worked   time.Duration
+	sessions uint64 // with leads, so far
+	disk     disk
+	size     int64    // of the disk, in bytes; 0 for no limit
+	process  *process // nil while it is down
 
 	// These count the faults that are on it.
 	killed, paused, isolated, slow, full, draining int
@@ -100,12 +102,14 @@ type process struct {
 	dead   bool
 	parked []func() // what came due while it was paused
 
-	memo     map[piece.ID]piece.File // by recipe
-	labels   labels
-	changed  []lead.Hold
-	news     lead.News
-	telling  bool
-	toldDisk lead.Disk
+	memo      map[piece.ID]piece.File // by recipe
+	labels    labels
+	synced    replica.Inventory
+	questions []replica.Question
+	changed   []lead.Hold
+	news      lead.News
+	telling   bool
+	toldDisk  lead.Disk
 
 	shift *shift
 	term  *term
@@ -115,12 +119,18 @@ type process struct {
 type shift struct {
 	*end
 	lead    *term
+	session uint64
 	runs    map[uint64]*run
 	carries map[piece.Site]bool
 }
 
 func (n *node) start() {
 	n.process = &process{node: n, labels: labels{}, memo: map[piece.ID]piece.File{}}
+	for _, file := range n.disk.sorted() {
+		for _, h := range file.holds {
+			n.process.note(h)
+		}
+	}
 }
 
 // stop kills the process. Only a kill that leaves the machine up closes streams.
@@ -182,7 +192,8 @@ func (p *process) keepUp() {
 
 func (p *process) serve(t *term) {
 	near, far := p.dial(p, t.process)
-	s := &shift{end: near, lead: t, runs: map[uint64]*run{}, carries: map[piece.Site]bool{}}
+	p.sessions++
+	s := &shift{end: near, lead: t, session: p.sessions, runs: map[uint64]*run{}, carries: map[piece.Site]bool{}}
 	near.broke = func() {
 		p.shift = nil
 		for _, id := range slices.Sorted(maps.Keys(s.runs)) {
@@ -193,16 +204,29 @@ func (p *process) serve(t *term) {
 		}
 	}
 	t.acceptNode(far, s)
-	p.shift, p.changed, p.news = s, nil, lead.News{Slots: p.slots, Recipes: slices.Collect(maps.Keys(p.memo)), Products: p.labels.inOrder()}
+	p.shift, p.changed, p.questions = s, nil, nil
+	p.news = lead.News{Slots: p.slots, Session: s.session, Recipes: slices.Collect(maps.Keys(p.memo)), Products: p.labels.inOrder()}
 	for _, file := range p.disk.sorted() {
-		p.changed = append(p.changed, file.holds...)
+		for _, h := range file.holds {
+			if !h.Durable || p.labels[h.Owner] != nil {
+				p.changed = append(p.changed, h)
+			}
+		}
 	}
 	p.tell()
 }
 
 // note records that a hold came or went.
 func (p *process) note(h lead.Hold) {
-	if p != nil && p.shift != nil {
+	if p == nil {
+		return
+	}
+	if now, held := p.disk.hold(h.Owner, h.File.Hash); held && now.Durable {
+		p.synced.Add(h.Owner, h.File)
+	} else {
+		p.synced.Remove(h.Owner, h.File.Hash)
+	}
+	if p.shift != nil {
 		p.changed = append(p.changed, h)
 		p.tell()
 	}
@@ -225,14 +249,20 @@ func (p *process) tell() {
 		news, s := p.news, p.shift
 		p.toldDisk = *p.space()
 		news.Disk = new(p.toldDisk)
+		news.Disk.Synced = p.synced.Bytes()
 		for _, h := range p.changed {
-			if file := p.disk[h.File.Hash]; file != nil && file.find(h.Owner) >= 0 {
-				news.Gained = append(news.Gained, file.holds[file.find(h.Owner)])
-			} else {
+			now, held := p.disk.hold(h.Owner, h.File.Hash)
+			if held {
+				news.Gained = append(news.Gained, now)
+			}
+			if !held || h.Durable && !now.Durable {
 				news.Dropped = append(news.Dropped, h)
 			}
 		}
-		p.telling, p.news, p.changed = false, lead.News{}, nil
+		for _, q := range p.questions {
+			news.Answers = append(news.Answers, p.synced.Answer(q))
+		}
+		p.telling, p.news, p.changed, p.questions = false, lead.News{}, nil, nil
 		if s != nil {
 			s.send(func() { s.lead.hear(s, news) })
 		}
@@ -261,6 +291,10 @@ func (s *shift) obey(d lead.Directive) {
 		if r := s.runs[id]; r != nil {
 			r.cancel()
 		}
+	}
+	if len(d.Questions) > 0 {
+		s.questions = append(s.questions, d.Questions...)
+		s.tell()
 	}
 	for _, r := range d.Release {
 		s.release(r)

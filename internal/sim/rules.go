@@ -70,6 +70,45 @@ func (w *world) checkRelease(n *node, h lead.Hold) {
 	}
 }
 
+// A copyOn is a file that a node keeps for an owner.
+type copyOn struct {
+	node  *node
+	owner piece.Owner
+	hash  piece.Hash
+}
+
+type vouch struct {
+	copyOn
+	to *term
+}
+
+// awaitConfirmation voids what the node told the same lead before.
+func (w *world) awaitConfirmation(r *run) {
+	for _, in := range r.Inputs {
+		delete(w.vouched, vouch{copyOn{r.node, r.Owner, in.File.Hash}, r.shift.lead})
+	}
+}
+
+func (w *world) confirmed(r *run, hash piece.Hash) {
+	w.vouched[vouch{copyOn{r.node, r.Owner, hash}, r.shift.lead}] = w.now
+}
+
+// checkTrim is the exception to rule 6, just after a copy was deleted: the file has not fallen below its
+// copies. The only excuse is a fault that struck a survivor after it had confirmed its copy to this lead.
+func (w *world) checkTrim(r *run, h lead.Hold) {
+	left := 0
+	for _, n := range r.site.nodes {
+		c := copyOn{n, h.Owner, h.File.Hash}
+		vouchedAt, vouched := w.vouched[vouch{c, r.shift.lead}]
+		if destroyedAt, destroyed := w.destroyed[c]; n.keeps(h.Owner, h.File.Hash) || n != r.node && vouched && destroyed && destroyedAt >= vouchedAt {
+			left++
+		}
+	}
+	if left < copies(h.Owner) && w.fate(h.Owner, len(w.log)).Keeps(h.File.Hash) {
+		w.violate("rule 6: %s deleted %.8v of %s as surplus, which leaves %d copies", r.name, h.File.Hash, h.Owner, left)
+	}
+}
+
 // checkDiscard is rule 6 too: a job that lives may give up only its own scratch.
 func (w *world) checkDiscard(n *node, h lead.Hold) {
 	if h.Durable || w.queryOf(h.Owner) == nil {

@@ -55,13 +55,16 @@ type world struct {
 	reached map[string]int
 	// lost says when a fault destroyed a site's last synced copy of a file.
 	lost map[copyAt]time.Duration
+	// destroyed says when a fault last took each copy, and vouched when its node last read it back for a lead.
+	destroyed map[copyOn]time.Duration
+	vouched   map[vouch]time.Duration
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
 		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, witness: nobody{},
 		byName: map[piece.Site]*site{}, nodes: map[piece.Node]*node{}, tables: map[string]*table{}, byID: map[ledger.JobID]*query{},
-		reached: map[string]int{}, lost: map[copyAt]time.Duration{},
+		reached: map[string]int{}, lost: map[copyAt]time.Duration{}, destroyed: map[copyOn]time.Duration{}, vouched: map[vouch]time.Duration{},
 	}
 }
 
@@ -69,6 +72,8 @@ type settings struct {
 	pace   pace
 	limits order.Limits
 	rules  permit.Rules
+	// grace is how long leads expect an absent node back, unless it is 0.
+	grace time.Duration
 	// crowded has every node say that it is short of disk.
 	crowded bool
 	// reckless lets a fault destroy the last copy of a split.

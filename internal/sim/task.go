@@ -11,6 +11,9 @@ import (
 // fetchPatience is what a holder that does not answer costs a fetch.
 const fetchPatience = time.Second
 
+// copyRate is the bytes a second of a copy inside a site: a gigabit port's.
+const copyRate = 115e6
+
 // A run is a task on a node.
 type run struct {
 	*shift
@@ -32,7 +35,10 @@ func (s *shift) begin(task lead.Task) {
 		s.say("%s starts task %d: %s", s.name, task.ID, describeTask(task))
 	}
 	if task.Op == lead.Confirm {
+		r.awaitConfirmation(r)
 		r.then(time.Millisecond, r.confirm)
+	} else if task.Op == lead.Trim {
+		r.then(time.Millisecond, r.trim)
 	} else if task.Op == lead.Reuse {
 		r.then(time.Millisecond, func() { r.kernel.reuse(r) })
 	} else if wait, fault := r.gather(); fault != lead.None {
@@ -154,8 +160,8 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 		} else if !r.hasRoom(in.File) {
 			return wait, lead.Full
 		}
-		if r.Op == lead.Copy || i >= len(r.Inputs) {
-			r.hold(r.Owner, in.File, r.Op == lead.Copy)
+		if i >= len(r.Inputs) {
+			r.hold(r.Owner, in.File, false)
 		} else {
 			r.fetched[in.File.Hash] = true
 		}
@@ -164,7 +170,9 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 }
 
 func (r *run) duration() time.Duration {
-	if !r.Op.Computes() {
+	if r.Op == lead.Copy {
+		return time.Millisecond + seconds(float64(r.Bytes())/copyRate)
+	} else if !r.Op.Computes() {
 		return time.Millisecond
 	}
 	return r.kernel.duration(r)
@@ -180,6 +188,8 @@ func (r *run) work() {
 		r.finish(lead.Lost)
 	case r.Op == lead.Send:
 		r.site.links[r.byName[r.To].number].enqueue(r)
+	case r.Op == lead.Copy && !r.hasRoom(r.Inputs[0].File):
+		r.finish(lead.Full)
 	case r.Op == lead.Copy:
 		r.reach("a file was copied inside a site")
 		r.hold(r.Owner, r.Inputs[0].File, true)
@@ -198,11 +208,27 @@ func (r *run) confirm() {
 	for _, in := range r.Inputs {
 		if r.verify(in.File.Hash) {
 			r.hold(r.Owner, in.File, true)
+			r.confirmed(r, in.File.Hash)
 		} else {
 			fault = lead.Lost
 		}
 	}
 	r.finish(fault)
+}
+
+// trim refuses a decision from another session, as a node does. A task
+// whose own session is over stands for one that was stopped in time.
+func (r *run) trim() {
+	if r.process.shift != r.shift || r.Session != r.session {
+		r.finish(lead.Lost)
+		return
+	}
+	if h, held := r.disk.hold(r.Owner, r.Inputs[0].File.Hash); held && h.Durable {
+		r.reach("a surplus copy was deleted")
+		r.drop(h)
+		r.checkTrim(r, h)
+	}
+	r.finish(lead.None)
 }
 
 // badRow is the error of a task that the kernel refuses.

@@ -11,6 +11,7 @@ import (
 	"braid/internal/ledger"
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
 
 // These are package site's times.
@@ -18,6 +19,12 @@ const (
 	settleFor  = 1500 * time.Millisecond
 	sweepEvery = 2 * time.Second
 	postEvery  = 400 * time.Millisecond
+)
+
+// These are what a lead spends on each file that a node names, in which time it decides nothing (BenchmarkTakeOver).
+const (
+	costOfCataloguing = time.Microsecond
+	costOfAuditing    = 400 * time.Nanosecond
 )
 
 // A term is one spell as a site's lead. It stands for site.Office.
@@ -34,22 +41,29 @@ type term struct {
 	drivers  []*line // by site number
 	posted   order.Bulletin
 	postedAt time.Duration
+
+	unjudged  map[piece.Owner]bool
+	busyUntil time.Duration
+}
+
+func copies(owner piece.Owner) int {
+	if owner == loads {
+		return 3
+	}
+	return 2
 }
 
 func newTerm(p *process) *term {
-	copies := func(owner piece.Owner) int {
-		if owner == loads {
-			return 3
-		}
-		return 2
-	}
 	var scheduler lead.Scheduler = schedule.New()
 	if p.wildScheduler != nil {
 		scheduler = p.wildScheduler()
 	}
 	t := &term{
 		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies, Scheduler: scheduler, Stalls: explain.Stalls}),
-		workers: map[piece.Node]*shift{}, drivers: make([]*line, len(p.sites)),
+		workers: map[piece.Node]*shift{}, drivers: make([]*line, len(p.sites)), unjudged: map[piece.Owner]bool{},
+	}
+	if p.grace > 0 {
+		t.decider.Replicas.SetGrace(p.grace)
 	}
 	p.say("%s leads", p.name)
 	if slices.ContainsFunc(p.site.nodes, func(n *node) bool { return n.process != nil && n.process.term != nil }) {
@@ -113,7 +127,7 @@ func (t *term) keepUp() {
 func (t *term) kick() {
 	if !t.kicked {
 		t.kicked = true
-		t.after(t.pace.rest, func() {
+		t.after(max(t.pace.rest, t.busyUntil-t.now), func() {
 			t.kicked = false
 			t.decide()
 		})
@@ -121,7 +135,7 @@ func (t *term) kick() {
 }
 
 func (t *term) decide() {
-	if !t.settled {
+	if !t.settled || t.now < t.busyUntil {
 		return
 	}
 	decisions := t.decider.Decide(t.clock())
@@ -143,6 +157,11 @@ func (t *term) decide() {
 	}
 	for _, r := range decisions.Resolve {
 		t.after(t.between(0, 20*time.Millisecond), func() { t.resolve(r) })
+	}
+	for _, found := range decisions.Found.Owners {
+		if found.Unjudged {
+			t.unjudged[found.Owner] = true
+		}
 	}
 	t.post()
 }
@@ -169,7 +188,7 @@ func (t *term) resolve(r lead.Resolve) {
 	for i, side := range r.Feed.Stage.Sides {
 		if side.Scan != nil {
 			for _, s := range t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site) {
-				splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows})
+				splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows, Owner: loads})
 			}
 			splits[i] = t.kernel.prune(r.Feed.Stage, i, t.site, splits[i])
 		}
@@ -195,6 +214,13 @@ func (t *term) acceptNode(e *end, s *shift) {
 func (t *term) hear(s *shift, news lead.News) {
 	t.receive(&news)
 	t.decider.Heard(s.name, news)
+	for _, a := range news.Answers {
+		cost := costOfAuditing
+		if a.Purpose == replica.Lookup {
+			cost = costOfCataloguing
+		}
+		t.busyUntil = max(t.busyUntil, t.now) + cost*time.Duration(a.Count())
+	}
 	t.kick()
 }
 
@@ -209,8 +235,14 @@ func (t *term) acceptDriver(e *end, l *line) {
 	e.send(func() { l.hear(order.Update{Bulletin: &bulletin}) })
 }
 
+// sweep goes on asking about an unjudged owner that lives, which stands for following the ledger.
 func (t *term) sweep() {
-	for _, owner := range t.decider.Owners() {
+	owners := slices.AppendSeq(t.decider.Owners(), maps.Keys(t.unjudged))
+	for i := 0; t.tidying && i < len(t.queries); i++ {
+		owners = append(owners, t.queries[i].Attempt)
+	}
+	slices.Sort(owners)
+	for _, owner := range slices.Compact(owners) {
 		t.judge(owner)
 	}
 }
@@ -221,6 +253,7 @@ func (t *term) judge(owner piece.Owner) {
 			t.decider.Unshelve(owner)
 		}
 		t.decider.Release(owner, fate.Keeps)
+		delete(t.unjudged, owner)
 		t.kick()
 	}
 }

@@ -72,7 +72,7 @@ func (w *trial) leftover(n *node) string {
 	return ""
 }
 
-// shortfall says whether a file is on fewer nodes than it should and could be.
+// shortfall says whether a file is on fewer nodes than it should and could be, or on more.
 func (w *trial) shortfall(s *site, owner piece.Owner, hash piece.Hash, copies int) string {
 	var has, could int
 	for _, n := range s.nodes {
@@ -83,7 +83,10 @@ func (w *trial) shortfall(s *site, owner piece.Owner, hash piece.Hash, copies in
 		}
 	}
 	_, lost := w.lost[copyAt{s.name, owner, hash}]
-	if has >= copies || has > 0 && could == 0 || has == 0 && (lost || s.keepers(owner, hash) > 0) {
+	if has > copies {
+		return fmt.Sprintf("%.8v of %s is still on %d nodes at %s", hash, owner, has, s.name)
+	}
+	if has == copies || has > 0 && could == 0 || has == 0 && (lost || s.keepers(owner, hash) > 0) {
 		return ""
 	}
 	return fmt.Sprintf("%.8v of %s is on only %d nodes at %s", hash, owner, has, s.name)

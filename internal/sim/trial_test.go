@@ -58,6 +58,8 @@ type trial struct {
 func newTrial(seed uint64, trace io.Writer) *trial {
 	w := &trial{world: newWorld(seed, trace), audit: newAudit(), programs: map[*query]*program{}, files: map[piece.Hash]*content{}, tamper: func(any) {}}
 	w.kernel, w.witness = w, w
+	// These are shorter than the longest fault, so that both a return and a repair are common.
+	w.grace = []time.Duration{time.Second, 5 * time.Second, 15 * time.Second}[seed%3]
 	w.pace = pace{tick: 200 * time.Millisecond, rest: time.Millisecond, plan: 10 * time.Millisecond}
 	return w
 }

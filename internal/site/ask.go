@@ -10,6 +10,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/order"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
 
 const (
@@ -23,14 +24,25 @@ type View struct {
 	Nodes  []explain.Node
 	Absent []piece.Node
 	Links  map[piece.Site]order.Link
-	// Short counts the synced files that are on too few nodes, and Fresh those of
-	// them that running jobs made.
-	Short, Fresh int
+	replica.Health
 }
 
-// Locate asks a site's lead which live nodes hold each file.
+// A whereabouts asks which nodes hold some files.
+type whereabouts struct {
+	Files []piece.Hash
+	Owner piece.Owner `cbor:",omitempty"`
+}
+
+// Locate asks a site's lead which live nodes hold each file. The lead may have
+// to send the hashes to all its nodes, so for many files use LocateOwned.
 func Locate(ctx context.Context, m *mesh.Mesh, site piece.Site, files []piece.Hash) ([][]piece.Node, error) {
-	return mesh.CallLead[[]piece.Hash, [][]piece.Node](ctx, m, site, locateMethod, files)
+	return LocateOwned(ctx, m, site, "", files)
+}
+
+// LocateOwned is Locate for files of one owner. It costs one listing of that owner's files,
+// which later calls share, and may leave out the nodes that hold a file only for others.
+func LocateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, owner piece.Owner, files []piece.Hash) ([][]piece.Node, error) {
+	return mesh.CallLead[whereabouts, [][]piece.Node](ctx, m, site, locateMethod, whereabouts{files, owner})
 }
 
 // Overview asks a site's lead about its nodes and links.
@@ -58,22 +70,6 @@ func (o *Office) Ship(ctx context.Context, owner piece.Owner, file piece.File, t
 	}
 }
 
-// Stock counts the files that the site's live nodes have for each owner. The version changes after
-// any loss, and is 0 until there is a count. Callers share the map.
-func (o *Office) Stock() (files map[piece.Owner]int, version uint64) {
-	t := o.term.Load()
-	if t == nil {
-		return nil, 0
-	}
-	<-t.settled
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if files, era := t.decider.Stock(t.stockEra); files != nil {
-		t.stock, t.stockEra = files, era
-	}
-	return t.stock, uint64(t.stockEra)
-}
-
 // Links describes the site's outgoing links, if this node leads.
 func (o *Office) Links() (links map[piece.Site]order.Link) {
 	o.look(func(v lead.View) { links = v.Links() })
@@ -99,21 +95,24 @@ func (o *Office) look(read func(lead.View)) {
 }
 
 func (o *Office) serveQuestions() {
-	answer(o, locateMethod, func(l *lead.Lead, files []piece.Hash) [][]piece.Node {
-		holders := make([][]piece.Node, len(files))
-		for i, hash := range files {
-			holders[i] = l.Locate(hash)
+	mesh.Serve(o.mesh, locateMethod, func(ctx context.Context, q *whereabouts) (*[][]piece.Node, error) {
+		t, err := o.present()
+		if err != nil {
+			return nil, err
 		}
-		return holders
+		<-t.settled
+		found := make(chan [][]piece.Node, 1)
+		t.with(func(l *lead.Lead) { l.Locate(q.Owner, q.Files, func(holders [][]piece.Node) { found <- holders }) })
+		select {
+		case holders := <-found:
+			return &holders, nil
+		case <-t.ctx.Done():
+			return nil, o.notLeading()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
 	})
-	answer(o, overviewMethod, func(l *lead.Lead, _ struct{}) View {
-		short, fresh := l.Short()
-		return View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.Absent(), Links: l.View().Links(), Short: short, Fresh: fresh}
-	})
-}
-
-func answer[Q, A any](o *Office, method string, read func(*lead.Lead, Q) A) {
-	mesh.Serve(o.mesh, method, func(_ context.Context, question *Q) (*A, error) {
+	mesh.Serve(o.mesh, overviewMethod, func(context.Context, *struct{}) (*View, error) {
 		t, err := o.present()
 		if err != nil {
 			return nil, err
@@ -121,6 +120,7 @@ func answer[Q, A any](o *Office, method string, read func(*lead.Lead, Q) A) {
 		<-t.settled
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		return new(read(t.decider, *question)), nil
+		l := t.decider
+		return &View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.Absent(), Links: l.View().Links(), Health: l.Health()}, nil
 	})
 }

@@ -8,6 +8,7 @@ import (
 
 	"braid/internal/lead"
 	"braid/internal/piece"
+	"braid/internal/replica"
 	"braid/internal/store"
 )
 
@@ -17,11 +18,15 @@ type inventory struct {
 	kick chan struct{} // says that there is news which should not wait
 
 	mu       sync.Mutex
-	holds    map[holdKey]lead.Hold
-	scratch  int64 // bytes of the holds that are not synced
+	synced   replica.Inventory
+	unsynced map[holdKey]lead.Hold
+	scratch  int64 // the bytes of those
 	products map[piece.Owner][]lead.Product
-	changed  map[holdKey]lead.Hold // gained or dropped since the last news
-	news     lead.News
+	// changed has the holds that were gained or dropped since the last news. One
+	// that was dropped while synced, and has come back unsynced, is there twice.
+	changed   map[lead.Hold]bool
+	questions []replica.Question
+	news      lead.News
 }
 
 type holdKey struct {
@@ -31,32 +36,57 @@ type holdKey struct {
 
 func newInventory() *inventory {
 	return &inventory{
-		kick:  make(chan struct{}, 1),
-		holds: map[holdKey]lead.Hold{}, changed: map[holdKey]lead.Hold{}, products: map[piece.Owner][]lead.Product{},
+		kick:     make(chan struct{}, 1),
+		unsynced: map[holdKey]lead.Hold{}, changed: map[lead.Hold]bool{}, products: map[piece.Owner][]lead.Product{},
 	}
 }
 
-// startOver makes everything news again, for a new lead.
+// startOver makes news of the files that running jobs have made, for a new lead. It asks for any others that it needs.
 func (v *inventory) startOver(first lead.News) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	first.Products = slices.Concat(slices.Collect(maps.Values(v.products))...)
-	v.news, v.changed = first, maps.Clone(v.holds)
+	v.news, v.changed, v.questions = first, map[lead.Hold]bool{}, nil
+	for _, h := range v.unsynced {
+		v.changed[h] = true
+	}
+	for owner := range v.products {
+		for _, f := range v.synced.Files(owner) {
+			v.changed[lead.Hold{Owner: owner, File: f, Durable: true}] = true
+		}
+	}
 }
 
-func (v *inventory) takeNews() lead.News {
+// ask has the questions answered in the next news. An answer is made at the moment when
+// that is taken, so that it is neither ahead of the changes that the lead has heard nor behind.
+func (v *inventory) ask(questions []replica.Question) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	news := v.news
-	for key, h := range v.changed {
-		if _, held := v.holds[key]; held {
+	v.questions = append(v.questions, questions...)
+	wake(v.kick)
+}
+
+// takeNews also returns the bytes of the synced files.
+func (v *inventory) takeNews() (news lead.News, synced int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	news = v.news
+	for h := range v.changed {
+		_, held := v.unsynced[holdKey{h.Owner, h.File.Hash}]
+		if h.Durable {
+			_, held = v.synced.Size(h.Owner, h.File.Hash)
+		}
+		if held {
 			news.Gained = append(news.Gained, h)
 		} else {
 			news.Dropped = append(news.Dropped, h)
 		}
 	}
-	v.news, v.changed = lead.News{}, map[holdKey]lead.Hold{}
-	return news
+	for _, q := range v.questions {
+		news.Answers = append(news.Answers, v.synced.Answer(q))
+	}
+	v.news, v.changed, v.questions = lead.News{}, map[lead.Hold]bool{}, nil
+	return news, v.synced.Bytes()
 }
 
 // holdChanged follows the store.
@@ -67,19 +97,19 @@ func (v *inventory) holdChanged(h store.Hold, held bool) {
 	key, hold := holdKey{h.Owner, h.Hash}, lead.Hold{Owner: h.Owner, File: h.File, Durable: h.Durable}
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if was, ok := v.holds[key]; ok && !was.Durable {
-		v.scratch -= was.File.Size
+	v.scratch -= v.unsynced[key].File.Size
+	delete(v.unsynced, key)
+	v.changed[hold] = true
+	switch {
+	case !held:
+		v.synced.Remove(h.Owner, h.Hash)
+	case h.Durable:
+		v.synced.Add(h.Owner, h.File)
+	default:
+		v.unsynced[key], v.scratch = hold, v.scratch+h.Size
+		return // it is told along with the task or the parcel that made it
 	}
-	delete(v.holds, key)
-	v.changed[key] = hold
-	if held {
-		v.holds[key] = hold
-	}
-	if held && !h.Durable {
-		v.scratch += h.Size // and it is told along with the task or the parcel that made it
-	} else {
-		wake(v.kick)
-	}
+	wake(v.kick)
 }
 
 // announce leaves the kick to the caller. A task's products go with its outcome,

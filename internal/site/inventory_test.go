@@ -5,6 +5,7 @@ import (
 
 	"braid/internal/lead"
 	"braid/internal/piece"
+	"braid/internal/replica"
 	"braid/internal/store"
 )
 
@@ -16,7 +17,7 @@ func TestALeadHearsEachChangeOnceAndANewLeadHearsAll(t *testing.T) {
 	v := newInventory()
 	expect := func(when string, gained, dropped, products int) {
 		t.Helper()
-		if news := v.takeNews(); len(news.Gained) != gained || len(news.Dropped) != dropped || len(news.Products) != products {
+		if news, _ := v.takeNews(); len(news.Gained) != gained || len(news.Dropped) != dropped || len(news.Products) != products {
 			t.Errorf("%s: want %d gained, %d dropped and %d products, got %+v", when, gained, dropped, products, news)
 		}
 	}
@@ -39,4 +40,26 @@ func TestALeadHearsEachChangeOnceAndANewLeadHearsAll(t *testing.T) {
 	v.unlabel("job")
 	v.startOver(lead.News{})
 	expect("after the job's end", 1, 0, 0)
+}
+
+func TestANewLeadHearsOfSyncedFilesOnlyIfAJobMadeThemOrItAsks(t *testing.T) {
+	v := newInventory()
+	split, part := scratchFile("load", 1), scratchFile("job", 2)
+	split.Durable, part.Durable = true, true
+	v.holdChanged(split, true)
+	v.holdChanged(part, true)
+	v.announce(lead.Product{Label: lead.Label{Attempt: "job", Kind: lead.Part}, File: part.File})
+	v.startOver(lead.News{})
+	if news, synced := v.takeNews(); len(news.Gained) != 1 || news.Gained[0].File != part.File || synced != 200 {
+		t.Errorf("a new lead heard %+v, and of %d synced bytes", news, synced)
+	}
+
+	// The answer is of the moment when it is sent, and the lead hears that the synced copy is gone.
+	v.ask([]replica.Question{{Owners: []piece.Owner{"load"}}})
+	v.holdChanged(split, false)
+	v.holdChanged(scratchFile("load", 1), true)
+	news, _ := v.takeNews()
+	if len(news.Answers) != 1 || len(news.Answers[0].Stocks) > 0 || len(news.Dropped) != 1 || !news.Dropped[0].Durable || len(news.Gained) != 1 {
+		t.Errorf("of a split that was dropped and came back as scratch, it heard %+v", news)
+	}
 }

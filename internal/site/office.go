@@ -4,10 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"braid/internal/crash"
+	"braid/internal/keep"
 	"braid/internal/kernel"
 	"braid/internal/lead"
 	"braid/internal/lead/explain"
@@ -44,7 +47,7 @@ type term struct {
 	began   time.Time
 	kick    chan struct{}
 	settled chan struct{}
-	ended   chan piece.Owner
+	sweeper *sweeper
 
 	mu       sync.Mutex
 	decider  *lead.Lead
@@ -53,8 +56,7 @@ type term struct {
 	loads    []order.Load
 	bulletin order.Bulletin // as last posted
 	postedAt time.Time
-	stock    map[piece.Owner]int
-	stockEra int
+	stock    stock
 }
 
 // NewOffice offers the lead's services on the node's port.
@@ -78,7 +80,7 @@ func NewOffice(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool) *Office {
 func (o *Office) Lead(ctx context.Context) {
 	t := &term{
 		Office: o, ctx: ctx, began: time.Now(),
-		kick: make(chan struct{}, 1), settled: make(chan struct{}), ended: make(chan piece.Owner, 1024),
+		kick: make(chan struct{}, 1), settled: make(chan struct{}), sweeper: newSweeper(),
 		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
 		nodes:   map[piece.Node]*mesh.Stream[lead.Directive, lead.News]{},
 		drivers: map[piece.Site]*mesh.Stream[order.Update, order.Orders]{},
@@ -92,6 +94,13 @@ func (o *Office) Lead(ctx context.Context) {
 	var janitor sync.WaitGroup
 	defer janitor.Wait()
 	janitor.Go(t.sweep)
+	janitor.Go(t.review)
+	janitor.Go(func() {
+		o.ledger.FollowFates(ctx, t.sweeper.doubt, func() { t.with(func(l *lead.Lead) { l.Replicas.Recheck() }) })
+	})
+	janitor.Go(func() {
+		keep.FollowPolicy(ctx, o.ledger, func(p keep.Policy) { t.with(func(l *lead.Lead) { l.Replicas.SetGrace(p.AbsentNode) }) })
+	})
 
 	ticker := time.NewTicker(lead.Tick)
 	defer ticker.Stop()
@@ -114,7 +123,11 @@ func (o *Office) present() (*term, error) {
 	if t := o.term.Load(); t != nil {
 		return t, nil
 	}
-	return nil, fmt.Errorf("%s does not lead its site now; ask again", o.mesh.Self())
+	return nil, o.notLeading()
+}
+
+func (o *Office) notLeading() error {
+	return fmt.Errorf("%s does not lead its site now; ask again", o.mesh.Self())
 }
 
 // copies is the design's: input on three nodes, output on two at each site.
@@ -135,8 +148,9 @@ func (t *term) allHere() bool {
 func (t *term) members() (changed <-chan struct{}) {
 	changed = t.mesh.Changed()
 	var roster, draining []piece.Node
+	racks := map[piece.Node]string{}
 	for _, m := range t.mesh.Roster() {
-		roster = append(roster, m.Node)
+		roster, racks[m.Node] = append(roster, m.Node), m.Rack
 		if m.Draining {
 			draining = append(draining, m.Node)
 		}
@@ -145,6 +159,7 @@ func (t *term) members() (changed <-chan struct{}) {
 	t.with(func(l *lead.Lead) {
 		l.Members(roster, gateways, sites)
 		l.Drain(draining)
+		l.Replicas.SetRacks(racks)
 	})
 	return changed
 }
@@ -163,6 +178,9 @@ func (t *term) decide() (took time.Duration) {
 	began := time.Now()
 	decisions := t.decider.Decide(time.Since(t.began))
 	for _, d := range decisions.Directives {
+		if slices.ContainsFunc(d.Start, func(task lead.Task) bool { return task.Op == lead.Trim }) {
+			crash.SurplusConfirmed.Reach()
+		}
 		t.nodes[d.Node].Send(d)
 	}
 	for _, r := range decisions.Reports {
@@ -173,6 +191,8 @@ func (t *term) decide() (took time.Duration) {
 	for _, r := range decisions.Resolve {
 		go t.resolve(r)
 	}
+	t.sweeper.note(decisions.Found.Owners)
+	t.stock.note(decisions.Found)
 	if refusals := decisions.Refusals; len(refusals) > 0 {
 		slog.Error("the lead refused its scheduler's proposals, which is a bug that costs only time", "count", len(refusals), "first", refusals[0])
 	}

@@ -2,97 +2,161 @@ package site
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
 	"braid/internal/crash"
 	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/replica"
 )
+
+// This file asks the ledger about owners, and releases what it says is dead for good (rule 6). Silence from
+// the ledger deletes nothing. A site keeps tens of thousands of owners, so it asks only about those that
+// are running, those whose records change, and those whose files it sees for the first time.
 
 const (
 	sweepEvery = 2 * time.Second
-	// keptFor spaces out questions about owners that were kept when last asked.
-	// They are most owners, and change only by a drop.
-	keptFor = 10 * time.Second
-	// An answer lists all of an owner's files. Where those are millions, questions
-	// are spaced out further, to take one part in so many of a core.
-	keptShare = 20
+	// pinnedFor spaces out questions about a load whose dropped rows a job still reads.
+	pinnedFor = 10 * time.Second
+	// reviewRest is how many times as long as a question took the review waits before the next.
+	// A long wait was for the ledger and not for work, so it counts as mostWork.
+	reviewRest, mostWork = 4, 250 * time.Millisecond
 )
 
-// A question is the latest about an owner that was kept.
-type question struct {
-	at   time.Time
-	took time.Duration
+// A sweeper has the owners that the ledger is to be asked about.
+type sweeper struct {
+	doubted, found chan struct{} // each says that its map has gained one
+
+	mu sync.Mutex
+	// due has the few that should be asked about promptly, and when.
+	due map[piece.Owner]time.Time
+	// unjudged has those that the audit found, which after a take-over are all, with the number of their files.
+	unjudged map[piece.Owner]int
+}
+
+func newSweeper() *sweeper {
+	return &sweeper{doubted: make(chan struct{}, 1), found: make(chan struct{}, 1), due: map[piece.Owner]time.Time{}, unjudged: map[piece.Owner]int{}}
+}
+
+// doubt has an owner asked about at once.
+func (s *sweeper) doubt(owner piece.Owner) {
+	s.askAfter(owner, 0)
+	wake(s.doubted)
+}
+
+func (s *sweeper) askAfter(owner piece.Owner, wait time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if was, known := s.due[owner]; !known || time.Until(was) > wait {
+		s.due[owner] = time.Now().Add(wait)
+	}
+}
+
+func (s *sweeper) takeDue() (owners []piece.Owner) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for owner, at := range s.due {
+		if time.Until(at) <= 0 {
+			owners = append(owners, owner)
+			delete(s.due, owner)
+		}
+	}
+	return owners
+}
+
+func (s *sweeper) note(findings []replica.Finding) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range findings {
+		if f.Unjudged {
+			s.unjudged[f.Owner] = f.Files
+			wake(s.found)
+		}
+	}
+}
+
+func (s *sweeper) takeUnjudged() (owners map[piece.Owner]int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	owners, s.unjudged = s.unjudged, map[piece.Owner]int{}
+	return owners
 }
 
 // Ended says that the ledger shows an attempt as over, so that its tasks stop
 // and its files go without waiting for the next sweep.
 func (o *Office) Ended(attempt piece.Owner) {
-	t := o.term.Load()
-	if t == nil {
-		return
-	}
-	t.with(func(l *lead.Lead) { l.Ended(attempt) })
-	select {
-	case t.ended <- attempt:
-	default:
+	if t := o.term.Load(); t != nil {
+		t.with(func(l *lead.Lead) { l.Ended(attempt) })
+		t.sweeper.doubt(attempt)
 	}
 }
 
-// sweep asks the ledger about every owner, over and over, and releases what it
-// says is dead for good (rule 6). Silence from the ledger deletes nothing.
+// sweep asks about the owners that are running, or have just changed.
 func (t *term) sweep() {
-	kept := map[piece.Owner]question{}
 	ticker := time.NewTicker(sweepEvery)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-t.ctx.Done():
 			return
-		case owner := <-t.ended:
-			t.judge(owner)
+		case <-t.sweeper.doubted:
 		case <-ticker.C:
 			t.mu.Lock()
 			owners := t.decider.Owners()
 			t.mu.Unlock()
-			kept = t.judgeAll(owners, kept)
+			for _, owner := range owners {
+				t.sweeper.askAfter(owner, 0)
+			}
+		}
+		for _, owner := range t.sweeper.takeDue() {
+			if t.judge(owner) != nil {
+				t.sweeper.askAfter(owner, sweepEvery)
+			}
 		}
 	}
 }
 
-func (t *term) judgeAll(owners []piece.Owner, kept map[piece.Owner]question) map[piece.Owner]question {
-	var round time.Duration
-	for _, q := range kept {
-		round += q.took
-	}
-	still := map[piece.Owner]question{}
-	for _, owner := range owners {
-		if began := time.Now(); began.Sub(kept[owner].at) < max(keptFor, keptShare*round) {
-			still[owner] = kept[owner]
-		} else if t.judge(owner) == ledger.Kept {
-			// A long wait was for the ledger, and no work.
-			still[owner] = question{began, min(time.Since(began), 250*time.Millisecond)}
+// review asks, at leisure, about the owners that the audit has found.
+func (t *term) review() {
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-t.sweeper.found:
+		}
+		owners := t.sweeper.takeUnjudged()
+		for _, owner := range slices.Sorted(maps.Keys(owners)) {
+			began := time.Now()
+			if t.ctx.Err() == nil && t.judge(owner) != nil {
+				t.sweeper.note([]replica.Finding{{Owner: owner, Files: owners[owner], Unjudged: true}})
+				pause(t.ctx, sweepEvery/4)
+			}
+			pause(t.ctx, reviewRest*min(time.Since(began), mostWork))
 		}
 	}
-	return still
 }
 
-func (t *term) judge(owner piece.Owner) ledger.Life {
+// judge need not be called again for an owner that is alive or unknown: FollowFates tells when that changes.
+func (t *term) judge(owner piece.Owner) error {
 	ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
 	defer cancel()
 	fate, err := t.ledger.Fate(ctx, owner)
-	if err != nil {
-		return ledger.Unknown
+	if err != nil || fate.Life <= ledger.Alive {
+		return err
 	}
-	if fate.Life > ledger.Alive {
-		crash.OwnerJudged.Reach()
-		t.with(func(l *lead.Lead) {
-			if fate.Life == ledger.Dead {
-				l.Unshelve(owner)
-			}
-			l.Release(owner, fate.Keeps)
-		})
+	crash.OwnerJudged.Reach()
+	t.with(func(l *lead.Lead) {
+		if fate.Life == ledger.Dead {
+			l.Unshelve(owner)
+		}
+		l.Release(owner, fate.Keeps)
+	})
+	if fate.Pinned {
+		t.sweeper.askAfter(owner, pinnedFor)
 	}
-	return fate.Life
+	return nil
 }

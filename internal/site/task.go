@@ -27,27 +27,29 @@ var kernelOps = map[lead.Op]kernel.Op{
 	lead.Pack: kernel.Pack, lead.Unpack: kernel.Unpack,
 }
 
-func (w *Worker) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead.Outcome {
+func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead.Outcome {
 	began := time.Now()
-	borrower := piece.Owner(fmt.Sprint(borrowers, w.borrowed.Add(1)))
-	defer w.giveBack(borrower)
+	borrower := piece.Owner(fmt.Sprint(borrowers, s.borrowed.Add(1)))
+	defer s.giveBack(borrower)
 	var err error
 	switch t.Op {
 	case lead.Send:
-		err = w.send(ctx, t, borrower)
+		err = s.send(ctx, t, borrower)
 	case lead.Copy:
-		err = w.store.Fetch(ctx, w.mesh, store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: true}, t.Inputs[0].From)
+		err = s.store.Fetch(ctx, s.mesh, store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: true}, t.Inputs[0].From)
 	case lead.Confirm:
-		err = w.confirm(t)
+		err = s.confirm(t)
 		crash.PartsConfirmed.Reach()
+	case lead.Trim:
+		err = s.trim(t)
 	case lead.Reuse:
-		err = w.reuse(t)
+		err = s.reuse(t)
 	default:
-		err = w.compute(ctx, t, borrower, pause)
+		err = s.compute(ctx, t, borrower, pause)
 	}
 	slog.Debug("task", "op", t.Op.String(), "owner", t.Owner, "inputs", len(t.Inputs), "bytes", t.Bytes(), "to", t.To, "took", time.Since(began), "err", err)
 	if err == nil {
-		return lead.Outcome{Task: t.ID, Remembered: t.Recipe != nil && w.cache.has(*t.Recipe)}
+		return lead.Outcome{Task: t.ID, Remembered: t.Recipe != nil && s.cache.has(*t.Recipe)}
 	}
 	// A link that is down says so once, and not for each try of each of its parcels.
 	if errors.Is(err, kernel.ErrEvicted) {
@@ -216,4 +218,13 @@ func (w *Worker) confirm(t lead.Task) error {
 		})
 	}
 	return all.Wait()
+}
+
+// trim deletes a surplus copy, if the lead decided on that during this very session.
+func (s *shift) trim(t lead.Task) error {
+	if t.Session != s.session {
+		return fmt.Errorf("delete a surplus copy of %v: the decision is from an earlier connection", t.Inputs[0].File.Hash)
+	}
+	crash.SurplusUndeleted.Reach()
+	return s.store.Drop(t.Owner, t.Inputs[0].File.Hash)
 }

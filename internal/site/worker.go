@@ -6,12 +6,13 @@
 // and deletes files whose owners the ledger has called dead.
 //
 // Nothing here is a decision. When a stream breaks, its tasks end, paused or not, and
-// the next stream begins with everything that the node holds.
+// the next stream begins with all that the node holds for running jobs.
 package site
 
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -74,9 +75,11 @@ func (w *Worker) Run(ctx context.Context) {
 	}
 }
 
-// A shift is a worker's time with one lead, on one stream.
+// A shift is a worker's time with one lead, on one stream. A worker has one at a time, and all its
+// tasks have ended before the next begins. The deleting of surplus copies rests on that (replica/trim.go).
 type shift struct {
 	*Worker
+	session uint64
 	tasks   sync.WaitGroup
 	handles sync.Map // by task
 	links   links
@@ -99,8 +102,8 @@ func (s *shift) control(tasks []uint64, act func(handle)) {
 
 func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.Directive]) {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &shift{Worker: w, links: links{carrier: w.carrier}}
-	w.inventory.startOver(lead.News{Slots: w.slots, DiskSize: w.store.Size(), Recipes: w.cache.recipes()})
+	s := &shift{Worker: w, session: rand.Uint64(), links: links{carrier: w.carrier}}
+	w.inventory.startOver(lead.News{Slots: w.slots, Session: s.session, DiskSize: w.store.Size(), Recipes: w.cache.recipes()})
 	s.tasks.Go(func() { s.tell(ctx, stream) })
 	for {
 		directive, err := stream.Recv()
@@ -125,9 +128,9 @@ func (s *shift) tell(ctx context.Context, stream *mesh.Stream[lead.News, lead.Di
 		if to, _ := s.mesh.Lead(s.mesh.Self().Site()); to != stream.Peer() {
 			return
 		}
-		news := s.inventory.takeNews()
+		news, synced := s.inventory.takeNews()
 		news.Links, news.Refused = s.links.changes(), s.carrier.TakeRefused()
-		var now lead.Disk
+		now := lead.Disk{Synced: synced}
 		now.Free, now.Size = s.store.Space()
 		// The lead adds free space to what it knows the node to hold, so the two are told together.
 		if news.Full = now.Free <= 0; !news.Empty() || max(now.Free-told.Free, told.Free-now.Free) > now.Size/256 {
@@ -166,6 +169,9 @@ func (s *shift) obey(ctx context.Context, d lead.Directive) {
 	s.control(d.Cancel, func(h handle) { h.cancel() })
 	if len(d.Pause)+len(d.Resume) > 0 {
 		slog.Debug("slots change hands", "paused", d.Pause, "resumed", d.Resume)
+	}
+	if len(d.Questions) > 0 {
+		s.inventory.ask(d.Questions)
 	}
 	for _, r := range d.Release {
 		s.tasks.Go(func() { s.release(r) })

@@ -64,7 +64,7 @@ type unsent struct {
 }
 
 func censusOf(view site.View) Census {
-	c := Census{Lead: view.Lead, Up: len(view.Nodes), Absent: view.Absent, Short: view.Short - view.Fresh}
+	c := Census{Lead: view.Lead, Up: len(view.Nodes), Absent: view.Absent, Short: view.Short}
 	for _, n := range view.Nodes {
 		if c.Slots, c.Busy = c.Slots+n.Slots, c.Busy+n.Busy; n.Full {
 			c.Full = append(c.Full, n.Node)

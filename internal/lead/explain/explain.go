@@ -57,14 +57,12 @@ type Node struct {
 	Slots, Busy int
 	Full        bool
 	Draining    bool
-	// Stranded counts a draining node's files that have yet to be copied.
-	Stranded int
 }
 
 // Nodes lists the connected nodes.
 func Nodes(v lead.View) (nodes []Node) {
 	for n := range v.Nodes().All() {
-		nodes = append(nodes, Node{n.Name(), n.Slots(), n.Slotted().Len(), v.IsFull(n), n.IsDraining(), v.Stranded(n)})
+		nodes = append(nodes, Node{n.Name(), n.Slots(), n.Slotted().Len(), v.IsFull(n), n.IsDraining()})
 	}
 	return nodes
 }

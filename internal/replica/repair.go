@@ -1,0 +1,313 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"braid/internal/piece"
+)
+
+// This file works off the backlog: the files that are on too few nodes, or too many.
+//
+// A file that is down to its last copy is urgent, and is copied at once. So is one that lacks a
+// copy which no absent node can have, though that is throttled while jobs run. Any other waits
+// until its absent node has come back without it, has been drained or removed, or has been
+// away for longer than the grace period.
+//
+// The backlog's holders are kept exact. Nodes tell of every change, and one that joins is asked
+// which of these files it has. Each file is judged again at the moment when its turn comes.
+
+const (
+	// mostBacklog bounds the files in the backlog, which take about 250 bytes each. That is a dozen nodes' worth
+	// after ninety nights. Urgent files have as much room again. The rest are found by a later walk.
+	mostBacklog = 1 << 18
+	// tasksAtOnce is how many copies a node gives or takes at once, when they are not throttled.
+	tasksAtOnce = 4
+	// throttledRate is the bytes a second that each node gives or takes while jobs run: a fifth of a
+	// gigabit port. All nodes share a repair, so at a site of 400 a lost 4 TB takes a quarter of an hour.
+	throttledRate = 25 << 20
+	// A task that takes longer than this, and its file at this many bytes a second, is on a sick node.
+	overdueAfter, overdueRate = 10 * time.Second, 2 << 20
+	// retryAfter follows a task that failed, and sortEvery spaces out passes over the whole backlog.
+	retryAfter, sortEvery = time.Second, 500 * time.Millisecond
+	// mostBlocked is how many files one decision may pass over, because their nodes are busy. If it
+	// begins none, the next looks only after blockedFor, or when a task has ended.
+	mostBlocked, blockedFor = 64, 100 * time.Millisecond
+)
+
+type key struct {
+	owner piece.Owner
+	hash  piece.Hash
+}
+
+type file struct {
+	key
+	size    int64
+	copies  int // that it should have
+	holders []*node
+	// suspects are the absent nodes that may have the copies which it lacks. The slice is shared.
+	suspects  []*node
+	notBefore time.Duration
+	failures  uint8 // changes the lots, so that the next try is likely to be on another node
+	// busy says that a copy or a trim is under way. The file then stays in the backlog, so no second one can begin.
+	busy bool
+	// unneeded says that the ledger has given it up.
+	unneeded bool
+}
+
+// A need is what should be done with a file now. The most pressing comes first.
+type need uint8
+
+const (
+	lastCopy need = iota
+	lostCopy
+	surplusCopy
+	waiting
+	nothing
+)
+
+type backlog struct {
+	room  int // mostBacklog, but in tests
+	files map[key]*file
+	order []*file // the same, oldest first
+	// due has the files that were found to have each need, in the last pass.
+	due       [waiting][]*file
+	unsorted  bool
+	sortedAt  time.Duration
+	idleUntil time.Duration // all that is due was blocked, and no task has ended since
+	wake      time.Duration // when a file's need will change by itself, or 0
+}
+
+type change struct {
+	node *node
+	key
+	held bool
+}
+
+// apply reports whether the change is to a file in the backlog.
+func (b *backlog) apply(c change) bool {
+	f := b.files[c.key]
+	if f == nil {
+		return false
+	}
+	f.holders, b.unsorted = slices.DeleteFunc(f.holders, func(n *node) bool { return n == c.node }), true
+	if c.held {
+		f.holders = append(f.holders, c.node)
+	}
+	return !f.unneeded
+}
+
+func (b *backlog) abandon(k key) {
+	if f := b.files[k]; f != nil {
+		f.unneeded, b.unsorted = true, true
+	}
+}
+
+// enlist adds a file to the backlog, if it is not there and there is room.
+func (m *Manager) enlist(k key, size int64, holders, suspects []*node) {
+	b := &m.backlog
+	if b.files[k] != nil {
+		return
+	}
+	f := file{key: k, size: size, copies: m.site.Copies(k.owner), holders: holders, suspects: suspects, notBefore: m.now + settle}
+	switch need := m.needOf(&f, staying(m.nodes)); {
+	case need == nothing:
+	case len(b.files) < b.room || need == lastCopy && len(b.files) < 2*b.room:
+		kept := f
+		kept.holders = slices.Clone(holders)
+		b.files[k], b.order, b.unsorted = &kept, append(b.order, &kept), true
+	default:
+		m.audit.left++
+		m.audit.surveyed = min(m.audit.surveyed, m.audit.ended-1) // a look has no later page to end with
+	}
+}
+
+// probe asks a newcomer which of the backlog's files it has.
+func (m *Manager) probe(n *node) {
+	if n.unprobed = len(m.backlog.order) > 0; !n.unprobed {
+		m.endAbsence(n.name)
+		return
+	}
+	q := Question{Purpose: Probe, Files: make([]piece.Hash, len(m.backlog.order))}
+	for i, f := range m.backlog.order {
+		q.Files[i] = f.hash
+	}
+	m.site.Ask(n.name, q)
+}
+
+func (m *Manager) probed(n *node, a Answer) {
+	for _, stock := range a.Stocks {
+		for f := range stock.Files() {
+			m.backlog.apply(change{n, key{stock.Owner, f.Hash}, true})
+		}
+	}
+	n.unprobed = false
+	m.endAbsence(n.name)
+}
+
+// needOf judges a file, given how many nodes could keep a copy. Holders that have left become suspects.
+func (m *Manager) needOf(f *file, most int) need {
+	for _, n := range f.holders {
+		if n.gone {
+			f.suspects = append(slices.Clip(f.suspects), n)
+		}
+	}
+	f.holders = slices.DeleteFunc(f.holders, func(n *node) bool { return n.gone })
+	have, expected := staying(f.holders), 0
+	for _, n := range f.suspects {
+		if expected < f.copies-len(f.holders) && m.isExpected(n) {
+			expected++
+			m.backlog.wakeBy(n.since + m.grace)
+		}
+	}
+	switch {
+	case f.unneeded, len(f.holders) == 0, have == f.copies, m.site.Running(f.owner):
+		return nothing
+	case have > f.copies:
+		return surplusCopy
+	case have < most && len(f.holders) == 1:
+		return lastCopy
+	case have < most && have+expected < f.copies:
+		return lostCopy
+	case expected > 0:
+		return waiting
+	}
+	return nothing // every node has it
+}
+
+func (b *backlog) wakeBy(at time.Duration) { b.wake = min(cmp.Or(b.wake, at), at) }
+
+// sortBacklog finds what is due, and forgets the files that need nothing.
+func (m *Manager) sortBacklog() {
+	b, most := &m.backlog, staying(m.nodes)
+	b.due, b.unsorted, b.sortedAt, b.wake, b.idleUntil = [waiting][]*file{}, false, m.now, 0, 0
+	b.order = slices.DeleteFunc(b.order, func(f *file) bool {
+		switch need := m.needOf(f, most); {
+		case f.busy, need == waiting:
+		case need == nothing:
+			delete(b.files, f.key)
+			return true
+		case m.now < f.notBefore:
+			b.wakeBy(f.notBefore)
+		default:
+			b.due[need] = append(b.due[need], f)
+		}
+		return false
+	})
+	if len(b.order) == 0 {
+		b.files, b.order = map[key]*file{}, nil // a map never shrinks
+	}
+}
+
+func (m *Manager) workOffBacklog() {
+	b := &m.backlog
+	if (b.unsorted || b.wake > 0 && m.now >= b.wake) && m.now >= b.sortedAt+sortEvery {
+		m.sortBacklog()
+	}
+	// A newcomer may have the very copies that are about to be made. It does not take long to say.
+	if len(b.files) == 0 || m.now < b.idleUntil || slices.ContainsFunc(m.nodes, func(n *node) bool { return n.unprobed && m.now < n.since+settle }) {
+		return
+	}
+	most := staying(m.nodes)
+	b.idleUntil = m.now + blockedFor
+	for due := range waiting {
+		var blocked []*file
+		for len(b.due[due]) > 0 && len(blocked) < mostBlocked {
+			f := b.due[due][0]
+			if b.due[due] = b.due[due][1:]; m.needOf(f, most) != due {
+				b.unsorted = true
+			} else if !m.begin(f, due) {
+				blocked = append(blocked, f)
+			} else {
+				b.idleUntil = 0
+			}
+		}
+		b.due[due] = append(b.due[due], blocked...)
+	}
+}
+
+// begin reports whether the nodes that the file needs were free.
+func (m *Manager) begin(f *file, need need) bool {
+	throttled := need != lastCopy && m.site.Busy()
+	isFree := func(n *node) bool {
+		if throttled {
+			return n.tasks == 0 && m.now >= n.restUntil
+		}
+		return n.tasks < tasksAtOnce
+	}
+	if need == surplusCopy {
+		return m.trim(f, isFree)
+	}
+	sources := slices.Clone(f.holders)
+	slices.SortStableFunc(sources, func(a, b *node) int {
+		return cmp.Or(cmp.Compare(a.tasks, b.tasks), cmp.Compare(a.restUntil, b.restUntil))
+	})
+	if !isFree(sources[0]) {
+		return false
+	}
+	to := m.receiver(f, isFree)
+	if to == nil {
+		return false
+	}
+	task := Task{Op: Copy}
+	for _, n := range sources {
+		task.From = append(task.From, n.name)
+	}
+	m.start(to, f, task, m.occupy(f, sources[0], to))
+	return true
+}
+
+// occupy makes a file and some nodes busy with each other, until the function that it returns is called.
+func (m *Manager) occupy(f *file, nodes ...*node) (ended func(ok bool)) {
+	if f.busy {
+		panic("two tasks at once for file " + f.hash.String() + " of " + string(f.owner))
+	}
+	f.busy = true
+	for _, n := range nodes {
+		n.tasks++
+		n.restUntil = m.now + f.takes(throttledRate)
+	}
+	return func(ok bool) {
+		for _, n := range nodes {
+			n.tasks--
+		}
+		if f.busy, m.backlog.unsorted, m.backlog.idleUntil = false, true, 0; !ok {
+			f.notBefore, f.failures = m.now+retryAfter, f.failures+1
+		}
+	}
+}
+
+// A task is one that a node has been given.
+type task struct {
+	overdue time.Duration
+	cancel  func() // nil once it has ended
+}
+
+func (m *Manager) start(n *node, f *file, t Task, ended func(ok bool)) {
+	t.Owner, t.File = f.owner, f.File()
+	started := &task{overdue: m.now + overdueAfter + f.takes(overdueRate)}
+	started.cancel = m.site.Start(n.name, t, func(ok bool) {
+		started.cancel = nil
+		ended(ok)
+	})
+	m.tasks = append(m.tasks, started)
+}
+
+// cancelOverdue only asks. The file stays busy until the node has answered or left.
+func (m *Manager) cancelOverdue() {
+	m.tasks = slices.DeleteFunc(m.tasks, func(t *task) bool {
+		if t.cancel != nil && m.now >= t.overdue {
+			t.cancel()
+			return true
+		}
+		return t.cancel == nil
+	})
+}
+
+func (f *file) takes(bytesPerSecond float64) time.Duration {
+	return time.Duration(float64(f.size) / bytesPerSecond * float64(time.Second))
+}
+
+// File is the file as tasks name it.
+func (f *file) File() piece.File { return piece.File{Hash: f.hash, Size: f.size} }

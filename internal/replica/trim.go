@@ -1,0 +1,65 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+)
+
+// This file deletes surplus copies, as are left when a node returns after its files were copied.
+//
+// That is an exception to rule 6, since the file's owner lives. The danger is that two leads,
+// of which one is stale or cut off, each see four copies and each delete another, and so on until
+// none is left. A lead's list proves nothing either: a copy on it may be corrupt, or on a disk that
+// has been swapped. So a copy goes only in a round of three steps:
+//
+//  1. The lead names the survivors, as many as the file should have copies, and the other holders
+//     as victims. It notes each victim's session: its present connection to this lead.
+//  2. Every survivor reads the file from its disk, checks its hash, syncs it, and says so.
+//  3. Only then is each victim told to delete its copy, under the session that was noted. A node
+//     refuses that in any other session.
+//
+// The session is the fence. A node has one session at a time, and has ended all tasks of one before it
+// begins the next. A restart, with whatever disk, is a new session. So from step 1 until a victim deletes,
+// it has listened to this lead alone. And a lead has one round at a time for a file: the next begins only
+// when every victim has answered, or has lost its session.
+//
+// Why no file falls below its copies: of all rounds that ever delete a copy of it, by any lead, take the
+// one whose step 1 is the last, in real time. Each of its survivors had the file at its step 2. Could an
+// earlier round delete that copy afterwards? It would have noted the survivor's session before this
+// round began, and that session would have lasted past step 2. So it is the very session in which the
+// survivor confirmed, and both rounds are one lead's; but that lead would not have begun this round yet.
+// There is no later round, and this one does not name its own survivors. So deletion takes none of their
+// copies. The argument uses no clock and no ledger, and holds however long any node or lead is paused.
+
+// trim begins a round, if the survivors are free to read the file.
+func (m *Manager) trim(f *file, isFree func(*node) bool) bool {
+	survivors, victims := m.survivors(f)
+	if len(survivors) != f.copies || f.copies < 1 || len(victims) == 0 {
+		panic(fmt.Sprintf("file %v of %s should have %d copies, and would keep %d and lose %d", f.hash, f.owner, f.copies, len(survivors), len(victims)))
+	}
+	if slices.ContainsFunc(survivors, func(n *node) bool { return !isFree(n) }) {
+		return false
+	}
+	ended := m.occupy(f, survivors...)
+	m.startOnAll(survivors, Confirm, f, func(confirmed bool) {
+		// A survivor that has left or begun to drain has its copy all the same, but would soon need another.
+		if !confirmed || staying(survivors) < f.copies || slices.ContainsFunc(victims, func(n *node) bool { return n.gone }) {
+			ended(false)
+			return
+		}
+		m.startOnAll(victims, Trim, f, ended)
+	})
+	return true
+}
+
+// startOnAll calls ended when the task has ended on all of the nodes, and says whether it succeeded on all.
+func (m *Manager) startOnAll(nodes []*node, op Op, f *file, ended func(ok bool)) {
+	running, allOK := len(nodes), true
+	for _, n := range nodes {
+		m.start(n, f, Task{Op: op, Session: n.session}, func(ok bool) {
+			if running, allOK = running-1, allOK && ok; running == 0 {
+				ended(allOK)
+			}
+		})
+	}
+}
