@@ -2,11 +2,20 @@ package gauge
 
 import "time"
 
+// These are all of the package's constants. They were chosen by hand, and then tried on flapping
+// and on drifting links: see journal/flapping.md and journal/drift.md.
 const (
 	// swing is the least factor by which a rate must turn back to count as a flap.
 	swing = 1.5
 	// patience is the longest half of a flap. Slower changes are worth following.
 	patience = 20 * time.Second
+	// A link flaps after evenTurns turns, if its last two phases differ in length by at most
+	// the factor uneven, and after anyTurns turns whatever their lengths.
+	evenTurns, anyTurns, uneven = 3, 7, 3
+	// newMean is the factor by which a flap's mean must change before plans are given the new one.
+	newMean = 1.25
+	// A flap is over once a phase has lasted overdue times as long as the last one that went the same way, and grace more.
+	overdue, grace = 1.5, time.Second
 )
 
 // swings follows a rate until it has gone one way, back, and that way again in
@@ -55,14 +64,14 @@ func (s *swings) turn(now time.Duration) {
 		s.turns = 0
 	}
 	// A brief dip and a fall long after it are no flap, unless that too comes again.
-	even := !apart(s.last.length.Seconds(), s.this.length.Seconds(), 3)
-	if s.turns++; s.turns >= 3 && even || s.turns >= 7 {
+	even := !apart(s.last.length.Seconds(), s.this.length.Seconds(), uneven)
+	if s.turns++; s.turns >= evenTurns && even || s.turns >= anyTurns {
 		mean := (s.last.bytes + s.this.bytes) / max(s.last.length+s.this.length, 1).Seconds()
-		if now >= s.until || apart(mean, s.mean, 1.25) {
+		if now >= s.until || apart(mean, s.mean, newMean) {
 			s.mean = mean
 		}
 		s.low, s.high = min(s.last.extreme, s.this.extreme), max(s.last.extreme, s.this.extreme)
-		s.until = now + min(s.last.length*3/2+time.Second, patience) // the last phase that went this way
+		s.until = now + min(time.Duration(overdue*float64(s.last.length))+grace, patience)
 	}
 	s.last, s.this = s.this, phase{rising: !s.this.rising, extreme: s.rate}
 }

@@ -10,13 +10,6 @@ import (
 // find the ways that are cheapest at the present prices, pour each kind from its
 // dearer ways into its cheapest, and make strain steeper.
 
-// schedule is each round's steepness. It ends at the power 128, where a resource
-// that is 2% less full costs a thirteenth. Starting there would not converge.
-var schedule = [...]int{2, 3, 3, 3, 4, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 6, 6, 7, 7, 7}
-
-// sweeps is how often a round pours every option. More gain under 1%.
-const sweeps = 8
-
 func newModel(net *network, demands []demand) *model {
 	m := &model{
 		network: net, kinds: net.sortKinds(demands), trees: map[string]*tree{}, switching: switchCost,
@@ -108,16 +101,16 @@ func (m *model) explore(k *kind, paths []*tree, round int) {
 			dearest = max(dearest, m.quote(o))
 		}
 	}
-	k.drop(func(o *option) bool { return o.count == 0 && m.quote(o) > 1.1*dearest })
-	prospects := make([]prospect, 0, 64)
+	k.drop(func(o *option) bool { return o.count == 0 && m.quote(o) > keptWithin*dearest })
+	prospects := make([]prospect, 0, MaxSites)
 	for root := range k.choices.all() {
 		w := m.wayAlong(m.posted, &k.demand, paths[root])
 		prospects = append(prospects, prospect{w, m.cost(m.posted, &k.demand, w)})
 	}
 	slices.SortStableFunc(prospects, func(a, b prospect) int { return cmp.Compare(a.cost, b.cost) })
 	// Regrafting is dear, so the less promising reducers take turns at it.
-	for i, p := range prospects[:min(len(prospects), 8)] {
-		if p.merges && (i < 2 || (i+round)%3 == 0) {
+	for i, p := range prospects[:min(len(prospects), mostProspects)] {
+		if p.merges && (i < alwaysRegrafted || (i+round)%regraftEvery == 0) {
 			plain := way{tree: p.tree, copy: p.copy}
 			if m.cost(m.posted, &k.demand, plain) < min(p.cost, dearest) {
 				m.offer(k, plain)
@@ -146,15 +139,12 @@ func (m *model) exploreFunnels(k *kind, paths []*tree, dearest float64) {
 		}
 	}
 	slices.SortStableFunc(prospects, func(a, b prospect) int { return cmp.Compare(a.cost, b.cost) })
-	for _, p := range prospects[:min(len(prospects), 3)] {
+	for _, p := range prospects[:min(len(prospects), mostFunnels)] {
 		if p.tree = m.regraft(m.posted, &k.demand, p.tree, p.copy); m.cost(m.posted, &k.demand, p.way) < dearest {
 			m.offer(k, p.way)
 		}
 	}
 }
-
-// slack is the share of a member below which counts are taken as equal.
-const slack = 1e-6
 
 // vacant reports whether the site has fewer members than it had before.
 func (k *kind) vacant(site int) bool { return k.seated[site] < float64(k.had[site])-slack }
@@ -241,7 +231,7 @@ func (m *model) difference(from, to []use) []use {
 // grow about exponentially, so Newton's method runs on their logarithms.
 func (m *model) balance(change []use, fee, most float64) float64 {
 	low, high, count := 0.0, most, 0.0
-	for range 8 {
+	for range newtonSteps {
 		paid, saved := max(fee, 1e-300), max(-fee, 1e-300)
 		var paidRise, savedFall float64
 		for _, u := range change {

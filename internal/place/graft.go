@@ -11,13 +11,13 @@ func (m *model) regraft(t tariff, d *demand, start *tree, funnel int) *tree {
 	if m.Without.Relays {
 		return start
 	}
-	var room [64]int
+	var room [MaxSites]int
 	g := graft{model: m, tariff: t, demand: d, root: start.root, next: append(room[:0], start.next...), funnel: funnel}
 	if funnel >= 0 {
 		g.refund = m.carry(t, g.root, funnel, m.Rebate*d.out) / max(d.size, 1)
 	}
 	g.bundleUp()
-	for range 3 {
+	for range graftPasses {
 		moved := false
 		for _, s := range start.order {
 			if s != funnel && m.bundles[s].all.bytes > 0 && g.move(s) {
@@ -64,7 +64,7 @@ func (g *graft) move(s int) (moved bool) {
 	}
 	onward := g.onward(&branch)
 	size := g.sent(&branch)
-	best, lowest := was, (g.carry(g.tariff, s, was, size)+onward.from(was))*0.999
+	best, lowest := was, (g.carry(g.tariff, s, was, size)+onward.from(was))*worthGrafting
 	for to := range (g.live[s] &^ only(was)).all() {
 		if cost := g.carry(g.tariff, s, to, size); cost < lowest {
 			if cost += onward.from(to); cost < lowest {
@@ -91,7 +91,7 @@ type onward struct {
 	*graft
 	branch *bundle
 	known  siteSet
-	cost   [64]float64
+	cost   [MaxSites]float64
 }
 
 func (g *graft) onward(branch *bundle) onward {

@@ -45,8 +45,8 @@ func (net *network) sortKinds(demands []demand) []*kind {
 	}
 	// Among a few groups small differences decide the rounding. Among many they
 	// average out.
-	fits := min(0.25, float64(len(demands))/100) * weight / float64(len(demands))
-	for limit := kinds + net.n + 4; kinds < limit; kinds++ {
+	fits := min(looseFit, float64(len(demands))/groupsPerFit) * weight / float64(len(demands))
+	for limit := kinds + net.n + extraKinds; kinds < limit; kinds++ {
 		worst := 0
 		for g := range misfit {
 			if misfit[g] > misfit[worst] {
@@ -96,5 +96,5 @@ func (d *demand) unlike(e *demand) float64 {
 	for s := range d.held {
 		shape += math.Abs(d.held[s]*a - e.held[s]*b)
 	}
-	return shape*min(d.weight(), e.weight()) + 0.3*math.Abs(d.weight()-e.weight())
+	return shape*min(d.weight(), e.weight()) + sizeWeight*math.Abs(d.weight()-e.weight())
 }

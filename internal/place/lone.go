@@ -2,10 +2,6 @@ package place
 
 import "slices"
 
-// relaySeconds is what a relay adds beyond its links' own time: it stores a
-// piece and tells the driver, which orders the next hop.
-const relaySeconds = 0.1
-
 func (net *network) delay(from, to int) float64 {
 	if from == to {
 		return 0

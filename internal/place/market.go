@@ -16,10 +16,6 @@ func newMarket(groups, sites int) *Market {
 	return m
 }
 
-// switchCost is the share of a group's cost that a move must save. Measured
-// rates wobble by about this much.
-const switchCost = 0.05
-
 // bid enters a group that would cost so much at each site. A site wants most the
 // groups that it had before, then those that it holds the most of.
 func (b *Bid) bid(kind int, d *demand, cost []float64) {

@@ -4,10 +4,6 @@ import "math/bits"
 
 // This file estimates what is left of several sites' pieces once they are merged.
 
-// worthMerging is the most that a merge may leave of its input. A smaller
-// saving is within the sample's error, and does not pay for the wait.
-const worthMerging = 0.93
-
 // A keySet says which of 256 typical keys some sites have.
 type keySet [4]uint64
 

@@ -157,6 +157,3 @@ func (net *network) span(load []float64) (seconds float64) {
 	}
 	return seconds
 }
-
-// crumb is the load, in bytes, below which only rounding error is left.
-const crumb = 0.01

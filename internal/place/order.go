@@ -29,7 +29,7 @@ func (net *network) order(demands []demand, ways []way) []int {
 		lag[r] = net.pace[r] * inverse(total[r]+done[r])
 	}
 	order := make([]int, 0, len(demands))
-	stride := 1 + len(demands)/4096 // keeps a huge problem cheap, and as even to the eye
+	stride := 1 + len(demands)/orderSteps
 	for len(lanes) > 0 {
 		i := laggard(lanes, done, lag)
 		l := &lanes[i]

@@ -70,7 +70,7 @@ func (net *network) spanAt(site int, d *demand, count int) float64 {
 	}
 	load := make([]float64, len(net.pace))
 	add(load, net.uses(nil, d, way{tree: net.direct(site), copy: -1}), float64(count))
-	batches := min(count, 200) // enough to spread the copies within a percent or two
+	batches := min(count, copyBatches)
 	for range batches {
 		net.sendCopy(load, site, d.out*float64(count)/float64(batches))
 	}

@@ -39,13 +39,6 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 	return m.deal(priced.match(net.n)), cmp.Or(market, priced)
 }
 
-const (
-	// worthMoving is the share of its time that a job must save by new seats.
-	// Rounding alone makes one solution differ from the next by nearly as much.
-	worthMoving = 0.01
-	forbidden   = 1e30 // as a cost of switching
-)
-
 // crowded reports whether much of what the links have to carry is other work. A
 // move that gains this job nothing may then make room for another.
 func (m *model) crowded() bool {

@@ -33,7 +33,7 @@ const (
 )
 
 // A Problem is the unsent work of one stage, and the network as it is now.
-// Sites are numbered by their place in Sites, and there are at most 64.
+// Sites are numbered by their place in Sites, and there are at most MaxSites.
 type Problem struct {
 	Rule   Rule
 	Sites  []Site

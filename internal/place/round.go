@@ -41,9 +41,6 @@ func apportion(shares []float64, sum int) []int {
 	return whole
 }
 
-// repairs is the steepness of each pass that moves whole groups.
-var repairs = [...]int{5, 6, 7}
-
 // settle repairs the rounding. One group too many can double a slow link's time,
 // so members of the dearest ways move, by the strain that a whole one adds.
 func (m *model) settle() {
@@ -52,7 +49,7 @@ func (m *model) settle() {
 		for _, k := range m.kinds {
 			used := slices.DeleteFunc(slices.Clone(k.options), func(o *option) bool { return o.count == 0 })
 			slices.SortStableFunc(used, func(a, b *option) int { return cmp.Compare(m.quote(b), m.quote(a)) })
-			for _, o := range used[:min(len(used), 4+24/len(m.kinds))] {
+			for _, o := range used[:min(len(used), leastRepairs+sharedRepairs/len(m.kinds))] {
 				m.put(k, o, -1)
 				m.put(k, m.offer(k, m.cheapest(k, o.way)), 1)
 			}
@@ -60,14 +57,11 @@ func (m *model) settle() {
 	}
 }
 
-// few is the most groups for which it pays to search afresh at every site.
-const few = 12
-
 // cheapest finds the way on which a whole group of the kind adds the
 // least strain. The group must be off the load.
 func (m *model) cheapest(k *kind, now way) way {
 	lump, d := tariff(m.lump), &k.demand
-	best, lowest := now, 0.99*m.cost(lump, d, now)+m.entry(k, now.root)
+	best, lowest := now, worthRepairing*m.cost(lump, d, now)+m.entry(k, now.root)
 	try := func(w way, cost float64) {
 		if cost += m.entry(k, w.root); cost < lowest {
 			best, lowest = w, cost

@@ -91,9 +91,6 @@ func (net *network) describe(demands []demand, ways []way) Placement {
 	return p
 }
 
-// longest keeps an absurd estimate from overflowing a Duration.
-const longest = 365 * 24 * time.Hour
-
 func perLink[T any](net *network, value func(from, to int) T) [][]T {
 	rows, slab := make([][]T, net.n), make([]T, net.n*net.n)
 	for from := range rows {

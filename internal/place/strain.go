@@ -30,15 +30,6 @@ type model struct {
 	bundles        []bundle
 }
 
-const (
-	// gentle weighs the part of the price that is felt well short of full.
-	gentle = 0.01
-	// thrift is the share of its time that a job gives to halve its bytes.
-	thrift = 0.02
-	// overfull is where the steep part stops steepening, lest it overflow.
-	overfull = 4
-)
-
 func (m *model) power(fullness float64) float64 {
 	x := min(fullness, overfull)
 	for range m.steep {

@@ -69,7 +69,7 @@ func (m *model) carry(t tariff, from, to int, bytes float64) float64 {
 
 // intern returns the one tree with these edges.
 func (m *model) intern(root int, next []int) *tree {
-	var key [65]byte
+	var key [MaxSites + 1]byte
 	for s, to := range next {
 		key[s] = byte(to)
 	}

@@ -29,18 +29,15 @@ func (s Share) Mapped() (n int64) {
 	return n
 }
 
-// Smallest is the bytes of a group below which a task's fixed cost outweighs its work.
-const Smallest = 384 << 10
-
 // Groups says how many groups so many bytes should make. More groups use more
 // paths at once and end with a shorter tail; each costs a few tasks.
 func Groups(size int64) int {
-	balanced := int64(math.Sqrt(float64(size) / (8 << 10)))
+	balanced := int64(math.Sqrt(float64(size) / balance))
 	return max(Fewest(size), int(min(size/Smallest, balanced)))
 }
 
 // Fewest is the groups that so many bytes must make, or a reduce would strain a small node's memory.
-func Fewest(size int64) int { return int(max(1, size/(64<<20))) }
+func Fewest(size int64) int { return int(max(1, size/largest)) }
 
 // Cut returns the bounds of so many groups of about equal bytes.
 // If the marks are few, so are the groups.
@@ -145,7 +142,7 @@ func Observe(sides int, shares []Share) []piece.ObservedSide {
 		total += share.Bytes()
 	}
 	// A hot key is worth a new plan only if it dwarfs a group and is not tiny.
-	overfull := max(4*total/int64(Groups(total)), 2<<20)
+	overfull := max(hotGroups*total/int64(Groups(total)), leastHot)
 
 	observed := make([]piece.ObservedSide, sides)
 	for s := range observed {

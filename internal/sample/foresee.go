@@ -27,10 +27,6 @@ func (s Share) Times(factor float64) Share {
 // the marks that could be of hot keys. It fails if a key is hot in one file and rare
 // in another, for then other keys may be hot in the batches between.
 func Glimpse(files []File, batches int, combines bool) (Side, bool) {
-	const (
-		rarest   = 512      // a kept key has one row in so many
-		lightest = 64 << 10 // and these bytes
-	)
 	if len(files) < batches && !steady(files) {
 		return Side{}, false
 	}

@@ -108,10 +108,9 @@ func Thin(marks []piece.Mark, n int) []piece.Mark {
 	return slices.Clone(best[:n])
 }
 
-// marksFor keeps a sample near a thousandth of the bytes that it describes,
-// since it crosses a link while that link has nothing else to do.
+// marksFor is how many marks describe so many bytes.
 func marksFor(size int64) int {
-	return int(max(8, min(size/(24<<10), 1536), size/(8<<20)))
+	return int(max(leastMarks, min(size/bytesPerMark, usualMarks), size/(largest/marksPerGroup)))
 }
 
 // gather lists, best first, the keys that every file holding them must have

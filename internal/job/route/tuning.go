@@ -9,7 +9,7 @@ import "time"
 const (
 	// groupsPerSecond is the groups for each second that the slowest share needs to leave its site, on
 	// links that no other job wants. Among rivals, each of those groups must have slotsPerGroup task slots.
-	// Source: by hand, from the benchmark's rollups.
+	// Source: by hand.
 	groupsPerSecond, slotsPerGroup = 12, 3
 	// Slow links make at most timesUsual times the groups that a stage's bytes call for, and at most
 	// finest groups. Beyond that each group's tasks cost more than its shorter wait saves. Source: by hand.
@@ -18,7 +18,7 @@ const (
 	// group. It gives way to groupsPerSlot groups for each of the cluster's slots. Source: by hand.
 	broadcastRatio, groupsPerSlot = 4, 4
 	// beyondChance is how many times too large a group must be for an early layout to be given up.
-	// Source: by hand; a sample's own error makes groups two or three times too large.
+	// Source: by hand.
 	beyondChance = 6
 
 	// usualBand is the bytes for one combine task: about a second of a slot (slotRate). The first tasks have
