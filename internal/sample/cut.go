@@ -40,7 +40,7 @@ func Groups(size int64) int {
 func Fewest(size int64) int { return int(max(1, size/largest)) }
 
 // Cut returns the bounds of so many groups of about equal bytes.
-// If the marks are few, so are the groups.
+// There are fewer if the marks are few, or their keys very long.
 func Cut(shares []Share, groups int) (bounds piece.Bounds) {
 	var all []Mark
 	var left int64
@@ -50,9 +50,11 @@ func Cut(shares []Share, groups int) (bounds piece.Bounds) {
 		}
 	}
 	slices.SortFunc(all, func(a, b Mark) int { return bytes.Compare(a.Key, b.Key) })
+	keyBytes := 1
 	for _, m := range all {
-		left += m.Bytes
+		left, keyBytes = left+m.Bytes, keyBytes+len(m.Key)
 	}
+	groups = max(1, min(groups, mostKeyBytes/(keyBytes/max(len(all), 1)+markBytes)))
 	each, filled := left/int64(groups), int64(0)
 	for len(all) > 0 && groups > 1 {
 		same, size := 0, int64(0)

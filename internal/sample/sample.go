@@ -82,7 +82,7 @@ func Merge(files []File, combines bool) Side {
 	}
 	side.Bytes = int64(float64(side.Mapped) * float64(side.Rows) / float64(mappedRows))
 
-	if n := marksFor(side.Bytes); len(keys) > n {
+	if n := marksFor(side.Bytes, keys); len(keys) > n {
 		keys, floor = keys[:n], priority(keys[n].Rows, keys[n].Lot)
 	}
 	var total float64
@@ -108,9 +108,13 @@ func Thin(marks []piece.Mark, n int) []piece.Mark {
 	return slices.Clone(best[:n])
 }
 
-// marksFor is how many marks describe so many bytes.
-func marksFor(size int64) int {
-	return int(max(leastMarks, min(size/bytesPerMark, usualMarks), size/(largest/marksPerGroup)))
+// marksFor is how many of these keys, from the first, should describe so many bytes.
+func marksFor(size int64, keys []tally) (n int) {
+	wanted := min(len(keys), int(max(leastMarks, min(size/bytesPerMark, usualMarks), size/(largest/marksPerGroup))))
+	for room := mostKeyBytes; n < wanted && room > 0; n++ {
+		room -= len(keys[n].Key) + markBytes
+	}
+	return n
 }
 
 // gather lists, best first, the keys that every file holding them must have

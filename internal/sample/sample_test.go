@@ -125,3 +125,28 @@ func TestAGlimpseShowsOnlyAKeyThatIsHotThroughout(t *testing.T) {
 		t.Errorf("of all the files of a side it made %+v (%v), want both hot keys", side, ok)
 	}
 }
+
+func TestLongKeysInTerabytesStillFitInAMessage(t *testing.T) {
+	const keys, keyBytes = 300_000, 250
+	file := sample.File{Rows: keys, Bytes: 2e12}
+	for k := range uint64(keys) {
+		file.Marks = append(file.Marks, piece.Mark{Key: append(make(piece.Key, keyBytes-8), key(k)...), Lot: uint32(k * 2654435761), Rows: 1})
+	}
+	side := sample.Merge([]sample.File{file}, false)
+	if size := len(side.Marks) * keyBytes; size > 8<<20 || size < 4<<20 {
+		t.Errorf("the sample's keys take %d bytes, want nearly 8 MiB", size)
+	}
+	// Other sites have other keys, so there are marks enough for far more bounds.
+	var shares []sample.Share
+	for site := range byte(4) {
+		own := side
+		own.Marks = slices.Clone(side.Marks)
+		for i, m := range own.Marks {
+			own.Marks[i].Key = append(piece.Key{site}, m.Key[1:]...)
+		}
+		shares = append(shares, sample.Share{own})
+	}
+	if size := len(sample.Cut(shares, sample.Groups(8e12))) * keyBytes; size > 8<<20 || size < 4<<20 {
+		t.Errorf("the bounds take %d bytes, want nearly 8 MiB", size)
+	}
+}
