@@ -36,8 +36,10 @@ const (
 	Tick = 100 * time.Millisecond
 	// reviewEvery is the time between looks at all that is under way. It is half of that between matchings.
 	reviewEvery = 500 * time.Millisecond
-	// recallFor bounds the wait for sites' memos. Any one site's is usually whole.
+	// recallFor is the wait for more sites' memos, once one has brought a layout. Any one site's is usually whole.
 	recallFor = 3 * time.Second
+	// longestRecall is the wait for the first such memo. It is what the largest message needs at 5 Mbit/s.
+	longestRecall = 2 * time.Minute
 )
 
 // Config describes one attempt, whose input is pinned.
@@ -99,6 +101,7 @@ type Driver struct {
 	proposer Router
 	watch    *watch.Watch
 
+	impossible      string // why it can never run, if that is plain from the start
 	began, reviewAt time.Duration
 	rank            piece.Rank
 	planning        planning
@@ -110,8 +113,8 @@ type Driver struct {
 
 // New returns a driver that has ordered nothing yet.
 func New(c Config, now time.Duration) *Driver {
-	names := c.chooseSites()
-	d := &Driver{Config: c, began: now, rank: c.Rank, planning: newPlanning()}
+	names, impossible := c.chooseSites()
+	d := &Driver{Config: c, began: now, rank: c.Rank, planning: newPlanning(), impossible: impossible}
 	d.rules = rules.New(rules.Config{Sites: names, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits}, now)
 	view := &d.rules.View
 	d.router = route.New(route.Config{
@@ -162,6 +165,9 @@ func (d *Driver) Unpublished() { d.rules.Unpublished() }
 
 // Decide returns what to do now. Time is counted as for the Atlas.
 func (d *Driver) Decide(now time.Duration) Decisions {
+	if d.impossible != "" {
+		return Decisions{Fail: d.impossible}
+	}
 	wasLive := d.rules.Live()
 	d.tick(now)
 	review := d.rules.Live() != wasLive || now >= d.reviewAt

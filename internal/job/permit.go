@@ -19,18 +19,29 @@ func (c Config) data() permit.Data {
 
 // chooseSites lists the sites that the job uses: its driver's, those that hold its input,
 // and those that are open to its work. The sites of last resort are added only if the
-// second copy of the output needs one.
-func (c Config) chooseSites() []piece.Site {
-	names := c.Atlas.Rules.Sites(c.data(), c.Atlas.Sites(), permit.Work)
-	if len(names) < 2 {
-		names = c.Atlas.Sites()
-	}
-	names = append(names, c.Self)
+// second copy of the output needs one. A job has room for rules.MaxSites. In a larger cluster
+// it does without some that hold no input, and if that is not enough it has only a failure.
+func (c Config) chooseSites() (sites []piece.Site, failure string) {
+	sites = []piece.Site{c.Self}
 	for _, holders := range c.Holders {
-		names = append(names, holders...)
+		sites = append(sites, holders...)
 	}
-	slices.Sort(names)
-	return slices.Compact(names)
+	slices.Sort(sites)
+	if sites = slices.Compact(sites); len(sites) > rules.MaxSites {
+		return []piece.Site{c.Self}, fmt.Sprintf("it needs %d sites, for its input and its driver, and one job can use at most %d; "+
+			"divide its input among several tables, and run a job on each", len(sites), rules.MaxSites)
+	}
+	open := c.Atlas.Rules.Sites(c.data(), c.Atlas.Sites(), permit.Work)
+	if len(open) < 2 {
+		open = c.Atlas.Sites()
+	}
+	for _, name := range open {
+		if len(sites) < rules.MaxSites && !slices.Contains(sites, name) {
+			sites = append(sites, name)
+		}
+	}
+	slices.Sort(sites)
+	return sites, ""
 }
 
 // Forgone lists the savings that the job's plan must do without: those that were turned

@@ -22,7 +22,9 @@ func (r *recall) hear(from piece.Site, memo *order.Memo) {
 	r.Observed = append(r.Observed, memo.Observed...)
 }
 
-// finishRecall ends the wait once every site in reach has answered, or after recallFor.
+// finishRecall ends the wait once every site in reach has answered. Otherwise it goes on for as long as
+// a memo may be on its way: the layouts of a large stage are megabytes, and to miss them throws its exchange
+// away. A site that will never answer costs little, since its connection breaks within seconds.
 func (d *Driver) finishRecall() {
 	r := d.recall
 	if r == nil || r.over {
@@ -31,7 +33,7 @@ func (d *Driver) finishRecall() {
 	awaited := slices.ContainsFunc(d.sites, func(s *site) bool {
 		return !r.answered[s.name] && (d.Atlas.Connection(s.name) != 0 || len(r.Feeds) == 0 && d.Atlas.Live(s.name, d.rules.Now()))
 	})
-	if awaited && d.rules.Now() < d.began+recallFor {
+	if waited := d.rules.Now() - d.began; awaited && (waited < recallFor || len(r.Layouts) == 0 && waited < longestRecall) {
 		return
 	}
 	r.over = true

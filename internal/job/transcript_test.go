@@ -148,6 +148,8 @@ func (c *conversation) report(t *testing.T, command string, words []string) orde
 		return order.Report{Shortage: &order.Shortage{State: order.Evicted}}
 	case "admits":
 		return order.Report{Shortage: &order.Shortage{}}
+	case "forgets": // it has a new lead
+		return order.Report{Fresh: true, Recalled: &order.Memo{}}
 	case "recalls":
 		return order.Report{Fresh: true, Recalled: &c.memo}
 	}

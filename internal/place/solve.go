@@ -1,6 +1,7 @@
 package place
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -8,6 +9,9 @@ import (
 
 // Solve places the problem's groups by its rule.
 func Solve(p Problem) Placement {
+	if len(p.Sites) > MaxSites {
+		panic(fmt.Sprintf("place: a problem has %d sites, and the most is %d", len(p.Sites), MaxSites))
+	}
 	// One group cannot be dealt in proportion to anything. It would go to the
 	// largest site every time, however slow the links there.
 	if p.Rule == Hash && len(p.Groups) == 1 && p.Groups[0].Was < 0 {

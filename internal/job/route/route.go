@@ -88,7 +88,7 @@ func New(c Config, view *rules.View) *Router {
 // Home proposes the site where the next stage maps a final group.
 func (r *Router) Home(final *rules.Group) int {
 	g := r.notes(final.Stage()).groups[final.Number()]
-	others := slices.Collect((r.view.Live() &^ r.shunned).All())
+	others := slices.Collect((r.view.Live() &^ r.shunned &^ r.view.Barred()).All())
 	if !r.shunned.Has(g.home()) || len(others) == 0 {
 		return g.home()
 	}
