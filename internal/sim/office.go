@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/internal/job"
@@ -234,7 +235,7 @@ func (a *attempt) persist(write func(ledger.Job) (ledger.Job, error), then func(
 func (a *attempt) start(pins []ledger.Pin, recall bool) {
 	j := a.record
 	c := job.Config{
-		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Options: job.Options{Limits: a.limits},
+		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.site.name, Atlas: a.atlas, Recall: recall, Options: job.Options{Limits: a.limits}, NewRouter: a.wildRouter,
 		Allowance: piece.Allowance{Own: j.Limits},
 		Holders:   map[string][]piece.Site{}, Versions: map[string]int64{}, Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User, Turn: epoch.Add(a.now).UnixMilli()},
 	}
@@ -269,6 +270,14 @@ func (a *attempt) decide() {
 	a.stirred = false
 	decisions := a.driver.Decide(a.clock())
 	a.witness.overhear(&decisions)
+	for _, refusal := range decisions.Refused {
+		// A site may have been barred since a route was chosen, and the router finds that out only at its next review.
+		if why := refusal.Error(); a.wildRouter != nil {
+			a.reach("refused: " + why)
+		} else if !strings.Contains(why, "may not go to") {
+			a.violate("%s refused its router's proposal: %s", a.name, why)
+		}
+	}
 	for _, orders := range decisions.Orders {
 		l := a.lines[a.byName[orders.To].number]
 		a.witness.ordered(a, orders)

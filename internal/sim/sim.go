@@ -20,6 +20,8 @@ import (
 	"runtime/debug"
 	"time"
 
+	"braid/internal/job"
+	"braid/internal/job/rules"
 	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/order"
@@ -83,6 +85,8 @@ type settings struct {
 	tidying bool
 	// wildScheduler, if it is set, makes each lead's scheduler. Its proposals may be refused.
 	wildScheduler func() lead.Scheduler
+	// wildRouter does the same for each driver's router.
+	wildRouter func(*rules.View) job.Router
 }
 
 // pace is how often the deciders are called.

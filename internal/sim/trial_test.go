@@ -44,6 +44,8 @@ type trial struct {
 	programs map[*query]*program
 	files    map[piece.Hash]*content
 	hasty    bool
+	// luck is the further time that jobs are given to end, if their routes are drawn at random.
+	luck time.Duration
 	// evictions is the percentage of paused tasks that their nodes have no memory to keep.
 	evictions int
 	// users submit the jobs. Without any, one nameless user does.
@@ -91,7 +93,7 @@ func (w *trial) chaos() {
 		w.after(w.between(0, w.storm.until/2), func() { w.drawJob(fmt.Sprint("job", i)) })
 	}
 	w.runUntil(math.MaxInt64, func() bool { return w.now > w.storm.until && w.storm.uncured == 0 })
-	healed := w.now
+	healed := w.now + w.luck
 	w.runUntil(healed+endWithin, w.allEnded)
 	late := slices.DeleteFunc(slices.Clone(w.queries), func(q *query) bool { return q.State.Ended() })
 	if !w.runUntil(healed+mournWithin, w.allEnded) {

@@ -133,7 +133,8 @@ func (j *Job) Cut(st *Stage, c Cut) error {
 }
 
 // checkCuts makes sure that every key falls into exactly one group, and every group into exactly one
-// band of each share. A stage that is Single needs all its rows in one reduce, to be right at all.
+// band of each share. A stage that is Single needs all its rows in one reduce. So does one with no side
+// to read, such as SELECT 1, for each of its groups would write the same rows.
 func (st *Stage) checkCuts(layout *order.Layout) error {
 	var last piece.Key
 	for i, bound := range layout.Bounds {
@@ -142,7 +143,7 @@ func (st *Stage) checkCuts(layout *order.Layout) error {
 		}
 		last = bound
 	}
-	if st.spec.Single && layout.Groups() > 1 {
+	if (st.spec.Single || len(st.spec.Sides) == 0) && layout.Groups() > 1 {
 		return fmt.Errorf("it must have one group, not %d", layout.Groups())
 	}
 	if !layout.Cuts(st.feed) || layout.Stage != st.spec.ID {
