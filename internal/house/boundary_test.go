@@ -20,7 +20,6 @@ func TestDecidersTypesHaveFewMethods(t *testing.T) {
 			}
 		}
 	}
-	delete(methods, "internal/job/route.Router")
 	for name, n := range methods {
 		if n > mostMethods {
 			t.Errorf("%s has %d methods; the most is %d", name, n, mostMethods)

@@ -121,7 +121,7 @@ func New(c Config, now time.Duration) *Driver {
 		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Patient: c.Patient,
 	}, view)
 	d.watch = watch.New(watch.Config{Atlas: c.Atlas, Deadline: c.Deadline, TakenOver: c.Recall}, view, d.router)
-	d.Job, d.proposer = explain.New(c.Self, view, d.router, d.watch), d.router
+	d.Job, d.proposer = explain.New(c.Self, view, d.router.Report(), d.watch), d.router
 	if c.NewRouter != nil {
 		d.proposer = c.NewRouter(view)
 	}

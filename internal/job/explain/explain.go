@@ -28,12 +28,12 @@ type Job struct {
 	driver piece.Site
 	sites  []piece.Site
 	view   *rules.View
-	router *route.Router
+	router route.Report
 	watch  *watch.Watch
 }
 
 // New explains the attempt that is driven from a site.
-func New(driver piece.Site, view *rules.View, router *route.Router, watch *watch.Watch) Job {
+func New(driver piece.Site, view *rules.View, router route.Report, watch *watch.Watch) Job {
 	return Job{driver, view.Sites(), view, router, watch}
 }
 

@@ -50,13 +50,6 @@ func (st *stage) wholeBytes() (size int64) {
 	return size
 }
 
-func (r *Router) slots() (slots int) {
-	for site := range r.sites {
-		slots += r.bulletin(site).Slots
-	}
-	return slots
-}
-
 // sendingTimes is the seconds that each share would take to leave its site by all links at once.
 func (r *Router) sendingTimes(st *stage, samples []sample.Share) []float64 {
 	times := make([]float64, len(samples))

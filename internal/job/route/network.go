@@ -5,8 +5,26 @@ import (
 	"slices"
 	"time"
 
+	"braid/internal/job/rules"
+	"braid/internal/order"
+	"braid/internal/piece"
 	"braid/internal/place"
 )
+
+// A cluster is the sites and links as one job can use them.
+type cluster struct {
+	// Evicted sites have taken the job's disk space, and are sent nothing. Sites of
+	// LastResort keep its output only if no other can. Both may be changed at any time.
+	Evicted, LastResort rules.SiteSet
+	// shunned are the sites whose disks the job has filled once. They are given no groups to reduce.
+	shunned rules.SiteSet
+
+	config Config
+	view   *rules.View
+	sites  []piece.Site
+	rank   piece.Rank // which says whose traffic goes before the job's
+	net    *network   // as the present decision sees it, once it has looked
+}
 
 // A network is the atlas as one driver sees it at one moment.
 type network struct {
@@ -15,25 +33,25 @@ type network struct {
 }
 
 // network is made only if something has to be routed, and then once for each decision.
-func (r *Router) network() *network {
-	if r.net == nil {
-		r.net = r.newNetwork()
+func (c *cluster) network() *network {
+	if c.net == nil {
+		c.net = c.newNetwork()
 	}
-	return r.net
+	return c.net
 }
 
-func (r *Router) newNetwork() *network {
-	n, usualQueue := &network{}, r.usualQueue()
+func (c *cluster) newNetwork() *network {
+	n, usualQueue := &network{}, c.usualQueue()
 	var measured []float64
-	for from, name := range r.sites {
-		b := r.bulletin(from)
-		site := place.Site{Up: r.isLive(from), Leaving: r.LastResort.Has(from), Barred: r.view.Barred().Has(from)}
-		if r.HasRoom(from) && !r.shunned.Has(from) {
+	for from, name := range c.sites {
+		b := c.bulletin(from)
+		site := place.Site{Up: c.isLive(from), Leaving: c.LastResort.Has(from), Barred: c.view.Barred().Has(from)}
+		if c.HasRoom(from) && !c.shunned.Has(from) {
 			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate, max(0, b.Queue-usualQueue)
 		}
-		links := make([]place.Link, len(r.sites))
-		for j, to := range r.sites {
-			links[j].Rate, links[j].Shaky = r.config.Atlas.Rate(r.view.Now(), name, to)
+		links := make([]place.Link, len(c.sites))
+		for j, to := range c.sites {
+			links[j].Rate, links[j].Shaky = c.config.Atlas.Rate(c.view.Now(), name, to)
 			links[j].Delay = b.Links[to].RTT / 2
 			if links[j].Rate > 0 {
 				measured = append(measured, links[j].Rate)
@@ -47,24 +65,24 @@ func (r *Router) newNetwork() *network {
 	}
 	for from, links := range n.links {
 		for to := range links {
-			if links[to].Rate = cmp.Or(links[to].Rate, guess); !r.canSend(from, to) {
+			if links[to].Rate = cmp.Or(links[to].Rate, guess); !c.canSend(from, to) {
 				links[to] = place.Link{}
 			}
 		}
 	}
 	n.markPlain()
-	for site := range r.view.Live().All() {
-		r.addBacklog(n, r.bulletin(site).Loads)
+	for site := range c.view.Live().All() {
+		c.addBacklog(n, c.bulletin(site).Loads)
 	}
 	return n
 }
 
-func (r *Router) canSend(from, to int) bool {
-	return from != to && r.isLive(from) && r.isLive(to) && !r.view.Barred().Has(to) && !r.bulletin(from).Links[r.sites[to]].Down && r.HasRoom(to)
+func (c *cluster) canSend(from, to int) bool {
+	return from != to && c.isLive(from) && c.isLive(to) && !c.view.Barred().Has(to) && !c.bulletin(from).Links[c.sites[to]].Down && c.HasRoom(to)
 }
 
 // HasRoom reports whether a site can take more of the job's files.
-func (r *Router) HasRoom(site int) bool { return !r.bulletin(site).Full && !r.Evicted.Has(site) }
+func (c *cluster) HasRoom(site int) bool { return !c.bulletin(site).Full && !c.Evicted.Has(site) }
 
 // rateFrom is the bytes a second of all a site's links together.
 func (n *network) rateFrom(site int) (rate float64) {
@@ -86,13 +104,44 @@ func (n *network) linksWith(backlog func(from, to int, others int64) int64) (lin
 }
 
 // usualQueue is the queue of the average slot. Waiting that long is no reason to shun a site.
-func (r *Router) usualQueue() time.Duration {
+func (c *cluster) usualQueue() time.Duration {
 	var all, slots time.Duration
-	for site := range r.view.Live().All() {
-		b := r.bulletin(site)
+	for site := range c.view.Live().All() {
+		b := c.bulletin(site)
 		all, slots = all+b.Queue*time.Duration(b.Slots), slots+time.Duration(b.Slots)
 	}
 	return all / max(slots, 1)
+}
+
+func (c *cluster) bulletin(site int) order.Bulletin { return c.config.Atlas.Bulletin(c.sites[site]) }
+
+func (c *cluster) isLive(site int) bool { return c.view.Live().Has(site) }
+
+func (c *cluster) slots() (slots int) {
+	for site := range c.sites {
+		slots += c.bulletin(site).Slots
+	}
+	return slots
+}
+
+// addBacklog counts the jobs that go before this one, and those of about its
+// size: they share the links for most of its life, so they should be placed as
+// one. Far larger jobs only get what it leaves.
+func (c *cluster) addBacklog(n *network, loads []order.Load) {
+	near := c.rank
+	near.Work += nearWork
+	for _, load := range loads {
+		if load.Attempt == c.config.Attempt || load.Rank.Compare(near) > 0 {
+			continue
+		}
+		for a, row := range load.KiB {
+			for b, kib := range row {
+				if i, j := c.view.Number(load.Sites[a]), c.view.Number(load.Sites[b]); kib > 0 && i >= 0 && j >= 0 {
+					n.links[i][j].Backlog += kib << 10
+				}
+			}
+		}
+	}
 }
 
 // A matrix has bytes by sender, then receiver.

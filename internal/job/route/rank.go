@@ -76,7 +76,7 @@ func (r *Router) Rerank(base piece.Rank) piece.Rank {
 // Load returns the traffic that the attempt still plans, if it is enough for
 // other drivers to reckon with.
 func (r *Router) Load() (order.Load, bool) {
-	load := order.Load{Attempt: r.config.Attempt, Rank: r.rank, Sites: r.sites, KiB: r.Unsent()}
+	load := order.Load{Attempt: r.config.Attempt, Rank: r.rank, Sites: r.sites, KiB: r.Report().Unsent()}
 	var total int64
 	for _, row := range load.KiB {
 		for to, size := range row {
@@ -84,24 +84,4 @@ func (r *Router) Load() (order.Load, bool) {
 		}
 	}
 	return load, total > leastLoad
-}
-
-// addBacklog counts the jobs that go before this one, and those of about its
-// size: they share the links for most of its life, so they should be placed as
-// one. Far larger jobs only get what it leaves.
-func (r *Router) addBacklog(n *network, loads []order.Load) {
-	near := r.rank
-	near.Work += nearWork
-	for _, load := range loads {
-		if load.Attempt == r.config.Attempt || load.Rank.Compare(near) > 0 {
-			continue
-		}
-		for a, row := range load.KiB {
-			for b, kib := range row {
-				if i, j := r.view.Number(load.Sites[a]), r.view.Number(load.Sites[b]); kib > 0 && i >= 0 && j >= 0 {
-					n.links[i][j].Backlog += kib << 10
-				}
-			}
-		}
-	}
 }

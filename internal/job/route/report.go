@@ -9,22 +9,27 @@ import (
 	"braid/internal/place"
 )
 
-// This file answers those who explain a job, or judge whether it will end. It changes no route.
+// A Report answers those who explain a job, or judge whether it will end. It is
+// always up to date, and gives them no way to change a route.
+type Report struct{ of *Router }
+
+// Report returns the router's.
+func (r *Router) Report() Report { return Report{r} }
 
 // Network is the sites and links as the router would see them now. A link's Backlog is other jobs' alone.
-func (r *Router) Network() ([]place.Site, [][]place.Link) {
-	net := r.newNetwork()
+func (r Report) Network() ([]place.Site, [][]place.Link) {
+	net := r.of.newNetwork()
 	return net.sites, net.links
 }
 
 // Unsent is the bytes that the job has committed to each link or plans for it, by sender and receiver.
-func (r *Router) Unsent() [][]int64 {
-	r.sync()
-	unsent := newMatrix(len(r.sites))
+func (r Report) Unsent() [][]int64 {
+	r.of.sync()
+	unsent := newMatrix(len(r.of.sites))
 	for from, row := range unsent {
 		for to := range row {
-			row[to] = r.owed[from][to]
-			for _, st := range r.stages {
+			row[to] = r.of.owed[from][to]
+			for _, st := range r.of.stages {
 				row[to] += st.matching.plannedFor(from, to)
 			}
 		}
@@ -33,13 +38,13 @@ func (r *Router) Unsent() [][]int64 {
 }
 
 // IsSending reports whether any bytes are committed to a link.
-func (r *Router) IsSending() bool {
-	r.sync()
-	return slices.ContainsFunc(r.owed, func(row []int64) bool { return slices.Max(row) > 0 })
+func (r Report) IsSending() bool {
+	r.of.sync()
+	return slices.ContainsFunc(r.of.owed, func(row []int64) bool { return slices.Max(row) > 0 })
 }
 
 // LongestHop is the time that the largest file under way needs on its link.
-func (r *Router) LongestHop() time.Duration {
+func (r Report) LongestHop() time.Duration {
 	var seconds float64
 	r.anyGroup(func(g *group) bool {
 		for _, h := range g.owes {
@@ -53,29 +58,29 @@ func (r *Router) LongestHop() time.Duration {
 }
 
 // Shunned is the sites that are given no groups to reduce.
-func (r *Router) Shunned() rules.SiteSet { return r.shunned }
+func (r Report) Shunned() rules.SiteSet { return r.of.shunned }
 
 // HasUsed reports whether a site has been given anything beyond its own input.
-func (r *Router) HasUsed(site int) bool {
+func (r Report) HasUsed(site int) bool {
 	return r.anyGroup(func(g *group) bool { return g.reducer == site || (g.Visited | g.Holders()).Has(site) })
 }
 
 // IsStranded reports whether all is reduced, but some part of the output has no way to a second site.
-func (r *Router) IsStranded() bool {
-	st := r.view.Output()
-	return st != nil && st.IsFinal() && slices.ContainsFunc(r.notes(st).groups, func(g *group) bool {
-		return g.Holders().Len() < r.view.Copies() && len(g.spread) == 0
+func (r Report) IsStranded() bool {
+	st := r.of.view.Output()
+	return st != nil && st.IsFinal() && slices.ContainsFunc(r.of.notes(st).groups, func(g *group) bool {
+		return g.Holders().Len() < r.of.view.Copies() && len(g.spread) == 0
 	})
 }
 
-func (r *Router) anyGroup(is func(*group) bool) bool {
-	r.sync()
-	return slices.ContainsFunc(r.stages, func(st *stage) bool { return slices.ContainsFunc(st.groups, is) })
+func (r Report) anyGroup(is func(*group) bool) bool {
+	r.of.sync()
+	return slices.ContainsFunc(r.of.stages, func(st *stage) bool { return slices.ContainsFunc(st.groups, is) })
 }
 
 // Matching gives the time that a stage's latest matching expects it to need, and its first matching, if any.
-func (r *Router) Matching(st *rules.Stage) (left time.Duration, first *Market) {
-	m := r.notes(st).matching
+func (r Report) Matching(st *rules.Stage) (left time.Duration, first *Market) {
+	m := r.of.notes(st).matching
 	return m.left, m.market
 }
 
@@ -90,10 +95,10 @@ type Account struct {
 }
 
 // Account describes a group.
-func (r *Router) Account(facts *rules.Group) Account {
-	st := r.notes(facts.Stage())
+func (r Report) Account(facts *rules.Group) Account {
+	st := r.of.notes(facts.Stage())
 	g := st.groups[facts.Number()]
-	a := Account{History: g.History, Held: make([]int64, len(r.sites)), Reducer: g.reducer, Offered: -1}
+	a := Account{History: g.History, Held: make([]int64, len(r.of.sites)), Reducer: g.reducer, Offered: -1}
 	for site := range a.Held {
 		a.Held[site] = st.sizes.apart(g, st.Own(site))
 	}
@@ -101,7 +106,7 @@ func (r *Router) Account(facts *rules.Group) Account {
 	case g.uncommitted() && g.offer != nil && g.offer.Reducer >= 0:
 		a.Offered = g.offer.Reducer
 	case g.reducer >= 0 && first != nil && first.Reducers[g.Number()] >= 0 && first.Reducers[g.Number()] != g.reducer:
-		a.Rematched = g.committed - r.began
+		a.Rematched = g.committed - r.of.began
 	}
 	if g.Holders() != 0 {
 		a.Reducer = g.home()

@@ -22,7 +22,6 @@ import (
 
 	"braid/internal/job/atlas"
 	"braid/internal/job/rules"
-	"braid/internal/order"
 	"braid/internal/piece"
 	"braid/internal/place"
 )
@@ -41,19 +40,9 @@ type Config struct {
 
 // A Router routes one attempt.
 type Router struct {
-	// Evicted sites have taken the job's disk space, and are sent nothing. Sites of
-	// LastResort keep its output only if no other can. Both may be changed at any time.
-	Evicted, LastResort rules.SiteSet
-
-	config Config
-	view   *rules.View
-	sites  []piece.Site
-	began  time.Duration
-	stages []*stage
-	net    *network // as the present decision sees it, once it has looked
-	rank   piece.Rank
-	// shunned are the sites whose disks the job has filled once. They are given no groups to reduce.
-	shunned   rules.SiteSet
+	cluster
+	began     time.Duration
+	stages    []*stage
 	owed      matrix // committed bytes that have yet to cross each link
 	committed int64  // groups so far
 }
@@ -82,7 +71,7 @@ type exchange struct {
 // New returns a router that has proposed nothing yet.
 func New(c Config, view *rules.View) *Router {
 	sites := view.Sites()
-	return &Router{config: c, view: view, sites: sites, began: view.Now(), rank: c.Rank, owed: newMatrix(len(sites))}
+	return &Router{cluster: cluster{config: c, view: view, sites: sites, rank: c.Rank}, began: view.Now(), owed: newMatrix(len(sites))}
 }
 
 // Home proposes the site where the next stage maps a final group.
@@ -207,10 +196,6 @@ func (r *Router) Shun(site int, why string) {
 
 // ShunNone lets every site reduce again.
 func (r *Router) ShunNone() { r.shunned = 0 }
-
-func (r *Router) bulletin(site int) order.Bulletin { return r.config.Atlas.Bulletin(r.sites[site]) }
-
-func (r *Router) isLive(site int) bool { return r.view.Live().Has(site) }
 
 // IsRollup reports whether a stage has one side, whose rows shrink as they are combined.
 func IsRollup(spec *piece.Stage) bool { return len(spec.Sides) == 1 && spec.Sides[0].Combine != "" }

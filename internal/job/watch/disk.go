@@ -70,8 +70,8 @@ func (w *Watch) ReviewDisks() (relief Relief, tooLarge string) {
 // goes by links and processors, so it may favour a site with small disks, or the only one that had
 // not evicted the job. Beyond half the sites, moving the groups would only fill the rest.
 func (w *Watch) canShun(site int) bool {
-	unusable := len(w.sites) - (w.view.Live() &^ w.router.Shunned()).Len()
-	return !w.router.Shunned().Has(site) && 2*(unusable+1) <= len(w.sites) && w.router.HasUsed(site)
+	unusable := len(w.sites) - (w.view.Live() &^ w.router.Report().Shunned()).Len()
+	return !w.router.Report().Shunned().Has(site) && 2*(unusable+1) <= len(w.sites) && w.router.Report().HasUsed(site)
 }
 
 // shun has a site delete the job's scratch, and from then on leaves it only its own input to map.
@@ -108,7 +108,7 @@ func (w *Watch) relieve(purge rules.SiteSet, redo func(*rules.Stage) bool) Relie
 // isPatient reports whether transfers and tasks at other sites may still finish a group, and so free some space.
 func (w *Watch) isPatient() bool {
 	now := w.view.Now()
-	return now < w.disks.movedAt+leastPatience+(now-w.began)/patienceShare+w.router.LongestHop()
+	return now < w.disks.movedAt+leastPatience+(now-w.began)/patienceShare+w.router.Report().LongestHop()
 }
 
 // doesNotFit gives the bytes, the site and the remedy.
@@ -155,7 +155,7 @@ func (w *Watch) WaitsForDisk() (why string) {
 		case short.State == order.HeldBack, short.State == order.Evicted:
 			return fmt.Sprintf("it waits for disk at site %s: it needs about %s of the %s that jobs share there, and more urgent jobs go first",
 				s.name, size(short.Need), size(short.Room))
-		case short.State == order.Exhausted, short.State == order.TooLarge, w.config.Atlas.Bulletin(s.name).Full && (s.usage.Total() > 0 || w.router.IsStranded()):
+		case short.State == order.Exhausted, short.State == order.TooLarge, w.config.Atlas.Bulletin(s.name).Full && (s.usage.Total() > 0 || w.router.Report().IsStranded()):
 			return fmt.Sprintf("it waits for disk at site %s, where every disk is full", s.name)
 		}
 	}

@@ -84,7 +84,7 @@ func (w *Watch) missingSplit(st *rules.Stage) (why string, hopeless bool) {
 }
 
 func (w *Watch) noSecondSite(st *rules.Stage) (why string) {
-	if st.IsOutput() && w.router.IsStranded() && !w.LacksRoom() {
+	if st.IsOutput() && w.router.Report().IsStranded() && !w.LacksRoom() {
 		return "no second site can be reached to keep a copy of the output"
 	}
 	return ""
