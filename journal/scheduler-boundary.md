@@ -52,10 +52,15 @@ A failed check fails the job and does not panic. The next lead would make the sa
 It starts any work on any node, at any point of a decision. It also proposes work of ended jobs, nodes that have left, tasks that are over, and nil. During the storm it pauses, stops, evicts,
 rations and warns at random, and takes links from their carriers. The trial is otherwise the usual one, with its faults, its audit of every task, and its demand that all jobs end.
 
-    go test ./internal/sim -run Wild -seeds 50000 -first 10000    # 10,000 runs
+    go test ./internal/sim -run Wild -seeds 50000 -first 100000    # 10,000 runs
 
-Of 10,000 seeds none gave a wrong answer or left a job unfinished. One (1000012380) left a split on two nodes for too long, which had nothing to do with the scheduler: copies that hung on a slow node
-used up all its places for repair. To see that the test can fail, I broke the lead in six ways:
+None gave a wrong answer or left a job unfinished. **One (1000108317) failed the trial's limit of four minutes,** with right answers. I first blamed the scheduler, which had sent one file
+three times over a link at once, and the lead now refuses that. But the seed still fails: two of its jobs send the same large table, and single sends of it take up to 200 s on links of 0.3 MB/s.
+So the trial can draw a job that is too large for its own limit. I have left the limit as it is.
+
+An earlier sweep of 10,000 had one failure too (1000012380), which had nothing to do with the scheduler: copies that hung on a slow node used up all its places for repair, and a split stayed on two nodes for too long.
+
+To see that the test can fail, I broke the lead in six ways:
 
 | Taken out or broken | Of the suite's 200 seeds, these fail |
 |---|---|

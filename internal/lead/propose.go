@@ -91,7 +91,7 @@ const (
 	OverLink       // a send, by the link's carrier
 )
 
-// Start runs some work on a node. If it is under way already, the tasks race: either's files
+// Start runs some work on a node. If it is being computed already, the tasks race: either's files
 // are as good as the other's, and the loser is stopped once the work is wanted no more.
 func (p Proposals) Start(w *Work, n *Node, way Way) *TaskRun {
 	if !p.accept("start", p.checkNode(n), p.checkWork(w)) || !p.accept("start", p.checkWay(w, n, way)) {
@@ -121,7 +121,8 @@ func (p Proposals) checkWork(w *Work) string {
 func (p Proposals) checkWay(w *Work, n *node, way Way) string {
 	switch op := w.key.op; {
 	case way == OverLink && op == Send:
-		return unless(p.l.links.carriers[w.key.to] == n, "the node does not carry the link")
+		// Sends cannot race: the second would only queue behind the first, on the scarcest thing that there is.
+		return cmp.Or(unless(p.l.links.carriers[w.key.to] == n, "the node does not carry the link"), unless(len(w.runs) == 0, "the file is on its way"))
 	case way == FromMemory && op == Map:
 		return unless(w.recipe() != piece.ID{}, "the map has no recipe")
 	case way == Aside && op.Computes():

@@ -124,7 +124,7 @@ func anyOf[T any](w *world, from lead.List[T]) T { return from.At(w.rng.IntN(fro
 var wildRefusals = []string{
 	"start: the node is not connected", "start: the work is not wanted", "start: the job's work must be listed again",
 	"start: the work has as many tasks as it may", "start: the node does not carry the link", "start: the map has no recipe",
-	"start: the node has a task beside its slots", "start: the node has no free slot", "start: the work cannot be run that way",
+	"start: the node has a task beside its slots", "start: the node has no free slot", "start: the work cannot be run that way", "start: the file is on its way",
 	"pause: the task holds no slot", "pause: its node has yet to hear of the task", "resume: the task is not paused, or its node has no free slot",
 	"stop: the task has ended", "carry: the node is not connected", "carry: the node is no gateway", "carry: there is no such link",
 }
