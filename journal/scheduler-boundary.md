@@ -35,6 +35,7 @@ crowded, tight and with hogs).
 | Scheduling and explaining move out (`9736fbd` to `b791dd8`) | 0 of 600 |
 | Tasks are verified before they start | 0 of 600 |
 | One function discards files, and reporting leaves `Lead` | 0 of 600 |
+| The viewed types take their exported names | 0 of 600 |
 
 The 600 took 70 s of processor time before the first move and 73 s after, on a shared machine. One change of behaviour was needed, and was made first (`9736fbd`): a map used to carry
 its recipe only if the scheduler had happened to ask for it, so reading the view would have changed the task.

@@ -62,7 +62,7 @@ func TestALeadIsOnlyReadThroughItsView(t *testing.T) {
 }
 
 // viewed are the types of package lead that a View leads to.
-var viewed = []string{"View", "node", "attempt", "stage", "Work", "run"}
+var viewed = []string{"View", "Node", "Job", "Stage", "Work", "TaskRun"}
 
 // checkViewed demands that those types export no field but Note, and no method outside view.go, where
 // nothing is assigned to a field. It returns how many of them the file declares.

@@ -172,4 +172,4 @@ func (p planner) place(n, sheaf, span int) Label {
 	return label
 }
 
-func (st *stage) band(i int) (lo, hi int) { return st.layout.Span(st.share, i) }
+func (st *Stage) band(i int) (lo, hi int) { return st.layout.Span(st.share, i) }

@@ -30,7 +30,7 @@ type file struct {
 }
 
 type holder struct {
-	node    *node
+	node    *Node
 	owner   piece.Owner
 	durable bool
 }
@@ -72,7 +72,7 @@ func (c *catalog) count(f *file, h holder, sign int64) {
 	}
 }
 
-func (l *Lead) gain(n *node, h Hold) {
+func (l *Lead) gain(n *Node, h Hold) {
 	key := holdKey{h.Owner, h.File.Hash}
 	if h.Durable {
 		l.lookups.use(h.Owner)
@@ -96,7 +96,7 @@ func (l *Lead) gain(n *node, h Hold) {
 	l.changed(key, h.Durable)
 }
 
-func (l *Lead) drop(n *node, key holdKey) {
+func (l *Lead) drop(n *Node, key holdKey) {
 	if !n.holds[key] {
 		return
 	}
@@ -182,7 +182,7 @@ func (c *catalog) held(place Label) []*Product {
 }
 
 // holders lists the nodes that have a file, for any owner.
-func (c *catalog) holders(hash piece.Hash) (nodes []*node) {
+func (c *catalog) holders(hash piece.Hash) (nodes []*Node) {
 	if f := c.files[hash]; f != nil {
 		for _, h := range f.holders {
 			if !slices.Contains(nodes, h.node) {
@@ -208,7 +208,7 @@ func (c *catalog) latestHolders(hash piece.Hash, most int) []piece.Node {
 }
 
 // keepers lists the nodes that have a file synced for one owner.
-func (c *catalog) keepers(key holdKey) (nodes []*node) {
+func (c *catalog) keepers(key holdKey) (nodes []*Node) {
 	if f := c.files[key.hash]; f != nil {
 		for _, h := range f.holders {
 			if h.durable && h.owner == key.owner {
@@ -228,7 +228,7 @@ func (c *catalog) inputs(files []piece.File) []Input {
 	return inputs
 }
 
-func names(nodes []*node) []piece.Node {
+func names(nodes []*Node) []piece.Node {
 	out := make([]piece.Node, len(nodes))
 	for i, n := range nodes {
 		out[i] = n.name

@@ -22,10 +22,10 @@ type confirmation struct {
 	waiting int // for so many nodes
 }
 
-func (l *Lead) startConfirming(a *attempt, ask *order.Confirm) {
+func (l *Lead) startConfirming(a *Job, ask *order.Confirm) {
 	c := &confirmation{round: ask.Round, unseen: map[piece.Hash]bool{}}
 	a.confirm = c
-	byNode := map[*node][]Input{}
+	byNode := map[*Node][]Input{}
 	for _, f := range ask.Files {
 		if !c.unseen[f.Hash] {
 			c.unseen[f.Hash] = true
@@ -40,7 +40,7 @@ func (l *Lead) startConfirming(a *attempt, ask *order.Confirm) {
 			continue
 		}
 		c.waiting++
-		l.start(n, Task{Op: Confirm, Owner: a.owner, Inputs: inputs}, a, func(_ *run, o Outcome) {
+		l.start(n, Task{Op: Confirm, Owner: a.owner, Inputs: inputs}, a, func(_ *TaskRun, o Outcome) {
 			c.waiting--
 			if o.Fault == None {
 				for _, in := range inputs {
@@ -54,7 +54,7 @@ func (l *Lead) startConfirming(a *attempt, ask *order.Confirm) {
 }
 
 // answer ends a confirmation as soon as its result is certain.
-func (a *attempt) answer(c *confirmation) {
+func (a *Job) answer(c *confirmation) {
 	if a.confirm == c && (len(c.unseen) == 0 || c.waiting == 0) {
 		a.confirm = nil
 		a.report.Confirmed = &order.Confirmed{Round: c.round, All: len(c.unseen) == 0}

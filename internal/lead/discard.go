@@ -18,7 +18,7 @@ import (
 // discard is the only place where a live owner's file is deleted. It asks only the nodes that hold it
 // unsynced, and returns them. One may have synced its copy since it last spoke, and a second lead may
 // be about to confirm that copy. So the node looks again, and keeps it if so (store.Discard).
-func (c *catalog) discard(owner piece.Owner, hash piece.Hash) (nodes []*node) {
+func (c *catalog) discard(owner piece.Owner, hash piece.Hash) (nodes []*Node) {
 	if f := c.files[hash]; f != nil {
 		for _, h := range f.holders {
 			if h.owner == owner && !h.durable {
@@ -51,7 +51,7 @@ func (p planner) discardSpent(groups []int) {
 	}
 }
 
-func (st *stage) spent(group int) bool {
+func (st *Stage) spent(group int) bool {
 	_, stepping := st.steps[group]
 	return st.standing[group] == order.Spent && !stepping
 }

@@ -26,13 +26,14 @@
 //	            (steps.go, pack.go), and then what makes the site's own pieces
 //	report.go   tell each driver what has changed
 //	work.go     start, pause and stop tasks, as the scheduler proposes
-//	repair.go   copy the synced files that are on too few nodes
+//	repair.go   copy running jobs' output that is on too few nodes; package replica does so for files at rest
+//	lookup.go   ask the nodes for the synced files that jobs are about to read
 //
 // # To change how splits become pieces
 //
 // That is share.go, rounds.go and bands.go, behind planner.planShare. They say what work is wanted
 // and which files have served. The scheduler knows of them only through Stage.Share and the predicates of
-// Work in view.go. rules.go needs only the batches, and the groups whose keys a slice has (stage.groupsOfSlice),
+// Work in view.go. rules.go needs only the batches, and the groups whose keys a slice has (Stage.groupsOfSlice),
 // and then verifies whatever tasks they list. A file that is found again after a restart needs no new rule
 // here, provided that it comes back with the label that it was written under.
 //

@@ -16,7 +16,7 @@ func (l *Lead) Drain(nodes []piece.Node) {
 }
 
 func (l *Lead) markDraining() {
-	staying := slices.ContainsFunc(l.nodes, func(n *node) bool { return !slices.Contains(l.draining, n.name) })
+	staying := slices.ContainsFunc(l.nodes, func(n *Node) bool { return !slices.Contains(l.draining, n.name) })
 	for _, n := range l.nodes {
 		if draining := staying && slices.Contains(l.draining, n.name); draining != n.draining {
 			n.draining = draining
@@ -32,7 +32,7 @@ func (l *Lead) markDraining() {
 }
 
 // staying counts the nodes whose copies count.
-func staying(nodes []*node) (count int) {
+func staying(nodes []*Node) (count int) {
 	for _, n := range nodes {
 		if !n.draining {
 			count++

@@ -53,7 +53,7 @@ type Lead struct {
 	now time.Duration
 	out Decisions
 
-	nodes    []*node // connected, by name
+	nodes    []*Node // connected, by name
 	roster   []piece.Node
 	draining []piece.Node
 	links    links
@@ -63,22 +63,22 @@ type Lead struct {
 	repairs repairs
 	shelf   shelf
 
-	attempts  []*attempt // by rank, as of the last decision
-	byOwner   map[piece.Owner]*attempt
-	runs      map[uint64]*run
+	attempts  []*Job // by rank, as of the last decision
+	byOwner   map[piece.Owner]*Job
+	runs      map[uint64]*TaskRun
 	lastRun   uint64
-	computing []*run // by id
+	computing []*TaskRun // by id
 }
 
 // New returns a lead that knows of no node and no job.
 func New(c Config) *Lead {
 	l := &Lead{
 		Config:  c,
-		byOwner: map[piece.Owner]*attempt{},
+		byOwner: map[piece.Owner]*Job{},
 		catalog: newCatalog(),
-		runs:    map[uint64]*run{},
+		runs:    map[uint64]*TaskRun{},
 		repairs: repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
-		links:   links{carriers: map[piece.Site]*node{}, measured: map[piece.Site]order.Link{}},
+		links:   links{carriers: map[piece.Site]*Node{}, measured: map[piece.Site]order.Link{}},
 	}
 	l.Replicas, l.lookups = replica.New(replicaSite{l}), lookups{lead: l, uses: map[piece.Owner]*use{}, reads: map[piece.Owner][]piece.Owner{}}
 	return l
@@ -90,7 +90,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	l.now = now
 	l.lookups.advance()
 	l.enforceLimits(elapsed)
-	slices.SortStableFunc(l.attempts, func(a, b *attempt) int { return a.rank.Compare(b.rank) })
+	slices.SortStableFunc(l.attempts, func(a, b *Job) int { return a.rank.Compare(b.rank) })
 	l.Scheduler.Admit(l.View(), Proposals{l}, elapsed)
 	for _, a := range l.attempts {
 		if a.isDue(now) {

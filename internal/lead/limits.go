@@ -80,7 +80,7 @@ func (l *Lead) enforceLimits(elapsed time.Duration) {
 	}
 }
 
-func (m *meter) count(r *run, charged bool) {
+func (m *meter) count(r *TaskRun, charged bool) {
 	if m.Tasks, m.Largest, m.Oldest = m.Tasks+1, max(m.Largest, r.bytes), cmp.Or(m.Oldest, r); charged {
 		m.Running++
 	}

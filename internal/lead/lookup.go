@@ -21,15 +21,6 @@ import (
 // that covers it. Questions are numbered, and each node answers them in order, so one number says
 // how far all have come. A node that joins is asked all that is still wanted, under the latest number.
 
-const (
-	// lookupPatience is how long to wait for the slowest node before going on with what the others
-	// have said. A node that is paused never answers, and takes seconds to lose its connection.
-	lookupPatience = 250 * time.Millisecond
-	// An owner that no job uses stays for keepIdle, since the next job or the next part
-	// of a download is likely to want it, while all such have under mostIdle files (some 150 MB).
-	keepIdle, mostIdle = 30 * time.Second, 1 << 18
-)
-
 type lookups struct {
 	lead    *Lead
 	sent    uint64           // the number of the last question
@@ -149,7 +140,7 @@ func (l *Lead) Locate(owner piece.Owner, files []piece.Hash, then func(holders [
 }
 
 // joined asks a new node everything that the others have been asked, and that still matters.
-func (s *lookups) joined(n *node) {
+func (s *lookups) joined(n *Node) {
 	q := replica.Question{Purpose: replica.Lookup, Seq: s.sent}
 	for owner, u := range s.uses {
 		if u.question > 0 && u.question <= s.sent {
@@ -168,7 +159,7 @@ func (s *lookups) joined(n *node) {
 	}
 }
 
-func (s *lookups) hear(n *node, a replica.Answer) {
+func (s *lookups) hear(n *Node, a replica.Answer) {
 	for _, stock := range a.Stocks {
 		for f := range stock.Files() {
 			s.lead.gain(n, Hold{Owner: stock.Owner, File: f, Durable: true})
@@ -185,7 +176,7 @@ func (s *lookups) advance() {
 	}
 	l.catalog.answered = answered
 	for _, a := range l.attempts {
-		a.dirty = a.dirty || slices.ContainsFunc(a.stages, func(st *stage) bool { return was < st.listing && st.listing <= answered })
+		a.dirty = a.dirty || slices.ContainsFunc(a.stages, func(st *Stage) bool { return was < st.listing && st.listing <= answered })
 	}
 	isMissing := func(hash piece.Hash) bool { return l.catalog.files[hash] == nil }
 	waiting := s.waiting

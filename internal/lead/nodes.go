@@ -11,16 +11,16 @@ import (
 	"braid/internal/replica"
 )
 
-// A node is one that is connected.
-type node struct {
+// A Node is one that is connected.
+type Node struct {
 	name      piece.Node
 	directive Directive // not yet sent
 
 	diskSize int64 // in bytes
 	slots    int
-	slotted  []*run // the tasks that hold one
-	aside    *run   // one more, beside the slots
-	lastRun  uint64 // the latest to take a slot
+	slotted  []*TaskRun // the tasks that hold one
+	aside    *TaskRun   // one more, beside the slots
+	lastRun  uint64     // the latest to take a slot
 
 	holds     map[holdKey]bool
 	labelled  map[piece.Owner]bool // whose labels it remembers
@@ -37,7 +37,7 @@ type node struct {
 type links struct {
 	sites    []piece.Site
 	gateways []piece.Node
-	carriers map[piece.Site]*node
+	carriers map[piece.Site]*Node
 	measured map[piece.Site]order.Link
 }
 
@@ -89,7 +89,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 }
 
 // hearOfFiles takes the changes first, since the answers were given after them.
-func (l *Lead) hearOfFiles(n *node, news News) {
+func (l *Lead) hearOfFiles(n *Node, news News) {
 	for _, h := range news.Dropped {
 		if l.drop(n, holdKey{h.Owner, h.File.Hash}); h.Durable {
 			l.Replicas.Changed(n.name, h.Owner, h.File.Hash, false)
@@ -112,7 +112,7 @@ func (l *Lead) hearOfFiles(n *node, news News) {
 func (l *Lead) join(name piece.Node, slots int, session uint64) {
 	l.Left(name)
 	at, _ := l.find(name)
-	l.nodes = slices.Insert(l.nodes, at, &node{name: name, slots: slots, holds: map[holdKey]bool{}, synced: map[piece.Owner]int64{}, labelled: map[piece.Owner]bool{}})
+	l.nodes = slices.Insert(l.nodes, at, &Node{name: name, slots: slots, holds: map[holdKey]bool{}, synced: map[piece.Owner]int64{}, labelled: map[piece.Owner]bool{}})
 	l.lookups.joined(l.nodes[at])
 	l.Replicas.Joined(name, session)
 	l.markDraining()
@@ -129,11 +129,11 @@ func (l *Lead) Left(name piece.Node) {
 	n := l.nodes[at]
 	l.nodes = slices.Delete(l.nodes, at, at+1)
 	l.Replicas.Left(name)
-	maps.DeleteFunc(l.links.carriers, func(_ piece.Site, carrier *node) bool { return carrier == n })
+	maps.DeleteFunc(l.links.carriers, func(_ piece.Site, carrier *Node) bool { return carrier == n })
 	for key := range n.holds {
 		l.drop(n, key)
 	}
-	for _, r := range l.sortedRuns(func(r *run) bool { return r.node == n }) {
+	for _, r := range l.sortedRuns(func(r *TaskRun) bool { return r.node == n }) {
 		r.cancelled = true // not the task's fault, so no waiting before it reruns
 		l.finish(r, Outcome{Fault: Lost})
 	}
@@ -142,13 +142,13 @@ func (l *Lead) Left(name piece.Node) {
 }
 
 func (l *Lead) find(name piece.Node) (int, bool) {
-	return slices.BinarySearchFunc(l.nodes, name, func(n *node, name piece.Node) int {
+	return slices.BinarySearchFunc(l.nodes, name, func(n *Node, name piece.Node) int {
 		return cmp.Compare(n.name, name)
 	})
 }
 
 // node is nil unless the node is connected.
-func (l *Lead) node(name piece.Node) *node {
+func (l *Lead) node(name piece.Node) *Node {
 	if at, ok := l.find(name); ok {
 		return l.nodes[at]
 	}
@@ -156,12 +156,12 @@ func (l *Lead) node(name piece.Node) *node {
 }
 
 // spared reports whether a node should be given nothing new.
-func (l *Lead) spared(n *node) bool { return n.draining || l.isFull(n) }
+func (l *Lead) spared(n *Node) bool { return n.draining || l.isFull(n) }
 
-func (l *Lead) isFull(n *node) bool { return l.now < n.fullUntil }
+func (l *Lead) isFull(n *Node) bool { return l.now < n.fullUntil }
 
 // spare notes that a node's disk is full.
-func (l *Lead) spare(n *node) {
+func (l *Lead) spare(n *Node) {
 	if !l.isFull(n) {
 		l.touchAll()
 	}

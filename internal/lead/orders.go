@@ -8,14 +8,14 @@ import (
 	"braid/internal/piece"
 )
 
-// An attempt is what one job wants of this site.
-type attempt struct {
+// A Job is what one attempt at a job wants of this site.
+type Job struct {
 	Note     any
 	owner    piece.Owner
 	driver   piece.Site
 	epoch    int64
 	rank     piece.Rank
-	stages   []*stage
+	stages   []*Stage
 	observed []order.Observation
 	confirm  *confirmation
 	report   order.Report // not yet sent
@@ -26,13 +26,13 @@ type attempt struct {
 	purges       int // as its orders say
 
 	agenda
-	slotted []*run // that hold a slot, the latest to get one last
-	paused  int    // tasks
+	slotted []*TaskRun // that hold a slot, the latest to get one last
+	paused  int        // tasks
 	meter   meter
 }
 
-// A stage is one feed and, later, its layout.
-type stage struct {
+// A Stage is one feed and, later, its layout.
+type Stage struct {
 	feed  *order.Feed
 	share int // -1 if none of the input lies here
 	mapping
@@ -71,7 +71,7 @@ type exchange struct {
 func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	a := l.byOwner[o.Attempt]
 	if a == nil && o.Fresh {
-		a = &attempt{owner: o.Attempt, agenda: agenda{work: map[workKey]*Work{}}}
+		a = &Job{owner: o.Attempt, agenda: agenda{work: map[workKey]*Work{}}}
 		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
 		l.lookups.pin(a.owner, a.owner) // it may have made parts under another lead
 	}
@@ -119,7 +119,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 }
 
 // restart begins a new conversation with a driver.
-func (a *attempt) restart(from piece.Site, o order.Orders) {
+func (a *Job) restart(from piece.Site, o order.Orders) {
 	a.driver, a.epoch, a.confirm, a.usageTold = from, o.Epoch, nil, order.Usage{}
 	a.shortageTold = order.Enough
 	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
@@ -127,7 +127,7 @@ func (a *attempt) restart(from piece.Site, o order.Orders) {
 		a.report.Recalled = a.memo()
 	} else {
 		a.observed = nil
-		a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool {
+		a.stages = slices.DeleteFunc(a.stages, func(st *Stage) bool {
 			return !slices.ContainsFunc(o.Feeds, func(f *order.Feed) bool { return f.ID == st.feed.ID })
 		})
 	}
@@ -139,7 +139,7 @@ func (a *attempt) restart(from piece.Site, o order.Orders) {
 	}
 }
 
-func (a *attempt) memo() *order.Memo {
+func (a *Job) memo() *order.Memo {
 	memo := &order.Memo{Observed: a.observed, Turn: a.rank.Turn}
 	for _, st := range a.stages {
 		memo.Feeds = append(memo.Feeds, st.feed)
@@ -150,7 +150,7 @@ func (a *attempt) memo() *order.Memo {
 	return memo
 }
 
-func (a *attempt) stage(id piece.ID) *stage {
+func (a *Job) stage(id piece.ID) *Stage {
 	for _, st := range a.stages {
 		if st.feed.Stage.ID == id {
 			return st
@@ -159,14 +159,14 @@ func (a *attempt) stage(id piece.ID) *stage {
 	return nil
 }
 
-func (l *Lead) feed(a *attempt, feed *order.Feed) {
+func (l *Lead) feed(a *Job, feed *order.Feed) {
 	if st := a.stage(feed.Stage.ID); st != nil && st.feed.ID == feed.ID {
 		// The driver knows nothing of this stage yet, not even its layout.
 		st.progress, st.exchange, st.resting = progress{}, exchange{}, false
 		return
 	}
-	a.stages = slices.DeleteFunc(a.stages, func(st *stage) bool { return st.feed.Stage.ID == feed.Stage.ID })
-	st := &stage{feed: feed, share: slices.Index(feed.Sites, l.Site), wholeIsHere: map[piece.ID]bool{}}
+	a.stages = slices.DeleteFunc(a.stages, func(st *Stage) bool { return st.feed.Stage.ID == feed.Stage.ID })
+	st := &Stage{feed: feed, share: slices.Index(feed.Sites, l.Site), wholeIsHere: map[piece.ID]bool{}}
 	a.stages = append(a.stages, st)
 	scans := slices.ContainsFunc(feed.Stage.Sides, func(s piece.Side) bool { return s.Scan != nil })
 	if st.share >= 0 && scans {
@@ -215,7 +215,7 @@ func (l *Lead) Unlisted(r Resolve, list order.Missing) {
 	}
 }
 
-func (st *stage) lay(layout *order.Layout) {
+func (st *Stage) lay(layout *order.Layout) {
 	if st.isUnder(layout.ID) {
 		// It names more runs. Pieces of those may have come already, from a site that heard sooner.
 		st.layout, st.unreportedAll = layout, true
@@ -232,9 +232,9 @@ func (st *stage) lay(layout *order.Layout) {
 }
 
 // isUnder reports whether the layout is the stage's present one.
-func (st *stage) isUnder(layout piece.ID) bool { return st.layout != nil && st.layout.ID == layout }
+func (st *Stage) isUnder(layout piece.ID) bool { return st.layout != nil && st.layout.ID == layout }
 
-func (st *stage) step(steps order.Steps) {
+func (st *Stage) step(steps order.Steps) {
 	g := steps.Group
 	if st.layout == nil || g < 0 || g >= st.layout.Groups() {
 		return

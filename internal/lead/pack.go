@@ -11,7 +11,7 @@ import (
 // Packing leaves out what those say, and unpacking makes the very same file
 // again. It only saves bytes: if anything is amiss, the part goes as it is.
 
-func (st *stage) goPlain(group int) {
+func (st *Stage) goPlain(group int) {
 	st.plain[group], st.unreported[group] = true, true
 }
 

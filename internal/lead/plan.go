@@ -35,7 +35,7 @@ func (a *agenda) isDue(now time.Duration) bool {
 // through many lists, so the task is only filled in when it starts.
 type need struct {
 	key    workKey
-	stage  *stage
+	stage  *Stage
 	inputs []piece.File
 	reads  []*Product // the inputs whose rows it maps or merges, with their labels; not splits
 	fill   func(*Task)
@@ -68,7 +68,7 @@ func (w need) load() time.Duration {
 }
 
 // plan lists an attempt's work afresh, and stops the tasks that are not on the list.
-func (l *Lead) plan(a *attempt) {
+func (l *Lead) plan(a *Job) {
 	for a.dirty = true; a.dirty; { // planning may find that a batch has another run
 		a.dirty, a.needs = false, a.needs[:0]
 		for _, st := range a.stages {
@@ -97,7 +97,7 @@ func (a *agenda) exceedsRation(n need) bool {
 }
 
 // carryOver gives each need its history, and returns the runs of work that is wanted no more.
-func (a *attempt) carryOver(now time.Duration) (unwanted []*run) {
+func (a *Job) carryOver(now time.Duration) (unwanted []*TaskRun) {
 	a.wanted, a.sends, a.load, a.lists = a.wanted[:0], a.sends[:0], 0, a.lists+1
 	for _, n := range a.needs {
 		w := a.work[n.key]
@@ -123,7 +123,7 @@ func (a *attempt) carryOver(now time.Duration) (unwanted []*run) {
 
 // stands says how long a long list is kept, whatever is made meanwhile. Its tasks
 // are long, and most are waiting for a slot.
-func (a *attempt) stands() (d time.Duration) {
+func (a *Job) stands() (d time.Duration) {
 	for _, st := range a.stages {
 		if most := st.feed.Limited().Effort; st.effort > most {
 			d += standsPerEffort * time.Duration(st.effort) / time.Duration(most)
@@ -135,8 +135,8 @@ func (a *attempt) stands() (d time.Duration) {
 // A planner works out what one stage needs done now.
 type planner struct {
 	catalog *catalog
-	attempt *attempt
-	stage   *stage
+	attempt *Job
+	stage   *Stage
 }
 
 // plan puts steps before the share, so that groups under way are finished

@@ -11,7 +11,7 @@ import (
 // driver is given a glimpse of the share by them.
 
 // pickProbes takes them from all over each side, since logs lie in order of time.
-func (st *stage) pickProbes() {
+func (st *Stage) pickProbes() {
 	for s := range st.feed.Stage.Sides {
 		batches := st.batchesOf(s)
 		n := min(len(batches), max(2, int(math.Sqrt(float64(len(batches))))))
@@ -21,7 +21,7 @@ func (st *stage) pickProbes() {
 	}
 }
 
-func (st *stage) batchesOf(side int) (batches []*batch) {
+func (st *Stage) batchesOf(side int) (batches []*batch) {
 	for _, b := range st.batches {
 		if b.side == side {
 			batches = append(batches, b)
@@ -31,7 +31,7 @@ func (st *stage) batchesOf(side int) (batches []*batch) {
 }
 
 // glimpse is taken once the probes are mapped. It is nil if they are no guide to the rest.
-func (st *stage) glimpse() (share sample.Share, taken bool) {
+func (st *Stage) glimpse() (share sample.Share, taken bool) {
 	var probes []*batch
 	for _, b := range st.batches {
 		if b.probe && b.output == nil {

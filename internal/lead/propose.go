@@ -100,7 +100,7 @@ func (p Proposals) Start(w *Work, n *Node, way Way) *TaskRun {
 	return p.l.startWork(w, n, way)
 }
 
-func (p Proposals) checkNode(n *node) string {
+func (p Proposals) checkNode(n *Node) string {
 	return unless(n != nil && p.l.node(n.name) == n, "the node is not connected")
 }
 
@@ -118,7 +118,7 @@ func (p Proposals) checkWork(w *Work) string {
 	return unless(len(w.runs) < MostRuns, "the work has as many tasks as it may")
 }
 
-func (p Proposals) checkWay(w *Work, n *node, way Way) string {
+func (p Proposals) checkWay(w *Work, n *Node, way Way) string {
 	switch op := w.key.op; {
 	case way == OverLink && op == Send:
 		// Sends cannot race: the second would only queue behind the first, on the scarcest thing that there is.
@@ -133,7 +133,7 @@ func (p Proposals) checkWay(w *Work, n *node, way Way) string {
 	return "the work cannot be run that way"
 }
 
-func (p Proposals) isUnderWay(r *run) bool { return r != nil && p.l.runs[r.id] == r }
+func (p Proposals) isUnderWay(r *TaskRun) bool { return r != nil && p.l.runs[r.id] == r }
 
 // Pause frees a task's slot at once, since a node obeys pauses before it starts anything. The
 // task keeps its memory, unless its node runs short and ends it as Evicted.

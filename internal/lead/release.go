@@ -9,6 +9,13 @@ import (
 
 // This file is the end of an owner's files at the site (rule 6). Only the ledger ends an owner. The
 // caller passes on what it says of all Owners, of those that Decide finds unjudged, and of any that changes.
+//
+// The ledger's word is final: an owner that has ended never lives again, and a file that it has stopped
+// keeping here may be deleted at any later time (ledger.Fate.Keeps). So it does not matter how late a release is
+// made, or obeyed, or by which of two leads. Nothing that this lead sees for itself is a reason to
+// delete a synced file: not a silent driver, a failed task or a full disk. A hold is one owner's, so
+// releasing it leaves the file to any other owner. The shelf only delays a release. Surplus copies
+// of a file that is kept are a different matter, and package replica has their argument.
 
 // Owners lists those for whom the site runs anything, or holds labels or scratch. It leaves out the finished
 // jobs whose scratch is all on the shelf, so at a site with nothing to do it is empty.
@@ -45,8 +52,8 @@ func (l *Lead) Ended(owner piece.Owner) {
 		delete(l.byOwner, owner)
 		l.lookups.unpin(owner)
 		l.Replicas.Finished(owner)
-		l.attempts = slices.DeleteFunc(l.attempts, func(b *attempt) bool { return b == a })
-		for _, r := range l.sortedRuns(func(r *run) bool { return r.attempt == a }) {
+		l.attempts = slices.DeleteFunc(l.attempts, func(b *Job) bool { return b == a })
+		for _, r := range l.sortedRuns(func(r *TaskRun) bool { return r.attempt == a }) {
 			r.cancel()
 		}
 	}
@@ -59,7 +66,7 @@ func (l *Lead) Ended(owner piece.Owner) {
 func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 	l.Ended(owner)
 	l.Replicas.Judged(owner, keeps) // for the synced files that are not in the catalog
-	releases := map[*node][]Hold{}
+	releases := map[*Node][]Hold{}
 	for _, n := range l.nodes {
 		if n.labelled[owner] {
 			delete(n.labelled, owner)

@@ -34,7 +34,7 @@ func (l *Lead) suspect(key holdKey) {
 // kept reports whether a file is synced on as many nodes as it can be.
 func (l *Lead) kept(key holdKey) bool {
 	keepers := l.catalog.keepers(key)
-	return staying(keepers) >= l.Copies(key.owner) || len(keepers) > 0 && !slices.ContainsFunc(l.nodes, func(n *node) bool {
+	return staying(keepers) >= l.Copies(key.owner) || len(keepers) > 0 && !slices.ContainsFunc(l.nodes, func(n *Node) bool {
 		return !l.spared(n) && !slices.Contains(keepers, n)
 	})
 }
@@ -59,7 +59,7 @@ func (l *Lead) repair() {
 
 // sources lists the nodes that a part can be copied from. It may be left
 // only as scratch, at a node that fetched it to send it on.
-func (l *Lead) sources(key holdKey) []*node {
+func (l *Lead) sources(key holdKey) []*Node {
 	if keepers := l.catalog.keepers(key); len(keepers) > 0 {
 		return keepers
 	}
@@ -73,7 +73,7 @@ func (l *Lead) copy(key holdKey) {
 		return
 	}
 	l.repairs.running[key] = true
-	l.start(l.node(to), Task{Op: Copy, Owner: key.owner, Inputs: []Input{input}, Durable: true}, nil, func(_ *run, o Outcome) {
+	l.start(l.node(to), Task{Op: Copy, Owner: key.owner, Inputs: []Input{input}, Durable: true}, nil, func(_ *TaskRun, o Outcome) {
 		delete(l.repairs.running, key)
 		if o.Fault == None {
 			l.repairs.next = l.now
@@ -118,7 +118,7 @@ func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, urgent bo
 		if !urgent {
 			task.Rank.Priority = math.MinInt32
 		}
-		l.start(carrier, task, nil, func(_ *run, o Outcome) { ended(o) })
+		l.start(carrier, task, nil, func(_ *TaskRun, o Outcome) { ended(o) })
 	})
 }
 
@@ -143,7 +143,7 @@ var replicaOps = map[replica.Op]Op{replica.Copy: Copy, replica.Confirm: Confirm,
 
 func (s replicaSite) Start(name piece.Node, t replica.Task, ended func(ok bool)) (cancel func()) {
 	task := Task{Op: replicaOps[t.Op], Owner: t.Owner, Inputs: []Input{{File: t.File, From: t.From}}, Durable: true, Session: t.Session}
-	r := s.l.start(s.l.node(name), task, nil, func(_ *run, o Outcome) { ended(o.Fault == None) })
+	r := s.l.start(s.l.node(name), task, nil, func(_ *TaskRun, o Outcome) { ended(o.Fault == None) })
 	return r.cancel
 }
 

@@ -25,7 +25,7 @@ type reporter struct {
 	planner
 }
 
-func (l *Lead) report(a *attempt) {
+func (l *Lead) report(a *Job) {
 	for _, st := range a.stages {
 		r := reporter{l, planner{&l.catalog, a, st}}
 		if st.resolved {
@@ -51,7 +51,7 @@ func (l *Lead) report(a *attempt) {
 
 // reportUsage adds the attempt's disk usage to a report that is going anyway. It is
 // worth a message of its own only when it has changed much.
-func (a *attempt) reportUsage(now order.Usage) {
+func (a *Job) reportUsage(now order.Usage) {
 	change := max(now.Total()-a.usageTold.Total(), a.usageTold.Total()-now.Total())
 	if now != a.usageTold && (!a.report.Empty() || change > max(a.usageTold.Total()/usageParts, usageStep)) {
 		a.report.Usage, a.usageTold = &now, now
@@ -107,7 +107,7 @@ func (r reporter) progress() order.Progress {
 	a, st := r.attempt, r.stage
 	now := order.Progress{
 		Feed: st.feed.ID, Mapped: len(st.batches) - st.all.unmapped, Batches: len(st.batches), Bytes: st.all.bytes, Missing: st.progress.missing,
-		Rivals: slices.ContainsFunc(r.lead.attempts, func(b *attempt) bool { return b != a && b.rank.Work >= piece.LongWork }),
+		Rivals: slices.ContainsFunc(r.lead.attempts, func(b *Job) bool { return b != a && b.rank.Work >= piece.LongWork }),
 	}
 	now.Run, _ = st.run()
 	now.Took = st.took[Map].median
@@ -124,7 +124,7 @@ func sameMissing(a, b *order.Missing) bool {
 	return a.Split == b.Split && (a.Unread == "") == (b.Unread == "") && slices.Equal(a.Absent, b.Absent)
 }
 
-func (st *stage) sample() sample.Share {
+func (st *Stage) sample() sample.Share {
 	share := make(sample.Share, len(st.feed.Stage.Sides))
 	for s, side := range st.feed.Stage.Sides {
 		share[s] = sample.Merge(sampled(st.batches, s), side.Combine != "")

@@ -51,7 +51,7 @@ func (w need) recipe() piece.ID {
 }
 
 // noteTerms keeps, for each side, the terms that each of its splits meets.
-func (st *stage) noteTerms(bySide [][]piece.Split) {
+func (st *Stage) noteTerms(bySide [][]piece.Split) {
 	st.meets = make([]map[piece.Hash]uint64, len(bySide))
 	for s, splits := range bySide {
 		st.meets[s] = map[piece.Hash]uint64{}

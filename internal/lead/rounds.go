@@ -67,7 +67,7 @@ func (r *round) replace(batch int, was, now *Product) {
 }
 
 // groupsOfSlice returns the groups whose keys a slice has: from lo, and before hi.
-func (st *stage) groupsOfSlice(slice Label) (lo, hi int) {
+func (st *Stage) groupsOfSlice(slice Label) (lo, hi int) {
 	span := st.rounds[slice.Round].span
 	lo, _ = st.band(slice.Group * span)
 	_, hi = st.band(min((slice.Group+1)*span, len(st.made)) - 1)
@@ -75,7 +75,7 @@ func (st *stage) groupsOfSlice(slice Label) (lo, hi int) {
 }
 
 // doubt has a slice looked up again.
-func (st *stage) doubt(slice Label) {
+func (st *Stage) doubt(slice Label) {
 	if slice.Round > 0 && slice.Round < len(st.rounds) && slice.Batch >= 0 && slice.Batch < len(st.batches) {
 		r := st.rounds[slice.Round]
 		if at := slice.Group*len(r.sheaves) + slice.Batch; at >= 0 && at < len(r.held) {

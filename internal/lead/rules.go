@@ -64,7 +64,7 @@ func hasInputs(t *Task, files []piece.File) bool {
 
 // verifyBatches says why the batches are not the share: these splits, and the earlier stages' parts that lie here.
 // A share may have a million splits, so it compares sums of their hashes, and builds no set.
-func (st *stage) verifyBatches(splits [][]piece.Split) error {
+func (st *Stage) verifyBatches(splits [][]piece.Split) error {
 	lot := func(f piece.File) uint64 { return binary.BigEndian.Uint64(f.Hash[:]) + uint64(f.Size) }
 	for s, side := range st.feed.Stage.Sides {
 		var left uint64
@@ -98,7 +98,7 @@ func (st *stage) verifyBatches(splits [][]piece.Split) error {
 
 // verifyMap takes the parts of the earlier stage that the task reads. Each must be of the
 // run that the feed names, since another site may be reading the other parts of that run.
-func (st *stage) verifyMap(t *Task, parts []*Product) error {
+func (st *Stage) verifyMap(t *Task, parts []*Product) error {
 	if len(t.Outputs) != 1 || t.Outputs[0] != (Label{Attempt: t.Owner, Kind: Mapped, Of: st.feed.ID, Batch: t.Outputs[0].Batch}) {
 		return fmt.Errorf("it labels its output %+v", t.Outputs)
 	}
@@ -114,7 +114,7 @@ func (st *stage) verifyMap(t *Task, parts []*Product) error {
 }
 
 // verifyMerge is for a cut, a combine and a reduce.
-func (st *stage) verifyMerge(t *Task, reads []*Product) error {
+func (st *Stage) verifyMerge(t *Task, reads []*Product) error {
 	lo, hi, err := st.verifyBounds(t)
 	if err != nil {
 		return err
@@ -147,7 +147,7 @@ func (st *stage) verifyMerge(t *Task, reads []*Product) error {
 }
 
 // verifyBounds returns the groups that a task's outputs cover between them: from lo, and before hi.
-func (st *stage) verifyBounds(t *Task) (lo, hi int, err error) {
+func (st *Stage) verifyBounds(t *Task) (lo, hi int, err error) {
 	if len(t.Outputs) != len(t.Bounds)+1 {
 		return 0, 0, fmt.Errorf("it has %d bounds for %d files", len(t.Bounds), len(t.Outputs))
 	}
@@ -166,7 +166,7 @@ func (st *stage) verifyBounds(t *Task) (lo, hi int, err error) {
 }
 
 // verifyPassing is for a send, a pack and an unpack.
-func (st *stage) verifyPassing(t *Task) error {
+func (st *Stage) verifyPassing(t *Task) error {
 	if t.Inputs[0].File != t.Product.File {
 		return errors.New("its first input is not the file whose label it goes by")
 	}
@@ -179,7 +179,7 @@ func (st *stage) verifyPassing(t *Task) error {
 }
 
 // groupsOf returns the groups whose keys a file has: from lo, and before hi. There are none if it is of another feed or layout.
-func (st *stage) groupsOf(l Label) (lo, hi int) {
+func (st *Stage) groupsOf(l Label) (lo, hi int) {
 	switch {
 	case l.Kind == Mapped && l.Of == st.feed.ID:
 		return 0, st.layout.Groups()
@@ -192,7 +192,7 @@ func (st *stage) groupsOf(l Label) (lo, hi int) {
 }
 
 // sharesOf returns the shares whose rows a file has all of, in its groups.
-func (st *stage) sharesOf(l Label) piece.Cover {
+func (st *Stage) sharesOf(l Label) piece.Cover {
 	if l.Kind > Piece {
 		return st.layout.Whole()
 	}
@@ -200,6 +200,6 @@ func (st *stage) sharesOf(l Label) piece.Cover {
 }
 
 // accepts reports whether a piece, a part or a packed part is of the runs that the stage's layout names (rule 4).
-func (st *stage) accepts(l Label) bool {
+func (st *Stage) accepts(l Label) bool {
 	return st.isUnder(l.Of) && st.layout.Accepts(st.sharesOf(l), l.Run)
 }

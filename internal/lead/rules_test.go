@@ -10,9 +10,9 @@ import (
 
 // A site is share 0 of two. It has two batches, with the runs 3 and 5, and
 // two bands of two groups each. The other share's run is 100.
-func verifiedStage() *stage {
+func verifiedStage() *Stage {
 	feed := &order.Feed{ID: piece.ID{1}, Stage: &piece.Stage{Sides: []piece.Side{{Scan: &piece.Scan{}}}}}
-	st := &stage{feed: feed, mapping: mapping{batches: []*batch{{splits: []piece.File{{Size: 1}}}, {splits: []piece.File{{Size: 2}}}}}}
+	st := &Stage{feed: feed, mapping: mapping{batches: []*batch{{splits: []piece.File{{Size: 1}}}, {splits: []piece.File{{Size: 2}}}}}}
 	st.lay(&order.Layout{
 		ID: piece.ID{2}, Feed: feed.ID, Runs: []piece.Fingerprint{8, 100},
 		Bounds: piece.Bounds{piece.Key("b"), piece.Key("c"), piece.Key("d")}, Bands: [][]int{{2}, {2}},

@@ -70,7 +70,7 @@ func weight(split piece.Split) int64 {
 }
 
 // divide makes the share's batches, given the splits of each side that scans.
-func (a *attempt) divide(st *stage, splits [][]piece.Split) {
+func (a *Job) divide(st *Stage, splits [][]piece.Split) {
 	for s, side := range st.feed.Stage.Sides {
 		if side.Scan != nil {
 			st.batchSplits(s, splits[s])
@@ -86,7 +86,7 @@ func (a *attempt) divide(st *stage, splits [][]piece.Split) {
 	st.resolved, st.all = true, sheaf{unmapped: len(st.batches)}
 }
 
-func (st *stage) batchSplits(side int, splits []piece.Split) {
+func (st *Stage) batchSplits(side int, splits []piece.Split) {
 	var rows int64
 	for _, split := range splits {
 		rows += weight(split)
@@ -106,7 +106,7 @@ func (st *stage) batchSplits(side int, splits []piece.Split) {
 	}
 }
 
-func (st *stage) batchParts(side int, source *order.Source) {
+func (st *Stage) batchParts(side int, source *order.Source) {
 	batchFor := st.batcher(side, source.Rows/int64(len(st.feed.Sites)))
 	for g, home := range source.Homes {
 		if home == st.share {
@@ -118,7 +118,7 @@ func (st *stage) batchParts(side int, source *order.Source) {
 
 // batcher returns a function that finds the batch for a side's next so many rows.
 // Batches grow with the side's total, so that their number hardly does.
-func (st *stage) batcher(side int, total int64) func(rows int64) *batch {
+func (st *Stage) batcher(side int, total int64) func(rows int64) *batch {
 	enough := min(max(batchRows, total/int64(st.feed.Limited().Batches)), mostBatchRows)
 	filled := enough
 	return func(rows int64) *batch {
@@ -131,14 +131,14 @@ func (st *stage) batcher(side int, total int64) func(rows int64) *batch {
 }
 
 // strays reports whether the site goes by another run than the layout names.
-func (st *stage) strays() bool {
+func (st *Stage) strays() bool {
 	l := st.layout
 	run, known := st.run()
 	return known && !l.Open.Contains(piece.Share(st.share)) && !l.Accepts(piece.Share(st.share), run)
 }
 
 // run fingerprints the whole share, if every batch has been mapped.
-func (st *stage) run() (sum piece.Fingerprint, known bool) {
+func (st *Stage) run() (sum piece.Fingerprint, known bool) {
 	if !st.resolved || st.all.unmapped > 0 {
 		return 0, false
 	}
@@ -216,7 +216,7 @@ func (p planner) mapped(i int) *Product {
 	return b.output
 }
 
-func (st *stage) adopt(i int, output *Product) {
+func (st *Stage) adopt(i int, output *Product) {
 	b := st.batches[i]
 	if b.output == output {
 		return

@@ -23,7 +23,7 @@ type shelved struct {
 
 // shelve adds the files of the stages that an attempt read whole. Their pieces
 // are among them, since a table at several sites is gathered first.
-func (l *Lead) shelve(a *attempt) {
+func (l *Lead) shelve(a *Job) {
 	known := l.catalog.labels[a.owner]
 	if known == nil {
 		return

@@ -2,7 +2,7 @@ package lead
 
 import "time"
 
-// These are all the numbers of this package but those of repair. None can change an answer. Each
+// These are all the numbers of this package. None can change an answer. Each
 // says where it comes from: "chosen" means by judgement, with no measurement of another value.
 
 // The pace of decisions.
@@ -69,4 +69,14 @@ const (
 	worthAsking = 8 << 10
 	// A node may hold all of the shelf. Chosen: it has room for a few of the largest broadcast tables.
 	shelfBytes, shelfFiles = 512 << 20, 1024
+)
+
+// Looking files up. All are chosen.
+const (
+	// lookupPatience is how long to wait for the slowest node before going on with what the others
+	// have said. A node that is paused never answers, and takes seconds to lose its connection.
+	lookupPatience = 250 * time.Millisecond
+	// An owner that no job uses stays for keepIdle, since the next job or the next part
+	// of a download is likely to want it, while all such have under mostIdle files (some 150 MB).
+	keepIdle, mostIdle = 30 * time.Second, 1 << 18
 )

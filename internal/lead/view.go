@@ -15,13 +15,6 @@ import (
 // nothing that it returns can be used to: the fields are unexported, and slices come as Lists.
 // The exception is each type's Note, which belongs to the scheduler, and which this package never reads.
 
-type (
-	Node    = node
-	Job     = attempt
-	Stage   = stage
-	TaskRun = run
-)
-
 // A List is a slice that can only be read. It is good until the next proposal or news.
 type List[T any] struct{ items []T }
 

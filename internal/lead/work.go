@@ -15,35 +15,35 @@ import (
 type Work struct {
 	Note any
 	need // as it was last listed
-	job  *attempt
+	job  *Job
 
 	list     int // the last that had it
 	wantedAt time.Duration
-	runs     []*run // under way
+	runs     []*TaskRun // under way
 	started  int
 	crashes  int
 	lost     time.Duration // the furthest that a task had got when it was ended for another job
 }
 
-// A run is a task on a node.
-type run struct {
+// A TaskRun is a task on a node.
+type TaskRun struct {
 	Note      any
 	id        uint64
 	op        Op
-	node      *node
+	node      *Node
 	bytes     int64 // of its input, if it computes
 	cancelled bool
 	paused    bool
 	aside     bool
 	since     time.Duration // it was started, or last paused or resumed
 	ranBefore time.Duration // that moment
-	attempt   *attempt      // nil for a repair
+	attempt   *Job          // nil for a repair
 	work      *Work         // nil for a repair or a confirmation
-	ended     func(*run, Outcome)
+	ended     func(*TaskRun, Outcome)
 }
 
 // startWork is the only place where a job's task is made. It returns nil if that would break a rule.
-func (l *Lead) startWork(w *Work, n *node, way Way) *run {
+func (l *Lead) startWork(w *Work, n *Node, way Way) *TaskRun {
 	a, need := w.job, w.need
 	task := Task{Op: w.key.op, Owner: a.owner, Inputs: l.catalog.inputs(w.inputs), Rank: a.rank, Aside: way == Aside}
 	if task.Op.Computes() {
@@ -61,8 +61,8 @@ func (l *Lead) startWork(w *Work, n *node, way Way) *run {
 		task.Op = Reuse
 	}
 	task.Again = w.started > 0 || l.familiar(&task)
-	r := l.start(n, task, a, func(r *run, o Outcome) {
-		w.runs = slices.DeleteFunc(w.runs, func(s *run) bool { return s == r })
+	r := l.start(n, task, a, func(r *TaskRun, o Outcome) {
+		w.runs = slices.DeleteFunc(w.runs, func(s *TaskRun) bool { return s == r })
 		if o.Remembered && task.Recipe != nil {
 			l.Scheduler.Hear(RecipeKnown{n, *task.Recipe})
 		}
@@ -80,7 +80,7 @@ func (l *Lead) startWork(w *Work, n *node, way Way) *run {
 
 // failForBug fails the job, and returns why. A panic would not do: the next lead would
 // make the same mistake, and one job would cost the site all its nodes.
-func (a *attempt) failForBug(st *stage, what string, err error) string {
+func (a *Job) failForBug(st *Stage, what string, err error) string {
 	a.dirty = true
 	a.report.Failure = fmt.Sprintf("braid has a bug, so please report this: %s of %q could have given a wrong answer: %v", what, st.feed.Stage.Title, err)
 	return a.report.Failure
@@ -88,7 +88,7 @@ func (a *attempt) failForBug(st *stage, what string, err error) string {
 
 // judge decides what the end of a task means for its job. Success needs no
 // bookkeeping: the work stops being wanted once its outputs are in the catalog.
-func (n need) judge(r *run, o Outcome, now time.Duration) {
+func (n need) judge(r *TaskRun, o Outcome, now time.Duration) {
 	switch {
 	case r.op == Reuse, r.aside && o.Fault == Crashed: // a short cut, whose failure is not the work's
 		return
@@ -108,7 +108,7 @@ func (n need) judge(r *run, o Outcome, now time.Duration) {
 }
 
 // failed fails the job only for a fault that lies in its own query or rows.
-func (n need) failed(r *run, o Outcome) {
+func (n need) failed(r *TaskRun, o Outcome) {
 	w, st := r.work, n.stage
 	clear(st.plans) // they may rest on a file that only another job held
 	switch {
@@ -126,10 +126,10 @@ func (n need) failed(r *run, o Outcome) {
 	}
 }
 
-func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) *run {
+func (l *Lead) start(n *Node, task Task, a *Job, ended func(*TaskRun, Outcome)) *TaskRun {
 	l.lastRun++
 	task.ID = l.lastRun
-	r := &run{id: task.ID, op: task.Op, node: n, since: l.now, aside: task.Aside, attempt: a, ended: ended}
+	r := &TaskRun{id: task.ID, op: task.Op, node: n, since: l.now, aside: task.Aside, attempt: a, ended: ended}
 	l.runs[r.id] = r
 	if task.Op.Computes() {
 		r.bytes, l.computing = task.Bytes(), append(l.computing, r)
@@ -144,9 +144,9 @@ func (l *Lead) start(n *node, task Task, a *attempt, ended func(*run, Outcome)) 
 	return r
 }
 
-func (r *run) takesSlot() bool { return r.op.Computes() && !r.aside }
+func (r *TaskRun) takesSlot() bool { return r.op.Computes() && !r.aside }
 
-func (r *run) occupy() {
+func (r *TaskRun) occupy() {
 	n, a := r.node, r.attempt
 	if n.Idle() <= 0 {
 		panic(fmt.Sprintf("task %d is given a slot of %s, whose %d are all taken", r.id, n.name, n.slots))
@@ -154,20 +154,20 @@ func (r *run) occupy() {
 	n.slotted, a.slotted = append(n.slotted, r), append(a.slotted, r)
 }
 
-func (r *run) vacate() {
-	n, a, is := r.node, r.attempt, func(s *run) bool { return s == r }
+func (r *TaskRun) vacate() {
+	n, a, is := r.node, r.attempt, func(s *TaskRun) bool { return s == r }
 	n.slotted, a.slotted = slices.DeleteFunc(n.slotted, is), slices.DeleteFunc(a.slotted, is)
 }
 
 // cancel asks a node to stop a task. Its slot is free once the node says so.
-func (r *run) cancel() {
+func (r *TaskRun) cancel() {
 	if !r.cancelled {
 		r.cancelled = true
 		r.node.directive.Cancel = append(r.node.directive.Cancel, r.id)
 	}
 }
 
-func (l *Lead) finish(r *run, o Outcome) {
+func (l *Lead) finish(r *TaskRun, o Outcome) {
 	delete(l.runs, r.id)
 	if at, computes := slices.BinarySearchFunc(l.computing, r, compareRuns); computes {
 		l.computing = slices.Delete(l.computing, at, at+1)
@@ -189,9 +189,9 @@ func (l *Lead) finish(r *run, o Outcome) {
 	r.ended(r, o)
 }
 
-func compareRuns(a, b *run) int { return cmp.Compare(a.id, b.id) }
+func compareRuns(a, b *TaskRun) int { return cmp.Compare(a.id, b.id) }
 
-func (l *Lead) sortedRuns(match func(*run) bool) (runs []*run) {
+func (l *Lead) sortedRuns(match func(*TaskRun) bool) (runs []*TaskRun) {
 	for _, r := range l.runs {
 		if match(r) {
 			runs = append(runs, r)
