@@ -21,6 +21,9 @@ type Rank struct {
 	Stalled bool `cbor:",omitempty"`
 }
 
+// IsBackground reports whether the job is to use only what other jobs leave idle.
+func (r Rank) IsBackground() bool { return r.Priority < 0 }
+
 // WorkOf measures a job's work, given the seconds that it would keep the whole cluster busy. So the
 // same bytes are much work for slow links and few slots, and little for fast and many. The scale is
 // logarithmic, so that a rank seldom changes: each step doubles the time, and one second is 27.

@@ -43,7 +43,7 @@ func (r *task) ranBefore() time.Duration { return r.Ran(r.Since()) }
 // fill, so if a node is still free, new work has chosen to wait for a better one.
 func (d *dispatcher) preempt(free []*lead.Node) {
 	holders := slices.DeleteFunc(slices.Clone(d.jobs), func(a *job) bool {
-		return !a.Slotted().Any(func(r *lead.TaskRun) bool { return r.Ran(d.now) >= timeSlice })
+		return !a.Slotted().Any(func(r *lead.TaskRun) bool { return a.Rank().IsBackground() || r.Ran(d.now) >= timeSlice })
 	})
 	if len(holders) == 0 {
 		return
@@ -80,7 +80,13 @@ func (d *dispatcher) preempt(free []*lead.Node) {
 // some slot is free within a moment, and a paused task may be what its own job then waits for.
 // But there is no use in waiting for a task that has already shown that it will not end soon.
 func (w *work) hasWaitedFor(victim *task, now time.Duration) bool {
-	return now-w.WantedAt() >= pauseAfter || victim.ranBefore() > 0 || victim.job().isStalled()
+	return now-w.WantedAt() >= pauseAfter || victim.ranBefore() > 0 || victim.job().isStalled() || victim.yieldsAtOnceTo(w.job)
+}
+
+// yieldsAtOnceTo reports whether the task has no time slice against a job. A job's tasks come in
+// bursts, and a background task that slipped into each gap would hold it up for two seconds every time.
+func (r *task) yieldsAtOnceTo(a *job) bool {
+	return r.job().Rank().IsBackground() && !a.Rank().IsBackground()
 }
 
 // A claim is one job's search for a task to take a slot from.
@@ -100,7 +106,7 @@ func (c claim) mayTakeFrom(b *job, hadTurn bool) bool {
 
 // yields reports whether a task that holds a slot must give it to the claim.
 func (c claim) yields(r *task) bool {
-	if r.IsCancelled() || r.Ran(c.now) < timeSlice || c.IsSpared(r.Node()) {
+	if r.IsCancelled() || r.Ran(c.now) < timeSlice && !r.yieldsAtOnceTo(c.turn.job) || c.IsSpared(r.Node()) {
 		return false
 	}
 	if q := &c.shares.forStarving; r.quota == q && (!r.hadTurn(c.now) || float64(q.running) <= q.slots) {
