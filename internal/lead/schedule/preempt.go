@@ -62,7 +62,7 @@ func (d *dispatcher) preempt(free []*lead.Node) {
 				victim = c.victimOn(paused.Node())
 			case t.pass == 1 && !w.isUnderWay() && len(free) == 0 && (!t.stepsOnly || w.IsStep() || w.isFirstProbe()):
 				victim = c.victimFor(w, first)
-			case t.pass == 2 && t.quota == nil && first.job().isStalled() && w.straggles(d.now):
+			case t.pass == 2 && t.quota == nil && first.job().lendsToRacesOf(t.job) && w.straggles(d.now):
 				victim = c.victimAwayFrom(w, first.job())
 			}
 			if victim == nil || !w.hasWaitedFor(victim, d.now) || !d.pause(victim) {
@@ -163,10 +163,13 @@ func (c claim) victimFor(w *work, first *task) (victim *task) {
 	return cmp.Or(victim, first)
 }
 
-// victimAwayFrom picks a task of a stalled job, on a node where the work is not running. A race is
-// otherwise run only on idle slots, but beside a hog there are none, and a slow node would hold up every job.
-func (c claim) victimAwayFrom(w *work, stalled *job) *task {
-	return stalled.latest(func(r *task) bool { return !w.runsOn(r.Node()) && c.yields(r) })
+// lendsToRacesOf reports whether b may race a straggler on one of the job's slots. A race is otherwise
+// run only on idle slots, but beside a hog there are none, and a slow node would hold up every job.
+func (a *job) lendsToRacesOf(b *job) bool { return a.isStalled() || a.pool.priority < b.pool.priority }
+
+// victimAwayFrom picks a task of the job, on a node where the work is not running.
+func (c claim) victimAwayFrom(w *work, a *job) *task {
+	return a.latest(func(r *task) bool { return !w.runsOn(r.Node()) && c.yields(r) })
 }
 
 // pause takes a task's slot. One that only races an earlier task is not worth its memory, and is ended.
