@@ -1,0 +1,152 @@
+package ninetieth
+
+// This file makes a cluster old, through the API alone.
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/api"
+	"braid/client"
+)
+
+const (
+	// So many are under way at once, which hides the links' round trips.
+	nightsAtOnce, jobsAtOnce, putsAtOnce = 4, 200, 8
+)
+
+// dayOf counts nights from 1. The last is yesterday's.
+func (r *run) dayOf(night int) time.Time { return r.today.AddDate(0, 0, night-r.Nights-1) }
+
+// splitsANight is the count in all of a night's loads, but for rounding.
+func (o Options) splitsANight() float64 { return nightBytes * o.Scale / float64(o.SplitBytes) }
+
+// filesFor shares out the stand-in files. The first night and the last are measured, and may take a quarter each.
+func (o Options) filesFor(night int) float64 {
+	measured := min(o.splitsANight(), float64(o.Files)/4)
+	if night == 1 || night == o.Nights {
+		return measured
+	}
+	return min(o.splitsANight(), (float64(o.Files)-2*measured)/float64(o.Nights-2))
+}
+
+// age plays the nights from one to another: their loads, their seals and their jobs.
+func (r *run) age(ctx context.Context, from, to int) error {
+	all, ctx := errgroup.WithContext(ctx)
+	all.Go(func() error {
+		nights, ctx := errgroup.WithContext(ctx)
+		nights.SetLimit(nightsAtOnce)
+		for night := from; night <= to; night++ {
+			nights.Go(func() error { return r.loadNight(ctx, night) })
+		}
+		return nights.Wait()
+	})
+	all.Go(func() error {
+		jobs, ctx := errgroup.WithContext(ctx)
+		jobs.SetLimit(jobsAtOnce)
+		for n := (from - 1) * r.Jobs; n < to*r.Jobs && ctx.Err() == nil; n++ {
+			jobs.Go(func() error { return r.finishJob(ctx, n) })
+		}
+		return jobs.Wait()
+	})
+	return all.Wait()
+}
+
+func (r *run) loadNight(ctx context.Context, night int) error {
+	loads, ctx := errgroup.WithContext(ctx)
+	day := r.dayOf(night)
+	for _, t := range tables {
+		file, err := newStandIn(r.Dir(), t, day)
+		if err != nil {
+			return err
+		}
+		for _, s := range r.sites {
+			share := t.share * s.share / float64(r.Loads)
+			each := batch{t, day, file, int(math.Ceil(r.splitsANight() * share)), int(math.Ceil(r.filesFor(night) * share)), int64(nightRows / nightBytes * float64(r.SplitBytes))}
+			loads.Go(func() error {
+				for range r.Loads {
+					if err := r.load(ctx, r.at[s.name], each); err != nil {
+						return fmt.Errorf("load night %d of %s at %s: %w", night, t.name, s.name, err)
+					}
+				}
+				return r.at[s.name].Seal(ctx, t.name, partitionOf(day))
+			})
+		}
+	}
+	defer r.say("night %d is loaded", night)
+	return loads.Wait()
+}
+
+func partitionOf(day time.Time) string { return "day=" + day.Format(time.DateOnly) }
+
+// A batch is what one load brings. If it has fewer files than splits, its list names each file several times.
+type batch struct {
+	table
+	day           time.Time
+	file          standIn
+	splits, files int
+	rowsEach      int64
+}
+
+func (r *run) load(ctx context.Context, at *client.Client, b batch) error {
+	partition := partitionOf(b.day)
+	load, err := at.BeginLoad(ctx, &api.BeginLoadRequest{Table: b.name, Sources: sourcesOf(partition, min(r.Sources, b.splits))})
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go load.Hold(ctx)
+	files := make([]*api.File, b.files)
+	var puts errgroup.Group
+	puts.SetLimit(putsAtOnce)
+	for i := range files {
+		puts.Go(func() (err error) {
+			files[i], err = load.Put(ctx, i, bytes.NewReader(b.file.another()))
+			return err
+		})
+	}
+	if err := puts.Wait(); err != nil {
+		return err
+	}
+	splits := make([]*api.Split, b.splits)
+	for i := range splits {
+		splits[i] = &api.Split{File: files[i%len(files)], Rows: b.rowsEach, Partition: partition, Stats: statsOf(b.table, b.day, i, len(splits), b.rowsEach)}
+	}
+	r.loaded.loads.Add(1)
+	r.loaded.splits.Add(int64(b.splits))
+	r.loaded.files.Add(int64(b.files))
+	return load.Commit(ctx, b.apiColumns(), splits)
+}
+
+// loadDepots gives every site a row of the table.
+func (r *run) loadDepots(ctx context.Context) error {
+	file, err := newStandIn(r.Dir(), depots, r.today)
+	for i := 0; i < len(r.sites) && err == nil; i++ {
+		err = r.load(ctx, r.at[r.sites[i].name], batch{depots, r.today, file, 1, 1, 1})
+	}
+	return err
+}
+
+// finishJob runs a job at every site. Its name has its night, so its output is kept.
+func (r *run) finishJob(ctx context.Context, n int) error {
+	night := n/r.Jobs + 1
+	job, err := r.at[r.sites[n%len(r.sites)].name].Run(ctx, &api.SubmitRequest{
+		Name: fmt.Sprintf("rollup-%d-%s", n%r.Jobs, r.dayOf(night).Format(time.DateOnly)),
+		Sql: fmt.Sprintf(`SELECT depot, date_trunc('hour', opened_at) AS hour, count(*) AS depots, sum(docks) + %d AS docks, max(opened_at) AS last_at
+FROM depots WHERE docks < %d AND depot <> 'closed' GROUP BY ALL`, n, 2+rand.IntN(1e6)),
+	}, nil)
+	if err == nil && job.State != api.State_FINISHED {
+		err = fmt.Errorf("job %s is %v: %s", job.Id, job.State, job.Reason)
+	}
+	if n%r.Jobs == 0 {
+		r.say("night %d's jobs have begun to finish", night)
+	}
+	return err
+}
