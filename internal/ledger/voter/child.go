@@ -39,6 +39,9 @@ const (
 	maxRequest = 8 << 20
 	// Past revisions serve only reads in progress and watches that reconnect.
 	keptRevisions = "5000"
+	// keptEntries of the log spare a site that was dark a whole snapshot. The reference night writes
+	// about a thousand, of 2 KB each, and each member holds them in memory.
+	keptEntries   = 10_000
 	changeTimeout = 10 * time.Second
 )
 
@@ -139,7 +142,7 @@ func (o childOrders) config() *embed.Config {
 	cfg.MaxRequestBytes, cfg.MaxTxnOps = maxRequest, 1<<16
 	cfg.QuotaBackendBytes = -1 // none; package keep has the quota, and says why
 	cfg.AutoCompactionMode, cfg.AutoCompactionRetention = embed.CompactorModeRevision, keptRevisions
-	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 2000, 2000
+	cfg.SnapshotCount, cfg.SnapshotCatchUpEntries = 2000, keptEntries
 	cfg.WarningApplyDuration = time.Minute
 	cfg.LogLevel = "error"
 	return cfg

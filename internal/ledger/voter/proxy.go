@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
@@ -30,6 +31,9 @@ const (
 	redialPause = 250 * time.Millisecond
 	// A silent connection is broken after twice this.
 	pingPause = 4 * time.Second
+	// snapshotWindow is how much of a snapshot may be on its way, before compression. HTTP/2's
+	// default of 1 MiB a round trip is 5 MB/s at 200 ms, whatever the link. This is the most that net/http takes.
+	snapshotWindow = 4<<20 - 1
 )
 
 // A proxy joins a child's Unix sockets to the mesh. Etcd cannot be given a
@@ -43,7 +47,7 @@ type proxy struct {
 	routes  map[Seat]io.Closer
 }
 
-func startProxy(m *mesh.Mesh, self Seat, dir string) (*proxy, error) {
+func startProxy(m *mesh.Mesh, self Seat, dir string, copied *atomic.Int64) (*proxy, error) {
 	if err := errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)); err != nil {
 		return nil, err
 	}
@@ -62,10 +66,28 @@ func startProxy(m *mesh.Mesh, self Seat, dir string) (*proxy, error) {
 		if r.Host != self.socket() {
 			panic(http.ErrAbortHandler)
 		}
+		if r.URL.Path == rafthttp.RaftSnapshotPrefix {
+			r.Body = &snapshotBody{ReadCloser: r.Body, most: copied}
+		}
 		toChild.ServeHTTP(w, r)
 	})
 	go p.spliceClients()
 	return p, nil
+}
+
+// A snapshotBody raises most to the bytes that have been read from it.
+type snapshotBody struct {
+	io.ReadCloser
+	read int64
+	most *atomic.Int64
+}
+
+func (b *snapshotBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if b.read += int64(n); b.read > b.most.Load() {
+		b.most.Store(b.read)
+	}
+	return n, err
 }
 
 // path gets round the limit on the length of a socket's name.
@@ -86,6 +108,7 @@ var quiet = log.New(io.Discard, "", 0)
 
 func serve(listener net.Listener, protocols *http.Protocols, handle http.HandlerFunc) *http.Server {
 	server := &http.Server{Handler: handle, Protocols: protocols, ErrorLog: quiet, ReadHeaderTimeout: time.Minute}
+	server.HTTP2 = &http.HTTP2Config{MaxReceiveBufferPerConnection: snapshotWindow, MaxReceiveBufferPerStream: snapshotWindow}
 	go server.Serve(listener) //nolint:errcheck // it ends only by Close
 	return server
 }

@@ -14,7 +14,7 @@ const (
 	deadAfter = 5 * time.Second
 	// After lostAfter, a learner at another site takes its vote.
 	lostAfter = time.Minute
-	// Catching up may take long on a slow link, but not for ever.
+	// A member that is catching up is given up when it has made no progress for so long.
 	stuckAfter = 15 * time.Minute
 )
 
@@ -38,7 +38,7 @@ type Step struct {
 // health is what the leader knows of a member.
 type health struct {
 	Standing
-	For     time.Duration // in this phase
+	For     time.Duration // in this phase, and without progress
 	Leader  bool
 	Leaving bool // its node or its site is being drained, or has been removed
 }

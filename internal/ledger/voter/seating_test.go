@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"braid/internal/mesh/meshtest"
 	"braid/internal/piece"
 )
 
@@ -134,4 +135,17 @@ func FuzzMarks(f *testing.F) {
 			t.Fatalf("%v became %v", once, twice)
 		}
 	})
+}
+
+func TestALearnerIsGivenUpOnlyWhenItsCopyStalls(t *testing.T) {
+	nodes := meshtest.New(t, "a/0", "b/0")
+	learner := Member{Seat: 2, Node: "b/0", Learner: true}
+	s := &steward{tenure: &tenure{Voter: &Voter{mesh: nodes.Restart("a/0")}, seat: 1}}
+	for copied, stuck := range map[int64]bool{100: true, 101: false} {
+		s.since = map[Seat]phaseStart{learner.Seat: {Learning, time.Now().Add(-stuckAfter), 100}}
+		members := s.assess(Roll{Members: []Member{learner}}, map[Seat]answer{learner.Seat: {Seat: learner.Seat, Phase: Learning, Copied: copied}})
+		if members[0].gone() != stuck {
+			t.Errorf("at %d bytes after 100, given up is %v", copied, !stuck)
+		}
+	}
 }

@@ -21,8 +21,9 @@ type steward struct {
 }
 
 type phaseStart struct {
-	phase Phase
-	at    time.Time
+	phase  Phase
+	at     time.Time
+	copied int64 // see answer.Copied
 }
 
 func newSteward(t *tenure, child *process) *steward {
@@ -68,8 +69,8 @@ func (s *steward) assess(roll Roll, answers map[Seat]answer) (members []health) 
 			phase = Serving
 		}
 		start, known := s.since[m.Seat]
-		if !known || start.phase != phase {
-			start = phaseStart{phase, time.Now()}
+		if copied := answers[m.Seat].Copied; !known || start.phase != phase || phase == Learning && copied > start.copied {
+			start = phaseStart{phase, time.Now(), copied}
 		}
 		since[m.Seat] = start
 		members = append(members, health{Standing{m, phase}, time.Since(start.at), m.Seat == s.seat, s.leaving(m.Node)})

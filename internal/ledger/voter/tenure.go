@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/wal"
@@ -39,6 +40,8 @@ type tenure struct {
 	seat Seat
 	log  *slog.Logger
 	end  func()
+	// copied is what answer.Copied tells. A copy that fails and begins again is no progress until it has got further.
+	copied atomic.Int64
 
 	state  sync.Mutex
 	phase  Phase
@@ -90,6 +93,9 @@ func (t *tenure) hear(g greeting, roll Roll) answer {
 		t.marks[g.Seat] = max(t.marks[g.Seat], g.Mark)
 	}
 	a := answer{Seat: t.seat, Phase: t.phase, Led: time.Since(t.led) < ledFor, Mark: t.marks[g.Seat]}
+	if t.phase == Learning {
+		a.Copied = t.copied.Load()
+	}
 	if t.unfit {
 		a.Phase = Unfit
 	}
@@ -191,7 +197,7 @@ func (t *tenure) round(ctx context.Context) (Roll, map[Seat]answer) {
 // run runs etcd until something goes wrong.
 func (t *tenure) run(ctx context.Context) error {
 	sockets := filepath.Join(t.config.Dir, socketDir)
-	proxy, err := startProxy(t.mesh, t.seat, sockets)
+	proxy, err := startProxy(t.mesh, t.seat, sockets, &t.copied)
 	if err != nil {
 		return err
 	}

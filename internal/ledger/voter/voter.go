@@ -163,6 +163,8 @@ type answer struct {
 	Led   bool   `cbor:",omitempty"` // it has had a leader lately
 	Mark  uint64 `cbor:",omitempty"` // the highest that it has heard from the caller
 	Roll  *Roll  `cbor:",omitempty"` // if newer than the caller's
+	// Copied is the most bytes of any one snapshot that it has received, while it catches up.
+	Copied int64 `cbor:",omitempty"`
 	// Uses is the member that a lead has chosen, for the nodes of its site.
 	Uses piece.Node `cbor:",omitempty"`
 }

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"context"
+	crand "crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -15,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"braid/internal/lab/network"
 	"braid/internal/lab/scenario"
 	"braid/internal/ledger"
@@ -23,11 +26,13 @@ import (
 	"braid/internal/pki"
 )
 
-// wide is seven voters on the slowest links that a scenario may have.
+// wide is seven voters, 200 ms apart.
 type wide struct {
 	b       *testing.B
 	network *network.Network
 	voters  []*Voter
+	// wipe stops a voter, and starts it again with an empty folder.
+	wipe map[*Voter]func() *Voter
 }
 
 func must[T any](v T, err error) T {
@@ -37,17 +42,17 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func startWide(b *testing.B) wide {
+func startWide(b *testing.B, mbps float64) wide {
 	var sites []scenario.Site
 	var nodes []piece.Node
 	for _, name := range "abcdefg" {
 		sites, nodes = append(sites, scenario.Site{Name: piece.Site(name), Nodes: 1}), append(nodes, piece.Node(name)+"/0")
 	}
-	n, err := network.Start(sites, scenario.FullMesh(sites, 1, 200))
+	n, err := network.Start(sites, scenario.FullMesh(sites, mbps, 200))
 	if errors.Is(err, network.ErrNotPermitted) {
 		b.Skip(err)
 	}
-	w := wide{b: b, network: must(n, err)}
+	w := wide{b: b, network: must(n, err), wipe: map[*Voter]func() *Voter{}}
 	b.Cleanup(n.Close)
 	var peers []mesh.Member
 	for _, node := range nodes {
@@ -69,6 +74,17 @@ func startWide(b *testing.B) wide {
 		v := must(Start(m, Config{Dir: dir, Log: log}))
 		b.Cleanup(func() { v.Close(); m.Close() })
 		w.voters = append(w.voters, v)
+		w.wipe[v] = func() *Voter {
+			v.Close()
+			m.Close()
+			must(0, n.Within(self.Node.Site(), func() (err error) {
+				config.Listener, err = net.Listen("tcp", self.Addr)
+				return err
+			}))
+			m = must(mesh.Start(config))
+			v = must(Start(m, Config{Dir: b.TempDir(), Log: log}))
+			return v
+		}
 	}
 	return w
 }
@@ -129,7 +145,7 @@ func (w wide) leaderAndFollower(among []*Voter) (leader, follower *Voter) {
 
 // Run with -bench WideArea -benchtime 1x. It needs root, for the network.
 func BenchmarkWideArea(b *testing.B) {
-	w := startWide(b)
+	w := startWide(b, 1)
 	ready, _ := w.busiest(func() { w.burst(len(w.voters), w.voters) })
 	b.ReportMetric(ready, "start-s")
 	time.Sleep(5 * time.Second)
@@ -157,4 +173,40 @@ func BenchmarkWideArea(b *testing.B) {
 		leader, follower = w.leaderAndFollower(w.voters)
 	}
 	b.ReportMetric(slices.Max(outages), "leader-dark-s")
+}
+
+// BenchmarkWipedVoter times a new member's copy of a ledger at its limit of 5 MB for each of ninety
+// nights. The records are random bytes, which is the worst case: true ones shrink on the link.
+// Run with -bench WipedVoter -benchtime 1x. It needs root.
+func BenchmarkWipedVoter(b *testing.B) {
+	const size, records = 450e6, 15_000 // more than the log keeps
+	w := startWide(b, 2000)
+	w.burst(len(w.voters), w.voters)
+	leader, follower := w.leaderAndFollower(w.voters)
+	var filling errgroup.Group
+	filling.SetLimit(200)
+	for i := range records {
+		filling.Go(func() error {
+			value := make([]byte, size/records)
+			crand.Read(value)
+			return ledger.NewShelf[[]byte](leader.Ledger(), "filler").Put(b.Context(), fmt.Sprint(i), value)
+		})
+	}
+	must(0, filling.Wait())
+	for _, mbps := range []float64{1000, 40} {
+		site := follower.mesh.Self().Site()
+		for _, v := range w.voters {
+			if other := v.mesh.Self().Site(); other != site {
+				must(0, w.network.SetRate(network.Link{From: other, To: site}, mbps))
+			}
+		}
+		roll, _ := leader.known()
+		seconds, _ := w.busiest(func() {
+			w.wipe[follower]()
+			for !slices.ContainsFunc(leader.Standings(b.Context()), func(s Standing) bool { return !roll.has(s.Seat) && !s.Learner && s.Phase == Serving }) {
+				time.Sleep(time.Second)
+			}
+		})
+		b.ReportMetric(seconds, fmt.Sprintf("s-at-%.0fMbps", mbps))
+	}
 }
