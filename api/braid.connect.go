@@ -61,6 +61,8 @@ const (
 	BraidCatalogProcedure = "/braid.v1.Braid/Catalog"
 	// BraidDeclareProcedure is the fully-qualified name of the Braid's Declare RPC.
 	BraidDeclareProcedure = "/braid.v1.Braid/Declare"
+	// BraidRetainProcedure is the fully-qualified name of the Braid's Retain RPC.
+	BraidRetainProcedure = "/braid.v1.Braid/Retain"
 	// BraidSealProcedure is the fully-qualified name of the Braid's Seal RPC.
 	BraidSealProcedure = "/braid.v1.Braid/Seal"
 	// BraidDropProcedure is the fully-qualified name of the Braid's Drop RPC.
@@ -137,6 +139,8 @@ type BraidClient interface {
 	Catalog(context.Context, *CatalogRequest) (*CatalogResponse, error)
 	// Declare says which sites a table has, and whether its partitions need seals.
 	Declare(context.Context, *DeclareRequest) (*Done, error)
+	// Retain says for how many days a table keeps its partitions.
+	Retain(context.Context, *RetainRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
 	Seal(context.Context, *SealRequest) (*Done, error)
 	// Drop removes an output, a table, or some of a table's rows or one of its columns.
@@ -274,6 +278,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+BraidDeclareProcedure,
 			connect.WithSchema(braidMethods.ByName("Declare")),
+			connect.WithClientOptions(opts...),
+		),
+		retain: connect.NewClient[RetainRequest, Done](
+			httpClient,
+			baseURL+BraidRetainProcedure,
+			connect.WithSchema(braidMethods.ByName("Retain")),
 			connect.WithClientOptions(opts...),
 		),
 		seal: connect.NewClient[SealRequest, Done](
@@ -432,6 +442,7 @@ type braidClient struct {
 	tables      *connect.Client[TablesRequest, TablesResponse]
 	catalog     *connect.Client[CatalogRequest, CatalogResponse]
 	declare     *connect.Client[DeclareRequest, Done]
+	retain      *connect.Client[RetainRequest, Done]
 	seal        *connect.Client[SealRequest, Done]
 	drop        *connect.Client[DropRequest, Done]
 	loads       *connect.Client[LoadsRequest, LoadsResponse]
@@ -556,6 +567,15 @@ func (c *braidClient) Catalog(ctx context.Context, req *CatalogRequest) (*Catalo
 // Declare calls braid.v1.Braid.Declare.
 func (c *braidClient) Declare(ctx context.Context, req *DeclareRequest) (*Done, error) {
 	response, err := c.declare.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Retain calls braid.v1.Braid.Retain.
+func (c *braidClient) Retain(ctx context.Context, req *RetainRequest) (*Done, error) {
+	response, err := c.retain.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -789,6 +809,8 @@ type BraidHandler interface {
 	Catalog(context.Context, *CatalogRequest) (*CatalogResponse, error)
 	// Declare says which sites a table has, and whether its partitions need seals.
 	Declare(context.Context, *DeclareRequest) (*Done, error)
+	// Retain says for how many days a table keeps its partitions.
+	Retain(context.Context, *RetainRequest) (*Done, error)
 	// Seal says that the caller's site has loaded all of a partition.
 	Seal(context.Context, *SealRequest) (*Done, error)
 	// Drop removes an output, a table, or some of a table's rows or one of its columns.
@@ -922,6 +944,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		BraidDeclareProcedure,
 		svc.Declare,
 		connect.WithSchema(braidMethods.ByName("Declare")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidRetainHandler := connect.NewUnaryHandlerSimple(
+		BraidRetainProcedure,
+		svc.Retain,
+		connect.WithSchema(braidMethods.ByName("Retain")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidSealHandler := connect.NewUnaryHandlerSimple(
@@ -1090,6 +1118,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidCatalogHandler.ServeHTTP(w, r)
 		case BraidDeclareProcedure:
 			braidDeclareHandler.ServeHTTP(w, r)
+		case BraidRetainProcedure:
+			braidRetainHandler.ServeHTTP(w, r)
 		case BraidSealProcedure:
 			braidSealHandler.ServeHTTP(w, r)
 		case BraidDropProcedure:
@@ -1195,6 +1225,10 @@ func (UnimplementedBraidHandler) Catalog(context.Context, *CatalogRequest) (*Cat
 
 func (UnimplementedBraidHandler) Declare(context.Context, *DeclareRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Declare is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Retain(context.Context, *RetainRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Retain is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Seal(context.Context, *SealRequest) (*Done, error) {

@@ -2944,8 +2944,12 @@ type Table struct {
 	DeclaredSites []string               `protobuf:"bytes,4,rep,name=declared_sites,json=declaredSites,proto3" json:"declared_sites,omitempty"`
 	SealBy        []string               `protobuf:"bytes,5,rep,name=seal_by,json=sealBy,proto3" json:"seal_by,omitempty"`
 	// Rises with every change.
-	Version       int64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
-	Irregular     bool  `protobuf:"varint,30,opt,name=irregular,proto3" json:"irregular,omitempty"`
+	Version   int64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Irregular bool  `protobuf:"varint,30,opt,name=irregular,proto3" json:"irregular,omitempty"`
+	// For how many days it keeps a partition that has a date. Zero is for ever.
+	RetentionDays int32 `protobuf:"varint,40,opt,name=retention_days,json=retentionDays,proto3" json:"retention_days,omitempty"`
+	// The newest date that has expired, such as day=2027-01-04.
+	ExpiredUpTo   string `protobuf:"bytes,41,opt,name=expired_up_to,json=expiredUpTo,proto3" json:"expired_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3027,6 +3031,20 @@ func (x *Table) GetIrregular() bool {
 		return x.Irregular
 	}
 	return false
+}
+
+func (x *Table) GetRetentionDays() int32 {
+	if x != nil {
+		return x.RetentionDays
+	}
+	return 0
+}
+
+func (x *Table) GetExpiredUpTo() string {
+	if x != nil {
+		return x.ExpiredUpTo
+	}
+	return ""
 }
 
 type TableSite struct {
@@ -3538,6 +3556,68 @@ func (x *DeclareRequest) GetIrregular() bool {
 	return false
 }
 
+type RetainRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	// Zero keeps all.
+	Days int32 `protobuf:"varint,2,opt,name=days,proto3" json:"days,omitempty"`
+	// Without it, a policy under which rows would expire at once is refused.
+	DropNow       bool `protobuf:"varint,3,opt,name=drop_now,json=dropNow,proto3" json:"drop_now,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainRequest) Reset() {
+	*x = RetainRequest{}
+	mi := &file_braid_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainRequest) ProtoMessage() {}
+
+func (x *RetainRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainRequest.ProtoReflect.Descriptor instead.
+func (*RetainRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *RetainRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *RetainRequest) GetDays() int32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
+}
+
+func (x *RetainRequest) GetDropNow() bool {
+	if x != nil {
+		return x.DropNow
+	}
+	return false
+}
+
 type SealRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -3551,7 +3631,7 @@ type SealRequest struct {
 
 func (x *SealRequest) Reset() {
 	*x = SealRequest{}
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3563,7 +3643,7 @@ func (x *SealRequest) String() string {
 func (*SealRequest) ProtoMessage() {}
 
 func (x *SealRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[45]
+	mi := &file_braid_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3576,7 +3656,7 @@ func (x *SealRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SealRequest.ProtoReflect.Descriptor instead.
 func (*SealRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{45}
+	return file_braid_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SealRequest) GetTable() string {
@@ -3624,7 +3704,7 @@ type DropRequest struct {
 
 func (x *DropRequest) Reset() {
 	*x = DropRequest{}
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3636,7 +3716,7 @@ func (x *DropRequest) String() string {
 func (*DropRequest) ProtoMessage() {}
 
 func (x *DropRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[46]
+	mi := &file_braid_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3649,7 +3729,7 @@ func (x *DropRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropRequest.ProtoReflect.Descriptor instead.
 func (*DropRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{46}
+	return file_braid_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DropRequest) GetSubject() isDropRequest_Subject {
@@ -3745,7 +3825,7 @@ type LoadsRequest struct {
 
 func (x *LoadsRequest) Reset() {
 	*x = LoadsRequest{}
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3757,7 +3837,7 @@ func (x *LoadsRequest) String() string {
 func (*LoadsRequest) ProtoMessage() {}
 
 func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[47]
+	mi := &file_braid_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3770,7 +3850,7 @@ func (x *LoadsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsRequest.ProtoReflect.Descriptor instead.
 func (*LoadsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{47}
+	return file_braid_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LoadsRequest) GetTable() string {
@@ -3820,7 +3900,7 @@ type LoadsResponse struct {
 
 func (x *LoadsResponse) Reset() {
 	*x = LoadsResponse{}
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3832,7 +3912,7 @@ func (x *LoadsResponse) String() string {
 func (*LoadsResponse) ProtoMessage() {}
 
 func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[48]
+	mi := &file_braid_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3845,7 +3925,7 @@ func (x *LoadsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LoadsResponse.ProtoReflect.Descriptor instead.
 func (*LoadsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{48}
+	return file_braid_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *LoadsResponse) GetLoads() []*TableLoad {
@@ -3886,7 +3966,7 @@ type TableLoad struct {
 
 func (x *TableLoad) Reset() {
 	*x = TableLoad{}
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3898,7 +3978,7 @@ func (x *TableLoad) String() string {
 func (*TableLoad) ProtoMessage() {}
 
 func (x *TableLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[49]
+	mi := &file_braid_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3911,7 +3991,7 @@ func (x *TableLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLoad.ProtoReflect.Descriptor instead.
 func (*TableLoad) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{49}
+	return file_braid_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TableLoad) GetId() string {
@@ -4011,7 +4091,7 @@ type RevertRequest struct {
 
 func (x *RevertRequest) Reset() {
 	*x = RevertRequest{}
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4103,7 @@ func (x *RevertRequest) String() string {
 func (*RevertRequest) ProtoMessage() {}
 
 func (x *RevertRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[50]
+	mi := &file_braid_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4116,7 @@ func (x *RevertRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertRequest.ProtoReflect.Descriptor instead.
 func (*RevertRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{50}
+	return file_braid_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *RevertRequest) GetTable() string {
@@ -4072,7 +4152,7 @@ type RevertResponse struct {
 
 func (x *RevertResponse) Reset() {
 	*x = RevertResponse{}
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4164,7 @@ func (x *RevertResponse) String() string {
 func (*RevertResponse) ProtoMessage() {}
 
 func (x *RevertResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[51]
+	mi := &file_braid_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4177,7 @@ func (x *RevertResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevertResponse.ProtoReflect.Descriptor instead.
 func (*RevertResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{51}
+	return file_braid_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RevertResponse) GetRows() int64 {
@@ -4130,7 +4210,7 @@ type Source struct {
 
 func (x *Source) Reset() {
 	*x = Source{}
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4142,7 +4222,7 @@ func (x *Source) String() string {
 func (*Source) ProtoMessage() {}
 
 func (x *Source) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[52]
+	mi := &file_braid_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4155,7 +4235,7 @@ func (x *Source) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Source.ProtoReflect.Descriptor instead.
 func (*Source) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{52}
+	return file_braid_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Source) GetId() []byte {
@@ -4209,7 +4289,7 @@ type Fingerprint struct {
 
 func (x *Fingerprint) Reset() {
 	*x = Fingerprint{}
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4221,7 +4301,7 @@ func (x *Fingerprint) String() string {
 func (*Fingerprint) ProtoMessage() {}
 
 func (x *Fingerprint) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[53]
+	mi := &file_braid_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4234,7 +4314,7 @@ func (x *Fingerprint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fingerprint.ProtoReflect.Descriptor instead.
 func (*Fingerprint) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{53}
+	return file_braid_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *Fingerprint) GetContent() []byte {
@@ -4315,7 +4395,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4407,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[54]
+	mi := &file_braid_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4420,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{54}
+	return file_braid_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -4433,7 +4513,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4445,7 +4525,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4458,7 +4538,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -4572,7 +4652,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4584,7 +4664,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4597,7 +4677,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *Load) GetId() string {
@@ -4642,7 +4722,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4654,7 +4734,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4667,7 +4747,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -4708,7 +4788,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4720,7 +4800,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4733,7 +4813,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -4756,7 +4836,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4768,7 +4848,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4781,7 +4861,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -4819,7 +4899,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4831,7 +4911,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4844,7 +4924,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -4884,7 +4964,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4896,7 +4976,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4909,7 +4989,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -4931,7 +5011,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4943,7 +5023,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4956,7 +5036,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *Split) GetFile() *File {
@@ -5003,7 +5083,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5015,7 +5095,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5028,7 +5108,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -5093,7 +5173,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5105,7 +5185,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5118,7 +5198,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *User) GetName() string {
@@ -5150,7 +5230,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5162,7 +5242,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5175,7 +5255,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 type UsersResponse struct {
@@ -5187,7 +5267,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5199,7 +5279,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5212,7 +5292,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -5233,7 +5313,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5245,7 +5325,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5258,7 +5338,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -5284,7 +5364,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5296,7 +5376,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5309,7 +5389,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -5337,7 +5417,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5349,7 +5429,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5362,7 +5442,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Node) GetName() string {
@@ -5422,7 +5502,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5434,7 +5514,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5447,7 +5527,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 type NodesResponse struct {
@@ -5461,7 +5541,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5473,7 +5553,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5486,7 +5566,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -5511,7 +5591,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5523,7 +5603,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5536,7 +5616,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 type DoctorResponse struct {
@@ -5549,7 +5629,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5561,7 +5641,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5574,7 +5654,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -5599,7 +5679,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5611,7 +5691,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5624,7 +5704,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *Finding) GetCheck() string {
@@ -5666,7 +5746,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5678,7 +5758,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5691,7 +5771,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -5720,7 +5800,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5732,7 +5812,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +5825,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Invitation) GetToken() string {
@@ -5783,7 +5863,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5795,7 +5875,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5808,7 +5888,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -5842,7 +5922,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5854,7 +5934,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5867,7 +5947,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -5886,7 +5966,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5898,7 +5978,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5911,7 +5991,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -5933,7 +6013,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5945,7 +6025,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5958,7 +6038,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -6001,7 +6081,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6013,7 +6093,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6026,7 +6106,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -6100,7 +6180,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6112,7 +6192,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +6205,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -6360,7 +6440,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x06OUTPUT\x10\x02\"\x0f\n" +
 	"\rTablesRequest\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xea\x01\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xb5\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +
@@ -6368,7 +6448,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x0edeclared_sites\x18\x04 \x03(\tR\rdeclaredSites\x12\x17\n" +
 	"\aseal_by\x18\x05 \x03(\tR\x06sealBy\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x03R\aversion\x12\x1c\n" +
-	"\tirregular\x18\x1e \x01(\bR\tirregular\"\xa6\x02\n" +
+	"\tirregular\x18\x1e \x01(\bR\tirregular\x12%\n" +
+	"\x0eretention_days\x18( \x01(\x05R\rretentionDays\x12\"\n" +
+	"\rexpired_up_to\x18) \x01(\tR\vexpiredUpTo\"\xa6\x02\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +
@@ -6419,7 +6501,11 @@ const file_braid_proto_rawDesc = "" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x14\n" +
 	"\x05sites\x18\x02 \x03(\tR\x05sites\x12\x17\n" +
 	"\aseal_by\x18\x03 \x03(\tR\x06sealBy\x12\x1c\n" +
-	"\tirregular\x18\x04 \x01(\bR\tirregular\"U\n" +
+	"\tirregular\x18\x04 \x01(\bR\tirregular\"T\n" +
+	"\rRetainRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04days\x18\x02 \x01(\x05R\x04days\x12\x19\n" +
+	"\bdrop_now\x18\x03 \x01(\bR\adropNow\"U\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
@@ -6619,7 +6705,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xe0\x0f\n" +
+	"\tCANCELLED\x10\x052\x93\x10\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -6633,7 +6719,8 @@ const file_braid_proto_rawDesc = "" +
 	"\bReadPart\x12\x19.braid.v1.ReadPartRequest\x1a\x0f.braid.v1.Chunk0\x01\x12;\n" +
 	"\x06Tables\x12\x17.braid.v1.TablesRequest\x1a\x18.braid.v1.TablesResponse\x12>\n" +
 	"\aCatalog\x12\x18.braid.v1.CatalogRequest\x1a\x19.braid.v1.CatalogResponse\x123\n" +
-	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x12-\n" +
+	"\aDeclare\x12\x18.braid.v1.DeclareRequest\x1a\x0e.braid.v1.Done\x121\n" +
+	"\x06Retain\x12\x17.braid.v1.RetainRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Seal\x12\x15.braid.v1.SealRequest\x1a\x0e.braid.v1.Done\x12-\n" +
 	"\x04Drop\x12\x15.braid.v1.DropRequest\x1a\x0e.braid.v1.Done\x128\n" +
 	"\x05Loads\x12\x16.braid.v1.LoadsRequest\x1a\x17.braid.v1.LoadsResponse\x12;\n" +
@@ -6674,7 +6761,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -6723,71 +6810,72 @@ var file_braid_proto_goTypes = []any{
 	(*AttachResponse)(nil),        // 44: braid.v1.AttachResponse
 	(*DetachRequest)(nil),         // 45: braid.v1.DetachRequest
 	(*DeclareRequest)(nil),        // 46: braid.v1.DeclareRequest
-	(*SealRequest)(nil),           // 47: braid.v1.SealRequest
-	(*DropRequest)(nil),           // 48: braid.v1.DropRequest
-	(*LoadsRequest)(nil),          // 49: braid.v1.LoadsRequest
-	(*LoadsResponse)(nil),         // 50: braid.v1.LoadsResponse
-	(*TableLoad)(nil),             // 51: braid.v1.TableLoad
-	(*RevertRequest)(nil),         // 52: braid.v1.RevertRequest
-	(*RevertResponse)(nil),        // 53: braid.v1.RevertResponse
-	(*Source)(nil),                // 54: braid.v1.Source
-	(*Fingerprint)(nil),           // 55: braid.v1.Fingerprint
-	(*BeginLoadRequest)(nil),      // 56: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 57: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 58: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 59: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 60: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 61: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 62: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 63: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 64: braid.v1.Split
-	(*ColumnStats)(nil),           // 65: braid.v1.ColumnStats
-	(*User)(nil),                  // 66: braid.v1.User
-	(*UsersRequest)(nil),          // 67: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 68: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 69: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 70: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 71: braid.v1.Node
-	(*NodesRequest)(nil),          // 72: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 73: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 74: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 75: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 76: braid.v1.Finding
-	(*InviteRequest)(nil),         // 77: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 78: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 79: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 80: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 81: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 82: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 83: braid.v1.Policy
-	(*BackupRequest)(nil),         // 84: braid.v1.BackupRequest
-	nil,                           // 85: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 86: braid.v1.Program.FilesEntry
-	nil,                           // 87: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 88: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 89: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 90: google.protobuf.Duration
+	(*RetainRequest)(nil),         // 47: braid.v1.RetainRequest
+	(*SealRequest)(nil),           // 48: braid.v1.SealRequest
+	(*DropRequest)(nil),           // 49: braid.v1.DropRequest
+	(*LoadsRequest)(nil),          // 50: braid.v1.LoadsRequest
+	(*LoadsResponse)(nil),         // 51: braid.v1.LoadsResponse
+	(*TableLoad)(nil),             // 52: braid.v1.TableLoad
+	(*RevertRequest)(nil),         // 53: braid.v1.RevertRequest
+	(*RevertResponse)(nil),        // 54: braid.v1.RevertResponse
+	(*Source)(nil),                // 55: braid.v1.Source
+	(*Fingerprint)(nil),           // 56: braid.v1.Fingerprint
+	(*BeginLoadRequest)(nil),      // 57: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 58: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 59: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 60: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 61: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 62: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 63: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 64: braid.v1.AbortLoadRequest
+	(*Split)(nil),                 // 65: braid.v1.Split
+	(*ColumnStats)(nil),           // 66: braid.v1.ColumnStats
+	(*User)(nil),                  // 67: braid.v1.User
+	(*UsersRequest)(nil),          // 68: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 69: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 70: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 71: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 72: braid.v1.Node
+	(*NodesRequest)(nil),          // 73: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 74: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 75: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 76: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 77: braid.v1.Finding
+	(*InviteRequest)(nil),         // 78: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 79: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 80: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 81: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 82: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 83: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 84: braid.v1.Policy
+	(*BackupRequest)(nil),         // 85: braid.v1.BackupRequest
+	nil,                           // 86: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 87: braid.v1.Program.FilesEntry
+	nil,                           // 88: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 89: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 90: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 91: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	89,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	89,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	89,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	90,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	90,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	90,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	90,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	85,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	91,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	86,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	90,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	86,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	90,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	91,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	87,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	91,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	90,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	91,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	90,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	91,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	89,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	90,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -6795,12 +6883,12 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	90,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	91,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	90,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	91,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -6812,45 +6900,45 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
 	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	87,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	88,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	88,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	89,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
-	51,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
+	52,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	89,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	89,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	90,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	90,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
-	55,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	54,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	58,  // 53: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
-	54,  // 54: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
+	56,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
+	55,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
+	59,  // 53: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	55,  // 54: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
 	28,  // 55: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
-	54,  // 56: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	58,  // 57: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	55,  // 56: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
+	59,  // 57: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
 	31,  // 58: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	58,  // 59: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	59,  // 59: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
 	28,  // 60: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	64,  // 61: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	58,  // 62: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	65,  // 61: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	59,  // 62: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
 	28,  // 63: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
 	31,  // 64: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	64,  // 65: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	58,  // 66: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	65,  // 65: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	59,  // 66: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
 	31,  // 67: braid.v1.Split.file:type_name -> braid.v1.File
-	65,  // 68: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	66,  // 69: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	66,  // 70: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	71,  // 71: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	76,  // 72: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	90,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	89,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	90,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	90,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	90,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	90,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	90,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	90,  // 80: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	90,  // 81: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	66,  // 68: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	67,  // 69: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	67,  // 70: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	72,  // 71: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	77,  // 72: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	91,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	90,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	91,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	91,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	91,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	91,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	91,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	91,  // 80: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	91,  // 81: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
 	6,   // 82: braid.v1.Policy.limits:type_name -> braid.v1.Limits
 	5,   // 83: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
 	9,   // 84: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
@@ -6865,67 +6953,69 @@ var file_braid_proto_depIdxs = []int32{
 	38,  // 93: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
 	35,  // 94: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
 	46,  // 95: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	47,  // 96: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	48,  // 97: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	49,  // 98: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	52,  // 99: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	42,  // 100: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	45,  // 101: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	56,  // 102: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	59,  // 103: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	61,  // 104: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	62,  // 105: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	58,  // 106: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	63,  // 107: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	83,  // 108: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	84,  // 109: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	67,  // 110: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	69,  // 111: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	70,  // 112: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	72,  // 113: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	74,  // 114: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	77,  // 115: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	79,  // 116: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	82,  // 117: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	81,  // 118: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	3,   // 119: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 120: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 121: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 122: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 123: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 124: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 125: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 126: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 127: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 128: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 129: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 130: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 131: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 132: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 133: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	50,  // 134: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	53,  // 135: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 136: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 137: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	57,  // 138: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	60,  // 139: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	31,  // 140: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 141: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 142: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 143: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	83,  // 144: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 145: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	68,  // 146: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 147: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 148: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	73,  // 149: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	75,  // 150: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	78,  // 151: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	80,  // 152: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 153: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	2,   // 154: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	119, // [119:155] is the sub-list for method output_type
-	83,  // [83:119] is the sub-list for method input_type
+	47,  // 96: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	48,  // 97: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	49,  // 98: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	50,  // 99: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	53,  // 100: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	42,  // 101: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	45,  // 102: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	57,  // 103: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	60,  // 104: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	62,  // 105: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	63,  // 106: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	59,  // 107: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	64,  // 108: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	84,  // 109: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	85,  // 110: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	68,  // 111: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	70,  // 112: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	71,  // 113: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	73,  // 114: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	75,  // 115: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	78,  // 116: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	80,  // 117: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	83,  // 118: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	82,  // 119: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	3,   // 120: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 121: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 122: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 123: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 124: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 125: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 126: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 127: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 128: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 129: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 130: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 131: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 132: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 133: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	2,   // 134: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 135: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	51,  // 136: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	54,  // 137: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 138: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 139: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	58,  // 140: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	61,  // 141: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	31,  // 142: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 143: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 144: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 145: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	84,  // 146: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 147: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	69,  // 148: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 149: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 150: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	74,  // 151: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	76,  // 152: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	79,  // 153: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	81,  // 154: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 155: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	2,   // 156: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	120, // [120:157] is the sub-list for method output_type
+	83,  // [83:120] is the sub-list for method input_type
 	83,  // [83:83] is the sub-list for extension type_name
 	83,  // [83:83] is the sub-list for extension extendee
 	0,   // [0:83] is the sub-list for field type_name
@@ -6945,7 +7035,7 @@ func file_braid_proto_init() {
 		(*Side_Table)(nil),
 		(*Side_Stage)(nil),
 	}
-	file_braid_proto_msgTypes[46].OneofWrappers = []any{
+	file_braid_proto_msgTypes[47].OneofWrappers = []any{
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
@@ -6955,7 +7045,7 @@ func file_braid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

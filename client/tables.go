@@ -21,6 +21,12 @@ func (c *Client) Tables(ctx context.Context) ([]*api.Table, error) {
 	return res.GetTables(), err
 }
 
+// Retain says for how many days a table keeps its partitions.
+func (c *Client) Retain(ctx context.Context, req *api.RetainRequest) error {
+	_, err := ask(ctx, c, api.BraidClient.Retain, req)
+	return err
+}
+
 // Declare says which sites a table has, and whether its partitions need seals.
 func (c *Client) Declare(ctx context.Context, req *api.DeclareRequest) error {
 	_, err := ask(ctx, c, api.BraidClient.Declare, req)

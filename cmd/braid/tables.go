@@ -67,6 +67,12 @@ func describeTable(table *api.Table) string {
 	if table.Irregular {
 		text += "\nDeclared irregular: no job waits for a site that lacks a date"
 	}
+	if table.RetentionDays > 0 {
+		text += "\nPartitions are kept for " + count(int(table.RetentionDays), "day")
+	}
+	if table.ExpiredUpTo != "" {
+		text += "\nRows up to " + table.ExpiredUpTo + " have expired"
+	}
 	return text + "\n" + describeEmptied(table)
 }
 

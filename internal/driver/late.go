@@ -56,7 +56,9 @@ func (d delay) String() string {
 type Verdict struct {
 	// Warnings tell of missing data that the job does not wait for.
 	Warnings []string
-	delays   []delay
+	// expired are those of the Warnings that tell of rows which a retention policy has dropped.
+	expired []string
+	delays  []delay
 	// open are the loads under way that add to partitions which the job may read.
 	open []ledger.AwaitedLoad
 }
@@ -139,6 +141,10 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: datedAmong(setbacks)})
 			judges = append(judges, func(passed plan.PartitionAnswer) { v.doubt(table, describeSetbacks(setbacks, passed)) })
 		}
+		if expired := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(expired) > 0 {
+			asked = append(asked, plan.PartitionQuestion{Table: table.Name, StandIns: expired})
+			judges = append(judges, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed) })
+		}
 		if bySeals {
 			continue // a seal comes after its site's loads
 		}
@@ -158,10 +164,20 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 	return v, err
 }
 
-// add keeps one reason for each site and table, the first.
+// noteExpired warns a job whose filters do not rule out all that has expired.
+func (v *Verdict) noteExpired(table ledger.Table, passed plan.PartitionAnswer) {
+	if len(passedByAny(passed)) > 0 {
+		newest := table.Retention.Expired[len(table.Retention.Expired)-1].Partition
+		warning := fmt.Sprintf("the rows of table %s up to %s have expired and were not read, though the job's filters do not rule them out", table.Name, newest)
+		v.Warnings, v.expired = append(v.Warnings, warning), append(v.expired, warning)
+	}
+}
+
+// add keeps one reason for each site and table, the first. Nobody is late with what has expired.
 func (v *Verdict) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		if !slices.ContainsFunc(v.delays, func(d delay) bool { return d.table == table.Name && d.site == site }) {
+		bySite[site] = slices.DeleteFunc(bySite[site], table.Retention.HasExpired)
+		if len(bySite[site]) > 0 && !slices.ContainsFunc(v.delays, func(d delay) bool { return d.table == table.Name && d.site == site }) {
 			v.delays = append(v.delays, delay{table.Name, site, lack, bySite[site]})
 		}
 	}

@@ -39,6 +39,7 @@ type gate struct {
 	inspection Inspection
 	looked     bool
 	awaited    []ledger.AwaitedLoad
+	warned     []string
 
 	// partitions is the verdict on the versions that judged names, without the loads.
 	partitions Verdict
@@ -180,6 +181,13 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 			return Verdict{}, err
 		}
 		g.judged = state
+	}
+	// The submission has warned of what had expired by then, if it could judge the input.
+	if slices.ContainsFunc(g.partitions.expired, func(w string) bool { return !slices.Contains(g.record.Warnings, w) && !slices.Contains(g.warned, w) }) {
+		if _, err := g.term.Ledger.Warn(ctx, g.record.Attempt, g.record.Epoch, g.partitions.expired); err != nil {
+			return Verdict{}, err
+		}
+		g.warned = g.partitions.expired
 	}
 	if first {
 		if g.awaited, err = g.await(ctx, g.partitions.open); err != nil {

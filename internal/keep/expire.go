@@ -50,7 +50,7 @@ func (t *term) abandon(ctx context.Context, policy Policy) error {
 	return err
 }
 
-// expire applies the policy to outputs and to the history.
+// expire applies the policy to outputs and to the history, and each table's own to its partitions.
 func (t *term) expire(ctx context.Context, policy Policy) error {
 	if !t.inCharge() {
 		t.replaced = nil
@@ -96,6 +96,10 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 	if err := t.Ledger.ReleaseReplaced(ctx, now.Add(-ledger.RevertFor)); err != nil {
 		return err
 	}
-	_, err = t.Ledger.Tidy(ctx)
-	return err
+	expired, err := t.Ledger.Expire(ctx, now)
+	for table, sum := range expired {
+		slog.Info("dropped the partitions that a table's retention policy no longer keeps", "table", table, "rows", sum.Rows, "bytes", sum.Bytes)
+	}
+	_, untidy := t.Ledger.Tidy(ctx)
+	return errors.Join(err, untidy)
 }

@@ -114,7 +114,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 	whole, attached := s == Selection{}, len(h.Attachments)
 	h.head = h.without(func(a Attachment) bool { return whole && a.Since <= upTo })
 	if whole && current && h.latest().exists() {
-		h.Declaration, h.LastDropped, h.Setbacks = Declaration{}, nil, nil
+		h.Declaration, h.LastDropped, h.Setbacks, h.Retention = Declaration{}, nil, nil, Retention{}
 		t.advance(h.reshaped(nil))
 	} else if len(t.writes) > 0 || len(h.Attachments) < attached {
 		t.advance(h.head)

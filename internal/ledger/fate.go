@@ -113,7 +113,7 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fa
 func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 	load, found := h.load(id)
 	if !found {
-		gone, err := t.get(gonePrefix+string(id), new(bool))
+		gone, err := t.isGone(h, id)
 		if gone {
 			return load, Dead, nil
 		}

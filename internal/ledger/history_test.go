@@ -2,6 +2,7 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -160,15 +161,71 @@ func TestAFarSiteIsNotOvertakenForEver(t *testing.T) {
 	f.load("t", "b", file{"x", "day=2027-01-02"})
 	var begun ledger.Loading
 	f.same(f.crowded(func() { begun = ok(f.begin("t", "b", file{"y", "day=2027-01-03"})) }), 1)
-	// Its first try takes a place in the queue, and its second may meet a write that was already on its way.
-	for what, step := range map[string]func(){
-		"commit": func() { ok(f.commit(begun, numbers)) },
-		"drop":   func() { ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=2027-01-02"}, 0)) },
-	} {
-		if writes := f.crowded(step); writes > 3 {
-			t.Errorf("the %s took %d writes", what, writes)
+	f.same(f.crowded(func() { ok(f.commit(begun, numbers)) }), 1)
+	// A drop's first try takes a place in the queue, and its second may meet a write that was already on its way.
+	if writes := f.crowded(func() { ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=2027-01-02"}, 0)) }); writes > 3 {
+		t.Errorf("the drop took %d writes", writes)
+	}
+}
+
+// Each case commits one load while the other's commit, which has read the table, is on its way.
+func TestOfTwoCommitsThatCrossOnlyOneBringsAFile(t *testing.T) {
+	f := setUp(t)
+	for _, site := range []piece.Site{"a", "b"} {
+		for _, files := range []int{1, 200} { // the longer list is a file
+			for _, slowBeganFirst := range []bool{true, false} {
+				for _, shared := range []bool{true, false} {
+					table, near := fmt.Sprint("t", site, files, slowBeganFirst, shared), f.near()
+					f.load(table, "a", file{"first", "day=0"})
+					offer := func(who string) (offered []ledger.Source) {
+						for i := range files {
+							name := fmt.Sprint(who, i)
+							if shared && i == 0 {
+								name = "shared"
+							}
+							offered = append(offered, ledger.Source{ID: piece.Name(name), Partition: "day=1", Fingerprint: ledger.Fingerprint{Content: piece.Name(name)}})
+						}
+						return offered
+					}
+					var slow, quick ledger.Loading
+					begins := []func(){
+						func() { slow = ok(f.BeginLoad(f.ctx, table, "a/0", ledger.Offer{Sources: offer("slow")})) },
+						func() {
+							quick = ok(near.at(site).BeginLoad(f.ctx, table, piece.Node(site+"/0"), ledger.Offer{Sources: offer("quick")}))
+						},
+					}
+					if !slowBeganFirst {
+						slices.Reverse(begins)
+					}
+					begins[0]()
+					begins[1]()
+					f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(near.commit(quick, numbers)) })))
+					_, err := f.commit(slow, numbers)
+					f.kv.overtake.Store(nil)
+					if errors.Is(err, ledger.ErrChanged) != shared || err != nil && !shared {
+						t.Errorf("table %s: the second commit gave %v", table, err)
+					}
+				}
+			}
 		}
 	}
+}
+
+func TestACommitThatCrossesASealOrAPinIsOrdered(t *testing.T) {
+	f := setUp(t)
+	near := f.near()
+	f.load("t", "a", file{"x", "day=2027-01-01"})
+	slow := ok(f.begin("t", "a", file{"y", "day=2027-01-02"}))
+	var reader ledger.Job
+	f.kv.overtake.Store(new(sync.OnceFunc(func() {
+		near.load("t", "b", file{"z", "day=2027-01-02"})
+		reader = near.submit("r", "", "t")
+	})))
+	ok(f.commit(slow, numbers))
+	f.same([]int64{rowsOf(ok(f.Pinned(f.ctx, reader.Pin...))[0]), f.rows("t")}, "[2 3]")
+
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, near.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2027-01-03"})) })))
+	f.is(errOf(f.begin("t", "a", file{"w", "day=2027-01-03"})), ledger.ErrInvalid)
 }
 
 func TestAWriterThatDiedInTheQueueDoesNotBlockIt(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 
@@ -21,6 +22,7 @@ import (
 //	version/<table>                written by every change to a table; its revision is the table's version
 //	table/<table>                  a table's head; written by every change but those that commute
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
+//	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
 //	seal/<table>/<site>/<part>     a seal
@@ -35,6 +37,7 @@ const (
 	namedPrefix   = "named/"
 	endedPrefix   = "ended/"
 	versionPrefix = "version/"
+	rivalPrefix   = "rival/"
 	turnPrefix    = "turn/"
 	namePrefix    = "name/"
 	readPrefix    = "read/"
@@ -56,7 +59,9 @@ func tableID(name string) string {
 func loadKey(table string, load piece.Owner) string { return loadPrefix + table + "/" + string(load) }
 
 // nonce keeps owners' ids apart even in a ledger restored from a backup.
-func nonce() string { return strings.ToLower(rand.Text()[:10]) }
+func nonce() string { return strings.ToLower(rand.Text()[:nonceLength]) }
+
+const nonceLength = 10
 
 func attemptID(job JobID, try int, nonce string) piece.Owner {
 	return piece.Owner(fmt.Sprintf("job-%s-%d-%s", job, try, nonce))
@@ -78,7 +83,27 @@ func JobOf(attempt piece.Owner) (JobID, bool) {
 	return job, ok
 }
 
-func loadID(table string) piece.Owner { return piece.Owner("load-" + table + "-" + nonce()) }
+// A load's id has the version of the table at which it was begun, in so many digits of base 36, so that ids sort by age.
+const versionDigits = 8
+
+func loadID(table string, version int64) piece.Owner {
+	return piece.Owner(loadIDsFrom(table, version) + nonce())
+}
+
+// loadIDsFrom sorts after the ids of the loads that were begun before a version, and before all others.
+func loadIDsFrom(table string, version int64) string {
+	return fmt.Sprintf("load-%s-%0*s", table, versionDigits, strconv.FormatInt(version, 36))
+}
+
+// versionIn reads a load's id. What is malformed is taken to be newer than any version, and so is never taken for dead.
+func versionIn(load piece.Owner) int64 {
+	last := load[strings.LastIndex(string(load), "-")+1:]
+	version, err := strconv.ParseInt(string(last[:max(0, len(last)-nonceLength)]), 36, 64)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return version
+}
 
 func parseLoad(owner piece.Owner) (table string, ok bool) {
 	words := strings.Split(string(owner), "-")

@@ -54,6 +54,17 @@ func (l *Ledger) Await(ctx context.Context, attempt piece.Owner, epoch int64, lo
 	})
 }
 
+// Warn adds to a waiting attempt's warnings those that have come since the job was submitted.
+func (l *Ledger) Warn(ctx context.Context, attempt piece.Owner, epoch int64, warnings []string) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+		err := j.drivenBy(attempt, epoch)
+		if err == nil && j.State == Waiting {
+			j.Warnings = slices.Compact(slices.Sorted(slices.Values(slices.Concat(j.Warnings, warnings))))
+		}
+		return j, err
+	})
+}
+
 // partialOf lists what a job runs without: what it goes without itself, and what
 // the jobs whose outputs it reads went without. It has one entry for a site and a
 // table, or a job that reads its own last run would gain some every night.

@@ -65,6 +65,10 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	}
 	now := h.latest()
 	offer.Sources, offer.table = distinct(offer.Sources), table
+	var passedOver []string
+	if offer.Sources, passedOver = now.passOverExpired(offer.Sources, time.Now()); len(offer.Sources) == 0 && len(passedOver) > 0 {
+		return Loading{}, fmt.Errorf("%w: nothing is left to load: %s", ErrInvalid, passedOver[0])
+	}
 	c, err := l.compareWith(ctx, now.Loads, site, offer)
 	if err != nil {
 		return Loading{}, err
@@ -89,8 +93,8 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if begun.Table, begun.Site = table, site; err != nil || len(begun.Sources) == 0 {
 		return begun, err
 	}
-	begun.ID = loadID(id)
-	begun.Notes = h.returning(begun)
+	begun.ID = loadID(id, h.Version)
+	begun.Notes = append(h.returning(begun), passedOver...)
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append)}, begun.Heals
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
@@ -141,7 +145,11 @@ func (l *Ledger) compareWith(ctx context.Context, loads []Load, site piece.Site,
 // BeginEmpty opens a load without sources at the loader's site, for which splits
 // can be held. End it with CommitMove, CommitListing or AbandonLoad.
 func (l *Ledger) BeginEmpty(ctx context.Context, table string, loader piece.Node) (piece.Owner, error) {
-	load := Load{ID: loadID(tableID(table)), Site: loader.Site(), Loader: loader, Began: time.Now().UTC()}
+	h, err := view(ctx, l.Local(), func(t *txn) (history, error) { return t.history(tableID(table)) })
+	if err != nil {
+		return "", err
+	}
+	load := Load{ID: loadID(h.id, h.Version), Site: loader.Site(), Loader: loader, Began: time.Now().UTC()}
 	return load.ID, l.begin(ctx, table, load, func(history, Load) error { return nil })
 }
 
@@ -156,10 +164,11 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 		if err := check(h, load); err != nil {
 			return err
 		}
-		if err := t.refuseGone(load.ID); err != nil {
+		if err := t.refuseGone(h, load.ID); err != nil {
 			return err
 		}
 		// Beginnings commute with each other: none writes the head, unless the table is new.
+		t.commutes = true
 		t.guard(tablePrefix+id, h.headRevision)
 		t.guard(loadKey(id, load.ID), 0)
 		if h.Name == "" {
@@ -187,8 +196,16 @@ func (l *Ledger) Load(ctx context.Context, id piece.Owner) (Load, error) {
 	})
 }
 
-func (t *txn) refuseGone(load piece.Owner) error {
-	gone, err := t.get(gonePrefix+string(load), new(bool))
+// isGone reports whether a load that has no record is dead, and not merely unknown to this voter.
+func (t *txn) isGone(h history, load piece.Owner) (bool, error) {
+	if versionIn(load) < h.BegunBefore {
+		return true, nil
+	}
+	return t.get(gonePrefix+string(load), new(bool))
+}
+
+func (t *txn) refuseGone(h history, load piece.Owner) error {
+	gone, err := t.isGone(h, load)
 	if gone {
 		return givenUp(load)
 	}
@@ -282,9 +299,10 @@ func (l *Ledger) CommitListed(ctx context.Context, begun Loading, listed Listed)
 	if err != nil {
 		return load, err
 	}
+	rivals := l.rivalsOf(ctx, h, open, begun.Sources)
 	err = l.update(ctx, func(t *txn) (err error) {
-		if load, err = t.commitLoad(begun, staged, listed.columns); len(t.writes) > 0 {
-			t.writes = append(t.writes, blobs...)
+		if load, err = t.commitLoad(begun, staged, listed.columns, rivals); len(t.writes) > 0 {
+			t.writes, t.applied = append(t.writes, blobs...), load.writtenAt
 		}
 		return err
 	})
@@ -343,8 +361,8 @@ func (h history) agreed(columns []piece.Column, stats []piece.Stats) (head, erro
 	return h.reshaped(agreed), nil
 }
 
-func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load, error) {
-	h, err := t.history(tableID(begun.Table))
+func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rivals []piece.Owner) (Load, error) {
+	h, err := t.peekHistory(tableID(begun.Table))
 	if err != nil {
 		return load, err
 	}
@@ -373,15 +391,18 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column) (Load
 		return load, err
 	}
 	load.Since, load.Pending, load.Supersedes = h.Version+1, nil, h.superseded(load, begun.Sources)
-	load = t.putCommitted(tableID(begun.Table), load) // not by the head's name, which nobody has signed
-	if len(p.Heals)+len(p.Replace) > 0 {
-		t.advance(h.head)
-	} else if len(h.Shapes) > shapes {
-		t.extend(h.head)
-	} else {
+	t.delete(rivalPrefix + string(load.ID))
+	if open.onlyAdds() && len(h.Shapes) == shapes {
+		load.Since = sinceItsWrite
 		t.touch(h.head)
+		return t.putCommitted(h.id, load), t.guardBeside(h, open, rivals)
 	}
-	return load, nil
+	if t.guard(versionPrefix+h.id, h.Version); len(p.Heals)+len(p.Replace) > 0 {
+		t.advance(h.head)
+	} else {
+		t.extend(h.head)
+	}
+	return t.putCommitted(h.id, load), nil
 }
 
 // earlierRows counts a site's rows from before a load began: all, and those that share its partitions' top folders.
@@ -433,8 +454,8 @@ func (t Table) checkMeanwhile(load Load, p *pending) error {
 func (t *txn) stillNew(h history, begun Loading, p *pending) error {
 	var gained []Load
 	for _, load := range h.latest().Loads {
-		if load = load.Only(func(part Partition) bool { return max(load.Since, part.Since) > p.Checked }); len(load.Partitions) > 0 {
-			gained = append(gained, load)
+		if isNew := func(part Partition) bool { return max(load.Since, part.Since) > p.Checked }; slices.ContainsFunc(load.Partitions, isNew) {
+			gained = append(gained, load.Only(isNew))
 		}
 	}
 	if len(gained) == 0 {
@@ -477,5 +498,6 @@ func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
 func (t *txn) bury(h history, load piece.Owner) {
 	t.delete(loadKey(h.id, load))
 	t.deleteBlobs(load)
+	t.delete(rivalPrefix + string(load))
 	t.put(gonePrefix+string(load), true)
 }

@@ -28,6 +28,8 @@ type Table struct {
 	Replaced []Load
 	// Attachments are the present ones, whatever the version.
 	Attachments []Attachment
+	// Retention is the present one too.
+	Retention Retention
 
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
@@ -97,6 +99,8 @@ type Load struct {
 	hidden []string      // the columns, in lower case, that were dropped after its rows came
 	key    string        // where the ledger has it
 	parts  []piece.Split // if it stands for a site's share of a job's output
+
+	created, written int64 // the revisions of its record; the second only while it is open
 }
 
 // A Partition sums up the splits of one partition. A table without partitions
@@ -229,6 +233,10 @@ type head struct {
 	Setbacks       map[piece.Site]Setback `cbor:",omitempty"`
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
 	DroppedLoads []droppedLoad `cbor:",omitempty"`
+	Retention    Retention     `cbor:",omitzero"`
+	// BegunBefore stands for the proofs of death of all loads whose ids have an earlier version: such a
+	// load is dead unless it has a record, and none can begin any more. It only rises.
+	BegunBefore int64 `cbor:",omitempty"`
 }
 
 // A shape is a table's columns from one version on.
@@ -260,7 +268,7 @@ func (h history) at(version int64) Table {
 		t = h.loadsAt(version)
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
-	t.LastDropped, t.setbacks, t.sums = h.LastDropped, h.Setbacks, h.sums
+	t.LastDropped, t.Retention, t.setbacks, t.sums = h.LastDropped, h.Retention, h.Setbacks, h.sums
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns

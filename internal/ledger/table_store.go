@@ -34,7 +34,8 @@ func (l *Ledger) mirrorOf(id string) *tableMirror {
 
 func decodeLoad(kv *mvccpb.KeyValue) (load Load, err error) {
 	err = decode(kv.Value, &load)
-	load.key = string(kv.Key)
+	load.key, load.created = string(kv.Key), kv.CreateRevision
+	load.writtenAt(kv.ModRevision)
 	return load, err
 }
 

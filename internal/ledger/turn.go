@@ -22,6 +22,9 @@ const (
 	// longestTurn is how long a writer may be first in a queue before it is taken for dead. It
 	// needs half a round trip to hear that it is, and one to write.
 	longestTurn = 3 * time.Second
+	// triesBeside is how often a write that commutes may lose without joining the queue. One seal makes
+	// all that are on their way lose once, and they would then go one at a time.
+	triesBeside = 2
 	// A writer looks at the queue again after turnPause for each one ahead of it, which is
 	// about the least time that a write takes.
 	turnPause, longestTurnPause = 5 * time.Millisecond, 250 * time.Millisecond
@@ -34,6 +37,7 @@ type turn struct {
 	// the queue, and waits only for the writers that were there then.
 	came   int64
 	queued bool
+	tries  int
 }
 
 // ahead lists the tickets that come before this one, the first first.
@@ -63,7 +67,9 @@ func (u *turn) take(t *txn) (bool, error) {
 	if u.queued {
 		t.delete(u.ticket)
 	}
-	t.otherwise = append(t.otherwise, putting(u.ticket, true))
+	if u.tries++; !t.commutes || u.queued || u.tries > triesBeside {
+		t.otherwise = append(t.otherwise, putting(u.ticket, true))
+	}
 	return true, nil
 }
 

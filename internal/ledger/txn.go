@@ -29,6 +29,10 @@ type txn struct {
 	otherwise []clientv3.Op
 	// table is the one that it has read, whose writers take turns.
 	table string
+	// commutes says that it guards nothing which the table's other loads write.
+	commutes bool
+	// applied, if set, is told the revision of its writes.
+	applied func(revision int64)
 }
 
 // fetch runs reads, all in one request.
@@ -172,11 +176,14 @@ func (l *Ledger) update(ctx context.Context, change func(*txn) error) error {
 			}
 			resp, err := t.commit()
 			if err != nil {
-				unsure, done, place.queued = true, true, place.ticket != ""
+				unsure, done, place.queued = true, true, len(t.otherwise) > 0
 				return err
 			}
 			// The voter that refused the swap has applied what made it fail.
-			done, fresh, place.queued = resp.Succeeded, false, !resp.Succeeded && place.ticket != ""
+			done, fresh, place.queued = resp.Succeeded, false, !resp.Succeeded && len(t.otherwise) > 0
+			if done && t.applied != nil {
+				t.applied(resp.Header.Revision)
+			}
 			return nil
 		})
 		if !due && err == nil {

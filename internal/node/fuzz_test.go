@@ -51,7 +51,7 @@ func ok[T any](v T, err error) T {
 
 // Each fuzzing process has its own node, so inputs have stand-ins of the right length for its secrets and ids.
 var (
-	aJob, aLoad = strings.Repeat("J", 12), strings.Repeat("L", 32)
+	aJob, aLoad = strings.Repeat("J", 12), strings.Repeat("L", 40)
 	aToken      = strings.Repeat("T", len(client.NewToken()))
 	anInvite    = strings.Repeat("I", len(pki.Token{Expires: time.Now()}.String()))
 	aHash       = strings.Repeat("h", len(piece.Hash{}))
@@ -174,6 +174,7 @@ func procedures() (doors []door) {
 		"ExplainRequest":    job,
 		"ReadPartRequest":   job + `index:1 offset:1`,
 		"DeclareRequest":    `table:"v" sites:"a" seal_by:"day"`,
+		"RetainRequest":     `table:"v" days:30 drop_now:true`,
 		"SealRequest":       `table:"v" site:"a" partition:"day=1"`,
 		"DropRequest":       `table:"v" partition:"day=1" version:2`,
 		"LoadsRequest":      `table:"t" site:"a" lost:true`,

@@ -28,6 +28,8 @@ type PartitionQuestion struct {
 	// Naming, if set, lists the columns of a partition, in order. The partitions
 	// that a filter names by them are tried too.
 	Naming []string
+	// StandIns are tried too, by their statistics. One that passes is listed by its Partition.
+	StandIns []piece.Split
 }
 
 // A PartitionAnswer lists, for each scan of the table, the partitions that its filter may pass.
@@ -53,16 +55,16 @@ var answerAll = contained("plan.Partitions", func(d *duck, in partitionQuestions
 
 func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
 	scans = rel.Keep(scans, func(n *rel.Node) bool { return syntax.Fold(n.Table.Name) == syntax.Fold(q.Table) })
+	partitionOf := func(s piece.Split) string { return s.Partition }
 	if len(scans) == 0 { // a program has no filter
-		return PartitionAnswer{q.Partitions}
+		return PartitionAnswer{slices.Concat(q.Partitions, rel.Each(q.StandIns, partitionOf))}
 	}
 	return rel.Each(scans, func(n *rel.Node) []string {
-		passed := slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions))
+		passed := append(rel.Each(slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions)), asSplit), q.StandIns...)
 		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(passed) > 0 {
-			standIns := rel.Each(passed, asSplit)
-			passed = rel.Each(passing(standIns, questionOf(scan).judge(d.ask, standIns)), func(s piece.Split) string { return s.Partition })
+			passed = passing(passed, questionOf(scan).judge(d.ask, passed))
 		}
-		return passed
+		return rel.Each(passed, partitionOf)
 	})
 }
 

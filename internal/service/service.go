@@ -124,6 +124,7 @@ var roles = map[string]auth.Role{
 	api.BraidAttachProcedure:      auth.Load,
 	api.BraidDetachProcedure:      auth.Administer,
 	api.BraidSealProcedure:        auth.Load,
+	api.BraidRetainProcedure:      auth.Administer,
 	api.BraidDeclareProcedure:     auth.Administer,
 	api.BraidNodesProcedure:       auth.Read,
 	api.BraidDoctorProcedure:      auth.Read,

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"braid/api"
 	"braid/internal/auth"
@@ -23,6 +24,10 @@ func (s *Service) Tables(ctx context.Context, _ *api.TablesRequest) (*api.Tables
 
 func tableOf(t ledger.Table) *api.Table {
 	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy, Irregular: t.Irregular}
+	table.RetentionDays = int32(t.Retention.Days)
+	if expired := t.Retention.Expired; len(expired) > 0 {
+		table.ExpiredUpTo = expired[len(expired)-1].Partition
+	}
 	at := func(site piece.Site) *api.TableSite {
 		i, found := slices.BinarySearchFunc(table.Sites, string(site), func(s *api.TableSite, name string) int { return cmp.Compare(s.Site, name) })
 		if !found {
@@ -69,6 +74,17 @@ func (s *Service) Declare(ctx context.Context, req *api.DeclareRequest) (_ *api.
 		return nil, err
 	}
 	return new(api.Done), s.Ledger.Declare(ctx, req.Table, d)
+}
+
+// Retain sets a table's retention policy, and applies it. From then on package keep does.
+func (s *Service) Retain(ctx context.Context, req *api.RetainRequest) (*api.Done, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	err := s.Ledger.Retain(ctx, req.Table, int(req.Days), req.DropNow)
+	if auth.Audit(ctx, "set a table's retention", err, "table", req.Table, "days", req.Days, "drop_now", req.DropNow); err == nil {
+		_, err = s.Ledger.Expire(ctx, time.Now())
+	}
+	return new(api.Done), err
 }
 
 // checkSealBy catches a mistyped column. No partition would then need a seal, so

@@ -42,8 +42,8 @@ func until(ctx context.Context, since time.Time, holds func() (bool, error)) (ti
 // start submits jobs at once, and returns how long the slowest took to its first task. That is when the
 // largest site says that it has found its splits and cut them into tasks: whether a slot is then free
 // depends on this machine, and not on the history. The jobs are cancelled, since their rows are not there.
-func (r *run) start(ctx context.Context, queries ...string) (slowest time.Duration, err error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+func (r *run) start(outer context.Context, queries ...string) (slowest time.Duration, err error) {
+	ctx, cancel := context.WithTimeout(outer, r.Patience)
 	defer cancel()
 	took, jobs, began := make([]time.Duration, len(queries)), make([]*api.Job, len(queries)), time.Now()
 	at := r.at[r.sites[0].name]
@@ -63,10 +63,13 @@ func (r *run) start(ctx context.Context, queries ...string) (slowest time.Durati
 			return err
 		})
 	}
-	if err = all.Wait(); ctx.Err() != nil {
-		return never, r.cancelAll(context.WithoutCancel(ctx), jobs)
+	err, slowest = all.Wait(), never
+	if time.Since(began) < r.Patience-time.Second { // a node may tell of the deadline a moment before it has passed here
+		slowest = slices.Max(took)
+	} else {
+		err = nil
 	}
-	return slices.Max(took), errors.Join(err, r.cancelAll(ctx, jobs))
+	return slowest, errors.Join(err, r.cancelAll(outer, jobs))
 }
 
 func hasTasks(status *api.JobStatus, site piece.Site) bool {

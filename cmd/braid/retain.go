@@ -1,0 +1,48 @@
+package main
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"braid/api"
+)
+
+func retainVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "retain TABLE --days N [--drop-now] | --forever",
+		Short: "Say for how many days a table keeps its partitions",
+		Long: `Say for how many days a table keeps its partitions. By default it keeps them for
+ever. A partition expires by the date in its name, such as day=2027-01-04, and is
+then dropped at every site, with its seals. Those without a date, and attached
+files, never expire.
+
+The days are whole days in UTC before today. If nothing has been loaded lately,
+they are counted back from the table's newest date instead, so the table never
+empties by itself.
+
+Jobs that are running keep the rows that they have pinned. A later job whose
+filters do not rule out the expired rows runs without them, and has a warning that
+says so. A load passes over files that would expire at once.`,
+		Example: "  braid retain scans --days 90",
+		Args:    cobra.ExactArgs(1),
+	}
+	var req api.RetainRequest
+	cmd.Flags().Int32Var(&req.Days, "days", 0, "how many days to keep")
+	cmd.Flags().BoolVar(&req.DropNow, "drop-now", false, "allow it although older rows then expire at once")
+	forever := cmd.Flags().Bool("forever", false, "end the policy; what has expired stays gone")
+	cmd.MarkFlagsOneRequired("days", "forever")
+	cmd.MarkFlagsMutuallyExclusive("days", "forever")
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		if req.Table = args[0]; !*forever && req.Days < 1 {
+			return usageError("--days must be 1 or more; --forever ends the policy")
+		}
+		if err := s.Retain(ctx, &req); err != nil {
+			return err
+		}
+		if *forever {
+			return s.say(&req, "table %s keeps its partitions for ever", req.Table)
+		}
+		return s.say(&req, "table %s keeps its partitions for %s", req.Table, count(int(req.Days), "day"))
+	})
+}

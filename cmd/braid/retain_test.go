@@ -1,0 +1,49 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"braid/api"
+	"braid/internal/lab/labtest"
+	"braid/internal/piece"
+)
+
+func TestAJobThatReachesExpiredRowsSaysSo(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(2, 1))
+	night := func(day int) {
+		for _, site := range []piece.Site{"a", "b"} {
+			c.Load(site, fmt.Sprintf("t/day=2024-03-0%d", day), fmt.Sprintf("SELECT '%s' AS site, TIMESTAMP '2024-03-0%d 12:00:00' AS seen", site, day))
+			c.Do(site, "seal", "t", fmt.Sprintf("day=2024-03-0%d", day))
+		}
+	}
+	night(1)
+	night(2)
+	c.Do("a", "declare", "t", "--sites", "a,b", "--seal-by", "day")
+	if _, err := c.Braid(c.Context(), "a", "retain", "t", "--days", "1"); err == nil || !strings.Contains(err.Error(), "at once drop 2 rows") {
+		t.Fatalf("a policy that drops rows at once gave %v", err)
+	}
+	// This one waits for a day that has not come, and is pinned only after the first has expired.
+	waiting := c.Submit("a", "SELECT count(*) AS n FROM t WHERE day BETWEEN '2024-03-01' AND '2024-03-03'")
+	c.Do("a", "retain", "t", "--days", "1", "--drop-now")
+	if described := c.Do("b", "tables", "t"); !strings.Contains(described, "kept for 1 day\nRows up to day=2024-03-01 have expired") {
+		t.Errorf("the table is described as:\n%s", described)
+	}
+	c.Do("a", "retain", "t", "--forever")
+	night(3)
+
+	check := func(job *api.Job, rows int, warned bool) {
+		t.Helper()
+		job = c.Wait(job)
+		if got := c.Do("a", "get", job.Id, "-"); got != fmt.Sprintf("n\n%d\n", rows) || strings.Contains(fmt.Sprint(job.Warnings), "have expired") != warned {
+			t.Errorf("%s gave %q, with the warnings %q", job.Sql, got, job.Warnings)
+		}
+	}
+	check(waiting, 4, true)
+	check(c.Submit("a", "SELECT count(*) AS n FROM t"), 4, true)
+	check(c.Submit("b", "SELECT count(*) AS n FROM t WHERE day = '2024-03-01'"), 0, true)
+	check(c.Submit("a", "SELECT count(*) AS n FROM t WHERE day = '2024-03-02'"), 2, false)
+	check(c.Submit("b", "SELECT count(*) AS n FROM t WHERE seen >= '2024-03-02'"), 4, false)
+}

@@ -1,0 +1,242 @@
+package ledger
+
+// This file drops a table's old partitions by their dates, if the table has a retention policy.
+//
+// Expiry is an ordinary drop, so a job that has pinned the rows keeps them until it ends. It differs in
+// what it leaves. The head keeps bounds on all that has expired, so that a job whose filters reach there
+// can say so. And it leaves nothing for each load or day: their seals and the proofs of their death go too.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/period"
+	"braid/internal/piece"
+	"braid/internal/splitlist"
+)
+
+const (
+	// longestRetention, in days, is a century.
+	longestRetention = 36_500
+	// expiredAtOnce keeps a write to about a megabyte, when a policy is first set on years of loads.
+	expiredAtOnce = 200
+	// expiredMonths adds 2 KB or so to the head. Older months are merged, which makes their bounds looser.
+	expiredMonths = 4
+)
+
+// Retention is a table's policy, and what it has dropped.
+type Retention struct {
+	// Days is how many whole days are kept. Zero keeps all.
+	Days int `cbor:",omitempty"`
+	// Expired has a stand-in for the rows of each month that have expired, the oldest first. It has
+	// bounds that hold for all of them, and the newest of their dates as its Partition.
+	Expired []piece.Split `cbor:",omitempty"`
+}
+
+// HasExpired reports whether a partition's date is no later than one that has expired.
+func (r Retention) HasExpired(partition string) bool {
+	if len(r.Expired) == 0 {
+		return false
+	}
+	newest, _ := period.Parse(r.Expired[len(r.Expired)-1].Partition)
+	return endsBy(partition, newest.End)
+}
+
+func endsBy(partition string, horizon time.Time) bool {
+	p, dated := period.Parse(partition)
+	return dated && !p.End.After(horizon)
+}
+
+// Retain sets for how many days a table keeps its partitions. Zero keeps them for ever. A mistyped
+// number could delete nearly all of a table, so it takes dropNow to make rows expire that are kept so far.
+func (l *Ledger) Retain(ctx context.Context, table string, days int, dropNow bool) error {
+	if days < 0 || days > longestRetention {
+		return fmt.Errorf("%w: a table can be kept for 1 to %d days, or for ever", ErrInvalid, longestRetention)
+	}
+	return l.update(ctx, func(t *txn) error {
+		h, err := t.history(tableID(table))
+		now := h.latest()
+		due := now.expiring(now.horizon(days, time.Now()))
+		switch {
+		case err != nil:
+			return err
+		case !now.exists():
+			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, ErrNotFound)
+		case h.Retention.Days == days:
+			return nil
+		case days > 0 && len(now.Loads) > 0 && len(now.periods()) == 0:
+			return fmt.Errorf("%w: table %s has no loaded partition with a date, such as day=2027-01-04, so nothing would ever expire", ErrInvalid, table)
+		case len(due) > 0 && !dropNow && (h.Retention.Days == 0 || days < h.Retention.Days):
+			return fmt.Errorf("%w: keeping %d days would at once drop %d rows of table %s, all from before %s, for good; if that is meant, add --drop-now",
+				ErrInvalid, days, sumOf(due).Rows, table, now.horizon(days, time.Now()).Format(time.DateOnly))
+		}
+		h.Retention.Days = days
+		t.extend(h.head)
+		return nil
+	})
+}
+
+func sumOf(loads []Load) (sum Partition) {
+	for _, load := range loads {
+		sum = sum.plus(load.Sum())
+	}
+	return sum
+}
+
+// periods gives the period of each dated partition that was loaded. Attached files are not braid's to delete.
+func (t Table) periods() map[string]period.Period {
+	periods, undated := map[string]period.Period{}, map[string]bool{}
+	for i := range t.Loads {
+		for _, partition := range t.Loads[i].Partitions {
+			if _, seen := periods[partition.Name]; seen || undated[partition.Name] || t.Loads[i].isAttached() {
+				continue
+			}
+			if p, dated := period.Parse(partition.Name); dated {
+				periods[partition.Name] = p
+			} else {
+				undated[partition.Name] = true
+			}
+		}
+	}
+	return periods
+}
+
+// horizon is the time by which a partition must have ended to expire, if so many days are kept. It is zero if none can.
+//
+// The days are counted back from the last midnight, or from the end of the table's newest partition if that is earlier.
+// So neither a clock that is years ahead, nor a mistyped date, nor loaders that have stopped can empty a table alone.
+func (t Table) horizon(days int, now time.Time) time.Time {
+	if days == 0 {
+		return time.Time{}
+	}
+	var newest time.Time
+	for _, p := range t.periods() {
+		if p.End.After(newest) && !p.Start.After(now) {
+			newest = p.End
+		}
+	}
+	if newest.IsZero() {
+		return newest
+	}
+	return slices.MinFunc([]time.Time{newest, now}, time.Time.Compare).UTC().Truncate(24*time.Hour).AddDate(0, 0, -days)
+}
+
+// expiring lists the loads that have partitions from before a horizon, with only those.
+func (t Table) expiring(horizon time.Time) (loads []Load) {
+	periods := t.periods()
+	due := func(p Partition) bool { at, dated := periods[p.Name]; return dated && !at.End.After(horizon) }
+	for i := range t.Loads {
+		if load := &t.Loads[i]; !load.isAttached() && slices.ContainsFunc(load.Partitions, due) {
+			loads = append(loads, load.Only(due))
+		}
+	}
+	return loads
+}
+
+// passOverExpired leaves out the files that would expire at once. A loader that is given a whole
+// folder every night would otherwise bring back all that has expired, every night.
+func (t Table) passOverExpired(sources []Source, now time.Time) (kept []Source, notes []string) {
+	horizon := t.horizon(t.Retention.Days, now)
+	if horizon.IsZero() {
+		return sources, nil
+	}
+	kept = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return endsBy(s.Partition, horizon) })
+	if old := len(sources) - len(kept); old > 0 {
+		notes = append(notes, fmt.Sprintf("%d of the files were passed over, since table %s keeps %d days and they are from before %s; see `braid retain`",
+			old, t.Name, t.Retention.Days, horizon.Format(time.DateOnly)))
+	}
+	return kept, notes
+}
+
+// Expire applies every table's retention policy, and sums up by table what it dropped.
+func (l *Ledger) Expire(ctx context.Context, now time.Time) (map[string]Partition, error) {
+	tables, err := view(ctx, l.Local(), (*txn).histories)
+	dropped := map[string]Partition{}
+	for _, h := range tables {
+		for more := h.Retention.Days > 0; more && err == nil; {
+			var loads []Load
+			err = l.updateIfDue(ctx, func(t *txn) (err error) {
+				loads, err = t.expire(h.id, now)
+				return err
+			})
+			if len(loads) > 0 && err == nil {
+				dropped[h.Name] = dropped[h.Name].plus(sumOf(loads))
+			}
+			more = len(loads) == expiredAtOnce
+		}
+	}
+	return dropped, err
+}
+
+func (t *txn) expire(table string, now time.Time) ([]Load, error) {
+	h, err := t.history(table)
+	horizon := h.latest().horizon(h.Retention.Days, now)
+	if err != nil || horizon.IsZero() {
+		return nil, err
+	}
+	loads := h.latest().expiring(horizon)
+	loads = loads[:min(len(loads), expiredAtOnce)]
+	h.LastDropped = maps.Collect(maps.All(h.LastDropped)) // a copy, even of none
+	for _, load := range loads {
+		record, _ := h.load(load.ID)
+		t.dropFrom(h, record, func(p Partition) bool { return load.has(p.Name) })
+		h.LastDropped[load.Site] = max(h.LastDropped[load.Site], load.Partitions[len(load.Partitions)-1].Name)
+		h.Retention.Expired = withExpired(h.Retention.Expired, h.latest().Columns, load)
+		if begun := versionIn(load.ID); begun < h.Version { // or else the id is forged
+			h.BegunBefore = max(h.BegunBefore, begun)
+		}
+	}
+	for _, seal := range h.seals {
+		if len(t.writes) < 2*expiredAtOnce && endsBy(seal.Partition, horizon) && h.Retention.HasExpired(seal.Partition) {
+			t.delete(sealKey(h.Name, seal))
+		}
+	}
+	if len(t.writes) > 0 {
+		t.delete(gonePrefix+loadIDsFrom(table, 0), clientv3.WithRange(gonePrefix+loadIDsFrom(table, h.BegunBefore)))
+		t.advance(h.head)
+	}
+	return loads, nil
+}
+
+// withExpired adds a load's partitions to the stand-ins.
+func withExpired(months []piece.Split, columns []piece.Column, load Load) []piece.Split {
+	months = slices.Clone(months)
+	var names []string
+	for _, c := range columns {
+		names = append(names, c.Name)
+	}
+	startOf := func(s piece.Split) time.Time { p, _ := period.Parse(s.Partition); return p.Start }
+	merge := func(a, b piece.Split) piece.Split {
+		sum := piece.Split{Rows: a.Rows + b.Rows, Partition: slices.MaxFunc([]piece.Split{a, b}, func(x, y piece.Split) int { return startOf(x).Compare(startOf(y)) }).Partition}
+		for _, s := range splitlist.Merge(columns, []piece.Split{a, b}) {
+			s.Sketch = nil
+			sum.Stats = append(sum.Stats, s)
+		}
+		return sum
+	}
+	for _, p := range load.Partitions {
+		whole, _ := period.Parse(p.Name)
+		var standIn piece.Split
+		if p.Rows > 0 {
+			standIn = load.StandIn(p.Name, names)
+		}
+		standIn.Partition = whole.Name
+		i, found := slices.BinarySearchFunc(months, whole.Start, func(s piece.Split, at time.Time) int {
+			return strings.Compare(startOf(s).Format("2006-01"), at.Format("2006-01"))
+		})
+		if !found {
+			months = slices.Insert(months, i, piece.Split{Partition: whole.Name})
+		}
+		months[i] = merge(months[i], standIn)
+	}
+	for len(months) > expiredMonths {
+		months = slices.Replace(months, 0, 2, merge(months[0], months[1]))
+	}
+	return months
+}

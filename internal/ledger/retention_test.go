@@ -1,0 +1,62 @@
+package ledger_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"braid/internal/ledger"
+	"braid/internal/piece"
+)
+
+func TestExpiryLeavesNothingThatGrows(t *testing.T) {
+	f := setUp(t)
+	first := time.Date(2024, 1, 1, 0, 0, 0, 0, time.UTC)
+	var oldest ledger.Load
+	var givenUp ledger.Loading
+	night := func(n int) (keys int64) {
+		day := "day=" + first.AddDate(0, 0, n).Format(time.DateOnly)
+		abandoned := ok(f.begin("t", "a", file{fmt.Sprint("failed", n), day}))
+		ok(0, f.AbandonLoad(f.ctx, abandoned.ID))
+		if load := f.load("t", "a", file{fmt.Sprint(n), day}); n == 0 {
+			oldest, givenUp = load, abandoned
+			ok(0, f.Retain(f.ctx, "t", 3, false))
+		}
+		ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
+		ok(f.Expire(f.ctx, first.AddDate(0, 0, n+1).Add(time.Hour)))
+		ok(f.Tidy(f.ctx))
+		return ok(f.kv.Get(f.ctx, "", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
+	}
+	var keys []int64
+	for n := range 40 {
+		keys = append(keys, night(n))
+	}
+	f.same(keys[39], keys[10])
+	f.same(ok(f.Table(f.ctx, "t")).PartitionsAt("a"), "[day=2024-02-07 day=2024-02-08 day=2024-02-09]")
+	// A node that comes back after all that still learns that their files may go.
+	f.same([]any{f.life(oldest.ID), f.life(givenUp.ID)}, []any{ledger.Dead, ledger.Dead})
+	f.is(errOf(f.commit(givenUp, numbers)), ledger.ErrFenced)
+}
+
+func TestExpirySparesWhatIsPinnedUndatedOrNewest(t *testing.T) {
+	f := setUp(t)
+	slow := ok(f.begin("t", "b", file{"slow", "day=2024-01-03"}))
+	old := f.load("t", "a", file{"x", "day=2024-01-01"})
+	f.load("t", "a", file{"y", "day=2024-01-02"}, file{"z", "day=2024-01-03"}, file{"stray", "day=2124-01-03"})
+	f.load("t", "c", file{"u", "day=unknown"})
+	reader := f.submit("r", "", "t")
+	f.is(f.Retain(f.ctx, "t", 1, false), ledger.ErrInvalid)
+	ok(0, f.Retain(f.ctx, "t", 1, true))
+	f.same(ok(f.Expire(f.ctx, time.Now().AddDate(20, 0, 0)))["t"].Rows, 2) // a clock that is far ahead
+	ok(f.Tidy(f.ctx))
+	f.same([]any{f.rows("t"), rowsOf(ok(f.Pinned(f.ctx, reader.Pin...))[0]), f.life(old.ID), f.life(slow.ID)}, []any{3, 5, ledger.Kept, ledger.Alive})
+	ok(f.commit(slow, numbers))
+	ok(f.Cancel(f.ctx, reader.Attempt, ""))
+	f.same(f.life(old.ID), ledger.Dead)
+
+	again := ok(f.begin("t", "a", file{"x", "day=2024-01-01"}, file{"new", "day=2024-01-04"}))
+	f.same([]any{len(again.Sources), again.Sources[0].ID, len(again.Notes)}, []any{1, piece.Name("new"), 1})
+	f.is(errOf(f.begin("t", "a", file{"x", "day=2024-01-01"})), ledger.ErrInvalid)
+}
