@@ -81,6 +81,7 @@ had a drain, and all pass since only synced files are copied (`d21292f`). On a r
 | before those three | 1 of 1,500 | 5 of 400 |
 | `b02c717` | 1 of 600, from 4,000,030,000 | 4 of 1,900, from 4,000,020,000 and 4,000,040,000 |
 | `d21292f`, other seeds | 0 of 2,000, from 4,000,060,000 | 1 of 2,000, from 4,000,050,000 |
+| `565e42c`, with the new repair | 0 of 1,000, from 4,000,070,000 | 0 of 1,000, from 4,000,080,000 |
 
     go test ./internal/sim -run 'TestChaos$' -margin 1.25 -first 50000 -seeds 32000    # a sixteenth of them are tight
 
@@ -94,6 +95,7 @@ The night on 1,000 nodes with disks of 1,400 MB no longer stands still, though I
 | `b791dd8`, no limit | 111 | 79 |
 | **`b791dd8`, 1,400 MB** | 169 | 79 |
 | the same, reserving twice the maps' bytes in place of three times | 210 | 102 |
+| `565e42c`, 1,400 MB | 152 | 75 |
 
 In the traced run nothing was evicted. The night was longer because the largest job, which expected 221 to 248 GB of Hamburg's 426, waited a minute behind two others that expected 143 and 82.
 I thought that smaller reservations would win that back, and they made it worse.
@@ -101,7 +103,7 @@ I thought that smaller reservations would win that back, and they made it worse.
 ## Still wrong
 
 - Placement does not know about disks. In seed 4000050961, at 1.25 times, a job exhausts one site after another, begins again alone, and still fails.
-- On disks that by the estimates hold only two of the three largest jobs, the night is half as long again.
+- On disks that by the estimates hold only two of the three largest jobs, the night is 1.4 to 1.6 times as long.
 - A first job that hangs keeps the files that it has until its time limit. Only its reservation lapses.
 - Gateways hold all that arrives, so theirs can be full while the site has room. A job that fills them alone fails, and the reason speaks of the whole site.
 - A job that does not fit for any reason but its maps has all others evicted at that site before it fails.
