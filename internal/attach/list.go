@@ -54,7 +54,7 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types) || q.New.Text.String() != at.Text.String()):
 		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v and the flags [%s]; repeat those, or detach it first", table.Name, d.site, at.Location, at.Types, at.Text)}
 	}
-	l := &lister{desk: d, tell: tell, holders: map[piece.Hash][]piece.Node{}, contents: map[piece.ID]ledger.Fingerprint{}}
+	l := &lister{desk: d, tell: tell, contents: map[piece.ID]ledger.Fingerprint{}}
 	listed, err := l.files(ctx, at.Location)
 	if err != nil && q.New != nil {
 		return Answer{}, refusal{err} // a job would wait, but this is most likely a wrong name
@@ -135,7 +135,7 @@ func (l *lister) partitionColumns(table ledger.Table, listed []file) []string {
 
 // records reads the last listing, and finds who holds its converted splits and its lists.
 func (l *lister) records(ctx context.Context, table ledger.Table) (records []record, err error) {
-	var stored []piece.Hash
+	stored := map[piece.Owner][]piece.Hash{}
 	for _, each := range table.Loads {
 		if each.Site != l.site || each.Attached == 0 {
 			continue
@@ -148,24 +148,15 @@ func (l *lister) records(ctx context.Context, table ledger.Table) (records []rec
 			return nil, err
 		}
 		for _, split := range r.converted {
-			stored = append(stored, split.Hash)
+			stored[each.ID] = append(stored[each.ID], split.Hash)
 		}
 		for _, file := range r.lists {
-			stored = append(stored, file.Hash)
+			stored[each.ID] = append(stored[each.ID], file.Hash)
 		}
 		records = append(records, r)
 	}
-	for some := range slices.Chunk(stored, hashesAtOnce) {
-		asking, cancel := context.WithTimeout(ctx, askLimit)
-		holders, err := site.Locate(asking, l.Mesh, l.site, some)
-		if cancel(); err != nil {
-			return nil, err
-		}
-		for i, hash := range some {
-			l.holders[hash] = holders[i]
-		}
-	}
-	return records, nil
+	l.holders, err = site.LocateOwned(ctx, l.Mesh, l.site, stored)
+	return records, err
 }
 
 // addKeptSplits gives the listing the splits of the good files in retired partitions, with their statistics.

@@ -7,7 +7,6 @@ package keep
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"math/bits"
 	"slices"
@@ -213,9 +212,13 @@ func (k *Keeper) locate(ctx context.Context, owner piece.Owner, files []piece.Fi
 	for i, file := range files {
 		hashes[i] = file.Hash
 	}
-	holders, err := k.Locate(ctx, k.Mesh, k.site, hashes)
-	if err == nil && len(holders) != len(files) {
-		return nil, fmt.Errorf("asked where %d files of %s are, and heard of %d", len(files), owner, len(holders))
+	found, err := k.Locate(ctx, k.Mesh, k.site, map[piece.Owner][]piece.Hash{owner: hashes})
+	if err != nil {
+		return nil, err
 	}
-	return holders, err
+	holders := make([][]piece.Node, len(files))
+	for i, hash := range hashes {
+		holders[i] = found[hash]
+	}
+	return holders, nil
 }

@@ -44,7 +44,7 @@ type Config struct {
 	Mesh   *mesh.Mesh
 	Ledger *ledger.Ledger
 	// Locate lists the live nodes of a site that hold each file.
-	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
+	Locate func(context.Context, *mesh.Mesh, piece.Site, map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error)
 	// Ship sends a file from this site to another, and returns once it is synced there. Unless it
 	// is urgent, it gets only what jobs leave of the link.
 	Ship func(ctx context.Context, owner piece.Owner, file piece.File, to piece.Site, urgent bool) error

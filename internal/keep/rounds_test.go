@@ -99,12 +99,14 @@ func (r *rig) start(site piece.Site) {
 	k.term.Store(r.terms[site])
 }
 
-func (r *rig) locate(_ context.Context, _ *mesh.Mesh, site piece.Site, files []piece.Hash) ([][]piece.Node, error) {
-	r.located.Add(int64(len(files)))
-	holders := make([][]piece.Node, len(files))
-	for i, hash := range files {
-		if site != "a" || !r.lost[hash] {
-			holders[i] = []piece.Node{piece.Node(site + "/0")}
+func (r *rig) locate(_ context.Context, _ *mesh.Mesh, site piece.Site, owned map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error) {
+	holders := map[piece.Hash][]piece.Node{}
+	for _, files := range owned {
+		r.located.Add(int64(len(files)))
+		for _, hash := range files {
+			if site != "a" || !r.lost[hash] {
+				holders[hash] = []piece.Node{piece.Node(site + "/0")}
+			}
 		}
 	}
 	return holders, nil

@@ -111,11 +111,11 @@ func (s *lookups) await(w lookup) {
 }
 
 // find has files brought into the catalog, and calls back when they are. It asks
-// for all that the owner has, if one is given, or else for each file by its hash.
-func (s *lookups) find(owner piece.Owner, files []piece.Hash, then func()) {
-	w := lookup{files: files, byHash: owner == "", then: then}
-	if !w.byHash {
-		w.question = s.list(owner)
+// for all that the owners have, if any are given, or else for each file by its hash.
+func (s *lookups) find(owners []piece.Owner, files []piece.Hash, then func()) {
+	w := lookup{files: files, byHash: len(owners) == 0, then: then}
+	for _, owner := range owners {
+		w.question = max(w.question, s.list(owner))
 	}
 	for i := 0; w.byHash && i < len(files); i++ {
 		f := s.lead.catalog.files[files[i]]
@@ -127,10 +127,10 @@ func (s *lookups) find(owner piece.Owner, files []piece.Hash, then func()) {
 }
 
 // Locate calls back with the connected nodes that hold each file, now or in a later decision.
-// With an owner it costs a listing of that owner, which is kept for a while, and may miss
-// others' copies. Without one, every node is sent every hash that the catalog cannot answer for.
-func (l *Lead) Locate(owner piece.Owner, files []piece.Hash, then func(holders [][]piece.Node)) {
-	l.lookups.find(owner, files, func() {
+// With owners it costs a listing of each, which is kept for a while, and may miss
+// others' copies. Without any, every node is sent every hash that the catalog cannot answer for.
+func (l *Lead) Locate(owners []piece.Owner, files []piece.Hash, then func(holders [][]piece.Node)) {
+	l.lookups.find(owners, files, func() {
 		holders := make([][]piece.Node, len(files))
 		for i, hash := range files {
 			holders[i] = names(l.catalog.holders(hash))

@@ -105,7 +105,7 @@ func (l *Lead) Ship(owner piece.Owner, file piece.File, to piece.Site, urgent bo
 		ended(lost)
 		return
 	}
-	l.lookups.find("", []piece.Hash{file.Hash}, func() {
+	l.lookups.find(nil, []piece.Hash{file.Hash}, func() {
 		carrier := l.links.carriers[to]
 		if carrier == nil || l.catalog.files[file.Hash] == nil {
 			ended(lost)

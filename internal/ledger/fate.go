@@ -28,27 +28,36 @@ type Fate struct {
 	// Pinned says that some of them are kept only for a running job. That ends without a
 	// change to the owner's record, so FollowFates does not tell of it: ask again.
 	Pinned bool
+	// Tallied says that a kept owner's files were not listed, and all must stay (FateOfStock).
+	Tallied bool
 }
 
 // Keeps reports whether a file must stay at this node's site. Once it has been false, the file may
 // be deleted there at any later time; copies.go says why that holds for a surplus copy too.
 func (f Fate) Keeps(file piece.Hash) bool {
-	return f.Life == Unknown || f.Life == Alive || f.Files[file]
+	return f.Life == Unknown || f.Life == Alive || f.Tallied || f.Files[file]
 }
 
 // Fate applies rule 6 to one owner. It asks only the nearest voter: one that is
 // behind can only keep too much.
 func (l *Ledger) Fate(ctx context.Context, owner piece.Owner) (Fate, error) {
+	return l.FateOfStock(ctx, owner, -1)
+}
+
+// FateOfStock is Fate for an owner of which the site has so many different files. If that is just
+// what the owner's record says that it should have, it reads no list or manifest, and keeps
+// all. So a stray file outlasts this only if another is missing at the same time.
+func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) (Fate, error) {
 	if job, ok := JobOf(owner); ok {
-		return l.attemptFate(ctx, job, owner)
+		return l.attemptFate(ctx, job, owner, stock)
 	}
 	if table, ok := parseLoad(owner); ok {
-		return l.loadFate(ctx, table, owner)
+		return l.loadFate(ctx, table, owner, stock)
 	}
 	return Fate{}, nil
 }
 
-func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner) (Fate, error) {
+func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner, stock int) (Fate, error) {
 	var job Job
 	life, err := view(ctx, l.Local(), func(t *txn) (Life, error) {
 		j, found, expired, err := t.findJob(id)
@@ -63,6 +72,9 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner)
 	if err != nil || life != Kept {
 		return Fate{Life: life}, err
 	}
+	if stock == job.Output.FilesAt(l.self.Node().Site()) {
+		return Fate{Life: Kept, Tallied: true}, nil
+	}
 	contents, err := l.Copies().Contents(ctx, job)
 	if err != nil {
 		return Fate{}, err
@@ -70,7 +82,7 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner)
 	return Fate{Life: Kept, Files: contents.keptAt(l.self.Node().Site())}, nil
 }
 
-func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fate, error) {
+func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, stock int) (Fate, error) {
 	var needed Load
 	life, err := view(ctx, l.Local(), func(t *txn) (life Life, err error) {
 		h, err := t.history(table)
@@ -83,11 +95,14 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fa
 	if err != nil || life != Kept {
 		return Fate{Life: life}, err
 	}
+	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
+	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p Partition) bool { return p.hasEnded() && !p.isReplaced() })
+	if fate.Tallied = stock == needed.FilesAt(l.self.Node().Site()); fate.Tallied {
+		return fate, nil
+	}
 	if err := l.checkLoad(needed); err != nil {
 		return Fate{}, err
 	}
-	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}}
-	fate.Pinned = slices.ContainsFunc(needed.Partitions, func(p Partition) bool { return p.hasEnded() && !p.isReplaced() })
 	if file, isFile := needed.Sources.File(); isFile {
 		fate.Files[file.Hash] = true
 	}
@@ -105,6 +120,18 @@ func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner) (Fa
 		fate.Files[file.Hash] = true
 	}
 	return fate, nil
+}
+
+// FilesAt counts the files that a site should hold for the load. It is too
+// many if some splits are equal, or are read where they lie.
+func (l Load) FilesAt(site piece.Site) (files int) {
+	if _, isFile := l.Sources.File(); isFile {
+		files++
+	}
+	if l.Site == site {
+		files += l.Splits.Files + l.Sum().Splits
+	}
+	return files
 }
 
 // needed keeps the partitions of a load that are in the table, in an open job's pin, or

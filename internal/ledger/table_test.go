@@ -81,6 +81,18 @@ func TestAPinKeepsItsInputAsItWas(t *testing.T) {
 	f.is(errOf(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0)), ledger.ErrNotFound)
 }
 
+func TestAListIsReadOnlyIfTheSiteHasAnotherNumberOfFiles(t *testing.T) {
+	f := setUp(t)
+	load := f.load("t", "a", file{"x", "day=1"}, file{"y", "day=2"})
+	j := ok(f.publish(f.submit("r", "", "t")))
+	tallied := func(owner piece.Owner, stock int) bool { return ok(f.at("a").FateOfStock(f.ctx, owner, stock)).Tallied }
+	f.same([]bool{tallied(load.ID, 3), tallied(load.ID, 4), tallied(j.Attempt, 1), tallied(j.Attempt, 2)}, []bool{true, false, true, false})
+
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=1"}, 0))
+	fate := ok(f.at("a").FateOfStock(f.ctx, load.ID, 3)) // the index and both splits
+	f.same([]bool{fate.Keeps(splitOf("x")), fate.Keeps(splitOf("y")), tallied(load.ID, 2)}, []bool{false, true, true})
+}
+
 func TestAStaleReadIsNeverPinned(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "a", file{name: "x"})

@@ -216,14 +216,15 @@ func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Spl
 	}
 	here, hashes := d.Mesh.Self().Site(), slices.Collect(maps.Keys(sizes))
 	view, viewErr := site.Overview(ctx, d.Mesh, here)
-	holders, err := site.Locate(ctx, d.Mesh, here, hashes)
+	holders, err := site.LocateOwned(ctx, d.Mesh, here, map[piece.Owner][]piece.Hash{owner: hashes})
 	if err := errors.Join(viewErr, err); err != nil {
 		return nil, 0, err
 	}
 	staying := slices.DeleteFunc(view.Nodes, func(n explain.Node) bool { return n.Draining })
 	// A node that is down counts, or a small site would take the rows with one copy.
 	need, byNode = max(1, min(deal.Copies, len(staying)+len(view.Absent))), map[piece.Node][]store.Hold{}
-	for i, nodes := range holders {
+	for _, hash := range hashes {
+		nodes := holders[hash]
 		if len(nodes) == 0 {
 			return nil, 0, fmt.Errorf("site %s has lost a split that it was sent", here)
 		}
@@ -234,7 +235,7 @@ func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Spl
 			return nil, need, nil
 		}
 		for _, node := range nodes {
-			byNode[node] = append(byNode[node], store.Hold{Owner: owner, File: piece.File{Hash: hashes[i], Size: sizes[hashes[i]]}, Durable: true})
+			byNode[node] = append(byNode[node], store.Hold{Owner: owner, File: piece.File{Hash: hash, Size: sizes[hash]}, Durable: true})
 		}
 	}
 	return byNode, need, nil

@@ -3,7 +3,6 @@ package membership
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -15,9 +14,6 @@ import (
 	"braid/internal/pki"
 	"braid/internal/site"
 )
-
-// locateAtOnce keeps a question to a third of a megabyte.
-const locateAtOnce = 10_000
 
 // notes gathers sentences for an operator.
 type notes []string
@@ -115,7 +111,7 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 		return nil, err
 	}
 	var running, unread int
-	var outputs [][]piece.Part // each with only its parts at the site
+	outputs := map[piece.Owner][]piece.Part{} // each with only its parts at the site
 	for _, j := range slices.Concat(open, kept) {
 		if !j.State.Ended() {
 			pinned, err := d.Ledger.Pinned(ctx, j.Pin...)
@@ -127,7 +123,7 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 			if err != nil {
 				unread++
 			}
-			outputs = append(outputs, slices.DeleteFunc(manifest.Parts, func(p piece.Part) bool { return !slices.Contains(p.Sites, at) }))
+			outputs[j.Attempt] = slices.DeleteFunc(manifest.Parts, func(p piece.Part) bool { return !slices.Contains(p.Sites, at) })
 		}
 	}
 	short := unread + d.shortWithout(ctx, at, outputs)
@@ -138,9 +134,9 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 
 // shortWithout counts the outputs that would lack a copy if a site left now. A manifest
 // goes on naming a site that has lost its copy, so each that stays is asked what it has.
-func (d *Desk) shortWithout(ctx context.Context, leaving piece.Site, outputs [][]piece.Part) (short int) {
+func (d *Desk) shortWithout(ctx context.Context, leaving piece.Site, outputs map[piece.Owner][]piece.Part) (short int) {
 	staying := d.otherSites(leaving)
-	copies := d.countCopies(ctx, staying, slices.Concat(outputs...))
+	copies := d.countCopies(ctx, staying, outputs)
 	for _, parts := range outputs {
 		if slices.ContainsFunc(parts, func(p piece.Part) bool { return copies[p.Hash] < min(2, len(staying)) }) {
 			short++
@@ -150,29 +146,29 @@ func (d *Desk) shortWithout(ctx context.Context, leaving piece.Site, outputs [][
 }
 
 // countCopies says how many of the sites are named for each part, and have it on a live node.
-func (d *Desk) countCopies(ctx context.Context, sites []piece.Site, parts []piece.Part) map[piece.Hash]int {
+func (d *Desk) countCopies(ctx context.Context, sites []piece.Site, outputs map[piece.Owner][]piece.Part) map[piece.Hash]int {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
 	copies := map[piece.Hash]int{}
 	for _, at := range sites {
-		named := map[piece.Hash]bool{}
-		for _, part := range parts {
-			if slices.Contains(part.Sites, at) {
-				named[part.Hash] = true
+		named := map[piece.Owner][]piece.Hash{}
+		for attempt, parts := range outputs {
+			for _, part := range parts {
+				if slices.Contains(part.Sites, at) {
+					named[attempt] = append(named[attempt], part.Hash)
+				}
 			}
 		}
-		for some := range slices.Chunk(slices.Collect(maps.Keys(named)), locateAtOnce) {
-			asking.Go(func() {
-				holders, _ := site.Locate(ctx, d.Mesh, at, some) // a silent site counts for nothing
-				mu.Lock()
-				defer mu.Unlock()
-				for i, nodes := range holders[:min(len(holders), len(some))] {
-					copies[some[i]] += min(1, len(nodes))
-				}
-			})
-		}
+		asking.Go(func() {
+			holders, _ := site.LocateOwned(ctx, d.Mesh, at, named) // a silent site counts for nothing
+			mu.Lock()
+			defer mu.Unlock()
+			for hash, nodes := range holders {
+				copies[hash] += min(1, len(nodes))
+			}
+		})
 	}
 	asking.Wait()
 	return copies

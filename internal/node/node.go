@@ -85,12 +85,12 @@ func Run(ctx context.Context, c Config) error {
 	if err != nil {
 		return err
 	}
-	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.Locate, Ship: leading.Ship, Stock: leading.Stock, Links: leading.Links, Room: leading.Room})
-	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: driving.Docket, Seats: seat.Standings})
+	keeper := keep.New(keep.Config{Mesh: m, Ledger: book, Locate: site.LocateOwned, Ship: leading.Ship, Stock: leading.Stock, Links: leading.Links, Room: leading.Room})
+	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings})
 	web.Register(m, gate, surveyor)
 	service.Register(service.Config{
 		Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs,
-		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, Ask: driver.Ask,
+		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
 	})
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})
 	postgres := pgwire.Config{Listener: m.Postgres(), Identity: m.Identity(), Address: c.Address, Gate: gate, Dir: c.TempDir()}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -75,7 +76,7 @@ func start(t *testing.T, nodes ...piece.Node) *cluster {
 		desk := must(membership.Open(membership.Config{Mesh: m, Ledger: c.ledger, Gate: gate, Dir: dir, Seats: func(context.Context) []voter.Standing { return nil }}))
 		store.Serve(m, c.stores[node])
 		service.Register(service.Config{Mesh: m, Ledger: c.ledger, Store: c.stores[node], Pool: c.pool, Gate: gate, Desk: desk,
-			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, Ask: c.ask})
+			Survey: survey.New(survey.Config{Mesh: m, Ledger: c.ledger}), Locate: c.locate, LocateOwned: c.locateOwned, Ask: c.ask})
 	}
 	return c
 }
@@ -97,6 +98,17 @@ func (c *cluster) locate(ctx context.Context, _ *mesh.Mesh, site piece.Site, fil
 		holders = append(holders, slices.DeleteFunc(c.holders(file), func(n piece.Node) bool { return n.Site() != site }))
 	}
 	return holders, nil
+}
+
+func (c *cluster) locateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, owned map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, 4*time.Second)
+	defer cancel()
+	files, found := slices.Concat(slices.Collect(maps.Values(owned))...), map[piece.Hash][]piece.Node{}
+	holders, err := c.locate(ctx, m, site, files)
+	for i, nodes := range holders {
+		found[files[i]] = nodes
+	}
+	return found, err
 }
 
 func (c *cluster) holders(file piece.Hash) (nodes []piece.Node) {

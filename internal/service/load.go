@@ -123,7 +123,7 @@ func (s *Service) CommitLoad(ctx context.Context, req *api.CommitLoadRequest) (*
 	if err != nil {
 		return nil, err
 	}
-	if err := s.confirm(ctx, listed); err != nil {
+	if err := s.confirm(ctx, piece.Owner(req.Load.Id), listed); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+time.Duration(load.Sum().Files)*patiencePerEntry)
@@ -159,7 +159,7 @@ func (s *Service) writeList(ctx context.Context, req *api.CommitLoadRequest) (li
 
 // confirm checks that the site still has each split, and their list. A table that named a lost
 // one would fail every job until it was dropped.
-func (s *Service) confirm(ctx context.Context, listed ledger.Listed) error {
+func (s *Service) confirm(ctx context.Context, load piece.Owner, listed ledger.Listed) error {
 	missing := slices.Concat(each(listed.Splits, func(split piece.Split) piece.Hash { return split.Hash }), each(listed.Files, func(f piece.File) piece.Hash { return f.Hash }))
 	for try := 0; len(missing) > 0; try++ {
 		if try == locateTries {
@@ -168,8 +168,8 @@ func (s *Service) confirm(ctx context.Context, listed ledger.Listed) error {
 		if try > 0 && !sleep(ctx, min(locateGap, firstLocateGap<<min(try, 8))) {
 			return ctx.Err()
 		}
-		holders := map[piece.Hash][]piece.Node{}
-		if err := s.locateAll(ctx, s.site, missing, holders); err != nil {
+		holders, err := s.LocateOwned(ctx, s.Mesh, s.site, map[piece.Owner][]piece.Hash{load: missing})
+		if err != nil {
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("confirm the load's splits: %w", err))
 		}
 		missing = slices.DeleteFunc(missing, func(hash piece.Hash) bool { return len(holders[hash]) > 0 })

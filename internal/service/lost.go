@@ -25,8 +25,6 @@ const (
 	// lead's list counts.
 	verifyFor    = 5 * time.Second
 	verifyAtOnce = 16 // splits in one call, so that little is wasted when the time is up
-	// locateAtOnce keeps a question to a lead well within a message, and its lock free for others.
-	locateAtOnce = 10_000
 	// reportWithin is how long a node that has just started, or found a new lead, may take to list its files.
 	reportWithin = time.Second
 )
@@ -38,14 +36,14 @@ func (s *Service) lostHere(ctx context.Context, loads []ledger.Load) ([]ledger.L
 
 // lostAt goes by a site's lead, less the holders that check takes out.
 func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Load, check func(holders map[piece.Hash][]piece.Node)) (lost []ledger.LoadPartition, err error) {
-	owners, holders := map[piece.Hash][]ledger.LoadPartition{}, map[piece.Hash][]piece.Node{}
+	owners, files := map[piece.Hash][]ledger.LoadPartition{}, map[piece.Owner][]piece.Hash{}
 	var hashes []piece.Hash
 	began := time.Now()
 	need := func(file piece.File, load ledger.Load, partitions ...string) {
 		for _, name := range partitions {
 			owners[file.Hash] = append(owners[file.Hash], ledger.LoadPartition{Load: load.ID, Partition: name})
 		}
-		hashes = append(hashes, file.Hash)
+		hashes, files[load.ID] = append(hashes, file.Hash), append(files[load.ID], file.Hash)
 	}
 	for _, load := range loads {
 		splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
@@ -65,11 +63,12 @@ func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Lo
 			need(file, load, listed...)
 		}
 	}
+	holders, err := s.LocateOwned(ctx, s.Mesh, site, files)
 	missing := func() []piece.Hash {
 		return slices.DeleteFunc(slices.Clone(hashes), func(hash piece.Hash) bool { return len(holders[hash]) > 0 })
 	}
-	if err = s.locateAll(ctx, site, hashes, holders); err == nil && len(missing()) > 0 && sleep(ctx, reportWithin) {
-		err = s.locateAll(ctx, site, missing(), holders)
+	if err == nil && len(missing()) > 0 && sleep(ctx, reportWithin) {
+		holders, err = s.LocateOwned(ctx, s.Mesh, site, files)
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("ask %s which splits it has: %w", site, err))
@@ -79,20 +78,6 @@ func (s *Service) lostAt(ctx context.Context, site piece.Site, loads []ledger.Lo
 		lost = append(lost, owners[hash]...)
 	}
 	return lost, nil
-}
-
-func (s *Service) locateAll(ctx context.Context, site piece.Site, hashes []piece.Hash, into map[piece.Hash][]piece.Node) error {
-	for some := range slices.Chunk(hashes, locateAtOnce) {
-		asking, cancel := context.WithTimeout(ctx, askPatience)
-		holders, err := s.Locate(asking, s.Mesh, site, some)
-		if cancel(); err != nil {
-			return err
-		}
-		for i, nodes := range holders {
-			into[some[i]] = nodes
-		}
-	}
-	return nil
 }
 
 // verify has each split's first holder read it. If that copy is bad it is taken off the list, and the next is read.

@@ -58,6 +58,8 @@ type Config struct {
 	Programs bool
 	// Locate lists the live nodes of a site that hold each file.
 	Locate func(context.Context, *mesh.Mesh, piece.Site, []piece.Hash) ([][]piece.Node, error)
+	// LocateOwned does so for many files, given by owner.
+	LocateOwned func(context.Context, *mesh.Mesh, piece.Site, map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error)
 	// Ask gets a job's progress from its driver's site, with or without its groups.
 	Ask func(context.Context, *mesh.Mesh, piece.Site, ledger.JobID, bool) (job.Status, error)
 }

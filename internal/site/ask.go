@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
+	"time"
 
 	"braid/internal/lead"
 	"braid/internal/lead/explain"
@@ -16,6 +19,11 @@ import (
 const (
 	locateMethod   = "site.Locate"
 	overviewMethod = "site.Overview"
+
+	// locateAtOnce keeps a question to a third of a megabyte, and the lead's lock free for others.
+	locateAtOnce = 10_000
+	// locateLimit outlasts a node that is paused, which must lose its connection before a file can be called missing.
+	locateLimit = 4 * time.Second
 )
 
 // A View is a site as its lead sees it.
@@ -29,20 +37,52 @@ type View struct {
 
 // A whereabouts asks which nodes hold some files.
 type whereabouts struct {
-	Files []piece.Hash
-	Owner piece.Owner `cbor:",omitempty"`
+	Files  []piece.Hash
+	Owners []piece.Owner `cbor:",omitempty"`
 }
 
 // Locate asks a site's lead which live nodes hold each file. The lead may have
 // to send the hashes to all its nodes, so for many files use LocateOwned.
 func Locate(ctx context.Context, m *mesh.Mesh, site piece.Site, files []piece.Hash) ([][]piece.Node, error) {
-	return LocateOwned(ctx, m, site, "", files)
+	return locate(ctx, m, site, whereabouts{Files: files})
 }
 
-// LocateOwned is Locate for files of one owner. It costs one listing of that owner's files,
-// which later calls share, and may leave out the nodes that hold a file only for others.
-func LocateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, owner piece.Owner, files []piece.Hash) ([][]piece.Node, error) {
-	return mesh.CallLead[whereabouts, [][]piece.Node](ctx, m, site, locateMethod, whereabouts{files, owner})
+// LocateOwned finds the live holders of any number of files, given by owner. It costs one listing of each
+// owner, which later calls share, and may leave out the nodes that hold a file only for others. After an
+// error the map has what was found before.
+func LocateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, files map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error) {
+	var questions []whereabouts
+	for owner, hashes := range files {
+		for some := range slices.Chunk(hashes, locateAtOnce) {
+			if len(questions) == 0 || len(questions[len(questions)-1].Files)+len(some) > locateAtOnce {
+				questions = append(questions, whereabouts{})
+			}
+			q := &questions[len(questions)-1]
+			q.Files, q.Owners = append(q.Files, some...), append(q.Owners, owner)
+		}
+	}
+	found := map[piece.Hash][]piece.Node{}
+	for _, q := range questions {
+		asking, cancel := context.WithTimeout(ctx, locateLimit)
+		holders, err := locate(asking, m, site, q)
+		if cancel(); err != nil {
+			return found, err
+		}
+		for i, nodes := range holders {
+			if len(nodes) > len(found[q.Files[i]]) { // two owners may have the file
+				found[q.Files[i]] = nodes
+			}
+		}
+	}
+	return found, nil
+}
+
+func locate(ctx context.Context, m *mesh.Mesh, site piece.Site, q whereabouts) ([][]piece.Node, error) {
+	holders, err := mesh.CallLead[whereabouts, [][]piece.Node](ctx, m, site, locateMethod, q)
+	if err == nil && len(holders) != len(q.Files) {
+		return nil, fmt.Errorf("the lead of %s answered for %d files of %d", site, len(holders), len(q.Files))
+	}
+	return holders, err
 }
 
 // Overview asks a site's lead about its nodes and links.
@@ -102,7 +142,7 @@ func (o *Office) serveQuestions() {
 		}
 		<-t.settled
 		found := make(chan [][]piece.Node, 1)
-		t.with(func(l *lead.Lead) { l.Locate(q.Owner, q.Files, func(holders [][]piece.Node) { found <- holders }) })
+		t.with(func(l *lead.Lead) { l.Locate(q.Owners, q.Files, func(holders [][]piece.Node) { found <- holders }) })
 		select {
 		case holders := <-found:
 			return &holders, nil

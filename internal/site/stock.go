@@ -4,12 +4,11 @@ import (
 	"maps"
 	"time"
 
-	"braid/internal/ledger"
 	"braid/internal/piece"
 	"braid/internal/replica"
 )
 
-// A stock counts the synced files that each job has at the site, as the lead's audit finds them.
+// A stock counts the synced files that each load and job has at the site, as the lead's audit finds them.
 type stock struct {
 	files    map[piece.Owner]int // as of the last whole walk, and the looks since; nil before the first
 	version  uint64
@@ -23,9 +22,6 @@ func (s *stock) note(found replica.Findings) {
 		s.counting = map[piece.Owner]int{}
 	}
 	for _, f := range found.Owners {
-		if _, isAttempt := ledger.JobOf(f.Owner); !isAttempt {
-			continue
-		}
 		if count(s.counting, f); s.files != nil && s.files[f.Owner] != f.Files {
 			if s.lent {
 				s.files, s.lent = maps.Clone(s.files), false
@@ -48,7 +44,7 @@ func count(files map[piece.Owner]int, f replica.Finding) {
 	}
 }
 
-// Stock says how many different synced files each attempt has on the site's live nodes, without asking them. It is
+// Stock says how many different synced files each owner has on the site's live nodes, without asking them. It is
 // some seconds behind. The version changes when any count may have, and is 0 until this node, as the
 // lead, has seen all files. The map must not be changed.
 func (o *Office) Stock() (files map[piece.Owner]int, version uint64) {

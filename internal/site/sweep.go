@@ -20,6 +20,8 @@ import (
 
 const (
 	sweepEvery = 2 * time.Second
+	// uncounted is the number of files of an owner whose list must be read in any case.
+	uncounted = -1
 	// pinnedFor spaces out questions about a load whose dropped rows a job still reads.
 	pinnedFor = 10 * time.Second
 	// reviewRest is how many times as long as a question took the review waits before the next.
@@ -113,7 +115,7 @@ func (t *term) sweep() {
 			}
 		}
 		for _, owner := range t.sweeper.takeDue() {
-			if t.judge(owner) != nil {
+			if t.judge(owner, uncounted) != nil {
 				t.sweeper.askAfter(owner, sweepEvery)
 			}
 		}
@@ -131,7 +133,7 @@ func (t *term) review() {
 		owners := t.sweeper.takeUnjudged()
 		for _, owner := range slices.Sorted(maps.Keys(owners)) {
 			began := time.Now()
-			if t.ctx.Err() == nil && t.judge(owner) != nil {
+			if t.ctx.Err() == nil && t.judge(owner, owners[owner]) != nil {
 				t.sweeper.note([]replica.Finding{{Owner: owner, Files: owners[owner], Unjudged: true}})
 				pause(t.ctx, sweepEvery/4)
 			}
@@ -141,12 +143,18 @@ func (t *term) review() {
 }
 
 // judge need not be called again for an owner that is alive or unknown: FollowFates tells when that changes.
-func (t *term) judge(owner piece.Owner) error {
+func (t *term) judge(owner piece.Owner, files int) error {
 	ctx, cancel := context.WithTimeout(t.ctx, 5*time.Second)
 	defer cancel()
-	fate, err := t.ledger.Fate(ctx, owner)
+	fate, err := t.ledger.FateOfStock(ctx, owner, files)
 	if err != nil || fate.Life <= ledger.Alive {
 		return err
+	}
+	if fate.Pinned {
+		t.sweeper.askAfter(owner, pinnedFor)
+	}
+	if fate.Tallied {
+		return nil
 	}
 	crash.OwnerJudged.Reach()
 	t.with(func(l *lead.Lead) {
@@ -155,8 +163,5 @@ func (t *term) judge(owner piece.Owner) error {
 		}
 		l.Release(owner, fate.Keeps)
 	})
-	if fate.Pinned {
-		t.sweeper.askAfter(owner, pinnedFor)
-	}
 	return nil
 }

@@ -190,17 +190,22 @@ func union(a, b []piece.Node) []piece.Node {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
-// countLost goes by the ledger, since a lead knows only of files that some node has.
+// newestLoads is how many of each table's loads have their files looked for whatever the lead's counts say. Those are some seconds old.
+const newestLoads = 64
+
+// countLost goes by the ledger, since a lead knows only of files that some node has. It does not
+// read the lists of older loads of which the site has just as many files as it should.
 func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]int, error) {
 	tables, err := s.Ledger.Local().Tables(ctx)
 	if err != nil {
 		return nil, fmt.Errorf("list the tables: %w", err)
 	}
 	lost := map[string]int{}
+	stock, _ := s.Stock()
 	for _, table := range tables {
-		var hashes []piece.Hash
-		for _, load := range table.Loads {
-			if load.Site != here {
+		files := map[piece.Owner][]piece.Hash{}
+		for _, load := range slices.Backward(table.Loads) {
+			if load.Site != here || len(files) >= newestLoads && stock[load.ID] == load.FilesAt(here) {
 				continue
 			}
 			splits, lists, err := s.Ledger.Lists().Stored(ctx, load)
@@ -210,19 +215,21 @@ func (s *Surveyor) countLost(ctx context.Context, here piece.Site) (map[string]i
 				return nil, fmt.Errorf("list the splits of %s: %w", table.Name, err)
 			}
 			for _, split := range splits {
-				hashes = append(hashes, split.Hash)
+				files[load.ID] = append(files[load.ID], split.Hash)
 			}
 			for _, file := range lists {
-				hashes = append(hashes, file.Hash)
+				files[load.ID] = append(files[load.ID], file.Hash)
 			}
 		}
-		holders, err := site.Locate(ctx, s.Mesh, here, hashes)
+		holders, err := site.LocateOwned(ctx, s.Mesh, here, files)
 		if err != nil {
 			return nil, err
 		}
-		for _, nodes := range holders {
-			if len(nodes) == 0 {
-				lost[table.Name]++
+		for _, hashes := range files {
+			for _, hash := range hashes {
+				if len(holders[hash]) == 0 {
+					lost[table.Name]++
+				}
 			}
 		}
 	}

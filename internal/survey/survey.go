@@ -46,6 +46,8 @@ type Config struct {
 	Links  func() map[piece.Site]wan.LinkStats
 	Docket func() map[ledger.JobID]driver.Brief
 	Seats  func(context.Context) []voter.Standing
+	// Stock counts each owner's files at the site, if this node leads.
+	Stock func() (files map[piece.Owner]int, version uint64)
 }
 
 // A Surveyor is safe for concurrent use.
