@@ -23,6 +23,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 - [The planner](planner.md): bind DuckDB's tree to a small algebra, give up in small pieces, and let DuckDB check every stage
 - [A strict binder](strict-binder.md): known shapes only, orders as row numbers, and a fuzzer that mutates hand-written queries; what it found, and what only reading did
+- [Named rules](planner-rules.md): each rewrite has a name, an example that is run, and a near miss; 5,715 recorded plans stayed the same
 - [Containing the planner](containing-the-planner.md): it runs in a child with limits on CPU time and memory; a driver's crashes count only on the runtime's own evidence
 - [Join order within a task](join-order.md): DuckDB reordered braid's joins without statistics; it now may only where unsplit SQL has commas
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy

@@ -3,7 +3,7 @@
 **Conclusion.** The binder compares each query block with a list of the shapes of DuckDB's tree that it knows (`bind/shapes.go`), and leaves any
 other block to DuckDB whole. An order that no ORDER BY could restate is written into the rows as a number (`bind/order.go`). A fuzzer mutates
 hand-written queries, and excuses a difference only if DuckDB itself differs in the same respect. No TPC or benchmark query goes through one reducer,
-and a test says so.
+and a test says so. At 2c7250b, 20,477 mutated queries gave no wrong answer ([below](#twenty-thousand)).
 
 ## The problem
 
@@ -49,11 +49,39 @@ The machine was shared. Four cores of it check about 900 queries a minute.
 |---|---|---|---|
 | Before any fix, with seeds that held none of the five | 100 to 139 | 3,673 | Found the first four causes. Most of its 53 reports were other bugs, or faults of the young oracle |
 | The five fixes taken out again, same seeds, after adding a mutation that chains USING | 600 to 639 | 3,749 | Found all but `GROUPING()`, which needs one rare deletion |
-| a859d95, the last change to the planner | from 4000 and from 4125, stopped after about 80 each | 15,293 | 14,263 equal; 992 with several right answers, and equal in all that is fixed; 31 failed as DuckDB does on other rows; 7 reported |
+| a859d95 | from 4000 and from 4125, stopped after about 80 each | 15,293 | 14,263 equal; 992 with several right answers, and equal in all that is fixed; 31 failed as DuckDB does on other rows; 7 reported |
 
-The goal of 20,000 on the last code was not reached: each of the two runs before it was ended by one more fix. I read the 7. Three fail on a bad cast that DuckDB happens not to try,
-as `docs/sql.md` allows. Four depend on an order that the query leaves open (ties in `ntile`, the rows of grouping sets, those of EXCEPT ALL) and that the oracle failed to
-shuffle. So a long run still reports about one query in 2,000, and someone must read it.
+Those 7 were at first judged harmless by reading alone. That is superseded by what follows.
+
+## Twenty thousand
+
+    go test ./internal/plan -run Mutated -seed 8000 -worlds 220 -timeout 0 -v
+
+| Code | Worlds | Distinct queries | Equal | Several right answers | Failed as DuckDB can | Refused, as documented | Reported |
+|---|---|---|---|---|---|---|---|
+| b02c717 | 4000 to 4081, 4125 to 4206 | 7,691 and 7,688 | 14,407 | 930 | 37 | | 5 |
+| 2c7250b, with [named rules](planner-rules.md) | 8000 to 8219 | 20,477 | 19,050 | 1,358 | 50 | 16 | 3 |
+
+The second run took 25 minutes on four shared cores, and by its 3 reports it failed. All three were gaps in the oracle. After they were mended, their three worlds
+(8095, 8120, 8155) were run again on the same planner and reported nothing; the other 217 were not, as the mending only adds to what DuckDB is asked.
+The first run did not bring back all of the earlier 7: the one with EXCEPT ALL did not recur.
+
+The oracle never excuses a difference by its kind. In each case it now gets DuckDB itself to give another answer, or the same error.
+`TestOracleExcusesOnlyWhatIsOpen` has queries that must be excused, and close ones that must not.
+
+| Report | Whose fault | Now |
+|---|---|---|
+| Ties in the ORDER BY of `ntile`; ties under a frame of ROWS (8120) | oracle: DuckDB's own sorts undid the shuffle | The window's order gets a random last term |
+| OFFSET over grouping sets dropped two rows with one key | oracle: an even shuffle hardly ever does | Rows are also shuffled in clusters of equal values |
+| The order of a UNION ALL of two ordered unions (8155) | oracle: it did not shuffle the result | The whole result is shuffled too |
+| A bad cast in a correlated aggregate, for a key that no row asks about | oracle: `docs/sql.md` allows it | DuckDB must give the same message without the correlation |
+| A bad cast in one part of an AND, which DuckDB never reached | oracle; the documents now say that those parts run in any order | The same message, with that part tried first |
+| A bad cast in a join's key, whose other input is empty unless ids repeat (8095) | oracle | The same message, on tables with every row twice |
+| `struct_pack(GROUPING(k))` was refused with a cryptic reason. Trying its relatives showed a **wrong answer**: `to_json(struct_pack(j % 2))` over that key had another field name than DuckDB's | braid | Refused, with the remedy `name := value`. DuckDB's name is `(memory.main.t.j % 2)`, after its database, so no one name is right |
+| An output with a UNION within a UNION was written, but could not be read (in a short run from seed 6000) | braid, by way of DuckDB's Parquet reader | Refused at submission, with a remedy |
+
+`(SELECT ... LIMIT n) ORDER BY expr` now works for any expression, unless one more column would change the bracketed query, as under DISTINCT.
+A fresh run may still report about one query in 7,000 that the oracle cannot decide.
 
 ## What else was found
 
@@ -80,4 +108,3 @@ dry, 300 queries written against the code found the last three rows above, becau
 
 **Left.** The fuzzer cannot judge the order within a window's partition, since DuckDB's sort by partition is not stable (16 of 210 rows moved in one trial); cases cover that.
 Tables have at most 90 rows, and the planner is only told that they are large. A reference to `unnamed_subquery` makes the whole query run unsplit.
-`struct_pack(t.j % 2)` over a grouping key is refused, since DuckDB names the field after the table's catalog.

@@ -229,7 +229,12 @@ func failsAlike(o oracle, query string, err error) bool {
 			}
 		}
 	}
-	return false
+	// A subquery that keeps only repeated ids is empty even in the full world, and then spares the other input its casts.
+	for _, table := range tableNames {
+		full.exec(fmt.Sprintf("INSERT INTO %s FROM %[1]s", table))
+	}
+	other := full.store(query)
+	return other != nil && strings.HasPrefix(err.Error(), "Conversion Error") && gist(other) == gist(err)
 }
 
 var particulars = regexp.MustCompile(`'.*'|".*"| when casting from source column .*|(?s:\n.*)`)
@@ -288,8 +293,10 @@ func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
 		"SELECT id, ntile(3) OVER (PARTITION BY b ORDER BY j), rank() OVER (ORDER BY id) FROM t1": true,
 		`SELECT id, ntile(3) OVER w, row_number() OVER w, lag(k) OVER w, lead(k, 2, 7) OVER w, rank() OVER (ORDER BY j)
 			FROM t1 WINDOW w AS (PARTITION BY b ORDER BY j DESC NULLS FIRST, id)`: false,
-		"SELECT count(DISTINCT j) FROM (SELECT j FROM t1 LIMIT 3)":              true,
-		"SELECT sum(id) FROM (SELECT j, id FROM (FROM t1 ORDER BY id) LIMIT 3)": false,
+		"SELECT id, sum(k) OVER (ORDER BY b ROWS 1 PRECEDING) FROM t1":                            true,
+		"SELECT id, sum(k) OVER (ORDER BY id ROWS 1 PRECEDING), sum(k) OVER (ORDER BY b) FROM t1": false,
+		"SELECT count(DISTINCT j) FROM (SELECT j FROM t1 LIMIT 3)":                                true,
+		"SELECT sum(id) FROM (SELECT j, id FROM (FROM t1 ORDER BY id) LIMIT 3)":                   false,
 	} {
 		want, columns, varies := must(o.rows(query)), must(o.columns(query)), false
 		for other, err := range o.otherAnswers(query) {

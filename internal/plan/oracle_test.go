@@ -183,6 +183,10 @@ func (o oracle) otherAnswers(query string) func(yield func([][]string, error) bo
 				}
 			}
 		}
+		// A set operation without an ORDER BY has no order, even if its branches could not be rewritten.
+		if tree := must(syntax.Parse(o.ask, query)); tree["type"] == "SET_OPERATION_NODE" && len(tree.List("modifiers")) == 0 {
+			texts = append(texts, "FROM ("+query+"\n) ORDER BY random()")
+		}
 		o.exec("SELECT setseed(0)")
 		defer o.exec("RESET disabled_optimizers; RESET perfect_ht_threshold")
 		defer order("id")

@@ -168,6 +168,12 @@ func (s shuffler) breakWindowTies(n syntax.Node) {
 		n["arg_orders"] = n.Clone().List("orders")
 		s.window(n)
 	}
+	// A frame of ROWS counts rows too. One more term would change only who is whose peer.
+	byRows := strings.HasSuffix(n.Text("start"), "ROWS") || strings.HasSuffix(n.Text("end"), "ROWS")
+	readsPeers := n["exclude_clause"] == "GROUP" || n["exclude_clause"] == "TIES"
+	if arguments := n.Children("arguments"); byRows && !readsPeers && len(arguments) > 0 && rel.Aggregators[n.Text("function_name")] {
+		n["orders"] = slices.Concat(n.List("orders"), syntax.Node(s.orderBy("hash(getvariable('salt'), x)", arguments[0])).List("orders"))
+	}
 }
 
 // distinctOn reports whether a DISTINCT ON follows the order of its rows. If it has no order
