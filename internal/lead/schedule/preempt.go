@@ -106,7 +106,11 @@ func (c claim) mayTakeFrom(b *job, hadTurn bool) bool {
 
 // yields reports whether a task that holds a slot must give it to the claim.
 func (c claim) yields(r *task) bool {
-	if r.IsCancelled() || r.Ran(c.now) < timeSlice && !r.yieldsAtOnceTo(c.turn.job) || c.IsSpared(r.Node()) {
+	if r.IsCancelled() || c.IsSpared(r.Node()) {
+		return false
+	}
+	// Even a task with no time slice keeps a slot that it got in this very decision, as its node has yet to hear of that.
+	if r.Ran(c.now) < timeSlice && (!r.yieldsAtOnceTo(c.turn.job) || r.Since() == c.now) {
 		return false
 	}
 	if q := &c.shares.forStarving; r.quota == q && (!r.hadTurn(c.now) || float64(q.running) <= q.slots) {
