@@ -14,6 +14,7 @@ import (
 	"braid/internal/fair"
 	"braid/internal/job"
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/plan"
 )
@@ -47,6 +48,9 @@ type attempt struct {
 	checkedAt time.Duration
 	heldUp    bool // the last check found it waiting for something other than disk space
 	late      int  // checks in a row that expected it to miss its deadline
+	// slowToPublish says that a try ran out of time. The next go without the account of each group,
+	// which may be far larger than the manifest, and must never keep a job from finishing.
+	slowToPublish bool
 }
 
 // A wait is why an attempt has no decider.
@@ -148,8 +152,8 @@ func (a *attempt) decide() {
 		t.work.Go(func() { a.plan(query) })
 	}
 	if manifest := decisions.Publish; manifest != nil {
-		story := a.driver.Status(true)
-		t.work.Go(func() { a.publish(*manifest, story) })
+		story, detail := a.driver.Status(false), a.driver.Status(!a.slowToPublish)
+		t.work.Go(func() { a.publish(*manifest, story, detail) })
 	}
 	if decisions.Fail != "" {
 		a.driver, a.config, a.waiting = nil, nil, wait{why: decisions.Fail}
@@ -203,11 +207,17 @@ func (a *attempt) tell(what func(*job.Driver)) {
 	})
 }
 
-func (a *attempt) publish(manifest piece.Manifest, status job.Status) {
+func (a *attempt) publish(manifest piece.Manifest, status, detail job.Status) {
 	ctx, cancel := context.WithTimeout(a.ctx, publishWithin+time.Duration(len(manifest.Parts))*10*time.Millisecond)
 	defer cancel()
 	slog.Debug("job confirmed", "job", a.record.ID, "parts", len(manifest.Parts))
 	story, err := cbor.Marshal(status)
+	if err == nil {
+		manifest.Detail, err = cbor.Marshal(detail)
+	}
+	if len(manifest.Detail) > mesh.MaxMessage/2 { // the manifest goes to each site in one message
+		manifest.Detail = nil
+	}
 	if err == nil {
 		crash.BeforePublish.Reach()
 		_, err = a.term.Ledger.Publish(ctx, a.record.Attempt, a.record.Epoch, manifest, story)
@@ -216,7 +226,10 @@ func (a *attempt) publish(manifest piece.Manifest, status job.Status) {
 	slog.Debug("job written", "job", a.record.ID, "err", err)
 	if err != nil && a.ctx.Err() == nil && !errors.Is(err, ledger.ErrFenced) {
 		slog.Warn("publish a job; will try again", "job", a.record.ID, "err", err)
-		a.tell((*job.Driver).Unpublished)
+		a.tell(func(d *job.Driver) {
+			a.slowToPublish = a.slowToPublish || ctx.Err() != nil
+			d.Unpublished()
+		})
 	}
 }
 

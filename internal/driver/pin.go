@@ -273,6 +273,9 @@ func (a *attempt) readOutput(ctx context.Context, from *ledger.Ledger, name stri
 	default:
 		table, err = from.OutputTable(ctx, name, j, slices.DeleteFunc(slices.Clone(j.Output.Sites), a.term.Mesh.Reachable))
 	}
+	if errors.Is(err, ledger.ErrManifestUnread) {
+		return table, fmt.Sprintf("it reads the output of job %s (%s), and %v", id, name, err), nil
+	}
 	if errors.Is(err, ledger.ErrNotFound) {
 		err = refusal{fmt.Errorf("the output of job %s (%s), which it reads, has been dropped; submit both again", id, name)}
 	}

@@ -73,8 +73,8 @@ func (o *Office) answer(_ context.Context, q *question) (*job.Status, error) {
 }
 
 // Story reads a finished job's last status.
-func Story(ctx context.Context, l *ledger.Ledger, j ledger.Job) (status job.Status, err error) {
-	story, err := l.Story(ctx, j)
+func Story(ctx context.Context, l *ledger.Ledger, j ledger.Job, withGroups bool) (status job.Status, err error) {
+	story, err := l.Story(ctx, j, withGroups)
 	if err != nil || len(story) == 0 {
 		return status, err
 	}

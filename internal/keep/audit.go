@@ -156,6 +156,8 @@ func (t *term) findMissing(ctx context.Context, id ledger.JobID) (missing fileSe
 	all, err := t.Ledger.Local().Copies().Contents(ctx, j)
 	if errors.Is(err, ledger.ErrNotFound) { // which means dropped meanwhile
 		return nil, nil
+	} else if errors.Is(err, ledger.ErrManifestUnread) && slices.Contains(all.Holders[len(all.Holders)-1].Sites, t.site) {
+		return missing.with(len(all.Holders) - 1), nil // the parts are looked for once that is back
 	} else if err != nil {
 		return nil, err
 	}

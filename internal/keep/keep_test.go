@@ -3,6 +3,7 @@ package keep_test
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
 	"os"
@@ -13,7 +14,9 @@ import (
 	"testing"
 
 	"braid/api"
+	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
+	"braid/internal/lab/oracle"
 	"braid/internal/piece"
 )
 
@@ -141,6 +144,72 @@ func TestAWipedSiteGetsItsPartsBack(t *testing.T) {
 	job, first, _ := finish(t, c)
 	c.Fault("wipe: " + string(first))()
 	awaitFiles(t, c, string(first), job.Attempt, 1)
+}
+
+func TestAManifestsFileIsRepairedAndNeverReadsAsEmpty(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("a", "t", "SELECT range % 10 AS k FROM range(1000)")
+	var name strings.Builder // of a column, which makes the manifest too large for the ledger
+	for range 600 {
+		name.WriteString(rand.Text())
+	}
+	job, err := c.At("a").Submit(c.Context(), &api.SubmitRequest{Name: "wide", Sql: fmt.Sprintf("SELECT k, count(*) AS c%s FROM t GROUP BY k", &name)})
+	c.Must(err)
+	c.Check(job)
+	awaitFiles(t, c, "", job.Attempt, 4)
+	sites := holders(c, "a", job)
+	wiped := sites[slices.IndexFunc(sites, func(site string) bool { return site != "a" })]
+	c.Fault("wipe: " + wiped)()
+	awaitFiles(t, c, wiped, job.Attempt, 2)
+	if reader := c.Wait(c.Submit("c", "SELECT k FROM wide")); reader.Rows != 10 {
+		t.Errorf("a job that reads it has %d rows: %s", reader.Rows, reader.Reason)
+	}
+
+	out, err := c.At("a").Output(c.Context(), job.Id)
+	c.Must(err)
+	c.Must(cluster.Each(c.Nodes(""), (*cluster.Node).Kill))
+	for _, node := range c.Nodes("") {
+		files, _ := filepath.Glob(filepath.Join(node.Data, "store", "kept", job.Attempt, "*"))
+		for _, file := range files {
+			if filepath.Base(file) != fmt.Sprintf("%x", out.Parts[0].File.Hash) {
+				c.Must(os.Remove(file))
+			}
+		}
+	}
+	c.Must(cluster.Each(c.Nodes(""), (*cluster.Node).Restart))
+	awaitWords(t, c, "b", "no copy of its manifest can be read", "get", "--patience", "2s", job.Id, filepath.Join(t.TempDir(), "out"))
+	awaitWords(t, c, "b", "lacks 1 part", "doctor")
+	awaitFiles(t, c, "", job.Attempt, 2)
+}
+
+func TestADownloadResumesWhenItsPartsAreBack(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(1, 1))
+	const sql = "SELECT k, max(v) FROM t GROUP BY k"
+	c.Load("a", "t", "SELECT range AS k, hash(range) AS v FROM range(200000)")
+	job := c.Wait(c.Submit("a", sql))
+	out, err := c.At("a").Output(c.Context(), job.Id)
+	c.Must(err)
+	node, dir := c.Nodes("a")[0], t.TempDir()
+	// The node loses one part of several, and later all but that one.
+	aside := func(parts []*api.Part, from, to string) {
+		c.Must(node.Kill())
+		for _, part := range parts {
+			c.Must(os.Rename(filepath.Join(from, fmt.Sprintf("%x", part.File.Hash)), filepath.Join(to, fmt.Sprintf("%x", part.File.Hash))))
+		}
+		c.Must(node.Restart())
+	}
+	kept, drawer, last := filepath.Join(node.Data, "store", "kept", job.Attempt), t.TempDir(), len(out.Parts)-1
+	aside(out.Parts[last:], kept, drawer)
+	awaitWords(t, c, "a", fmt.Sprintf("(?s)read part %d .*no live node.*again to resume", last), "get", "--patience", "3s", job.Id, filepath.Join(dir, "rows.parquet"))
+	aside(out.Parts[last:], drawer, kept)
+	aside(out.Parts[:last], kept, drawer)
+	c.Do("a", "get", job.Id, filepath.Join(dir, "rows.parquet"))
+	c.Must(oracle.Check(c.Data, sql, dir, oracle.AnyOrder))
+	if left, _ := os.ReadDir(dir); len(left) != 1 || last == 0 {
+		t.Errorf("%v is left, of %d parts", left, last+1)
+	}
 }
 
 func TestLeftoversGoAndWhatIsWantedStays(t *testing.T) {

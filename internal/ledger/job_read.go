@@ -131,10 +131,16 @@ func (l *Ledger) Output(ctx context.Context, name string) (Job, error) {
 	})
 }
 
-// Story reads what a finished job's driver had to say.
-func (l *Ledger) Story(ctx context.Context, j Job) (story []byte, err error) {
+// Story reads what a finished job's driver had to say. A large job's detail is in its manifest's file.
+// If that has been dropped or is out of reach, this gives the short form.
+func (l *Ledger) Story(ctx context.Context, j Job, inDetail bool) (story []byte, err error) {
 	if j.State != Finished {
 		return nil, fmt.Errorf("story of job %s (%s): %w", j.ID, j.State, ErrNotFound)
+	}
+	if inDetail {
+		if m, _ := l.Manifest(ctx, j); len(m.Detail) > 0 {
+			return m.Detail, nil
+		}
 	}
 	err = l.readBlob(ctx, j.Attempt, j.Output.Story, &story)
 	return story, err

@@ -133,7 +133,7 @@ func TestANameGoesToTheNewestJobThatPublished(t *testing.T) {
 	dropped := ok(f.DropOutput(f.ctx, newest.ID, "by ada"))
 	f.is(errOf(f.Output(f.ctx, "out")), ledger.ErrNotFound)
 	f.is(errOf(f.Manifest(f.ctx, dropped)), ledger.ErrNotFound)
-	f.same(string(ok(f.Story(f.ctx, dropped))), "story")
+	f.same(string(ok(f.Story(f.ctx, dropped, true))), "story")
 	f.same(f.life(newest.Attempt), ledger.Dead)
 	if !ok(f.Fate(f.ctx, oldest.Attempt)).Keeps(hash("part0")) {
 		t.Fatal("another output with the same bytes lost its part")
@@ -144,7 +144,7 @@ func TestALargeManifestIsWholeOrAbsent(t *testing.T) {
 	f := setUp(t)
 	j, m := f.submit("r", ""), manifest("part", 5000)
 	f.loseNextAnswer(func() { f.same(ok(f.Job(f.ctx, j.ID)).State, ledger.Running) })
-	j = ok(f.Publish(f.ctx, j.Attempt, j.Epoch, m, nil))
+	j = ok(f.Publish(f.ctx, j.Attempt, j.Epoch, m, noise(100_000))) // which takes several writes
 	f.same(ok(f.Manifest(f.ctx, j)), m)
 	fate := ok(f.Fate(f.ctx, j.Attempt))
 	f.same([]bool{fate.Keeps(hash("part4999")), fate.Keeps(hash("a piece"))}, []bool{true, false})

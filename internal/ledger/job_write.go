@@ -169,12 +169,15 @@ func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.
 
 // Publish finishes a job, or gives ErrFenced. Two sites must just have confirmed
 // each part. The story is kept for Story, and the job's name passes to this
-// output unless a newer job has it.
+// output unless a newer job has it. The story is the short form of the manifest's Detail.
 func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, story []byte) (Job, error) {
 	if err := m.Check(l.sites()); err != nil {
 		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, ErrInvalid, err)
 	}
-	catalog, out := newCatalog(m)
+	catalog, out, story, err := l.newCatalog(ctx, attempt, m, story)
+	if err != nil {
+		return Job{}, err
+	}
 	var last [2]clientv3.Op
 	var both errgroup.Group // the job is waiting, so they share their rounds
 	both.Go(func() (err error) {

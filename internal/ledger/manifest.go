@@ -1,8 +1,14 @@
 package ledger
 
-// This file stores manifests. Which parts an output has never changes, and takes some 70 bytes
-// a part. Where they lie changes with each repair, and takes under one. The ledger keeps the two
-// apart, in a blob that is called the output's catalog.
+// This file stores manifests. Which parts an output has never changes, and takes 50 to 160 bytes a
+// part, with about twice that for the driver's account of the groups. Where the parts lie changes with
+// each repair, and takes about one byte. The ledger keeps the two apart, in a blob that is called
+// the output's catalog. A small manifest is in the catalog, so a small job is published in one round.
+// A large one is a file, and the catalog has its hash.
+//
+// That file is one more of the output's files. It is synced at two sites before the write that names
+// it, and is repaired and deleted as the parts are. It is checked against its hash, and
+// against the number of files in the catalog, so it is read whole or gives an error.
 
 import (
 	"cmp"
@@ -11,16 +17,26 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"braid/internal/piece"
 )
+
+// inlineUpTo is the most bytes of manifest and story that a job puts in the ledger, so that a night of 200
+// jobs adds at most 1.2 MB. It holds some twenty parts. Jobs of one part were measured at 1 to 2 KB.
+const inlineUpTo = 6 << 10
+
+// ErrManifestUnread means that no site that answers has an output's manifest. Sites or nodes that are down may bring it back.
+var ErrManifestUnread = errors.New("no copy of its manifest can be read")
 
 // A catalog is what Output.Manifest points to.
 type catalog struct {
 	// Version counts the amendments, so that no catalog has the hash of an earlier one.
 	Version int `cbor:"1,keyasint,omitempty"`
-	// Manifest names no sites.
+	// Either Manifest is set, or the File that holds it. It names no sites.
 	Manifest *piece.Manifest `cbor:"2,keyasint,omitempty"`
-	// Sets are the different holders that the files have, and SetOf has each file's.
+	File     piece.File      `cbor:"3,keyasint,omitzero"`
+	// Sets are the different holders that the files have, and SetOf has each file's: first the parts', then File's.
 	Sets  []Holders `cbor:"4,keyasint"`
 	SetOf []int     `cbor:"5,keyasint"`
 }
@@ -46,8 +62,9 @@ func (c catalog) holders() []Holders {
 	return files
 }
 
-// newCatalog takes a manifest apart, and sums it up for the job's record.
-func newCatalog(m piece.Manifest) (c catalog, out Output) {
+// newCatalog takes a manifest apart, and sums it up for the job's record. It stores a large one as a
+// file. It returns the story that the ledger is to keep, which for a small one is the Detail.
+func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Manifest, story []byte) (c catalog, out Output, _ []byte, err error) {
 	m.Parts = slices.Clone(m.Parts)
 	files := make([]Holders, len(m.Parts))
 	for i, part := range m.Parts {
@@ -55,15 +72,78 @@ func newCatalog(m piece.Manifest) (c catalog, out Output) {
 		out.Rows += part.Rows
 		out.Bytes += part.Size
 	}
-	c.Manifest = &m
+	data := encode(m)
+	if out.summarize(files); len(data) > inlineUpTo {
+		sites, err := l.putManifest(ctx, attempt, data, out.Sites)
+		if err != nil {
+			return c, out, nil, fmt.Errorf("store the manifest of %s: %w", attempt, err)
+		}
+		c.File, files = fileOf(data), append(files, Holders{Sites: sites})
+		out.summarize(files)
+	} else {
+		if len(m.Detail) > 0 {
+			story, m.Detail = m.Detail, nil
+		}
+		c.Manifest = &m
+	}
 	c.setHolders(files)
-	out.summarize(files)
-	return c, out
+	return c, out, story, nil
+}
+
+// putManifest has two of the sites that hold parts sync the file, or the only one. This node's comes first.
+func (l *Ledger) putManifest(ctx context.Context, attempt piece.Owner, data []byte, among []piece.Site) ([]piece.Site, error) {
+	left := make(chan piece.Site, len(among))
+	for _, site := range l.nearestFirst(among) {
+		left <- site
+	}
+	close(left)
+	sites := make([]piece.Site, min(2, len(among)))
+	var putting errgroup.Group
+	for i := range sites {
+		putting.Go(func() error {
+			err := errors.New("no second site could take it")
+			for sites[i] = range left {
+				if err = l.files.PutManifest(ctx, attempt, data, sites[i]); err == nil {
+					return nil
+				}
+				err = fmt.Errorf("at %s: %w", sites[i], err)
+			}
+			return err
+		})
+	}
+	return sites, putting.Wait()
+}
+
+func (l *Ledger) nearestFirst(sites []piece.Site) []piece.Site {
+	if here := l.self.Node().Site(); slices.Contains(sites, here) {
+		return append([]piece.Site{here}, withoutSite(sites, here)...)
+	}
+	return sites
+}
+
+// fetchManifest reads a catalog's file. The other sites are asked too, as the catalog may be an old one.
+func (l *Ledger) fetchManifest(ctx context.Context, c catalog) (m *piece.Manifest, err error) {
+	var data []byte
+	sites := l.nearestFirst(c.Sets[c.SetOf[len(c.SetOf)-1]].Sites)
+	for _, site := range sites {
+		if data, err = l.files.Get(ctx, c.File, site); err == nil {
+			break
+		}
+	}
+	if err != nil {
+		data, err = l.files.GetAnywhere(ctx, c.File, l.self.Node().Site())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w; it was stored at %v (%v)", ErrManifestUnread, sites, err)
+	}
+	m = new(piece.Manifest)
+	return m, decode(data, m)
 }
 
 func (l *Ledger) readCatalog(ctx context.Context, attempt piece.Owner, blob Blob) (c catalog, err error) {
 	err = l.readBlob(ctx, attempt, blob, &c)
-	if err == nil && slices.ContainsFunc(c.SetOf, func(set int) bool { return set < 0 || set >= len(c.Sets) || len(c.Sets[set].Sites) == 0 }) {
+	noSet := func(set int) bool { return set < 0 || set >= len(c.Sets) || len(c.Sets[set].Sites) == 0 }
+	if err == nil && (len(c.SetOf) == 0 || slices.ContainsFunc(c.SetOf, noSet)) {
 		err = fmt.Errorf("the manifest of %s: %w", attempt, errCorrupt)
 	}
 	return c, err
@@ -96,29 +176,46 @@ func (l *Ledger) catalogOf(ctx context.Context, j Job) (catalog, Job, error) {
 // Contents is all that an output has on disks.
 type Contents struct {
 	piece.Manifest
-	// Files are its parts, in order. Holders has those of each, and must not be changed.
+	// Files are its parts in order, and then the manifest itself if that is a file. Holders has those of each, and must not be changed.
 	Files   []piece.File
 	Holders []Holders
 }
 
 func (l *Ledger) contents(ctx context.Context, attempt piece.Owner, c catalog) (Contents, error) {
-	if c.Manifest == nil || len(c.Manifest.Parts) != len(c.SetOf) {
+	var extra []piece.File
+	if c.Manifest == nil {
+		var err error
+		if c.Manifest, err = l.fetchManifest(ctx, c); err != nil {
+			return Contents{Holders: c.holders()}, fmt.Errorf("the output of %s: %w", attempt, err)
+		}
+		extra = append(extra, c.File)
+	}
+	if len(c.Manifest.Parts) == 0 || len(c.Manifest.Parts)+len(extra) != len(c.SetOf) {
 		return Contents{}, fmt.Errorf("the manifest of %s: %w", attempt, errCorrupt)
 	}
 	all := Contents{Manifest: *c.Manifest, Holders: c.holders()}
 	for i, part := range all.Parts {
 		all.Files, all.Parts[i].Sites = append(all.Files, part.File), slices.Clone(all.Holders[i].Sites)
 	}
+	all.Files = append(all.Files, extra...)
 	return all, nil
 }
 
 // Contents reads what a finished job's output consists of. It gives ErrNotFound if the output was dropped.
+// With ErrManifestUnread it still gives the Holders.
 func (c Copies) Contents(ctx context.Context, j Job) (Contents, error) {
 	catalog, _, err := c.l.catalogOf(ctx, j)
 	if err != nil {
 		return Contents{}, err
 	}
-	return c.l.contents(ctx, j.Attempt, catalog)
+	all, err := c.l.contents(ctx, j.Attempt, catalog)
+	if errors.Is(err, ErrManifestUnread) {
+		// A drop deletes the file, and this node may have the catalog in its cache.
+		if later, _ := c.l.Local().Job(ctx, j.ID); later.Output.Dropped != "" {
+			_, _, err = c.l.catalogOf(ctx, later)
+		}
+	}
+	return all, err
 }
 
 // Manifest reads a finished job's manifest. It gives ErrNotFound if the output was dropped.

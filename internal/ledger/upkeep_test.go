@@ -50,7 +50,7 @@ func TestTidySparesWhatIsNamedOrPinned(t *testing.T) {
 	named := f.blobs()
 
 	ok(f.Cancel(f.ctx, fenced.Attempt, ""))
-	f.is(errOf(f.Publish(f.ctx, fenced.Attempt, fenced.Epoch, manifest("part", 5000), nil)), ledger.ErrFenced)
+	f.is(errOf(f.Publish(f.ctx, fenced.Attempt, fenced.Epoch, manifest("part", 5000), noise(100_000))), ledger.ErrFenced)
 	f.same([]any{ok(f.Tidy(f.ctx)), f.blobs()}, []any{1, named})
 
 	ok(f.Cancel(f.ctx, reader.Attempt, ""))

@@ -1,7 +1,8 @@
-// Package lists stores and fetches the files that the ledger points to: the lists of a load's splits, and of its sources.
+// Package lists stores and fetches the files that the ledger points to: the lists of a load's splits, and of its sources,
+// and large manifests.
 //
-// To the store and the site's lead they are files like any other. They are held for their load on three
-// nodes, and are repaired, moved off a draining node and deleted as its splits are.
+// To the store and the site's lead they are files like any other. They are held for their load or
+// job, and are repaired, moved off a draining node and deleted as its splits or parts are.
 package lists
 
 import (

@@ -70,10 +70,11 @@ type Mirror struct {
 	ledger *ledger.Ledger
 }
 
-// NewMirror answers other sites' commits on the node's port.
+// NewMirror answers other sites' commits and publications on the node's port.
 func NewMirror(files *Files, book *ledger.Ledger) *Mirror {
 	m := &Mirror{files, book}
 	mesh.Serve(files.mesh, mirrorMethod, m.answer)
+	mesh.Serve(files.mesh, manifestMethod, m.takeManifest)
 	return m
 }
 

@@ -110,8 +110,8 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 	if err != nil {
 		return nil, err
 	}
-	var running, unread int
-	outputs := map[piece.Owner][]piece.Part{} // each with only its parts at the site
+	var running int
+	var outputs []ledger.Job
 	for _, j := range slices.Concat(open, kept) {
 		if !j.State.Ended() {
 			pinned, err := d.Ledger.Pinned(ctx, j.Pin...)
@@ -119,17 +119,44 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 				running++
 			}
 		} else if j.Life(j.Attempt) == ledger.Kept && slices.Contains(j.Output.Sites, at) {
-			manifest, err := d.Ledger.Manifest(ctx, j)
-			if err != nil {
-				unread++
-			}
-			outputs[j.Attempt] = slices.DeleteFunc(manifest.Parts, func(p piece.Part) bool { return !slices.Contains(p.Sites, at) })
+			outputs = append(outputs, j)
 		}
 	}
-	short := unread + d.shortWithout(ctx, at, outputs)
+	short := d.shortOutputs(ctx, at, outputs)
 	found.addIf(running > 0, "jobs that may still use it: %d", running)
 	found.addIf(short > 0, "outputs still to be copied: %d", short)
 	return found, nil
+}
+
+// shortOutputs counts the outputs that keep a site from leaving. A drain asks again and again, perhaps
+// for days, so it reads no manifest for as long as the records alone show that some do.
+func (d *Desk) shortOutputs(ctx context.Context, leaving piece.Site, outputs []ledger.Job) (short int) {
+	staying := d.otherSites(leaving)
+	for _, j := range outputs {
+		if slices.ContainsFunc(j.Output.Spread, func(s ledger.Spread) bool {
+			others := slices.DeleteFunc(slices.Clone(s.Sites), func(site piece.Site) bool { return !slices.Contains(staying, site) })
+			return slices.Contains(s.Sites, leaving) && len(others) < min(2, len(staying))
+		}) {
+			short++
+		}
+	}
+	if short > 0 {
+		return short
+	}
+	there := map[piece.Owner][]piece.Part{} // each output's files at the site
+	for _, j := range outputs {
+		all, err := d.Ledger.Copies().Contents(ctx, j)
+		if err != nil {
+			short++
+			continue
+		}
+		for file, h := range all.Holders {
+			if slices.Contains(h.Sites, leaving) {
+				there[j.Attempt] = append(there[j.Attempt], piece.Part{File: all.Files[file], Sites: h.Sites})
+			}
+		}
+	}
+	return short + d.shortWithout(ctx, leaving, there)
 }
 
 // shortWithout counts the outputs that would lack a copy if a site left now. A manifest

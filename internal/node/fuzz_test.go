@@ -235,6 +235,7 @@ func calls() (doors []door) {
 		{"survey.Run", aJob},
 		{"site.Locate", struct{ Files []piece.Hash }{[]piece.Hash{file.Hash}}},
 		{"keep.Renew", aLoad},
+		{"lists.Manifest", fields{"Attempt": "job-0123456789ab-1-x", "Data": []byte("x")}},
 		{"keep.Report", fields{"Known": 1}},
 		{"keep.Confirm", fields{"Owner": "job-0123456789ab-1-x", "Files": []piece.File{file}}},
 		{"attach.List", fields{"Table": "w", "Ticket": 1, "New": fields{"Site": "a", "Location": "/x", "Types": fields{"k": "INT"}}}},

@@ -20,6 +20,8 @@ type Manifest struct {
 	Columns []Column
 	Shares  int
 	Parts   []Part
+	// Detail is the driver's account of where each group went and why, for people. It may be empty.
+	Detail []byte `cbor:",omitempty"`
 }
 
 // Check says why the manifest may not be published in a cluster of so many

@@ -147,6 +147,7 @@ func (s *Service) readManifest(ctx context.Context, id ledger.JobID) (piece.Mani
 	}
 	manifest, err := s.Ledger.Manifest(ctx, j)
 	if err == nil {
+		manifest.Detail = nil
 		s.manifests.Add(id, manifest)
 	}
 	return manifest, err

@@ -40,7 +40,7 @@ func (s *Service) Status(ctx context.Context, req *api.JobRequest) (*api.JobStat
 func (s *Service) status(ctx context.Context, j ledger.Job, withGroups bool) (_ *api.JobStatus, err error) {
 	var status job.Status
 	if j.State == ledger.Finished {
-		status, err = s.story(ctx, j)
+		status, err = s.story(ctx, j, withGroups)
 	} else if !j.State.Ended() {
 		status, _ = s.live(ctx, j, withGroups)
 	}
@@ -48,10 +48,10 @@ func (s *Service) status(ctx context.Context, j ledger.Job, withGroups bool) (_ 
 }
 
 // story is a finished job's last status.
-func (s *Service) story(ctx context.Context, j ledger.Job) (status job.Status, err error) {
+func (s *Service) story(ctx context.Context, j ledger.Job, withGroups bool) (status job.Status, err error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	return driver.Story(ctx, s.Ledger, j)
+	return driver.Story(ctx, s.Ledger, j, withGroups)
 }
 
 // live asks a job's driver. If that fails, the status says so.

@@ -109,7 +109,7 @@ func (s *Surveyor) Run(ctx context.Context, id ledger.JobID) (run Run, err error
 	switch {
 	case j.State == ledger.Finished && last.Sites == nil:
 		run, err = m.get(ctx, 0, func(ctx context.Context, _ Run) (Run, error) {
-			status, err := driver.Story(ctx, s.Ledger.Local(), j)
+			status, err := driver.Story(ctx, s.Ledger.Local(), j, true)
 			return runOf(status), err
 		})
 	case j.State.Ended():

@@ -22,7 +22,7 @@ func (r *run) aftermath(ctx context.Context, draw *rand.Rand) error {
 	for _, step := range []struct {
 		name string
 		do   func(context.Context, *analyst) error
-	}{{"restore copies", r.checkCopies}, {"lose a site", r.loseSite}, {"clean up", r.checkLeftovers}} {
+	}{{"restore copies", r.checkCopies}, {"lose a site", r.loseSite}, {"drop a surplus", r.dropSurplus}, {"clean up", r.checkLeftovers}} {
 		began := r.now()
 		ctx, cancel := context.WithTimeout(ctx, 2*r.Patience)
 		err := step.do(ctx, auditor)
@@ -75,6 +75,9 @@ func (r *run) checkCopies(ctx context.Context, a *analyst) error {
 		}
 		for _, part := range output.Parts {
 			parts = append(parts, hex.EncodeToString(part.File.Hash))
+		}
+		if q.manifest != "" {
+			parts = append(parts, q.manifest)
 		}
 	}
 	return r.eventually(ctx, func() error {

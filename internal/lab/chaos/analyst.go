@@ -45,6 +45,8 @@ type question struct {
 	query
 	job          *api.Job
 	asked, ended float64
+	// manifest is the hash of the manifest's file, where that is known.
+	manifest string
 }
 
 // An analyst runs one job after another, all under one name.
@@ -101,9 +103,13 @@ func (a *analyst) work(ctx context.Context) error {
 	return nil
 }
 
-func (a *analyst) submit(ctx context.Context) (q *question, err error) {
+func (a *analyst) submit(ctx context.Context) (*question, error) {
+	return a.submitQuery(ctx, queries[a.draw.IntN(len(queries))])
+}
+
+func (a *analyst) submitQuery(ctx context.Context, of query) (q *question, err error) {
 	a.jobs++
-	q = &question{query: queries[a.draw.IntN(len(queries))], asked: a.now()}
+	q = &question{query: of, asked: a.now()}
 	request := &api.SubmitRequest{
 		RequestId: fmt.Sprint(a.name, "-", a.jobs), Name: a.name, Sql: q.sql,
 		Priority: a.draw.Int32N(2), Placement: placements[a.draw.IntN(len(placements))],

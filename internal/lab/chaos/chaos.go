@@ -6,7 +6,7 @@
 // promises to survive, so no job may fail, but for the mistakes that one more client
 // keeps making, which must. Each fault must show that it landed.
 // After the last round every job must end, every output must survive the loss of
-// a site, and the disks must return to holding just the input.
+// a site, a site that returns must leave no surplus copy, and the disks must return to holding just the input.
 package chaos
 
 import (
@@ -135,6 +135,16 @@ func (r *run) storm(ctx context.Context, rounds [][]fault) {
 	defer abandon(nil)
 	var calm atomic.Bool
 	var clients sync.WaitGroup
+	archivist := &analyst{run: r, name: "archivist", draw: rand.New(rand.NewPCG(r.Seed, archiveStream))}
+	filling, cancel := context.WithTimeout(ctx, r.Patience)
+	archive, err := archivist.fillArchive(filling)
+	cancel()
+	r.broke(err)
+	clients.Go(func() {
+		for len(archive) > 0 && !calm.Load() && working.Err() == nil {
+			r.broke(archivist.browse(working, archive))
+		}
+	})
 	for i := range analysts {
 		a := &analyst{run: r, name: fmt.Sprint("analyst-", i), draw: rand.New(rand.NewPCG(r.Seed, uint64(1+i)))}
 		clients.Go(func() {

@@ -3,6 +3,7 @@ package ledgertest
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -38,6 +39,9 @@ func (d *Disks) Reads() int {
 // MirrorSite has the mirrored files.
 const MirrorSite = "mirror"
 
+// FullSite takes no manifest.
+const FullSite = "full"
+
 type siteFiles struct {
 	*Disks
 	site piece.Site
@@ -62,6 +66,13 @@ func (f siteFiles) Mirror(ctx context.Context, owner piece.Owner, file piece.Fil
 		return err
 	}
 	return f.At(MirrorSite).Put(ctx, owner, data)
+}
+
+func (f siteFiles) PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) error {
+	if site == FullSite {
+		return errors.New("no node has room")
+	}
+	return f.At(site).Put(ctx, attempt, data)
 }
 
 func (f siteFiles) Get(_ context.Context, file piece.File, site piece.Site) ([]byte, error) {

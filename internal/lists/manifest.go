@@ -1,0 +1,71 @@
+package lists
+
+// This file stores the file of a large manifest. It goes to sites that have just confirmed parts
+// of the output, so it needs nothing to be up, or to have room, that the job did not need already.
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"braid/internal/ledger"
+	"braid/internal/mesh"
+	"braid/internal/piece"
+	"braid/internal/store"
+)
+
+const (
+	manifestMethod = "lists.Manifest"
+	// manifestCopies is how many nodes of a site hold each file of an output.
+	manifestCopies = 2
+)
+
+type manifestRequest struct {
+	Attempt piece.Owner
+	Data    []byte
+}
+
+// PutManifest has a site sync a file for an attempt.
+func (f *Files) PutManifest(ctx context.Context, attempt piece.Owner, data []byte, site piece.Site) error {
+	lead, _ := f.mesh.Lead(site)
+	ctx, cancel := f.mesh.WhileAlive(ctx, lead)
+	defer cancel()
+	_, err := mesh.CallLead[manifestRequest, struct{}](ctx, f.mesh, site, manifestMethod, manifestRequest{attempt, data})
+	if err == nil {
+		f.cache.add(sha256.Sum256(data), data)
+	}
+	return err
+}
+
+// takeManifest is content with one node if no second can store it, as the lead is for a part.
+func (m *Mirror) takeManifest(ctx context.Context, req *manifestRequest) (*struct{}, error) {
+	// Only a file whose owner the ledger knows is ever deleted.
+	id, _ := ledger.JobOf(req.Attempt)
+	if j, err := m.ledger.Local().Job(ctx, id); err != nil {
+		return nil, err
+	} else if life := j.Life(req.Attempt); life > ledger.Alive {
+		return nil, fmt.Errorf("%s is %w", req.Attempt, ledger.ErrFenced)
+	}
+	f, hold := m.files, store.Hold{Owner: req.Attempt, File: piece.File{Hash: sha256.Sum256(req.Data), Size: int64(len(req.Data))}, Durable: true}
+	nodes := f.mesh.Live()
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	slices.SortStableFunc(nodes, func(a, b piece.Node) int { return int(f.mesh.Standing(a)) - int(f.mesh.Standing(b)) }) // draining nodes last
+	copies, failures := 0, []error{errors.New("no node could store a manifest")}
+	for _, node := range nodes {
+		pushing, cancel := f.mesh.WhileAlive(ctx, node)
+		err := store.Push(pushing, f.mesh, node, hold, bytes.NewReader(req.Data))
+		if cancel(); err != nil {
+			failures = append(failures, err)
+		} else if copies++; copies == manifestCopies {
+			break
+		}
+	}
+	if copies == 0 {
+		return nil, errors.Join(failures...)
+	}
+	return &struct{}{}, nil
+}
