@@ -62,6 +62,7 @@ however the jobs ended.`,
 	cmd.Flags().StringVar(&o.Out, "out", "", "the folder for results and the report")
 	cmd.Flags().StringVar(&o.Placement, "placement", "", "how every job's reducers are chosen, as for submit")
 	cmd.Flags().DurationVar(&o.Timeout, "timeout", time.Hour, "end the night this long after time 0")
+	cmd.Flags().IntVar(&o.EarlierNights, "earlier-nights", 0, "first run all the jobs so many times, keep those outputs, and count how many the faults have copied again")
 	cmd.MarkFlagRequired("out")
 	return cmd
 }

@@ -38,6 +38,8 @@ type Options struct {
 	Placement string
 	// Timeout counts from time 0.
 	Timeout time.Duration
+	// EarlierNights are played before time 0, without faults, and their outputs are kept.
+	EarlierNights int
 }
 
 // Run starts the scenario's cluster, loads its data, plays its night and fetches

@@ -19,6 +19,7 @@ import (
 	"braid/client"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/scenario"
+	"braid/internal/ledger"
 )
 
 // A night is one playing of a scenario's jobs and events.
@@ -53,9 +54,19 @@ func (n *night) play(ctx context.Context) (err error) {
 			defer n.others[job.User].Close()
 		}
 	}
+	var earlier map[ledger.JobID]bool
+	if n.EarlierNights > 0 {
+		if earlier, err = n.playEarlier(ctx); err != nil {
+			return err
+		}
+	}
 	meter, err := startMeter(n.cluster)
 	if err != nil {
 		return err
+	}
+	var countCopied func() int
+	if earlier != nil {
+		countCopied = watchCopies(n.cluster, earlier)
 	}
 	n.zero = time.Now()
 	running, end := context.WithTimeout(ctx, n.Timeout)
@@ -63,6 +74,10 @@ func (n *night) play(ctx context.Context) (err error) {
 	n.followJobs(running)
 	end()
 	err = errors.Join(meter.stop(n.report), faults.wait(), ctx.Err())
+	if e := n.report.Earlier; e != nil {
+		e.CopiedAgain = countCopied()
+		n.report.WANBytesBeforeStart -= e.WANBytes
+	}
 	if err != nil {
 		return err
 	}

@@ -21,15 +21,16 @@ const (
 
 // A Report is report.json. Times are in seconds, and count from time 0.
 type Report struct {
-	StartS              float64       `json:"start_s"`
-	LoadS               float64       `json:"load_s"`
-	WANBytesBeforeStart int64         `json:"wan_bytes_before_start"`
-	SiteKilled          piece.Site    `json:"site_killed"`
-	CPUS                float64       `json:"cpu_s"`
-	Jobs                []JobReport   `json:"jobs"`
-	Links               []LinkReport  `json:"links"`
-	Nodes               []NodeReport  `json:"nodes"`
-	Faults              []FaultReport `json:"faults,omitempty"`
+	StartS              float64        `json:"start_s"`
+	LoadS               float64        `json:"load_s"`
+	WANBytesBeforeStart int64          `json:"wan_bytes_before_start"`
+	SiteKilled          piece.Site     `json:"site_killed"`
+	CPUS                float64        `json:"cpu_s"`
+	Jobs                []JobReport    `json:"jobs"`
+	Links               []LinkReport   `json:"links"`
+	Nodes               []NodeReport   `json:"nodes"`
+	Faults              []FaultReport  `json:"faults,omitempty"`
+	Earlier             *EarlierReport `json:"earlier,omitempty"`
 }
 
 // A FaultReport is when something was broken.
