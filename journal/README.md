@@ -54,7 +54,10 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Site leads](site-leads.md): heartbeats to a sticky lead, chosen inside the site; one question at a time, or overload feeds itself
 - [What a job costs the ledger](ledger-writes.md): read locally and swap, so submit and publish are one round each; lists live in the ledger; compress connections, not records
 - [Voters with old disks](old-disks.md): a count that rises while a voter runs, remembered by the others, tells an old disk before etcd starts
-- [Keeping outputs](keeping.md): holders push repairs and a manifest only grows; timers only propose, and a ledger write decides
+- [Keeping outputs](keeping.md): holders push repairs; timers only propose, and a ledger write decides
+- [Absent or lost](absent-or-lost.md): a dark site is trusted for four hours; a surplus copy goes for two survivors that have never been dropped; the keeper works only when something changes
+- [Manifests](manifests.md): the list of parts is a file and their sites are in the ledger; the story was larger than the manifest
+- [Where data may go](permit.md): one function, asked by all that choose a site
 - [Late sites](late-sites.md): a site is late by its own partitions and not by a clock; loads that never stopped starved the pin
 - [A full ledger](full-ledger.md): the quota is braid's own and refuses only new work, since etcd's also refuses the writes that would make room
 - [Checking a copy](checking-a-copy.md): a wrong answer under faults, and why verifying after the read was not enough

@@ -1,5 +1,8 @@
 # Keeping outputs
 
+**Conclusion.** The holder of a file pushes repairs, and no timer ever deletes a file. Two choices below are superseded by [absent or lost](absent-or-lost.md):
+a manifest now loses sites too, and a dark site gets four hours and not 90 s.
+
 **Problem.** An output must return to two sites when one is lost or wiped, and disks must not fill with what nobody can
 read. Both delete or rename things that a slow, stale or doubled lead may be working on. These choices are about safety, and
 were argued, not raced.

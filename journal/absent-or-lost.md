@@ -1,0 +1,43 @@
+# Absent or lost
+
+**Conclusion.** A dark site's copies of outputs are trusted for four hours. What is known to be lost is copied at once, and `braid lost SITE` makes it known. Each file is judged again
+just before it is sent. A surplus copy is dropped in the ledger for two survivors that have read theirs from disk and have never been dropped themselves. The keeper does nothing for an output
+unless something about it has changed.
+
+**Problem.** After 90 s of silence, all of a site's outputs were copied again. A whole round was judged at its start, so after a cut of 105 s, 67 of 69 copies were made once the site
+was back. No surplus was ever deleted. And every round read every manifest: nine idle nodes used 1.35 cores with 6,200 outputs kept.
+
+## The clock
+
+A timer in the lead's memory would start again with each new lead, and nobody else could say when it ends. So the first keeper that misses a site writes the time to the ledger, and the
+site's own keeper deletes that record when it is back. This goes by wall clocks, which [keeping.md](keeping.md) avoided. But it decides only when a copy is *made*, so a wrong clock costs bytes or time.
+
+The price of waiting is four hours in which a second site's loss, with the first never returning, loses output. The doctor says so for as long as it lasts.
+
+## Deleting a surplus
+
+An order to delete cannot be called back: a paused node may carry it out at any later time, after the same site has been given the file again. These were argued, not raced.
+
+| Option | Verdict |
+|---|---|
+| Delete what the manifest does not name | A new copy is unnamed until its write. Unsafe |
+| A site that was dropped never holds the file again | Safe, but a cluster of three sites can then never repair that file |
+| A new owner for each repair | Safe, but a third kind of owner in the store, the lead, the sweep and every reader |
+| Each node checks the ledger under a lock that confirming also takes | Safe, but a second way to delete, and a read of the leader for each |
+| **A site that was dropped may hold the file again, but never counts as a survivor** | No order to delete has ever existed for a survivor. It needs only a list in the manifest, and the ordinary sweep deletes |
+
+What this leaves: a late deletion can take a copy that was made again, as a failed disk could, and it is then repaired. If fewer than two holders have never been dropped, a third copy stays.
+So does a copy whose sender died before naming it, which is at most a batch of 256 files for each output under way. Both go with the output.
+
+**Found while writing the test:** a first holder that returned with a corrupt copy, beside a second that may survive and a third that may not, was neither repaired (there were two copies) nor dropped
+(there was one survivor). It now gets the file back.
+
+A job that reads an output has fixed the site for each part, so dropping waits for it. A download asks every site, and needs no such care.
+
+## Idle work
+
+The keeper follows changes to jobs' records, and compares each output's number of files at the site with the lead's count when that may have fallen. Only outputs that differ are looked into.
+**Wrong guess:** that one signal, "some copy has gone", would do. At 400 nodes that fires every few minutes, and each time would read 18,000 manifests.
+
+`go test ./internal/keep -run GrowWithHistory -v` counts the same work with 4 outputs and with 404: one read of the ledger for each idle round of a keeper's auditing, watching and mending, and no file looked for
+after a node's death or a change of lead. What still goes through all outputs is in memory, and follows an event: a job's record changing, a site changing its condition, or a new count.
