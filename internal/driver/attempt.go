@@ -90,9 +90,16 @@ func (a *attempt) prepare(recall bool) {
 	query := Query(a.record.Spec, tables)
 	query.Program, query.Forgo = program, config.Forgone(a.term.Mesh.Rules())
 	first, ok := a.planned(query)
+	if !ok {
+		return
+	}
+	tables, ok = persist(a, "skip the loads that it does not read", func(ctx context.Context) ([]ledger.Table, error) {
+		return Narrow(ctx, a.term.Pool, first.Stages, tables)
+	})
 	if !ok || !a.term.policy.await(a.ctx) {
 		return
 	}
+	query.Tables = Query(a.record.Spec, tables).Tables
 	a.term.with(func() {
 		a.query, a.config, a.small = query, config, job.LooksSmall(a.term.atlas, first.Stages)
 		a.waiting = wait{why: "it is queued behind other jobs", inTurn: true}

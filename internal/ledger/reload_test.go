@@ -221,10 +221,10 @@ func TestALoadReadsABoundedPartOfALongHistory(t *testing.T) {
 	for n := range nights {
 		f.add("a", plainly, night(n)...)
 	}
-	cold, before := f.at("a"), f.kv.calls.Load()
+	cold, before := f.at("a"), f.kv.calls.Load()+int64(f.disks.Reads())
 	ok(cold.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: night(nights)}))
-	if calls := f.kv.calls.Load() - before; calls >= nights-10 {
-		t.Errorf("a load made %d calls to the ledger after %d nights", calls, nights)
+	if calls := f.kv.calls.Load() + int64(f.disks.Reads()) - before; calls >= nights-10 {
+		t.Errorf("a load made %d calls to the ledger or reads of lists after %d nights", calls, nights)
 	}
 	// The oldest folder is still known under another date, and any one file of a recent one.
 	renamed := night(0)

@@ -88,7 +88,7 @@ func (l *Ledger) readSources(ctx context.Context, load Load) (sources []Source, 
 	if file, isFile := load.Sources.File(); !isFile {
 		err = l.readBlob(ctx, load.ID, Blob(load.Sources), &sources)
 	} else if value, failed := l.files.GetAnywhere(ctx, file, load.Site); failed != nil {
-		err = unreadSources{failed}
+		err = unreadSources{failed, load.ID}
 	} else {
 		err = decode(value, &sources)
 	}
@@ -99,10 +99,13 @@ func (l *Ledger) readSources(ctx context.Context, load Load) (sources []Source, 
 }
 
 // unreadSources marks the failure to get a list's file from any site.
-type unreadSources struct{ error }
+type unreadSources struct {
+	error
+	load piece.Owner
+}
 
 func (u unreadSources) Unwrap() error { return u.error }
 
 func (u unreadSources) Error() string {
-	return u.error.Error() + "; bring back the nodes or sites that are down or, if they are gone for good, drop that load with `braid drop --table TABLE --load LOAD` and load its files again"
+	return fmt.Sprintf("%v; bring back the nodes or sites that are down or, if they are gone for good, `braid drop --table TABLE --load %s` and load its files again", u.error, u.load)
 }

@@ -37,7 +37,11 @@ func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Ex
 	case query.plan == nil:
 		explanation.Warnings = []string{"there is no plan until the columns of all its tables are known"}
 	default:
-		return explanation, s.foresee(ctx, driver.Query(spec, query.tables), explanation)
+		tables, err := driver.Narrow(ctx, s.Pool, query.plan.Stages, query.tables)
+		if err != nil {
+			return nil, err
+		}
+		return explanation, s.foresee(ctx, driver.Query(spec, tables), explanation)
 	}
 	return explanation, nil
 }

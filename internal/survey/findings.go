@@ -173,7 +173,7 @@ func (p Picture) checkCopies(tell tell) string {
 	for _, s := range p.lit() {
 		for _, table := range slices.Sorted(maps.Keys(s.Checkup.Lost)) {
 			tell(Failure, fmt.Sprintf("bring the site's nodes back; if their disks are lost, `braid loads %s --lost` lists the loads: heal them by loading "+
-				"their files again at %s, or, if those are gone, `braid drop --table %[1]s --load LOAD`", table, s.Name), "no live node has %s of table %s at %s", some(s.Checkup.Lost[table], "split", "splits"), table, s.Name)
+				"their files again at %s, or, if those are gone, `braid drop --table %[1]s --load LOAD`", table, s.Name), "no live node has %s of table %s at %s, or the list that names them", some(s.Checkup.Lost[table], "split", "splits"), table, s.Name)
 		}
 		if s.Short > 0 {
 			tell(Warning, "braid is copying them; if this lasts, free some disk or bring nodes back", "too few nodes have %s at %s", some(s.Short, "file", "files"), s.Name)

@@ -75,6 +75,9 @@ func (w *Watch) missingSplit(st *rules.Stage) (why string, hopeless bool) {
 			return fmt.Sprintf("site %s cannot read table %s: %s", s.name, m.Table, m.Unread), false
 		}
 		why = fmt.Sprintf("every copy of split %v of table %s at %s is gone", m.Split, m.Table, s.name)
+		if m.ListOf != "" {
+			why = fmt.Sprintf("every copy of the list of the splits of %s of table %s at %s is gone", m.ListOf, m.Table, s.name)
+		}
 		if len(m.Absent) == 0 {
 			return why, since > goneAfter
 		}

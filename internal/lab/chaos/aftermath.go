@@ -82,10 +82,10 @@ func (r *run) checkCopies(ctx context.Context, a *analyst) error {
 	}
 	return r.eventually(ctx, func() error {
 		copies := r.soundCopies()
-		for site, splits := range r.input {
-			for _, split := range splits {
-				if bySite(copies[split])[site] < 3 {
-					return fmt.Errorf("split %s of %s is only on %v", split, site, copies[split])
+		for _, site := range r.sites {
+			for _, file := range slices.Concat(r.input[site.Name], r.firstBatch[site.Name]) {
+				if bySite(copies[file])[site.Name] < 3 {
+					return fmt.Errorf("the split or list %s of %s is only on %v", file, site.Name, copies[file])
 				}
 			}
 		}

@@ -2,10 +2,12 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -20,12 +22,16 @@ import (
 // The table arrivals changes all through a run: batches are loaded as
 // partitions, and dropped again. A batch's rows are numbered from 0.
 const (
-	arrivalsSQL = "SELECT batch, count(*) AS n, sum(serial) AS total FROM arrivals GROUP BY batch"
+	// The filter passes every row, but has sites read the statistics in their lists of splits.
+	arrivalsSQL = "SELECT batch, count(*) AS n, sum(serial) AS total FROM arrivals WHERE serial >= 0 GROUP BY batch"
 	batchFiles  = 3
 	// Each file is too large to share a split with another.
 	fileRows    = 80_000
 	batchRows   = batchFiles * fileRows
 	batchesKept = 3
+	// In every third batch the last rows have a file and a partition each, and many columns. Then
+	// the list of its splits has a page, and that of its files is a file which every site keeps.
+	scatteredEvery, scatteredRows, scatteredColumns = 3, 80, 40
 )
 
 // A life is when a batch's load and drop began and were acknowledged.
@@ -63,11 +69,8 @@ func (r *run) turnOver(ctx context.Context, batch int) error {
 func (r *run) arrive(ctx context.Context, site piece.Site, batch int) error {
 	dir := filepath.Join(r.cluster.Dir(), "arrivals", fmt.Sprint("batch=", batch))
 	defer os.RemoveAll(dir)
-	for i := range batchFiles {
-		rows := fmt.Sprintf("SELECT range AS serial, hash(range, %d) AS padding FROM range(%d, %d)", batch, i*fileRows, (i+1)*fileRows)
-		if err := oracle.Write(filepath.Join(dir, fmt.Sprint(i, ".parquet")), rows); err != nil {
-			return err
-		}
+	if err := writeBatch(dir, batch); err != nil {
+		return err
 	}
 	r.mark(batch, func(l *life) *float64 { return &l.loading })
 	for {
@@ -81,6 +84,53 @@ func (r *run) arrive(ctx context.Context, site piece.Site, batch int) error {
 			return err
 		}
 	}
+}
+
+func writeBatch(dir string, batch int) error {
+	together := batchRows
+	if batch%scatteredEvery == 0 {
+		together -= scatteredRows
+	}
+	for i := range batchFiles {
+		rows := fmt.Sprintf("SELECT range AS serial, hash(range, %d) AS padding FROM range(%d, %d)", batch, i*fileRows, min((i+1)*fileRows, together))
+		if err := oracle.Write(filepath.Join(dir, "part=0", fmt.Sprint(i, ".parquet")), rows); err != nil {
+			return err
+		}
+	}
+	for serial := together; serial < batchRows; serial++ {
+		header, row := "serial", strconv.Itoa(serial)
+		for c := range scatteredColumns {
+			header, row = fmt.Sprint(header, ",c", c), fmt.Sprint(row, ",", batch)
+		}
+		folder := filepath.Join(dir, fmt.Sprint("part=", serial))
+		if err := errors.Join(os.MkdirAll(folder, 0o700), os.WriteFile(filepath.Join(folder, "row.csv"), []byte(header+"\n"+row+"\n"), 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// noteFirstBatch finds the files of batch 0, which stays through all the faults. Its site must keep them all, and
+// every site the list of its files, which is the one that another site has already.
+func (r *run) noteFirstBatch() error {
+	home, lists := r.holders[0].Name, 0
+	r.firstBatch = map[piece.Site][]string{}
+	for hash, nodes := range r.soundCopies() {
+		if slices.Contains(r.input[nodes[0].Site()], hash) {
+			continue
+		}
+		if r.firstBatch[home] = append(r.firstBatch[home], hash); len(bySite(nodes)) > 1 {
+			for _, site := range r.sites {
+				r.firstBatch[site.Name] = append(r.firstBatch[site.Name], hash)
+			}
+			lists++
+		}
+	}
+	// One split for each scattered row and for each large file, then a page, the index and the list of files.
+	if files := len(r.firstBatch[home]) - lists; lists != 1 || files != scatteredRows+batchFiles+3 {
+		return fmt.Errorf("the first batch is in %d files, %d of them at several sites, so the faults would miss some kind of list", files, lists)
+	}
+	return nil
 }
 
 // checkArrivals demands whole batches, and a set of them that the table could

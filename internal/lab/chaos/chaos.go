@@ -54,6 +54,8 @@ type run struct {
 	holders []scenario.Site // those with input; the others may be wiped whole
 	data    []scenario.Folder
 	input   map[piece.Site][]string // the hashes that each site stored at first
+	// firstBatch has those that each site must keep for the first batch of arrivals.
+	firstBatch map[piece.Site][]string
 
 	arrivals arrivals
 	finished atomic.Int64 // jobs
@@ -124,6 +126,9 @@ func (r *run) load(ctx context.Context) (err error) {
 		r.input[nodes[0].Site()] = append(r.input[nodes[0].Site()], hash)
 	}
 	if err := r.arrive(ctx, r.holders[0].Name, 0); err != nil {
+		return err
+	}
+	if err := r.noteFirstBatch(); err != nil {
 		return err
 	}
 	return cluster.Each(r.cluster.Nodes(""), (*cluster.Node).Snapshot)
