@@ -124,6 +124,7 @@ func TestAJobReadsNoMoreListsAsNightsAreKept(t *testing.T) {
 		}{
 			{between{"day", day, day}, splits, 1},                   // the index alone
 			{between{"at", day*1e6 + 1500, day*1e6 + 1600}, 102, 2}, // and one page
+			{between{"at", day * 1e6, 1e9}, splits, 1},              // no page, since none has a split to skip
 			{between{"day", 99, 99}, 0, 0},
 			{between{"day", 0, 99}, (day + 1) * splits, day + 1},
 		} {
@@ -166,7 +167,11 @@ func TestPruningByLoadsAndPagesKeepsJustWhatJudgingEachSplitWould(t *testing.T) 
 				want = append(want, s)
 			}
 		}
-		if got := ok(f.scan(filter)); len(got) != len(want) || len(got) > 0 && !reflect.DeepEqual(got, want) {
+		got := ok(f.scan(filter))
+		for i := 0; i < min(len(got), len(want)) && filter.column == "at"; i++ {
+			want[i].Meets &= got[i].Meets // a page that is not read may miss a term that its splits meet
+		}
+		if len(got) != len(want) || len(got) > 0 && !reflect.DeepEqual(got, want) {
 			t.Fatalf("%+v keeps %d splits, want %d, or not the same ones", filter, len(got), len(want))
 		}
 	}
@@ -198,10 +203,10 @@ func TestALostListIsNeverAnEmptyOne(t *testing.T) {
 
 	// The files come back one by one, and the scan goes on from where it was.
 	back, before := map[piece.File][]byte{files[0]: page, files[1]: index}, f.disks.Reads()
-	splits := ok(f.Lists().Scan(f.ctx, []ledger.Load{load}, between{"at", 0, 2e6}, func(ctx context.Context, lost *ledger.ListError) bool {
+	splits := ok(f.Lists().Scan(f.ctx, []ledger.Load{load}, between{"at", 1e6 + 2, 2e6}, func(ctx context.Context, lost *ledger.ListError) bool {
 		return f.disks.At("a").Put(ctx, lost.Load, back[lost.File]) == nil
 	}))
-	f.same([]any{len(splits), f.disks.Reads() - before}, []any{splitlist.PageSplits + 1, 4})
+	f.same([]any{len(splits), f.disks.Reads() - before}, []any{splitlist.PageSplits, 4})
 }
 
 func TestALongListOfFilesOutlivesItsSite(t *testing.T) {

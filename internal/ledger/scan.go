@@ -106,7 +106,7 @@ type scan struct {
 	kept    [][]piece.Split
 }
 
-// A section is settled if its bounds show that each of its splits would get this verdict.
+// A section is settled if all its splits are kept with this verdict, so that its page need not be read.
 type section struct {
 	splitlist.Section
 	load    *Load
@@ -130,7 +130,8 @@ func (s *scan) addLoads(ctx context.Context, loads []Load) error {
 		}
 		all, err := index.Sections(s.columns)
 		for _, each := range all {
-			if each.Bounds.Stats = withoutStats(each.Bounds.Stats, load.hidden); each.HasAny(load.has) {
+			each.Bounds.Stats, each.Inner.Stats = withoutStats(each.Bounds.Stats, load.hidden), withoutStats(each.Inner.Stats, load.hidden)
+			if each.HasAny(load.has) {
 				own = append(own, section{Section: each, load: &load})
 			}
 		}
@@ -147,12 +148,13 @@ func (s *scan) addLoads(ctx context.Context, loads []Load) error {
 	return err
 }
 
-// judgePages leaves out the sections whose bounds rule them out.
+// judgePages leaves out the sections whose bounds rule them out, and settles those of which no split could be skipped.
+// That is most of them under most filters. Settling is always safe: a term that the outer bounds meet, every split meets.
 func (s *scan) judgePages(ctx context.Context, sections []section) (kept []section, err error) {
 	var bounds []piece.Split
 	for _, each := range sections {
 		if each.HasPage() {
-			bounds = append(bounds, each.Bounds)
+			bounds = append(bounds, each.Bounds, each.Inner)
 		}
 	}
 	verdicts, err := s.filter.Judge(ctx, bounds)
@@ -161,21 +163,16 @@ func (s *scan) judgePages(ctx context.Context, sections []section) (kept []secti
 	}
 	for _, each := range sections {
 		if each.HasPage() {
-			verdict := verdicts[0]
-			if verdicts = verdicts[1:]; verdict.Skip {
+			outer, inner := verdicts[0], verdicts[1]
+			if verdicts = verdicts[2:]; outer.Skip {
 				continue
-			} else if s.isUniform(each.Bounds) {
-				each.settled = &verdict
+			} else if !inner.Skip && len(each.Inner.Stats) == len(each.Bounds.Stats) {
+				each.settled = &outer
 			}
 		}
 		kept = append(kept, each)
 	}
 	return kept, nil
-}
-
-// isUniform reports whether all rows have one value in each of the filter's columns, as under a filter on partitions.
-func (s *scan) isUniform(bounds piece.Split) bool {
-	return len(bounds.Stats) == len(s.columns) && !slices.ContainsFunc(bounds.Stats, func(c piece.Stats) bool { return c.Inexact || c.Nulls > 0 || c.Min != c.Max })
 }
 
 func (s *scan) addSections(ctx context.Context, sections []section) error {

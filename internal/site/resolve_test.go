@@ -65,7 +65,7 @@ func BenchmarkFindSplits(b *testing.B) {
 				jobs         int
 			}{
 				{"tonight", "day = '@'", 20}, {"an-hour", "scanned_at >= '@ 23:00:00'", 20}, {"tonight-by-key", "day = '@' AND k2 > #", 20},
-				{"all", "true", 1}, {"all-by-key", "k2 > #", 1},
+				{"tonight-by-rare-key", "day = '@' AND k2 < 1000 + #", 20}, {"all", "true", 1}, {"all-by-rare-key", "k2 < 1000 + #", 1}, {"all-by-key", "k2 > #", 1},
 			} {
 				b.Run(q.name, func(b *testing.B) {
 					find := func(job int) int {

@@ -109,6 +109,39 @@ func Sum(columns []piece.Column, splits []piece.Split) (sum piece.Split) {
 	return sum
 }
 
+// innerBounds gives Section.Inner. It leaves out a column in which a split has only NULLs, or has one value that
+// not all the others have, since a filter can skip such a split for reasons that no range shows.
+func innerBounds(columns []piece.Column, splits []piece.Split) (inner []piece.Stats) {
+	byName := map[string][]*piece.Stats{}
+	for _, split := range splits {
+		for i, s := range split.Stats {
+			if s.Nulls < split.Rows {
+				byName[s.Column] = append(byName[s.Column], &split.Stats[i])
+			}
+		}
+	}
+	for _, c := range columns {
+		all := byName[c.Name]
+		if len(all) != len(splits) || len(all) == 0 {
+			continue
+		}
+		t, single, alike := tally{Stats: piece.Stats{Column: c.Name, Min: all[0].Min, Max: all[0].Max}, compare: orderOf(c.Type)}, false, true
+		for _, s := range all {
+			single, alike = single || s.Min == s.Max, alike && s.Min == t.Min && s.Max == t.Max && (s.Nulls == 0) == (all[0].Nulls == 0)
+			if t.less(t.Min, s.Min) {
+				t.Min = s.Min
+			}
+			if t.less(s.Max, t.Max) {
+				t.Max = s.Max
+			}
+		}
+		if !t.Inexact && (alike || !single) {
+			inner = append(inner, t.Stats)
+		}
+	}
+	return inner
+}
+
 // A tally is one column's statistics so far.
 type tally struct {
 	piece.Stats

@@ -29,11 +29,12 @@ type Page struct {
 	Table   table
 	Columns columns
 	Summary Summary
+	Inner   []piece.Stats // as in Section
 }
 
 // EncodePage lists splits that have these columns.
 func EncodePage(columns []piece.Column, splits []piece.Split) []byte {
-	p := Page{Columns: encodeColumns(splits), Summary: summarize(columns, splits)}
+	p := Page{Columns: encodeColumns(splits), Summary: summarize(columns, splits), Inner: innerBounds(columns, splits)}
 	p.Table.add(splits)
 	return marshal(p)
 }
@@ -53,9 +54,9 @@ func DecodePage(data []byte) (*Page, error) {
 // An Index lists all the splits of a load.
 type Index struct {
 	Table table
-	// Pages have the statistics of the first splits, in order. Bounds has a row for each page.
-	Pages  []pageRef
-	Bounds columns
+	// Pages have the statistics of the first splits, in order. Bounds and Inner have a row for each page.
+	Pages         []pageRef
+	Bounds, Inner columns
 	// Rest has the statistics of the splits that follow.
 	Rest columns
 }
@@ -99,6 +100,9 @@ type Section struct {
 	Page piece.File
 	// Bounds stands for all the splits of a page: it has their rows, and bounds that hold for each.
 	Bounds piece.Split
+	// Inner has their highest minimum and their lowest maximum, which may cross. If a filter could not skip a split with
+	// those bounds, it can skip none of the page's. A column is missing from it if that may not be so. It is only a hint.
+	Inner piece.Split
 
 	index    *Index
 	from, to int
@@ -106,15 +110,15 @@ type Section struct {
 
 // Sections divides the splits. Its bounds are of the named columns, or of all if that is nil.
 func (x *Index) Sections(names []string) ([]Section, error) {
-	bounds := make([]piece.Split, len(x.Pages))
-	if err := x.Bounds.fill(bounds, names); err != nil {
+	bounds, inner := make([]piece.Split, len(x.Pages)), make([]piece.Split, len(x.Pages))
+	if err := errors.Join(x.Bounds.fill(bounds, names), x.Inner.fill(inner, names)); err != nil {
 		return nil, err
 	}
 	var sections []Section
 	from := 0
 	for i, p := range x.Pages {
-		bounds[i].Rows = p.Rows
-		sections, from = append(sections, Section{p.File, bounds[i], x, from, from + p.Splits}), from+p.Splits
+		bounds[i].Rows, inner[i].Rows = p.Rows, p.Rows
+		sections, from = append(sections, Section{p.File, bounds[i], inner[i], x, from, from + p.Splits}), from+p.Splits
 	}
 	if to := len(x.Table.Sizes); from < to {
 		sections = append(sections, Section{index: x, from: from, to: to})
@@ -158,6 +162,7 @@ type Builder struct {
 
 	index     Index
 	summaries []Summary
+	inner     []piece.Split
 }
 
 // AddPage appends the splits of a page, which is stored as the file.
@@ -166,6 +171,7 @@ func (b *Builder) AddPage(file piece.File, p *Page) {
 	summary := p.Summary
 	summary.Rows = rowsOf(splits)
 	b.index.Table.add(splits)
+	b.inner = append(b.inner, piece.Split{Stats: p.Inner})
 	b.index.Pages, b.summaries = append(b.index.Pages, pageRef{File: file, Splits: len(splits), Rows: summary.Rows}), append(b.summaries, summary)
 }
 
@@ -176,7 +182,7 @@ func (b *Builder) Finish(rest []piece.Split) (*Index, Summary) {
 		bounds[i].Stats = s.Stats
 	}
 	b.index.Table.add(rest)
-	b.index.Bounds, b.index.Rest = encodeColumns(bounds), encodeColumns(rest)
+	b.index.Bounds, b.index.Inner, b.index.Rest = encodeColumns(bounds), encodeColumns(b.inner), encodeColumns(rest)
 	return &b.index, mergeSummaries(b.Columns, append(b.summaries, summarize(b.Columns, rest)))
 }
 
