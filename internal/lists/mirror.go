@@ -33,12 +33,20 @@ type mirrorRequest struct {
 	File piece.File
 }
 
-// Mirror returns once another site has synced a file that this one has.
+// Mirror returns once another site has synced a file that this one has. In a cluster
+// of two, a failure is no error: the other site fetches the file when it can.
 func (f *Files) Mirror(ctx context.Context, owner piece.Owner, file piece.File) error {
 	others := slices.DeleteFunc(f.mesh.Sites(), func(s piece.Site) bool { return s == f.here || f.mesh.SiteStanding(s) != mesh.Serving })
 	needed := len(others)+1 >= sitesToOutliveOne
 	others = slices.DeleteFunc(others, func(s piece.Site) bool { return !f.mesh.Reachable(s) })
-	if len(others) == 0 && needed {
+	if err := f.mirrorAtAny(ctx, others, mirrorRequest{owner, file}); err != nil && needed {
+		return err
+	}
+	return nil
+}
+
+func (f *Files) mirrorAtAny(ctx context.Context, others []piece.Site, req mirrorRequest) error {
+	if len(others) == 0 {
 		return mesh.ErrUnreachable
 	}
 	ctx, cancel := context.WithCancel(ctx)
@@ -49,7 +57,7 @@ func (f *Files) Mirror(ctx context.Context, owner piece.Owner, file piece.File) 
 			lead, _ := f.mesh.Lead(site)
 			ctx, cancel := f.mesh.WhileAlive(ctx, lead)
 			defer cancel()
-			_, err := mesh.CallLead[mirrorRequest, struct{}](ctx, f.mesh, site, mirrorMethod, mirrorRequest{owner, file})
+			_, err := mesh.CallLead[mirrorRequest, struct{}](ctx, f.mesh, site, mirrorMethod, req)
 			answers <- err
 		}()
 	}
