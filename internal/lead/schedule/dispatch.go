@@ -194,10 +194,19 @@ func (d *dispatcher) localNode(w *work, _ []*lead.Node) *lead.Node {
 
 // anyNode picks any free node, once the task has waited long enough for a local one.
 func (d *dispatcher) anyNode(w *work, free []*lead.Node) *lead.Node {
-	if w.isUnderWay() || w.ReadsBatches() && d.now-w.offeredAt < patience && w.bytes() > littleInput {
+	if w.isUnderWay() || w.ReadsBatches() && d.now-w.offeredAt < w.patience() {
 		return nil
 	}
 	return d.idlest(free, w.shunned(d.now))
+}
+
+// patience is how long a map or a cut waits for a node that has its largest input. That is as long as
+// fetching the file would take, so it loses at most twice what it would if it knew when a slot will be free.
+func (w *work) patience() time.Duration {
+	if w.bytes() <= littleInput {
+		return 0
+	}
+	return min(max(leastPatience, time.Duration(w.largest().Size)*fetchPace), mostPatience)
 }
 
 // shunned is the node that the work last failed on. It goes back there only if no other comes free for a while.

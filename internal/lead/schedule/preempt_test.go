@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/datadriven"
+	"github.com/dustin/go-humanize"
 
 	"braid/internal/lead"
 	"braid/internal/piece"
@@ -18,6 +19,7 @@ import (
 //
 //	site slots=(2,2) [evicting]   a new site, with these nodes; evicting ones end every task that is paused
 //	submit NAME task=1s [maps=200] [user=U] [priority=0] [deadline=0] [small] [copies=1]
+//	input SIZE on=NODE            later jobs read a split that only this node has; until then all have a tiny one
 //	cancel NAME
 //	full NODE                     the node says that its disk is full
 //	watch 5s [only=NAME]          lists all that the nodes do in that time
@@ -50,6 +52,15 @@ func (c *contest) tell(t *testing.T, d *datadriven.TestData) string {
 		var task string
 		d.ScanArgs(t, "task", &task)
 		c.submit(t, d, first, duration(task))
+	case "input":
+		var node string
+		d.ScanArgs(t, "on", &node)
+		size, err := humanize.ParseBytes(first)
+		if err != nil {
+			t.Fatal(err)
+		}
+		c.split.File = piece.File{Hash: piece.Hash{2}, Size: int64(size)}
+		c.Heard(piece.Node(node), lead.News{Gained: []lead.Hold{{Owner: c.split.Owner, File: c.split.File, Durable: true}}})
 	case "cancel":
 		c.Ended(piece.Owner(first))
 	case "full":

@@ -19,13 +19,17 @@
 // Nothing in package lead should need to change.
 //
 //   - Which job goes first: compareUrgency (shares.go) if it may pause others, or else turnsAmong (turns.go).
-//   - Which node gets a task: add a chooser to the passes in fill, or change idlest (dispatch.go).
+//   - Which node gets a task: change a chooser or idlest, or add a chooser to the passes in fill, between the
+//     first and the last, which only paused tasks go through (dispatch.go). A chooser that declines a free node
+//     also keeps its work from pausing any task, so its wait counts against the five seconds that an urgent job is
+//     promised. Tasks that take a busy slot or run beside the slots get their nodes from victimFor and beside.
 //   - Whether some work starts at all: offer (dispatch.go), which every task that takes a slot goes through.
 //   - Whether a job has disk space: reserve (admission.go).
 //
 // What the rule must remember goes in a job, a work or a task (below), and is updated in Hear. Its numbers go
 // in tuning.go. Show it at work in a file in testdata/slots, whose commands preempt_test.go lists. Then run
-// the tests of package sim, which fail if the lead refuses a proposal or if a job never ends.
+// the tests of package sim, which fail if the lead refuses a proposal or if a job never ends. They cannot
+// show what locality is worth, since the simulator charges nothing for a site's own network.
 package schedule
 
 import (

@@ -36,9 +36,14 @@ const (
 
 // Choosing a node, and trying again.
 const (
-	// patience is how long a task waits for a node that has its input. Chosen: fetching
+	// fetchPace is the time to fetch one byte from another node. Chosen: a network of 1 Gbps.
+	fetchPace = 8 * time.Nanosecond
+	// leastPatience is the shortest wait for a node that has a task's input. Chosen: fetching
 	// a split costs more than a small job's whole map of it.
-	patience = 300 * time.Millisecond
+	leastPatience = 300 * time.Millisecond
+	// mostPatience is the longest. Waiting work pauses no task while any node is free, so it must
+	// leave an urgent job as much of the promised five seconds as timeSlice does.
+	mostPatience = timeSlice
 	// littleInput, in bytes, is fetched without waiting. Chosen: 10 ms on a network of 1 Gbps.
 	littleInput = 1 << 20
 	// retryAfter is how long work rests after a task of it has ended, and shunFor how long it

@@ -30,6 +30,7 @@ type started struct {
 type race struct {
 	*lead.Lead
 	now   time.Duration
+	split piece.Split // that the next job reads
 	took  map[piece.Owner]time.Duration
 	tasks []*racing
 	aside []lead.Task
@@ -49,7 +50,7 @@ type racing struct {
 }
 
 func newRace(slots ...int) *race {
-	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }, Scheduler: schedule.New(), Stalls: explain.Stalls}), took: map[piece.Owner]time.Duration{}}
+	r := &race{Lead: lead.New(lead.Config{Site: "a", Copies: func(piece.Owner) int { return 1 }, Scheduler: schedule.New(), Stalls: explain.Stalls}), split: splits[0], took: map[piece.Owner]time.Duration{}}
 	for i, slots := range slots {
 		r.Heard(piece.Node(fmt.Sprint("a/", i)), lead.News{Slots: slots, Gained: []lead.Hold{{Owner: "load", File: splits[0].File, Durable: true}}})
 	}
@@ -63,7 +64,7 @@ func (r *race) enter(job piece.Owner, rank piece.Rank, eachTask time.Duration) {
 func (r *race) enterWith(job piece.Owner, rank piece.Rank, eachTask time.Duration, maps int) {
 	r.took[job] = eachTask
 	r.Ordered("b", order.Orders{Attempt: job, Fresh: true, Rank: rank, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
-	r.Resolved(lead.Resolve{Attempt: job, Feed: feed}, [][]piece.Split{slices.Repeat(splits[:1], maps)}, nil)
+	r.Resolved(lead.Resolve{Attempt: job, Feed: feed}, [][]piece.Split{slices.Repeat([]piece.Split{r.split}, maps)}, nil)
 }
 
 // run plays so much time. No task leaves a file, so each is wanted again.
