@@ -97,6 +97,10 @@ const (
 	BraidSetUserProcedure = "/braid.v1.Braid/SetUser"
 	// BraidRevokeUserProcedure is the fully-qualified name of the Braid's RevokeUser RPC.
 	BraidRevokeUserProcedure = "/braid.v1.Braid/RevokeUser"
+	// BraidCapPriorityProcedure is the fully-qualified name of the Braid's CapPriority RPC.
+	BraidCapPriorityProcedure = "/braid.v1.Braid/CapPriority"
+	// BraidGiveNameProcedure is the fully-qualified name of the Braid's GiveName RPC.
+	BraidGiveNameProcedure = "/braid.v1.Braid/GiveName"
 	// BraidNodesProcedure is the fully-qualified name of the Braid's Nodes RPC.
 	BraidNodesProcedure = "/braid.v1.Braid/Nodes"
 	// BraidDoctorProcedure is the fully-qualified name of the Braid's Doctor RPC.
@@ -177,6 +181,10 @@ type BraidClient interface {
 	SetUser(context.Context, *SetUserRequest) (*Done, error)
 	// RevokeUser makes a user's token worthless.
 	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
+	// CapPriority sets or lifts the highest priority that a user may give a job.
+	CapPriority(context.Context, *CapPriorityRequest) (*Done, error)
+	// GiveName makes a job's name a user's, whoever had it.
+	GiveName(context.Context, *GiveNameRequest) (*Done, error)
 	// Nodes lists every node.
 	Nodes(context.Context, *NodesRequest) (*NodesResponse, error)
 	// Doctor checks reachability, clocks, disks, copies, quorum and jobs.
@@ -388,6 +396,18 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("RevokeUser")),
 			connect.WithClientOptions(opts...),
 		),
+		capPriority: connect.NewClient[CapPriorityRequest, Done](
+			httpClient,
+			baseURL+BraidCapPriorityProcedure,
+			connect.WithSchema(braidMethods.ByName("CapPriority")),
+			connect.WithClientOptions(opts...),
+		),
+		giveName: connect.NewClient[GiveNameRequest, Done](
+			httpClient,
+			baseURL+BraidGiveNameProcedure,
+			connect.WithSchema(braidMethods.ByName("GiveName")),
+			connect.WithClientOptions(opts...),
+		),
 		nodes: connect.NewClient[NodesRequest, NodesResponse](
 			httpClient,
 			baseURL+BraidNodesProcedure,
@@ -460,6 +480,8 @@ type braidClient struct {
 	users       *connect.Client[UsersRequest, UsersResponse]
 	setUser     *connect.Client[SetUserRequest, Done]
 	revokeUser  *connect.Client[RevokeUserRequest, Done]
+	capPriority *connect.Client[CapPriorityRequest, Done]
+	giveName    *connect.Client[GiveNameRequest, Done]
 	nodes       *connect.Client[NodesRequest, NodesResponse]
 	doctor      *connect.Client[DoctorRequest, DoctorResponse]
 	invite      *connect.Client[InviteRequest, Invitation]
@@ -727,6 +749,24 @@ func (c *braidClient) RevokeUser(ctx context.Context, req *RevokeUserRequest) (*
 	return nil, err
 }
 
+// CapPriority calls braid.v1.Braid.CapPriority.
+func (c *braidClient) CapPriority(ctx context.Context, req *CapPriorityRequest) (*Done, error) {
+	response, err := c.capPriority.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GiveName calls braid.v1.Braid.GiveName.
+func (c *braidClient) GiveName(ctx context.Context, req *GiveNameRequest) (*Done, error) {
+	response, err := c.giveName.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Nodes calls braid.v1.Braid.Nodes.
 func (c *braidClient) Nodes(ctx context.Context, req *NodesRequest) (*NodesResponse, error) {
 	response, err := c.nodes.CallUnary(ctx, connect.NewRequest(req))
@@ -847,6 +887,10 @@ type BraidHandler interface {
 	SetUser(context.Context, *SetUserRequest) (*Done, error)
 	// RevokeUser makes a user's token worthless.
 	RevokeUser(context.Context, *RevokeUserRequest) (*Done, error)
+	// CapPriority sets or lifts the highest priority that a user may give a job.
+	CapPriority(context.Context, *CapPriorityRequest) (*Done, error)
+	// GiveName makes a job's name a user's, whoever had it.
+	GiveName(context.Context, *GiveNameRequest) (*Done, error)
 	// Nodes lists every node.
 	Nodes(context.Context, *NodesRequest) (*NodesResponse, error)
 	// Doctor checks reachability, clocks, disks, copies, quorum and jobs.
@@ -1054,6 +1098,18 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("RevokeUser")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidCapPriorityHandler := connect.NewUnaryHandlerSimple(
+		BraidCapPriorityProcedure,
+		svc.CapPriority,
+		connect.WithSchema(braidMethods.ByName("CapPriority")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidGiveNameHandler := connect.NewUnaryHandlerSimple(
+		BraidGiveNameProcedure,
+		svc.GiveName,
+		connect.WithSchema(braidMethods.ByName("GiveName")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidNodesHandler := connect.NewUnaryHandlerSimple(
 		BraidNodesProcedure,
 		svc.Nodes,
@@ -1154,6 +1210,10 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidSetUserHandler.ServeHTTP(w, r)
 		case BraidRevokeUserProcedure:
 			braidRevokeUserHandler.ServeHTTP(w, r)
+		case BraidCapPriorityProcedure:
+			braidCapPriorityHandler.ServeHTTP(w, r)
+		case BraidGiveNameProcedure:
+			braidGiveNameHandler.ServeHTTP(w, r)
 		case BraidNodesProcedure:
 			braidNodesHandler.ServeHTTP(w, r)
 		case BraidDoctorProcedure:
@@ -1297,6 +1357,14 @@ func (UnimplementedBraidHandler) SetUser(context.Context, *SetUserRequest) (*Don
 
 func (UnimplementedBraidHandler) RevokeUser(context.Context, *RevokeUserRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.RevokeUser is not implemented"))
+}
+
+func (UnimplementedBraidHandler) CapPriority(context.Context, *CapPriorityRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.CapPriority is not implemented"))
+}
+
+func (UnimplementedBraidHandler) GiveName(context.Context, *GiveNameRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.GiveName is not implemented"))
 }
 
 func (UnimplementedBraidHandler) Nodes(context.Context, *NodesRequest) (*NodesResponse, error) {

@@ -5166,7 +5166,9 @@ type User struct {
 	// Any of read, submit, load and administer. None if the user is revoked.
 	Roles []string `protobuf:"bytes,2,rep,name=roles,proto3" json:"roles,omitempty"`
 	// The only site at which the role load holds. If it is empty, it holds at all.
-	Site          string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,3,opt,name=site,proto3" json:"site,omitempty"`
+	// Set if the user has a cap. Only CapPriority changes it.
+	MaxPriority   *int32 `protobuf:"varint,4,opt,name=max_priority,json=maxPriority,proto3,oneof" json:"max_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5222,6 +5224,118 @@ func (x *User) GetSite() string {
 	return ""
 }
 
+func (x *User) GetMaxPriority() int32 {
+	if x != nil && x.MaxPriority != nil {
+		return *x.MaxPriority
+	}
+	return 0
+}
+
+type CapPriorityRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	User  string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	// Unset lifts the cap.
+	MaxPriority   *int32 `protobuf:"varint,2,opt,name=max_priority,json=maxPriority,proto3,oneof" json:"max_priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CapPriorityRequest) Reset() {
+	*x = CapPriorityRequest{}
+	mi := &file_braid_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CapPriorityRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CapPriorityRequest) ProtoMessage() {}
+
+func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
+func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *CapPriorityRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *CapPriorityRequest) GetMaxPriority() int32 {
+	if x != nil && x.MaxPriority != nil {
+		return *x.MaxPriority
+	}
+	return 0
+}
+
+type GiveNameRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GiveNameRequest) Reset() {
+	*x = GiveNameRequest{}
+	mi := &file_braid_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GiveNameRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GiveNameRequest) ProtoMessage() {}
+
+func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
+func (*GiveNameRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *GiveNameRequest) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *GiveNameRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 type UsersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -5230,7 +5344,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5242,7 +5356,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5255,7 +5369,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 type UsersResponse struct {
@@ -5267,7 +5381,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5279,7 +5393,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5292,7 +5406,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -5313,7 +5427,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5325,7 +5439,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5338,7 +5452,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -5364,7 +5478,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5376,7 +5490,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5389,7 +5503,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -5417,7 +5531,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5429,7 +5543,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5442,7 +5556,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Node) GetName() string {
@@ -5502,7 +5616,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5514,7 +5628,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5527,7 +5641,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 type NodesResponse struct {
@@ -5541,7 +5655,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5553,7 +5667,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5566,7 +5680,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -5591,7 +5705,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5603,7 +5717,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5616,7 +5730,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 type DoctorResponse struct {
@@ -5629,7 +5743,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5641,7 +5755,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5654,7 +5768,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -5679,7 +5793,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5691,7 +5805,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5704,7 +5818,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *Finding) GetCheck() string {
@@ -5746,7 +5860,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5758,7 +5872,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5771,7 +5885,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -5800,7 +5914,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5812,7 +5926,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5825,7 +5939,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *Invitation) GetToken() string {
@@ -5863,7 +5977,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5875,7 +5989,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5888,7 +6002,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -5922,7 +6036,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5934,7 +6048,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5947,7 +6061,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -5966,7 +6080,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6092,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6105,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -6013,7 +6127,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6025,7 +6139,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6038,7 +6152,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -6081,7 +6195,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6093,7 +6207,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6106,7 +6220,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -6180,7 +6294,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6192,7 +6306,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6205,7 +6319,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -6632,11 +6746,20 @@ const file_braid_proto_rawDesc = "" +
 	"\x05nulls\x18\x04 \x01(\x03R\x05nulls\x12\x1a\n" +
 	"\bdistinct\x18\x05 \x01(\x03R\bdistinct\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x16\n" +
-	"\x06sketch\x18\a \x01(\fR\x06sketch\"D\n" +
+	"\x06sketch\x18\a \x01(\fR\x06sketch\"}\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05roles\x18\x02 \x03(\tR\x05roles\x12\x12\n" +
-	"\x04site\x18\x03 \x01(\tR\x04site\"\x0e\n" +
+	"\x04site\x18\x03 \x01(\tR\x04site\x12&\n" +
+	"\fmax_priority\x18\x04 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
+	"\r_max_priority\"a\n" +
+	"\x12CapPriorityRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12&\n" +
+	"\fmax_priority\x18\x02 \x01(\x05H\x00R\vmaxPriority\x88\x01\x01B\x0f\n" +
+	"\r_max_priority\"9\n" +
+	"\x0fGiveNameRequest\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\x0e\n" +
 	"\fUsersRequest\"5\n" +
 	"\rUsersResponse\x12$\n" +
 	"\x05users\x18\x01 \x03(\v2\x0e.braid.v1.UserR\x05users\"S\n" +
@@ -6705,7 +6828,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\x93\x10\n" +
+	"\tCANCELLED\x10\x052\x87\x11\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -6740,7 +6863,9 @@ const file_braid_proto_rawDesc = "" +
 	"\x05Users\x12\x16.braid.v1.UsersRequest\x1a\x17.braid.v1.UsersResponse\x123\n" +
 	"\aSetUser\x12\x18.braid.v1.SetUserRequest\x1a\x0e.braid.v1.Done\x129\n" +
 	"\n" +
-	"RevokeUser\x12\x1b.braid.v1.RevokeUserRequest\x1a\x0e.braid.v1.Done\x128\n" +
+	"RevokeUser\x12\x1b.braid.v1.RevokeUserRequest\x1a\x0e.braid.v1.Done\x12;\n" +
+	"\vCapPriority\x12\x1c.braid.v1.CapPriorityRequest\x1a\x0e.braid.v1.Done\x125\n" +
+	"\bGiveName\x12\x19.braid.v1.GiveNameRequest\x1a\x0e.braid.v1.Done\x128\n" +
 	"\x05Nodes\x12\x16.braid.v1.NodesRequest\x1a\x17.braid.v1.NodesResponse\x12;\n" +
 	"\x06Doctor\x12\x17.braid.v1.DoctorRequest\x1a\x18.braid.v1.DoctorResponse\x127\n" +
 	"\x06Invite\x12\x17.braid.v1.InviteRequest\x1a\x14.braid.v1.Invitation\x128\n" +
@@ -6761,7 +6886,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -6831,51 +6956,53 @@ var file_braid_proto_goTypes = []any{
 	(*Split)(nil),                 // 65: braid.v1.Split
 	(*ColumnStats)(nil),           // 66: braid.v1.ColumnStats
 	(*User)(nil),                  // 67: braid.v1.User
-	(*UsersRequest)(nil),          // 68: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 69: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 70: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 71: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 72: braid.v1.Node
-	(*NodesRequest)(nil),          // 73: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 74: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 75: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 76: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 77: braid.v1.Finding
-	(*InviteRequest)(nil),         // 78: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 79: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 80: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 81: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 82: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 83: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 84: braid.v1.Policy
-	(*BackupRequest)(nil),         // 85: braid.v1.BackupRequest
-	nil,                           // 86: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 87: braid.v1.Program.FilesEntry
-	nil,                           // 88: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 89: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 90: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 91: google.protobuf.Duration
+	(*CapPriorityRequest)(nil),    // 68: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 69: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 70: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 71: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 72: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 73: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 74: braid.v1.Node
+	(*NodesRequest)(nil),          // 75: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 76: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 77: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 78: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 79: braid.v1.Finding
+	(*InviteRequest)(nil),         // 80: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 81: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 82: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 83: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 84: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 85: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 86: braid.v1.Policy
+	(*BackupRequest)(nil),         // 87: braid.v1.BackupRequest
+	nil,                           // 88: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 89: braid.v1.Program.FilesEntry
+	nil,                           // 90: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 91: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 92: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 93: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	90,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	90,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	90,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	92,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	92,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	92,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	91,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	86,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	93,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	88,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	91,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	87,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	91,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	93,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	89,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	93,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	91,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	93,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	91,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	93,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	90,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	92,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -6883,12 +7010,12 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	91,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	93,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	91,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	93,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -6900,13 +7027,13 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
 	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	88,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	89,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	90,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	91,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	52,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	90,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	90,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	92,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	92,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	56,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
 	55,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
@@ -6928,17 +7055,17 @@ var file_braid_proto_depIdxs = []int32{
 	66,  // 68: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
 	67,  // 69: braid.v1.UsersResponse.users:type_name -> braid.v1.User
 	67,  // 70: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	72,  // 71: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	77,  // 72: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	91,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	90,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	91,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	91,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	91,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	91,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	91,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	91,  // 80: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	91,  // 81: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	74,  // 71: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	79,  // 72: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	93,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	92,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	93,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	93,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	93,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	93,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	93,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	93,  // 80: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	93,  // 81: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
 	6,   // 82: braid.v1.Policy.limits:type_name -> braid.v1.Limits
 	5,   // 83: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
 	9,   // 84: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
@@ -6966,56 +7093,60 @@ var file_braid_proto_depIdxs = []int32{
 	63,  // 106: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
 	59,  // 107: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
 	64,  // 108: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	84,  // 109: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	85,  // 110: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	68,  // 111: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	70,  // 112: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	71,  // 113: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	73,  // 114: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	75,  // 115: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	78,  // 116: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	80,  // 117: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	83,  // 118: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	82,  // 119: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	3,   // 120: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 121: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 122: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 123: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 124: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 125: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 126: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 127: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 128: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 129: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 130: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 131: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 132: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 133: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	2,   // 134: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 135: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	51,  // 136: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	54,  // 137: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 138: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 139: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	58,  // 140: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	61,  // 141: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	31,  // 142: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 143: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 144: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 145: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	84,  // 146: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 147: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	69,  // 148: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 149: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 150: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	74,  // 151: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	76,  // 152: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	79,  // 153: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	81,  // 154: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 155: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	2,   // 156: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	120, // [120:157] is the sub-list for method output_type
-	83,  // [83:120] is the sub-list for method input_type
+	86,  // 109: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	87,  // 110: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	70,  // 111: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	72,  // 112: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	73,  // 113: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	68,  // 114: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	69,  // 115: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	75,  // 116: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	77,  // 117: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	80,  // 118: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	82,  // 119: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	85,  // 120: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	84,  // 121: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	3,   // 122: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 123: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 124: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 125: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 126: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 127: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 128: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 129: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 130: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 131: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 132: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 133: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 134: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 135: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	2,   // 136: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 137: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	51,  // 138: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	54,  // 139: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 140: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 141: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	58,  // 142: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	61,  // 143: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	31,  // 144: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 145: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 146: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 147: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	86,  // 148: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 149: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	71,  // 150: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 151: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 152: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	2,   // 153: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	2,   // 154: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	76,  // 155: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	78,  // 156: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	81,  // 157: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	83,  // 158: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 159: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	2,   // 160: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	122, // [122:161] is the sub-list for method output_type
+	83,  // [83:122] is the sub-list for method input_type
 	83,  // [83:83] is the sub-list for extension type_name
 	83,  // [83:83] is the sub-list for extension extendee
 	0,   // [0:83] is the sub-list for field type_name
@@ -7039,13 +7170,15 @@ func file_braid_proto_init() {
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
+	file_braid_proto_msgTypes[65].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[66].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   88,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

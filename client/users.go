@@ -25,3 +25,15 @@ func (c *Client) RevokeUser(ctx context.Context, name string) error {
 	_, err := ask(ctx, c, api.BraidClient.RevokeUser, &api.RevokeUserRequest{Name: name})
 	return err
 }
+
+// CapPriority sets the highest priority that a user may give a job. Nil lifts the cap.
+func (c *Client) CapPriority(ctx context.Context, user string, highest *int32) error {
+	_, err := ask(ctx, c, api.BraidClient.CapPriority, &api.CapPriorityRequest{User: user, MaxPriority: highest})
+	return err
+}
+
+// GiveName lets a user, and no other but an administrator, submit jobs of a name from now on.
+func (c *Client) GiveName(ctx context.Context, user, name string) error {
+	_, err := ask(ctx, c, api.BraidClient.GiveName, &api.GiveNameRequest{User: user, Name: name})
+	return err
+}

@@ -16,8 +16,8 @@ import (
 )
 
 func userVerb() *cobra.Command {
-	cmd := &cobra.Command{Use: "user", Short: "Add, list and revoke users"}
-	return withSubverbs(cmd, userAddVerb(), userListVerb(), userRevokeVerb())
+	cmd := &cobra.Command{Use: "user", Short: "Add, list and revoke users, cap their priority, and give them names"}
+	return withSubverbs(cmd, userAddVerb(), userListVerb(), userRevokeVerb(), userCapVerb(), userGiveVerb())
 }
 
 func userAddVerb() *cobra.Command {
@@ -89,8 +89,12 @@ func userListVerb() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return list(s, users, []string{"USER", "ROLES"}, func(u *api.User) [][]string {
-			return [][]string{{u.Name, cmp.Or(rolesOf(u), "(revoked)")}}
+		return list(s, users, []string{"USER", "ROLES", "MAX PRIORITY"}, func(u *api.User) [][]string {
+			highest := "any"
+			if u.MaxPriority != nil {
+				highest = fmt.Sprint(*u.MaxPriority)
+			}
+			return [][]string{{u.Name, cmp.Or(rolesOf(u), "(revoked)"), highest}}
 		})
 	})
 }
@@ -110,5 +114,54 @@ func userRevokeVerb() *cobra.Command {
 			return err
 		}
 		return s.say(&api.User{Name: args[0]}, "revoked %s", args[0])
+	})
+}
+
+func userCapVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "cap NAME (--max-priority N | --lift)",
+		Short: "Set the highest priority that a user may give a job",
+		Long: `Set the highest priority that a user may give a job. A job that asks for more is
+refused. Under a negative cap, one that asks for none gets the cap. The user's
+present jobs keep their priority; ` + "`braid cancel --user`" + ` stops them.`,
+		Example: "  braid user cap ada --max-priority 5",
+		Args:    cobra.ExactArgs(1),
+	}
+	highest := cmd.Flags().Int32("max-priority", 0, "the cap")
+	lift := cmd.Flags().Bool("lift", false, "remove the cap")
+	cmd.MarkFlagsOneRequired("max-priority", "lift")
+	cmd.MarkFlagsMutuallyExclusive("max-priority", "lift")
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		user, allowed := &api.User{Name: args[0]}, "any priority"
+		if !*lift {
+			user.MaxPriority, allowed = highest, fmt.Sprint("a priority of at most ", *highest)
+		}
+		if err := s.CapPriority(ctx, user.Name, user.MaxPriority); err != nil {
+			return err
+		}
+		return s.say(user, "%s may give a job %s", user.Name, allowed)
+	})
+}
+
+func userGiveVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "give USER NAME...",
+		Short: "Make jobs' names a user's",
+		Long: `Make jobs' names a user's. A name belongs to the first user who submits a job
+with it, even after its outputs are gone, so that nobody else can feed rows to
+its readers. This hands one over, or reserves one that has not been used yet.`,
+		Example: "  braid user give ada route-rollup fraud-join",
+		Args:    cobra.MinimumNArgs(2),
+	}
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		for _, name := range args[1:] {
+			if err := s.GiveName(ctx, args[0], name); err != nil {
+				return err
+			}
+			if err := s.say(&api.GiveNameRequest{User: args[0], Name: name}, "the name %s is %s's", name, args[0]); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }

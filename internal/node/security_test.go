@@ -51,6 +51,7 @@ func TestAttacks(t *testing.T) {
 		{"SQL in names and values", siege.inject},
 		{"attaching the node's own files", siege.attachOwn},
 		{"taking another's name", siege.usurp},
+		{"reading without a trace", siege.readQuietly},
 		{"poisoning a shared map", siege.poisonMap},
 		{"SQL that chokes the planner", siege.explode},
 	} {
@@ -327,6 +328,19 @@ func (s siege) usurp() {
 	}
 	s.must(submit(s.At("a"), "revenue", "SELECT 3 AS n"))
 	s.audited("another user's", "revenue", "ada")
+}
+
+// readQuietly takes a table's rows, and then one part of another's output without asking for its list of parts.
+func (s siege) readQuietly() {
+	eve, _ := s.user("eve", "submit")
+	spy, _ := s.user("spy", "read")
+	job, err := eve.Run(s.ctx(), &api.SubmitRequest{Sql: "FROM public.t"}, nil)
+	s.must(err)
+	s.audited("read tables", "user=eve", "tables=[t]", job.Id)
+	out, err := eve.Output(s.ctx(), job.Id)
+	s.must(err)
+	s.must(spy.SavePart(s.ctx(), out, len(out.Parts)-1, filepath.Join(s.TempDir(), "part")))
+	s.audited("read an output", "user=spy", job.Id)
 }
 
 // explode sends short queries that double at every step, if they are written out.

@@ -109,8 +109,10 @@ func TestOnlyTheOwnerOrAnAdministratorChangesAJob(t *testing.T) {
 	refused("drop an output", bob.Drop(c.ctx, drop))
 	refused("drop a table", bob.Drop(c.ctx, &api.DropRequest{Subject: &api.DropRequest_Table{Table: "scans"}}))
 	must(0, ada.Drop(c.ctx, drop))
+	refused("take the name of a dropped output", replace())
+	must(0, c.admin("a").GiveName(c.ctx, "bob", "rollup"))
 	if err := replace(); err != nil {
-		t.Errorf("the name of a dropped output is not free: %v", err)
+		t.Errorf("a name that was given is refused: %v", err)
 	}
 }
 

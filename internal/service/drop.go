@@ -48,8 +48,6 @@ func (s *Service) dropOutput(ctx context.Context, ref string) error {
 	if err := mayChange(ctx, "drop", j); err != nil {
 		return err
 	}
-	if _, err := s.Ledger.DropOutput(ctx, j.ID, "by "+auth.From(ctx).Name); err != nil || j.Name == "" {
-		return err
-	}
-	return s.releaseName(ctx, j)
+	_, err = s.Ledger.DropOutput(ctx, j.ID, "by "+auth.From(ctx).Name)
+	return err
 }

@@ -99,6 +99,9 @@ func (s *Service) Retry(ctx context.Context, req *api.ChangeRequest) (*api.Chang
 		if err := s.checkJobName(ctx, j.Name); err != nil {
 			return j, err
 		}
+		if err := s.checkRetry(ctx, j); err != nil {
+			return j, err
+		}
 		if req.AllowPartial {
 			return s.Ledger.RetryPartial(ctx, j.Attempt, s.driverSite(j.Spec))
 		}

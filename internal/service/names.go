@@ -2,15 +2,12 @@ package service
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"regexp"
 	"unicode/utf8"
 
-	"braid/internal/auth"
 	"braid/internal/ledger"
 	"braid/internal/plan"
-	"braid/internal/plan/syntax"
 )
 
 // validName fits a file name and a command line, and has no other meaning in either.
@@ -83,60 +80,3 @@ func refuseAmbiguous(ctx context.Context, from *ledger.Ledger, tables []string) 
 	}
 	return nil
 }
-
-// claimName keeps a user from replacing another's output. A name is its
-// output's owner's or, until it has an output, its first user's. An administrator
-// may take any, on the record, and so spends no write on a claim.
-func (s *Service) claimName(ctx context.Context, name string) error {
-	if name == "" {
-		return nil
-	}
-	ctx, cancel := patiently(ctx)
-	defer cancel()
-	user := auth.From(ctx)
-	output, err := s.Ledger.Local().Output(ctx, name)
-	owner := output.User
-	if errors.Is(err, ledger.ErrNotFound) {
-		if user.May(auth.Administer) {
-			return nil
-		}
-		owner, err = s.firstUser(ctx, name, user.Name)
-	}
-	if err != nil || owner == user.Name {
-		return err
-	}
-	if !user.May(auth.Administer) {
-		err = fmt.Errorf("%w: the name %s is %s's; choose another", auth.ErrForbidden, name, owner)
-	}
-	auth.Audit(ctx, "take another user's name", err, "name", name, "owner", owner)
-	return err
-}
-
-// firstUser says whose a name without an output is, and claims it if it is
-// free. SQL ignores case, so a job of the name in any case holds it.
-func (s *Service) firstUser(ctx context.Context, name, user string) (owner string, err error) {
-	other, found, err := newestNamed(ctx, s.Ledger, name, func(j ledger.Job) bool { return j.User != user && mayHaveOutput(j) })
-	if err != nil || found {
-		return other.User, err
-	}
-	err = s.claims().Update(ctx, syntax.Fold(name), func(first *string) (*string, error) {
-		if owner = user; first != nil {
-			owner = *first
-		}
-		return &owner, nil
-	})
-	return owner, err
-}
-
-// releaseName frees the name of an output that was dropped, unless another user has claimed it.
-func (s *Service) releaseName(ctx context.Context, j ledger.Job) error {
-	return s.claims().Update(ctx, syntax.Fold(j.Name), func(first *string) (*string, error) {
-		if first != nil && *first != j.User {
-			return first, nil
-		}
-		return nil, nil
-	})
-}
-
-// claims has the first user of each name.
-func (s *Service) claims() ledger.Shelf[string] { return ledger.NewShelf[string](s.Ledger, "claim") }

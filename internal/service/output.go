@@ -118,6 +118,7 @@ func (s *Service) ReadPart(ctx context.Context, req *api.ReadPartRequest, stream
 	if req.Index < 0 || int(req.Index) >= len(manifest.Parts) || req.Offset < 0 || req.Offset > manifest.Parts[req.Index].Size {
 		return invalid("job %s has no part %d with a byte %d", id, req.Index, req.Offset)
 	}
+	s.auditOutput(ctx, id)
 	part, offset := manifest.Parts[req.Index], req.Offset
 	why := fmt.Errorf("no live node holds it; it was stored at %v", part.Sites)
 	ctx, cancel := context.WithCancel(ctx)

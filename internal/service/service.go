@@ -71,6 +71,7 @@ type Service struct {
 	farAsks   *rate.Limiter
 	manifests *lru.Cache[ledger.JobID, piece.Manifest]
 	outputs   *lru.Cache[ledger.JobID, *api.Relation]
+	readings  *lru.Cache[reading, time.Time] // when each was last audited
 }
 
 // Register serves the API on the node's port.
@@ -82,6 +83,7 @@ func Register(config Config) {
 	}
 	s.manifests, _ = lru.New[ledger.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
 	s.outputs, _ = lru.New[ledger.JobID, *api.Relation](cachedOutputs)
+	s.readings, _ = lru.New[reading, time.Time](auditedReads)
 	for procedure, role := range roles {
 		limit := maxRequest
 		switch {
@@ -136,6 +138,8 @@ var roles = map[string]auth.Role{
 	api.BraidRemoveProcedure:      auth.Administer,
 	api.BraidUsersProcedure:       auth.Administer,
 	api.BraidSetUserProcedure:     auth.Administer,
+	api.BraidCapPriorityProcedure: auth.Administer,
+	api.BraidGiveNameProcedure:    auth.Administer,
 	api.BraidRevokeUserProcedure:  auth.Administer,
 }
 

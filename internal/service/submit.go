@@ -128,9 +128,11 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first led
 	if errors.Is(err, ledger.ErrNotFound) {
 		return nil
 	}
-	mayReplace := newest.User == spec.User || auth.From(ctx).May(auth.Administer)
 	oldNight := first.Name == spec.Name && first.ID != newest.ID
-	if err != nil || newest.Life(newest.Attempt) == ledger.Dead || !mayReplace || oldNight {
+	if err != nil || newest.Life(newest.Attempt) == ledger.Dead || oldNight {
+		return err
+	}
+	if may, err := s.mayUseName(ctx, spec.Name); !may || err != nil {
 		return err
 	}
 	if wire, ok := refusal.(*connect.Error); ok {
@@ -142,6 +144,9 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first led
 }
 
 func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
+	if spec.Priority, err = s.allowedPriority(ctx, spec.Priority); err != nil {
+		return j, err
+	}
 	ctx = fair.For(ctx, spec.User, spec.Priority)
 	if err := s.checkLedgerQuota(ctx); err != nil {
 		return j, err
@@ -164,7 +169,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 			return j, err
 		}
 	}
-	// Finding a name free takes a round too. An administrator cannot be refused it, so need not wait.
+	// Claiming a new name takes a round too. An administrator cannot be refused it, so need not wait.
 	var naming errgroup.Group
 	naming.Go(func() error { return s.claimName(ctx, spec.Name) })
 	if !auth.From(ctx).May(auth.Administer) {
@@ -182,6 +187,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	spec.Tables, spec.Inputs = query.names, query.inputs
 	spec.Warnings = slices.Compact(slices.Sorted(slices.Values(append(query.warnings, late.Warnings...))))
 	j, err = s.Ledger.Submit(writing, spec, s.driverSite(spec), query.tables, judged && late.Why() == "")
+	auditInputs(ctx, spec, err)
 	crash.JobSubmitted.Reach()
 	if j.State == ledger.Waiting && j.Now.Equal(spec.Now) && !j.AllowPartial && late.Why() != "" {
 		j.Reason = late.Why() + "\n" + late.Remedy(j.ID) // only for this answer: the driver has the last word

@@ -14,8 +14,16 @@ func (s *Service) Users(ctx context.Context, _ *api.UsersRequest) (*api.UsersRes
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	users, err := s.Gate.Users(ctx)
+	if err != nil {
+		return nil, err
+	}
+	caps, err := priorityCaps(s.Ledger).All(ctx)
 	return &api.UsersResponse{Users: each(users, func(u auth.User) *api.User {
-		return &api.User{Name: u.Name, Roles: each(u.Roles, text), Site: string(u.Site)}
+		user := &api.User{Name: u.Name, Roles: each(u.Roles, text), Site: string(u.Site)}
+		if highest, capped := caps[u.Name]; capped {
+			user.MaxPriority = new(int32(highest))
+		}
+		return user
 	})}, err
 }
 

@@ -91,11 +91,20 @@ func TestCallsThatGetRoundTheBoxAreAbsent(t *testing.T) {
 		t.Skip("it takes perl to make a bare system call:", err)
 	}
 	for call, absent := range map[string]bool{
-		fmt.Sprint(unix.SYS_MEMFD_CREATE, ", $name, 0"):           true,
-		fmt.Sprint(unix.SYS_SHMGET, ", 0, 4096, 0600"):            true,
-		fmt.Sprint(unix.SYS_KEYCTL, ", 0, -3, 0"):                 true,
-		fmt.Sprint(unix.SYS_SOCKET, ",", unix.AF_VSOCK, ", 1, 0"): true,
-		fmt.Sprint(unix.SYS_SOCKET, ",", unix.AF_UNIX, ", 1, 0"):  false,
+		fmt.Sprint(unix.SYS_MEMFD_CREATE, ", $name, 0"):                 true,
+		fmt.Sprint(unix.SYS_SHMGET, ", 0, 4096, 0600"):                  true,
+		fmt.Sprint(unix.SYS_KEYCTL, ", 0, -3, 0"):                       true,
+		fmt.Sprint(unix.SYS_SOCKET, ",", unix.AF_VSOCK, ", 1, 0"):       true,
+		fmt.Sprint(unix.SYS_SOCKET, ",", unix.AF_ALG, ", 5, 0"):         true,
+		fmt.Sprint(unix.SYS_SOCKET, ",", 1<<32|unix.AF_VSOCK, ", 1, 0"): true, // the kernel reads only the low half
+		fmt.Sprint(unix.SYS_PTRACE, ", 0, 0, 0, 0"):                     true,
+		fmt.Sprint(unix.SYS_BPF, ", 0, 0, 0"):                           true,
+		fmt.Sprint(unix.SYS_PERF_EVENT_OPEN, ", 0, 0, 0, 0, 0"):         true,
+		fmt.Sprint(unix.SYS_USERFAULTFD, ", 1"):                         true,
+		fmt.Sprint(unix.SYS_IO_URING_SETUP, ", 1, 0"):                   true,
+		fmt.Sprint(unix.SYS_GETPID):                                     false,
+		fmt.Sprint(unix.SYS_WRITEV, ", 1, 0, 0"):                        false,
+		fmt.Sprint(unix.SYS_SOCKET, ",", unix.AF_UNIX, ", 1, 0"):        false,
 	} {
 		out, err := run(t, Box{Command: `perl -e '$name = "x"; print syscall(` + call + `) < 0 ? $! + 0 : 0'`})
 		if err != nil || (out == fmt.Sprint(int(unix.ENOSYS))) != absent {

@@ -1,46 +1,51 @@
 package confine
 
 import (
-	"fmt"
-	"runtime"
-	"unsafe"
+	"errors"
+	"slices"
 
+	seccomp "github.com/elastic/go-seccomp-bpf"
+	"github.com/elastic/go-seccomp-bpf/arch"
+	docker "github.com/moby/profiles/seccomp"
+	"github.com/opencontainers/runtime-spec/specs-go"
 	"golang.org/x/sys/unix"
 )
 
-// absentCalls get round the namespaces or the patrol. To a command they do not
-// exist, which runtimes take in their stride.
-var absentCalls = []uint32{
-	unix.SYS_MEMFD_CREATE, unix.SYS_MEMFD_SECRET, unix.SYS_SHMGET, unix.SYS_MSGGET, unix.SYS_SEMGET, // memory that is no process's
-	unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL, // the node's key rings
-	unix.SYS_IO_URING_SETUP, // calls that no filter sees
+// withheld are calls that Docker allows, and that would get round the patrol or the filter.
+var withheld = []string{
+	"memfd_create", "memfd_secret", "shmget", "msgget", "semget", // memory that is no process's
+	"ptrace", // see filterCalls
 }
 
-// filterCalls hides the absent calls, and the sockets to a virtual machine's
-// host, which a network namespace does not cut off.
+// families are the sockets that a network namespace confines. It does not cut off a virtual machine's host, for one.
+var families = []uint64{unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK}
+
+// filterCalls allows the system calls that Docker allows a container without capabilities, less
+// the withheld. That list is what most software is tested against, and others keep it up to date.
+//
+// Any other call must fail with ENOSYS, since runtimes then fall back on an older one, and the library's
+// own refusal is EPERM. So the filter hands those calls to a tracer, for want of which the kernel says ENOSYS.
 func filterCalls() error {
-	native, known := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
-	if !known {
-		return fmt.Errorf("there is no filter for %s", runtime.GOARCH)
+	native, archErr := arch.GetInfo("")
+	profile, err := docker.GetDefaultProfile(&specs.Spec{Process: &specs.Process{Capabilities: new(specs.LinuxCapabilities)}})
+	if err := errors.Join(archErr, err); err != nil {
+		return err
 	}
-	const number, architecture, firstArgument = 0, 4, 16 // offsets in struct seccomp_data
-	const x32 = 1 << 30                                  // other ways of calling have other numbers
-	load := func(offset uint32) unix.SockFilter {
-		return unix.SockFilter{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: offset}
+	// Docker's conditions on clone forbid new namespaces, which enterRoot has done already.
+	allowed := seccomp.SyscallGroup{Action: seccomp.ActionAllow, Names: []string{"clone"}}
+	for _, rule := range profile.Syscalls {
+		for _, name := range rule.Names {
+			_, exists := native.SyscallNames[name]
+			if exists && rule.Action == specs.ActAllow && len(rule.Args) == 0 && !slices.Contains(withheld, name) && !slices.Contains(allowed.Names, name) {
+				allowed.Names = append(allowed.Names, name)
+			}
+		}
 	}
-	skip := func(test uint16, value uint32, ifSo, ifNot uint8) unix.SockFilter {
-		return unix.SockFilter{Code: unix.BPF_JMP | test, K: value, Jt: ifSo, Jf: ifNot}
+	// Only one call may have conditions, and it must come last: after a condition that fails,
+	// the library's code would compare the next call's number with the argument.
+	for _, family := range families {
+		allowed.NamesWithCondtions = append(allowed.NamesWithCondtions,
+			seccomp.NameWithConditions{Name: "socket", Conditions: seccomp.ArgumentConditions{{Operation: seccomp.Equal, Value: family}}})
 	}
-	refuse := unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ERRNO | uint32(unix.ENOSYS)}
-	steps := []unix.SockFilter{load(architecture), skip(unix.BPF_JEQ, native, 1, 0), refuse, load(number), skip(unix.BPF_JGE, x32, 0, 1), refuse}
-	for _, call := range absentCalls {
-		steps = append(steps, skip(unix.BPF_JEQ, call, 0, 1), refuse)
-	}
-	steps = append(steps, skip(unix.BPF_JEQ, unix.SYS_SOCKET, 0, 3), load(firstArgument), skip(unix.BPF_JEQ, unix.AF_VSOCK, 0, 1), refuse,
-		unix.SockFilter{Code: unix.BPF_RET, K: unix.SECCOMP_RET_ALLOW})
-	program := &unix.SockFprog{Len: uint16(len(steps)), Filter: &steps[0]}
-	if _, _, errno := unix.Syscall(unix.SYS_PRCTL, unix.PR_SET_SECCOMP, unix.SECCOMP_MODE_FILTER, uintptr(unsafe.Pointer(program))); errno != 0 {
-		return errno
-	}
-	return nil
+	return seccomp.LoadFilter(seccomp.Filter{Policy: seccomp.Policy{DefaultAction: seccomp.ActionTrace, Syscalls: []seccomp.SyscallGroup{allowed}}})
 }

@@ -1,0 +1,162 @@
+package service
+
+// This file has what lets users who do not trust each other share a cluster: names that
+// stay their user's, caps on priority, and a trace of who has read what.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"braid/api"
+	"braid/internal/auth"
+	"braid/internal/ledger"
+	"braid/internal/plan/syntax"
+)
+
+// owners has, for each name that a job has had, the user who first used it or was given it. A record outlives
+// the name's jobs and outputs, because whoever reads the name tomorrow cannot tell who made those rows.
+func owners(l *ledger.Ledger) ledger.Shelf[string] { return ledger.NewShelf[string](l, "claim") }
+
+// claimName refuses a name that is another user's, and makes a new one the caller's. An
+// administrator may use any, on the record, and it stays its owner's.
+func (s *Service) claimName(ctx context.Context, name string) error {
+	if name == "" {
+		return nil
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	user, key := auth.From(ctx), syntax.Fold(name) // as SQL ignores case
+	owner, err := owners(s.Ledger.Local()).Get(ctx, key)
+	if owner != user.Name { // so a name that is used every night costs no round trip
+		err = owners(s.Ledger).Update(ctx, key, func(first *string) (*string, error) {
+			if owner = user.Name; first != nil {
+				owner = *first
+			}
+			return &owner, nil
+		})
+	}
+	if err != nil || owner == user.Name {
+		return err
+	}
+	if !user.May(auth.Administer) {
+		err = fmt.Errorf("%w: the name %s is %s's; choose another, or have an administrator run `braid user give %s %[2]s`", auth.ErrForbidden, name, owner, user.Name)
+	}
+	auth.Audit(ctx, "use another user's name", err, "name", name, "owner", owner)
+	return err
+}
+
+// mayUseName is claimName for a name that is known to be taken, and leaves no trace.
+func (s *Service) mayUseName(ctx context.Context, name string) (bool, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	owner, err := owners(s.Ledger).Get(ctx, syntax.Fold(name))
+	if errors.Is(err, ledger.ErrNotFound) {
+		err = nil
+	}
+	return owner == auth.From(ctx).Name || auth.From(ctx).May(auth.Administer), err
+}
+
+// GiveName makes a name a user's, whoever had it. The jobs that have it now stay their users'.
+func (s *Service) GiveName(ctx context.Context, req *api.GiveNameRequest) (_ *api.Done, err error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	defer func() { auth.Audit(ctx, "give a name", err, "name", req.Name, "to", req.User) }()
+	if err := checkName("job", req.Name); err != nil {
+		return nil, err
+	}
+	if err := s.checkUser(ctx, req.User); err != nil {
+		return nil, err
+	}
+	return new(api.Done), owners(s.Ledger).Put(ctx, syntax.Fold(req.Name), req.User)
+}
+
+func (s *Service) checkUser(ctx context.Context, name string) error {
+	users, err := s.Gate.Users(ctx)
+	if err == nil && !slices.ContainsFunc(users, func(u auth.User) bool { return u.Name == name }) {
+		return fmt.Errorf("user %s: %w; `braid user list` shows the users", name, ledger.ErrNotFound)
+	}
+	return err
+}
+
+// priorityCaps has the highest priority of each user who has one. It is apart from the user's
+// record, so that a cap needs no new token, and outlasts one.
+func priorityCaps(l *ledger.Ledger) ledger.Shelf[int] { return ledger.NewShelf[int](l, "priority-cap") }
+
+// CapPriority sets or lifts a user's highest priority. It does not change the jobs that they have submitted.
+func (s *Service) CapPriority(ctx context.Context, req *api.CapPriorityRequest) (_ *api.Done, err error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	defer func() {
+		auth.Audit(ctx, "cap a user's priority", err, "name", req.User, "capped", req.MaxPriority != nil, "at", req.GetMaxPriority())
+	}()
+	if err := s.checkUser(ctx, req.User); err != nil {
+		return nil, err
+	}
+	if req.MaxPriority == nil {
+		return new(api.Done), priorityCaps(s.Ledger).Delete(ctx, req.User)
+	}
+	return new(api.Done), priorityCaps(s.Ledger).Put(ctx, req.User, int(*req.MaxPriority))
+}
+
+// allowedPriority refuses a priority above the caller's cap. But 0 is what a job has that asks
+// for none, such as one from a Postgres client, so a negative cap takes its place.
+func (s *Service) allowedPriority(ctx context.Context, asked int) (int, error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	user := auth.From(ctx).Name
+	switch highest, err := priorityCaps(s.Ledger.Local()).Get(ctx, user); {
+	case errors.Is(err, ledger.ErrNotFound):
+		return asked, nil
+	case err != nil || asked <= highest:
+		return asked, err
+	case asked == 0:
+		return highest, nil
+	default:
+		return asked, fmt.Errorf("%w: user %s may give a job a priority of at most %d, and this has %d; lower it, or ask an administrator", auth.ErrForbidden, user, highest, asked)
+	}
+}
+
+// checkRetry keeps an old job from being a way round a cap, or back to a name that has been given away.
+func (s *Service) checkRetry(ctx context.Context, j ledger.Job) error {
+	if auth.From(ctx).May(auth.Administer) {
+		return nil
+	}
+	if allowed, err := s.allowedPriority(ctx, j.Priority); err != nil {
+		return err
+	} else if allowed != j.Priority {
+		return fmt.Errorf("%w: job %s has a priority above your cap of %d; submit it again", auth.ErrForbidden, j.ID, allowed)
+	}
+	return s.claimName(ctx, j.Name)
+}
+
+// auditInputs records that the caller has had a job read its tables, which may be other jobs' outputs.
+// After an error the job may exist all the same, so that is recorded too.
+func auditInputs(ctx context.Context, spec ledger.Spec, err error) {
+	if len(spec.Tables) > 0 {
+		auth.Audit(ctx, "read tables", err, "job", ledger.IDOf(spec.User, spec.RequestID), "tables", spec.Tables, "outputs", spec.Inputs)
+	}
+}
+
+const (
+	// auditedFor is how long one line stands for a user's reading of an output at one node. An output may have 10,000 parts.
+	auditedFor = time.Minute
+	// auditedReads bounds what is remembered for that. Forgetting costs only another line.
+	auditedReads = 1024
+)
+
+type reading struct {
+	user string
+	job  ledger.JobID
+}
+
+// auditOutput comes before any byte of any part is sent, since a client need not ask for the list of parts first.
+func (s *Service) auditOutput(ctx context.Context, job ledger.JobID) {
+	key := reading{auth.From(ctx).Name, job}
+	if logged, ok := s.readings.Get(key); !ok || time.Since(logged) > auditedFor {
+		auth.Audit(ctx, "read an output", nil, "job", job)
+		s.readings.Add(key, time.Now())
+	}
+}
