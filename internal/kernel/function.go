@@ -97,21 +97,22 @@ func Define[In, Out any](name string, body func(*Database, In) (Out, error)) Fun
 // Call runs the function. It never waits behind tasks. An error that is neither of
 // class Query nor a *Breakdown is the machine's, and another call may succeed.
 func (f Function[In, Out]) Call(ctx context.Context, p *Pool, in In) (Out, error) {
-	return f.call(ctx, p, in, true)
+	return f.call(ctx, p, in, firstTryCPU, true)
 }
 
-// Try is Call with the first try only, for a caller that has another way to do what proves costly.
-// Its *Breakdown says only that: the call might succeed with the full limits.
-func (f Function[In, Out]) Try(ctx context.Context, p *Pool, in In) (Out, error) {
-	return f.call(ctx, p, in, false)
+// Try is Call with only the first try, in a warm child, and so much CPU time. It is for a function that keeps
+// something in that child, or a caller that has another way to do what proves costly. Its *Breakdown says
+// only that: the call might succeed with the full limits.
+func (f Function[In, Out]) Try(ctx context.Context, p *Pool, in In, cpu time.Duration) (Out, error) {
+	return f.call(ctx, p, in, cpu, false)
 }
 
-func (f Function[In, Out]) call(ctx context.Context, p *Pool, in In, insist bool) (out Out, err error) {
+func (f Function[In, Out]) call(ctx context.Context, p *Pool, in In, firstCPU time.Duration, insist bool) (out Out, err error) {
 	argument, err := callEncoding.Marshal(in)
 	if err != nil {
 		return out, fmt.Errorf("encode the argument of %s: %w", f.name, err)
 	}
-	result, err := p.caller.call(ctx, f.name, argument, insist)
+	result, err := p.caller.call(ctx, f.name, argument, firstCPU, insist)
 	if err != nil {
 		return out, err
 	}
@@ -153,13 +154,13 @@ func (c *caller) close() {
 	c.lastTry.Close()
 }
 
-func (c *caller) call(ctx context.Context, name string, argument []byte, insist bool) (result []byte, err error) {
+func (c *caller) call(ctx context.Context, name string, argument []byte, firstCPU time.Duration, insist bool) (result []byte, err error) {
 	key := sha256.Sum256(append([]byte(name+"\n"), argument...))
 	if result, known := c.cached(key); known {
 		return result, nil
 	}
 	err = c.firstTry.inTurn(ctx, func(warm *child) (err error) {
-		result, err = warm.try(ctx, &call{name, argument, min(firstTryCPU, c.cpu)})
+		result, err = warm.try(ctx, &call{name, argument, min(firstCPU, c.cpu)})
 		return err
 	})
 	if errors.As(err, new(*Breakdown)) {

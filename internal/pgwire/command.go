@@ -67,7 +67,7 @@ func parseCommand(sql string) (command, error) {
 }
 
 func queryCommand(sql string) command {
-	sql = withBlobs(sql)
+	sql = withDuckLiterals(sql)
 	return command{givesRows: true, query: sql, run: func(s *session, ctx context.Context) (*result, error) {
 		rows, err := s.query(ctx, sql)
 		if err != nil {
@@ -75,27 +75,6 @@ func queryCommand(sql string) command {
 		}
 		return &result{tag: "SELECT", rows: rows, left: all}, nil
 	}}
-}
-
-// withBlobs rewrites '\x00ff'::bytea, which is how drivers that write values into the SQL send bytes.
-// DuckDB would read it as one escaped byte and two letters.
-func withBlobs(sql string) string {
-	if !strings.Contains(sql, `'\x`) {
-		return sql
-	}
-	var out strings.Builder
-	copied := 0
-	for p := newParser(sql); !p.done(); {
-		first := p.words[0]
-		p.words = p.words[1:]
-		if digits, isHex := strings.CutPrefix(first.text, `'\x`); isHex && len(p.words) > 2 {
-			if last := p.words[2]; p.take(": : bytea") {
-				out.WriteString(sql[copied:first.offset] + "from_hex('" + digits + ")")
-				copied = last.offset + len(last.text)
-			}
-		}
-	}
-	return out.String() + sql[copied:]
 }
 
 // A parser reads a statement's words in turn. After its first error it has none left.

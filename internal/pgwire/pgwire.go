@@ -110,10 +110,11 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	}
 	defer session.client.Close()
 	secret := rand.Text()[:8] // 40 bits, in the key's two fields
+	session.process = binary.BigEndian.Uint32([]byte(secret))
 	s.sessions.Store(secret, session)
 	defer s.sessions.Delete(secret)
 	w.send(&pgproto3.AuthenticationOk{})
-	w.send(&pgproto3.BackendKeyData{ProcessID: binary.BigEndian.Uint32([]byte(secret)), SecretKey: []byte(secret[4:])})
+	w.send(&pgproto3.BackendKeyData{ProcessID: session.process, SecretKey: []byte(secret[4:])})
 	w.in.SetMaxBodyLen(maxMessage)
 	if err := conn.SetDeadline(time.Time{}); err != nil {
 		return err

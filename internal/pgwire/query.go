@@ -49,7 +49,7 @@ func (s *session) inspect(ctx context.Context, sql string) (catalog.Reads, error
 
 // localQuery gathers what package catalog needs to run or describe a query.
 func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Reads) (catalog.Query, error) {
-	q := catalog.Query{SQL: sql, User: s.user, Settings: s.settings, TimeZone: s.settings.zone()}
+	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone()}
 	if reads.Source == catalog.Nothing {
 		return q, nil
 	}

@@ -20,6 +20,7 @@ type session struct {
 	wire        *wire
 	client      *client.Client
 	token, user string
+	process     uint32
 	decoder     value.Decoder
 
 	statements map[string]*statement

@@ -70,6 +70,8 @@ type Query struct {
 	// Relations are all that there are if the query reads the Catalog, and else the Tables that it names.
 	Relations []Relation
 	User      string
+	// Process is the number by which the client knows its session.
+	Process uint32
 	// Settings are the session's, by the names that Postgres shows.
 	Settings map[string]string
 	TimeZone string // empty for UTC
@@ -99,10 +101,15 @@ func Inspect(ctx context.Context, pool *kernel.Pool, sql string) (Reads, error) 
 	return inspect.Call(ctx, pool, sql)
 }
 
-// Run answers a query that reads no Tables. It allows only the two seconds of CPU time of a
-// kernel.Function's first try, and gives a *kernel.Breakdown for a query that needs more.
+// Run answers a query that reads no Tables. It gives a *kernel.Breakdown for one that needs too much CPU time or memory.
 func Run(ctx context.Context, pool *kernel.Pool, q Query) (Answer, error) {
-	return run.Try(ctx, pool, q)
+	return run.Try(ctx, pool, q, q.cpuLimit())
+}
+
+// cpuLimit is far more than any client's question takes, and allows for filling the catalog first (see BenchmarkCatalog).
+func (q Query) cpuLimit() time.Duration {
+	const forQuery, forRelation = 2 * time.Second, time.Millisecond
+	return forQuery + forRelation*time.Duration(len(q.Relations))
 }
 
 var inspect = kernel.Define("catalog.Inspect", func(db *kernel.Database, sql string) (Reads, error) {

@@ -1,7 +1,6 @@
 -- Postgres 15's catalog, as far as clients use it. The schema pg stands for pg_catalog, and info for information_schema.
 -- The schema given holds what Go inserts, from which refresh.sql fills the tables that change.
--- An oid is a UINTEGER, and a "char" is a letter. Variables hold the session's user and settings, and maps for the macros,
--- because DuckDB cannot run a correlated subquery everywhere that a function may stand.
+-- An oid is a UINTEGER, and a "char" is a letter. Variables hold the session's user and settings.
 CREATE SCHEMA pg;
 CREATE SCHEMA info;
 CREATE SCHEMA given;
@@ -91,6 +90,7 @@ CREATE TABLE info.referential_constraints (constraint_catalog VARCHAR, constrain
 -- The session.
 
 CREATE MACRO pg.current_user() AS getvariable('user_name')::VARCHAR;
+CREATE MACRO pg.pg_backend_pid() AS getvariable('process')::INTEGER;
 CREATE MACRO pg.current_database() AS 'braid';
 CREATE MACRO pg.current_schema() AS 'public';
 CREATE MACRO pg.current_schemas(implicit) AS if(implicit, ['pg_catalog', 'public'], ['public']);
@@ -107,17 +107,21 @@ CREATE MACRO pg.pg_get_keywords() AS TABLE SELECT keyword_name AS word, keyword_
 
 -- Names and numbers. Like Postgres's, the macros take either.
 
-CREATE MACRO given.look(variable, key) AS (getvariable(variable)::MAP(VARCHAR, VARCHAR))[key::VARCHAR];
-CREATE MACRO given.number(variable, name) AS
-    coalesce(TRY_CAST(name AS UINTEGER), given.look(variable, regexp_replace(lower(replace(name, '"', '')), '^(braid\.)?(pg_catalog|public)\.|\(.*\)', '', 'g'))::UINTEGER);
-CREATE MACRO given.need(variable, name, what) AS
-    CASE WHEN name IS NOT NULL THEN coalesce(given.number(variable, name), error(what || ' "' || name || '" does not exist')) END;
+-- The entries' columns have names that no client's query uses, since a macro's argument is read as if it stood in the subquery.
+CREATE TABLE given.entries (entry_kind VARCHAR, entry_key VARCHAR, entry_value VARCHAR);
+-- The key has a SELECT of its own: in a WHERE, one that holds another lookup makes DuckDB try every pair.
+CREATE MACRO given.look(kind, key) AS
+    (SELECT entry_value FROM (SELECT key::VARCHAR AS entry_key) JOIN given.entries USING (entry_key) WHERE entry_kind = kind);
+CREATE MACRO given.plain(name) AS regexp_replace(lower(replace(name::VARCHAR, '"', '')), '^(braid\.)?(pg_catalog|public)\.|\(.*\)', '', 'g');
+CREATE MACRO given.number(kind, name) AS coalesce(TRY_CAST(name AS UINTEGER), given.look(kind, given.plain(name))::UINTEGER);
+CREATE MACRO given.need(kind, name, what) AS
+    CASE WHEN name IS NOT NULL THEN coalesce(given.number(kind, name), error(what || ' "' || name || '" does not exist')) END;
 CREATE MACRO pg.to_regclass(name) AS given.number('class_oids', name);
 CREATE MACRO pg.to_regtype(name) AS given.number('type_oids', name);
 CREATE MACRO pg.regclass(name) AS given.need('class_oids', name, 'relation');
 CREATE MACRO pg.regtype(name) AS given.need('type_oids', name, 'type');
 CREATE MACRO pg.regnamespace(name) AS given.need('schema_oids', name, 'schema');
-CREATE MACRO given.name_of(variable, id) AS coalesce(given.look(variable, id), if(id = 0, '-', id::VARCHAR));
+CREATE MACRO given.name_of(kind, id) AS coalesce(given.look(kind, id), if(id = 0, '-', id::VARCHAR));
 CREATE MACRO pg.regclass_name(id) AS given.name_of('class_names', id);
 CREATE MACRO pg.regtype_name(id) AS given.name_of('type_names', id);
 CREATE MACRO pg.regnamespace_name(id) AS given.name_of('schema_names', id);
@@ -133,7 +137,7 @@ CREATE MACRO pg.pg_table_is_visible(id) AS NOT contains(given.look('class_names'
 CREATE MACRO pg.pg_table_size(name) AS given.look('sizes', pg.regclass(name::VARCHAR))::BIGINT;
 CREATE MACRO pg.pg_relation_size(name) AS pg.pg_table_size(name);
 CREATE MACRO pg.pg_total_relation_size(name) AS pg.pg_table_size(name);
-CREATE MACRO pg.pg_database_size(name) AS list_sum(map_values(getvariable('sizes')::MAP(VARCHAR, VARCHAR))::BIGINT[])::BIGINT;
+CREATE MACRO pg.pg_database_size(name) AS (SELECT sum(entry_value::BIGINT)::BIGINT FROM given.entries WHERE entry_kind = 'sizes');
 CREATE MACRO pg.obj_description(id, catalog := NULL) AS given.look('comments', id || '.0');
 CREATE MACRO pg.col_description(id, number) AS given.look('comments', id || '.' || number);
 CREATE MACRO pg.shobj_description(id, catalog) AS NULL::VARCHAR;

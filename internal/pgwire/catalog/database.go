@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"maps"
-	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -45,6 +44,7 @@ type database struct {
 	own       []Relation // the catalog's own; nil until it has been defined
 	shown     []Relation
 	filled    bool
+	session   string // the script that set the variables and the time zone
 	templates map[string]syntax.Node
 }
 
@@ -61,7 +61,7 @@ func open(db *kernel.Database, q Query, withCatalog bool) (d *database, err erro
 		kept = &database{Sandbox: sandbox, templates: map[string]syntax.Node{}}
 	}
 	d = kept
-	if withCatalog && (!d.filled || !reflect.DeepEqual(d.shown, q.Relations)) {
+	if withCatalog && (!d.filled || !slices.EqualFunc(d.shown, q.Relations, Relation.equal)) {
 		if err := d.fill(q.Relations); err != nil {
 			return nil, fmt.Errorf("fill the catalog: %v", err) // which is no fault of the query's
 		}
@@ -71,8 +71,19 @@ func open(db *kernel.Database, q Query, withCatalog bool) (d *database, err erro
 	for i, name := range names {
 		values[i] = q.Settings[name]
 	}
-	return d, d.Exec(fmt.Sprintf("SET TimeZone = %s; SET VARIABLE user_name = %s; SET VARIABLE settings = map(%s::VARCHAR[], %s::VARCHAR[])",
-		sqltext.Quote(cmp.Or(q.TimeZone, "UTC")), sqltext.Quote(q.User), sqltext.List(names), sqltext.List(values)))
+	session := fmt.Sprintf("SET TimeZone = %s; SET VARIABLE user_name = %s; SET VARIABLE process = %d; SET VARIABLE settings = map(%s::VARCHAR[], %s::VARCHAR[])",
+		sqltext.Quote(cmp.Or(q.TimeZone, "UTC")), sqltext.Quote(q.User), q.Process, sqltext.List(names), sqltext.List(values))
+	if session != d.session {
+		if d.session, err = "", d.Exec(session); err == nil {
+			d.session = session
+		}
+	}
+	return d, err
+}
+
+func (r Relation) equal(o Relation) bool {
+	return r.Schema == o.Schema && r.Name == o.Name && r.Kind == o.Kind && r.Owner == o.Owner && r.Comment == o.Comment &&
+		r.Rows == o.Rows && r.Bytes == o.Bytes && slices.Equal(r.Columns, o.Columns)
 }
 
 func (d *database) define() error {
@@ -88,7 +99,7 @@ func (d *database) define() error {
 	for _, t := range value.Types {
 		types = append(types, row{t.OID, t.ArrayOID, t.Name, t.SQLName, t.Category, t.Size})
 	}
-	if err := d.insert("types", types); err != nil {
+	if err := insert(d, "types", types); err != nil {
 		return err
 	}
 	rows, err := d.Query(`SELECT schema_name, table_name, column_name, data_type FROM duckdb_columns()
@@ -108,12 +119,20 @@ func (d *database) define() error {
 }
 
 // insert replaces the rows of one of the tables from which refresh.sql fills the catalog.
-func (d *database) insert(table string, rows any) error {
-	text, err := json.Marshal(rows)
-	if err != nil {
-		return err
+func insert[Row any](d *database, table string, rows []Row) error {
+	const atOnce = 5000 // DuckDB needs many times the size of the JSON
+	verb := "CREATE OR REPLACE TABLE given." + table + " AS"
+	for some := range slices.Chunk(rows, atOnce) { // there are some, since the catalog lists itself
+		text, err := json.Marshal(some)
+		if err != nil {
+			return err
+		}
+		if _, err := d.Query(verb+" SELECT unnest(from_json($1::VARCHAR, given."+table+"_shape()), max_depth := 2)", string(text)); err != nil {
+			return err
+		}
+		verb = "INSERT INTO given." + table
 	}
-	return d.Exec(fmt.Sprintf("CREATE OR REPLACE TABLE given.%s AS SELECT unnest(from_json(%s, given.%[1]s_shape()), max_depth := 2)", table, sqltext.Quote(string(text))))
+	return nil
 }
 
 func (d *database) fill(relations []Relation) error {
@@ -143,7 +162,7 @@ func (d *database) fill(relations []Relation) error {
 			columns = append(columns, column{oid, c.OID(), i + 1, c.Name, remark(r.Columns[i].Type, c), c.Modifier})
 		}
 	}
-	if err := cmp.Or(d.insert("relations", rows), d.insert("columns", columns), d.Exec(refresh)); err != nil {
+	if err := cmp.Or(insert(d, "relations", rows), insert(d, "columns", columns), d.Exec(refresh)); err != nil {
 		return err
 	}
 	d.shown, d.filled = relations, true

@@ -5,6 +5,7 @@ DELETE FROM pg.pg_class;
 DELETE FROM pg.pg_attribute;
 DELETE FROM pg.pg_description;
 DELETE FROM given.owners;
+DELETE FROM given.entries;
 
 INSERT INTO pg.pg_type (oid, typname, typlen, typcategory, typelem, typarray, typinput, typoutput, typreceive, typsend)
     SELECT oid, name, size, category, element, array_oid, stem || 'in', stem || 'out', stem || 'recv', stem || 'send' FROM (
@@ -29,10 +30,10 @@ INSERT INTO pg.pg_description
     FROM (SELECT oid AS id, 0 AS number, comment FROM given.relations UNION ALL SELECT relation, number, comment FROM given.columns) WHERE comment <> '';
 
 -- A name in pg_catalog or public needs no schema, and one in pg_catalog hides one in public.
-CREATE OR REPLACE TABLE given.entries AS
+INSERT INTO given.entries
     WITH classes AS (SELECT oid, relnamespace, if(nspname IN ('pg_catalog', 'public'), '', nspname || '.') AS prefix, relname FROM given.classes),
     types AS (SELECT oid, name, SQLName AS spelled FROM given.types UNION ALL SELECT ArrayOID, name || '[]', SQLName || '[]' FROM given.types)
-    SELECT 'class_oids' AS variable, lower(prefix || relname) AS key, arg_min(oid, relnamespace)::VARCHAR AS value FROM classes GROUP BY key
+    SELECT 'class_oids', lower(prefix || relname) AS key, arg_min(oid, relnamespace)::VARCHAR AS value FROM classes GROUP BY key
     UNION ALL SELECT 'class_names', oid::VARCHAR, prefix || pg.quote_ident(relname) FROM classes
     UNION ALL SELECT DISTINCT 'type_oids', unnest([name, replace(spelled, '"', '')]), oid::VARCHAR FROM types
     UNION ALL SELECT 'type_names', oid::VARCHAR, spelled FROM types
@@ -41,13 +42,3 @@ CREATE OR REPLACE TABLE given.entries AS
     UNION ALL SELECT 'owner_names', oid::VARCHAR, name FROM given.owners
     UNION ALL SELECT 'sizes', oid::VARCHAR, bytes::VARCHAR FROM given.relations
     UNION ALL SELECT 'comments', objoid || '.' || objsubid, description FROM pg.pg_description;
-CREATE OR REPLACE MACRO given.map_of(wanted) AS (SELECT map_from_entries(list((key, value))) FROM given.entries WHERE variable = wanted);
-SET VARIABLE class_oids = given.map_of('class_oids');
-SET VARIABLE class_names = given.map_of('class_names');
-SET VARIABLE type_oids = given.map_of('type_oids');
-SET VARIABLE type_names = given.map_of('type_names');
-SET VARIABLE schema_oids = given.map_of('schema_oids');
-SET VARIABLE schema_names = given.map_of('schema_names');
-SET VARIABLE owner_names = given.map_of('owner_names');
-SET VARIABLE sizes = given.map_of('sizes');
-SET VARIABLE comments = given.map_of('comments');

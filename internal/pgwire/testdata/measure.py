@@ -18,12 +18,12 @@ def by_psql(*command):
 
 for name, fetch in ("ADBC", by_adbc), ("psql \\copy", by_psql("\\copy t to stdout csv")), ("psql", by_psql("FROM t")):
     for _ in range(3):
-        began = time.time()
+        began, cpu = time.time(), sum(os.times()[:4])
         fetch()
-        ended = time.time()
+        ended, cpu = time.time(), sum(os.times()[:4]) - cpu
         job = max(map(json.loads, subprocess.check_output(["braid", "jobs", "--json"], text=True).splitlines()), key=lambda j: j["submitted"])
         finished = dt.datetime.fromisoformat(job["ended"]).timestamp()
-        print(f"{name}: the job {finished - began:.2f} s, the fetch {ended - finished:.2f} s: {ROWS / (ended - finished) / 1e6:.2f} million rows a second")
+        print(f"{name}: the job {finished - began:.2f} s, the fetch {ended - finished:.2f} s: {ROWS / (ended - finished) / 1e6:.2f} million rows a second; the client's CPU {cpu:.2f} s")
 
 conn = psycopg.connect(autocommit=True, prepare_threshold=None)
 for sql in "SELECT {}", "SELECT relname, {} FROM pg_class WHERE pg_table_is_visible(oid)", "SELECT *, {} FROM information_schema.columns WHERE table_name = 't'":

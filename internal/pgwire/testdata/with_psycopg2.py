@@ -23,6 +23,13 @@ same(row(), values)
 cursor.execute("SELECT count(*) FROM every_type WHERE raw = %s AND note = ANY(%s) AND small IN %s", (b"\x00\xff", ["it's"], (6, 7)))
 same(row(), (1,))
 
+# Superset asks these through psycopg2.
+cursor.execute("SELECT pg_backend_pid()")
+same(row(), (conn.get_backend_pid(),))
+cursor.execute("SELECT count(*) FROM every_type WHERE day = TO_DATE('2027-01-04', 'YYYY-MM-DD')"
+               " AND seen = TO_TIMESTAMP('2027-01-04 03:04:05.000006', 'YYYY-MM-DD HH24:MI:SS.US')")
+same(row(), (1,))
+
 with conn.cursor("server_side", withhold=True) as held:
     held.execute(ROLLUP)
     same(held.fetchone(), ("kiel", 3))

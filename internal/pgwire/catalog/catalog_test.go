@@ -1,0 +1,78 @@
+package catalog
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"braid/internal/kernel"
+	"braid/internal/piece"
+)
+
+func TestMain(m *testing.M) {
+	kernel.RunChildIfAsked()
+	os.Exit(m.Run())
+}
+
+func manyOutputs(count int) (relations []Relation) {
+	for i := range count {
+		r := Relation{Schema: "public", Name: fmt.Sprint("output_", i), Kind: Table, Owner: fmt.Sprint("user", i%50), Comment: fmt.Sprint("The output of job ", i)}
+		for c := range 10 {
+			r.Columns = append(r.Columns, piece.Column{Name: fmt.Sprint("column_", c), Type: []string{"BIGINT", "VARCHAR", "DECIMAL(10,2)"}[c%3]})
+		}
+		relations = append(relations, r)
+	}
+	return relations
+}
+
+func ask(t testing.TB, pool *kernel.Pool, relations []Relation, sql string) string {
+	t.Helper()
+	answer, err := Run(t.Context(), pool, Query{SQL: sql, Relations: relations, Now: time.Now()})
+	if err != nil || answer.Rows.Rows != 1 {
+		t.Fatalf("%s: %v, %v", sql, answer.Rows, err)
+	}
+	return string(answer.Rows.Lanes[1].At(0))
+}
+
+// One process answers all of these, so nothing of an earlier list may stay in it.
+func TestTheCatalogFollowsItsRelations(t *testing.T) {
+	pool := kernel.NewPool(kernel.Config{Dir: t.TempDir()})
+	defer pool.Close()
+	const listing = `SELECT string_agg(c.oid::regclass::text || ':' || relkind, ' ' ORDER BY relname) FROM pg_class c
+		JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname NOT IN ('pg_catalog', 'information_schema')`
+	const oid = "SELECT 'public.output_1'::regclass::oid::text"
+	two := manyOutputs(2)
+	later := []Relation{two[1], {Schema: "staging", Name: "Report", Kind: View, Columns: two[1].Columns}}
+	if got := ask(t, pool, two, listing); got != "output_0:r output_1:r" {
+		t.Errorf("at first: %s", got)
+	}
+	if got := ask(t, pool, later, listing); got != `staging."Report":v output_1:r` {
+		t.Errorf("later: %s", got)
+	}
+	if before, after := ask(t, pool, two, oid), ask(t, pool, later, oid); before != after {
+		t.Errorf("a table's oid went from %s to %s", before, after)
+	}
+}
+
+// BenchmarkCatalog goes up to ninety nights of 200 outputs that each have a name of their own.
+func BenchmarkCatalog(b *testing.B) {
+	for _, count := range []int{200, 2000, 18000} {
+		b.Run(fmt.Sprint(count), func(b *testing.B) {
+			pool, relations := kernel.NewPool(kernel.Config{Dir: b.TempDir()}), manyOutputs(count)
+			defer pool.Close()
+			const sql = "SELECT string_agg(format_type(atttypid, atttypmod)) FROM pg_attribute WHERE attrelid = 'output_7'::regclass AND pg_table_is_visible(attrelid)"
+			began := time.Now()
+			ask(b, pool, relations, sql)
+			first := time.Since(began)
+			for b.Loop() {
+				ask(b, pool, relations, sql)
+			}
+			b.ReportMetric(float64(first.Milliseconds()), "ms/first")
+			began = time.Now()
+			ask(b, pool, relations, "SELECT count(*)::text FROM pg_class WHERE pg_table_is_visible(oid) AND obj_description(oid) <> '' AND pg_table_size(oid) = 0"+
+				" AND oid::regclass::text <> '' AND col_description(('public.' || relname)::regclass, 1) IS NULL")
+			b.ReportMetric(float64(time.Since(began).Milliseconds()), "ms/listing")
+		})
+	}
+}
