@@ -73,7 +73,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Reading text strictly](strict-reading.md): Go parses and DuckDB only casts, at 1.2 times the CPU for CSV; two parsers would have been faster, but must agree for ever
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
-- [Confining programs](confinement.md): namespaces that braid sets up itself, and input from a file
+- [Postgres clients](postgres.md): the catalog is our own tables in DuckDB, since 84 of 136 clients' queries fail on DuckDB's; ADBC is bound by its own CPU
+- [Confining programs](confinement.md): namespaces that braid sets up itself, input from a file, and Docker's list of system calls
 - [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair
 - [A node cannot load as another site](signed-loads.md): sign records and check them where they are read, since no door holds against a voter; six ways round it
 - [Watching the night](watching.md): one question to each lead, only while someone looks, feeds the dashboard, the metrics and the doctor

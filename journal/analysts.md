@@ -18,6 +18,8 @@ tonight's job was late or had failed.
 
 ## Postgres
 
+The port and the use of the API still hold. [Postgres clients](postgres.md) supersedes the stock answers, the figures, and columns being known only after binding.
+
 `psql-wire` has the whole server loop, and was the first choice. Reading v0.20.0 changed that. It wants a statement's columns
 before its values are bound, and braid knows them only after. And it recurses once for each GSS request from a caller who has
 not logged in. pgx's `pgproto3` only frames messages, and the loop on top of it is some 300 lines.

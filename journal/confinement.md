@@ -15,5 +15,9 @@ user and inside another user namespace. Where a step fails, the task is refused.
 
 **A combiner may not make keys.** It runs on one group at a time, so a new key could land in two groups. That fails the job.
 
-**Limits.** There is no system-call filter, so a flaw in the machine's kernel is a way out. CPU is not capped. Memory that is held but not mapped (a `memfd`, socket buffers) is not in the sum.
+**System calls** are those that Docker allows a container without capabilities (`moby/profiles/seccomp`), less `ptrace` and those that hold memory for no process. `elastic/go-seccomp-bpf` compiles
+the filter. Before that, a filter written by hand hid nine calls and allowed all others, `bpf` and `perf_event_open` among them. libseccomp would have needed a C library on every node. Reading the Go library showed two traps.
+Its refusal is EPERM, where runtimes fall back only on ENOSYS. And after a failed condition on an argument, its code compares the next call's number with that argument. `filter_linux.go` avoids both.
+
+**Limits.** A flaw of the machine's kernel in an allowed call is a way out. CPU is not capped. Memory that is held but not mapped (socket buffers) is not in the sum.
 A command that trickles output for ever is ended only by the job's deadline.

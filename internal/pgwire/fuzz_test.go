@@ -66,3 +66,17 @@ func FuzzAParameterStaysOneValue(f *testing.F) {
 		}
 	})
 }
+
+func FuzzAStatementIsParsedOrRefused(f *testing.F) {
+	for _, sql := range []string{
+		`COPY s."t" (a, b) TO STDOUT WITH (FORMAT csv, DELIMITER E'\t', FORCE_QUOTE (a, b))`, "SET LOCAL TIME ZONE -2", "FETCH FORWARD 10 IN c",
+		"DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT '\\x00'::bytea, to_date('1', 'DD')", "BEGIN ISOLATION LEVEL READ COMMITTED, READ ONLY", "SHOW '",
+	} {
+		f.Add(sql)
+	}
+	f.Fuzz(func(t *testing.T, sql string) {
+		if c, err := parseCommand(sql); err == nil && c.run == nil {
+			t.Error("it was accepted, and cannot be run")
+		}
+	})
+}

@@ -82,7 +82,7 @@ func everyMode(t *testing.T, c *labtest.Cluster) {
 	}
 }
 
-// spellings are what PostgreSQL 15 gave for each expression, in the time zone Asia/Kolkata.
+// spellings has the text that PostgreSQL 15 writes for each expression, in the time zone Asia/Kolkata.
 var spellings = [][2]string{
 	{"1e6::FLOAT4", "1e+06"}, {"25::FLOAT8", "25"}, {"1e-5::FLOAT8", "1e-05"}, {"1e15::FLOAT8", "1e+15"}, {"'-Infinity'::FLOAT8", "-Infinity"},
 	{"0::NUMERIC(10,2)", "0.00"}, {"-0.5::NUMERIC(1,1)", "-0.5"}, {"-0.00001::NUMERIC(10,5)", "-0.00001"}, {"100000000::NUMERIC(38,10)", "100000000.0000000000"},
