@@ -29,8 +29,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Site {{ $labels.site }} does not answer"
+      - alert: BraidRepairIsSlow
+        expr: min by (site) (braid_site_short_files) > 0
+        for: 45m # an absent node's ten minutes, and then a throttled repair
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} files are on too few nodes of site {{ $labels.site }}"
       - alert: BraidTooFewCopies
-        expr: min by (site) (braid_site_short_files + braid_site_lacking_parts) > 0 or min(braid_thin_parts) > 0
+        expr: min by (site) (braid_site_lacking_parts) > 0 or min(braid_thin_parts) > 0
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -93,6 +93,9 @@ type Checkup struct {
 	Expiring piece.Node
 	// Lacks counts the parts of outputs that the site should hold and does not.
 	Lacks int
+	// Auditing says that the lead has yet to go through all files since a node came or went. Short is its latest count of those on too few nodes.
+	Auditing bool
+	Short    int
 	// Lost counts, by table, the splits that no live node has. Uncounted says why that is not known.
 	Lost      map[string]int
 	Uncounted string
@@ -102,7 +105,7 @@ type Checkup struct {
 
 func (s *Surveyor) checkupOf(ctx context.Context, name piece.Site, maxAge time.Duration) Checkup {
 	m := s.checkups.of(name)
-	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Mismatched) > 0 {
+	if last, _ := m.last(); last.Failure+last.Uncounted != "" || last.Auditing || last.Short+last.Lacks+len(last.Lost)+len(last.Silent)+len(last.Walls)+len(last.Mismatched) > 0 {
 		maxAge = min(maxAge, seatsFor) // such things pass, and should not be shown for long after
 	}
 	c, _ := m.get(ctx, maxAge, func(ctx context.Context, last Checkup) (Checkup, error) {
@@ -149,10 +152,29 @@ func (s *Surveyor) checkup(ctx context.Context, _ *struct{}) (*Checkup, error) {
 		c.add(nodes[i], v)
 	}
 	c.Walls = <-walls
+	// A node that came back with an empty disk shows no loss until the audit has ended, which at a small site is soon.
+	for view.Auditing && pause(ctx, auditPoll) {
+		if later, err := site.Overview(ctx, s.Mesh, here); err == nil {
+			view = later
+		}
+	}
+	c.Auditing, c.Short = view.Auditing, view.Short
 	if err := <-counted; err != nil {
 		c.Uncounted, c.Forged = err.Error(), errors.Is(err, ledger.ErrForged)
 	}
 	return c, nil
+}
+
+const auditPoll = 200 * time.Millisecond
+
+// pause reports whether the time passed before the context ended.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(d):
+		return true
+	}
 }
 
 // findWalls finds firewalls that the nodes' configurations do not know of.

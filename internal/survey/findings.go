@@ -175,8 +175,11 @@ func (p Picture) checkCopies(tell tell) string {
 			tell(Failure, fmt.Sprintf("bring the site's nodes back; if their disks are lost, `braid loads %s --lost` lists the loads: heal them by loading "+
 				"their files again at %s, or, if those are gone, `braid drop --table %[1]s --load LOAD`", table, s.Name), "no live node has %s of table %s at %s, or the list that names them", some(s.Checkup.Lost[table], "split", "splits"), table, s.Name)
 		}
-		if s.Short > 0 {
-			tell(Warning, "braid is copying them; if this lasts, free some disk or bring nodes back", "too few nodes have %s at %s", some(s.Short, "file", "files"), s.Name)
+		if short := max(s.Short, s.Checkup.Short); short > 0 {
+			tell(Warning, "braid is copying them, or waits for a node that is down for `braid policy`'s absent-node time; if this lasts, free some disk or bring nodes back",
+				"too few nodes have %s at %s", some(short, "file", "files"), s.Name)
+		} else if s.Checkup.Auditing {
+			tell(Warning, "ask again in a minute, and replace no disk until then", "%s is still counting its files' copies, since a node came or went", s.Name)
 		}
 		if s.Checkup.Lacks > 0 {
 			tell(Warning, "braid copies them from their other site, at once unless a node that is down may have them (see absent-node in `braid policy`); if this lasts, they are lost there too, so run their jobs again", "%s lacks %s of outputs", s.Name, some(s.Checkup.Lacks, "part", "parts"))

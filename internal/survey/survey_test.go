@@ -54,6 +54,7 @@ func TestEachHarmIsFoundOnceAndHasAdvice(t *testing.T) {
 		"ledger warning: the ledger is nearly full": func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 76, 100 },
 		"ledger failure: the ledger is full":        func(p *Picture, _ *Site) { p.Ledger.InUse, p.Ledger.Quota = 101, 100 },
 		"copies warning: 1 output is short":         func(p *Picture, _ *Site) { p.Thin.Outputs, p.Thin.Single = 1, 2 },
+		"copies warning: b is still counting":       func(_ *Picture, b *Site) { b.Checkup.Auditing = true },
 		"copies warning: too few nodes have 3":      func(_ *Picture, b *Site) { b.Short = 3 },
 		"copies warning: b lacks 1 part":            func(_ *Picture, b *Site) { b.Checkup.Lacks = 1 },
 		"copies failure: no live node has 4 splits": func(_ *Picture, b *Site) { b.Checkup.Lost = map[string]int{"t": 4} },
