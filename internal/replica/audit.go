@@ -228,7 +228,10 @@ func (m *Manager) conclude(l *listing) (found Findings) {
 		}
 	}
 	for _, c := range l.late {
-		m.backlog.apply(c)
+		// A file may look right only because its listing is from before the change.
+		if !m.backlog.apply(c) && !m.site.Running(c.owner) {
+			m.doubt(c.owner)
+		}
 	}
 	if l.After != nil {
 		found.WalkEnded = m.turnPage(last, copies)

@@ -330,6 +330,22 @@ func TestACopyThatHangsIsMadeElsewhere(t *testing.T) {
 	s.expect("later", part, 2)
 }
 
+// Found by the simulator. The copy ends, and its file leaves the backlog, between the answers to one listing.
+func TestACopyThatASlowNewcomerMakesSurplusIsDeleted(t *testing.T) {
+	s := newFakeSite(t, 4)
+	split := s.store("load", 0, 0, 1, 2)
+	s.start(0)
+	s.mute[name(0)] = true
+	s.join(0)
+	s.wait(2 * settle)
+	s.SetGrace(time.Second)
+	s.wait(soon)
+	s.expect("while the newcomer is silent", split, 4)
+	s.mute[name(0)] = false
+	s.wait(soon)
+	s.expect("once it has answered", split, 3)
+}
+
 func TestALastCopyIsNotThrottled(t *testing.T) {
 	s := newFakeSite(t, 4)
 	s.busy = true

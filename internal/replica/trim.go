@@ -42,8 +42,9 @@ func (m *Manager) trim(f *file, isFree func(*node) bool) bool {
 	}
 	ended := m.occupy(f, survivors...)
 	m.startOnAll(survivors, Confirm, f, func(confirmed bool) {
-		// A survivor that has left or begun to drain has its copy all the same, but would soon need another.
-		if !confirmed || staying(survivors) < f.copies || slices.ContainsFunc(victims, func(n *node) bool { return n.gone }) {
+		// The argument does not need the survivors to be well still, but the file does.
+		lostOne := staying(survivors) < f.copies || slices.ContainsFunc(survivors, func(n *node) bool { return !slices.Contains(f.holders, n) })
+		if !confirmed || lostOne || slices.ContainsFunc(victims, func(n *node) bool { return n.gone }) {
 			ended(false)
 			return
 		}

@@ -93,19 +93,34 @@ func (w *world) confirmed(r *run, hash piece.Hash) {
 	w.vouched[vouch{copyOn{r.node, r.Owner, hash}, r.shift.lead}] = w.now
 }
 
+// noteSurvivors records who has confirmed the file, at the moment when a lead sends a Trim. A paused
+// victim may carry it out after later rounds have asked the same nodes again.
+func (t *term) noteSurvivors(trim lead.Task) {
+	t.survivors[trim.ID] = map[*node]time.Duration{}
+	for _, n := range t.site.nodes {
+		if at, vouched := t.vouched[vouch{copyOn{n, trim.Owner, trim.Inputs[0].File.Hash}, t}]; vouched {
+			t.survivors[trim.ID][n] = at
+		}
+	}
+}
+
 // checkTrim is the exception to rule 6, just after a copy was deleted: the file has not fallen below its
 // copies. The only excuse is a fault that struck a survivor after it had confirmed its copy to this lead.
 func (w *world) checkTrim(r *run, h lead.Hold) {
 	left := 0
 	for _, n := range r.site.nodes {
 		c := copyOn{n, h.Owner, h.File.Hash}
-		vouchedAt, vouched := w.vouched[vouch{c, r.shift.lead}]
+		vouchedAt, vouched := r.shift.lead.survivors[r.ID][n]
 		if destroyedAt, destroyed := w.destroyed[c]; n.keeps(h.Owner, h.File.Hash) || n != r.node && vouched && destroyed && destroyedAt >= vouchedAt {
 			left++
 		}
 	}
 	if left < copies(h.Owner) && w.fate(h.Owner, len(w.log)).Keeps(h.File.Hash) {
 		w.violate("rule 6: %s deleted %.8v of %s as surplus, which leaves %d copies", r.name, h.File.Hash, h.Owner, left)
+	}
+	if r.site.keepers(h.Owner, h.File.Hash) == 0 { // every survivor has been destroyed, which no number of copies outlives
+		w.reach("faults took all survivors before a surplus copy went")
+		w.lost[copyAt{r.site.name, h.Owner, h.File.Hash}] = w.now
 	}
 }
 

@@ -43,6 +43,7 @@ type term struct {
 	postedAt time.Duration
 
 	unjudged  map[piece.Owner]bool
+	survivors map[uint64]map[*node]time.Duration // by Trim, and when each confirmed
 	busyUntil time.Duration
 }
 
@@ -61,6 +62,7 @@ func newTerm(p *process) *term {
 	t := &term{
 		process: p, began: p.now, decider: lead.New(lead.Config{Site: p.site.name, Copies: copies, Scheduler: scheduler, Stalls: explain.Stalls}),
 		workers: map[piece.Node]*shift{}, drivers: make([]*line, len(p.sites)), unjudged: map[piece.Owner]bool{},
+		survivors: map[uint64]map[*node]time.Duration{},
 	}
 	if p.grace > 0 {
 		t.decider.Replicas.SetGrace(p.grace)
@@ -147,6 +149,11 @@ func (t *term) decide() {
 	}
 	for _, d := range decisions.Directives {
 		s := t.workers[d.Node]
+		for _, task := range d.Start {
+			if task.Op == lead.Trim {
+				t.noteSurvivors(task)
+			}
+		}
 		t.receive(&d)
 		s.peer.send(func() { s.obey(d) })
 	}
