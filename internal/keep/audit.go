@@ -47,9 +47,9 @@ func (x *index) get(id ledger.JobID) (ledger.Job, bool) {
 
 // An auditor is the state of the one duty that audits.
 type auditor struct {
-	listedAt time.Time
-	stock    map[piece.Owner]int // as last taken
-	stocked  uint64              // its version
+	listed  look
+	stock   map[piece.Owner]int // as last taken
+	stocked uint64              // its version
 	// counts has the number of files that the site should have of each output that has been audited. That is not
 	// always the number in its record: equal parts are one file, and a copy whose sender died before naming it is one more.
 	counts   map[ledger.JobID]int
@@ -95,12 +95,12 @@ func (t *term) audit(ctx context.Context, policy Policy) error {
 // relist reads the ledger's outputs, if any record has changed.
 func (t *term) relist(ctx context.Context) error {
 	a := &t.auditor
-	if !t.recordsChanged.Swap(false) && time.Since(a.listedAt) < relistEvery {
+	changes := t.changes.Load()
+	if changes == a.listed.changes && time.Since(a.listed.at) < relistEvery {
 		return nil
 	}
 	kept, err := t.Ledger.Local().KeptJobs(ctx)
 	if err != nil {
-		t.recordsChanged.Store(true)
 		return err
 	}
 	was, now := t.outputs.all(), map[ledger.JobID]ledger.Job{}
@@ -123,7 +123,7 @@ func (t *term) relist(ctx context.Context) error {
 		}
 	}
 	maps.DeleteFunc(a.counts, func(id ledger.JobID, _ int) bool { return now[id].ID == "" })
-	a.listedAt = time.Now()
+	a.listed = look{changes, time.Now()}
 	return nil
 }
 

@@ -56,7 +56,13 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 		t.replaced = nil
 		return nil
 	}
-	local, now := t.Ledger.Local(), time.Now()
+	// Looking goes through every record, which was measured at 40 ms with ninety nights kept. So while
+	// nothing changes it is done once a minute, or as often as the policy's shortest time calls for.
+	local, now, changes := t.Ledger.Local(), time.Now(), t.changes.Load()
+	due := now.Sub(t.tidied) >= tidyEvery || now.Sub(t.expired.at) >= min(policy.Outputs, policy.Unnamed, policy.History)
+	if !due && changes == t.expired.changes && len(t.replaced) == 0 {
+		return nil
+	}
 	kept, err := local.KeptJobs(ctx)
 	if err != nil {
 		return err
@@ -89,8 +95,11 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 			writing.Go(func() error { return t.Ledger.Forget(ctx, j.Attempt) })
 		}
 	}
-	if err := writing.Wait(); err != nil || time.Since(t.tidied) < tidyEvery {
+	if err := writing.Wait(); err != nil {
 		return err
+	}
+	if t.expired = (look{changes, now}); now.Sub(t.tidied) < tidyEvery {
+		return nil
 	}
 	t.tidied = now
 	if err := t.Ledger.ReleaseReplaced(ctx, now.Add(-ledger.RevertFor)); err != nil {

@@ -66,14 +66,16 @@ type Keeper struct {
 // A term is one unbroken spell as the lead.
 type term struct {
 	*Keeper
-	recordsChanged atomic.Bool
-	outputs        index
-	auditor        auditor
-	holdings       atomic.Pointer[holdings]
-	watcher        watcher
-	situation      atomic.Pointer[situation] // empty, and so calling for nothing, while the site has no output
-	queues         [tasks]queue
-	underWay       [trim]*semaphore.Weighted // bytes, for each kind of copy
+	// changes counts those to jobs' records, so that duties can rest while there are none.
+	changes   atomic.Int64
+	expired   look
+	outputs   index
+	auditor   auditor
+	holdings  atomic.Pointer[holdings]
+	watcher   watcher
+	situation atomic.Pointer[situation] // empty, and so calling for nothing, while the site has no output
+	queues    [tasks]queue
+	underWay  [trim]*semaphore.Weighted // bytes, for each kind of copy
 
 	replaced  spells[ledger.JobID]
 	tidied    time.Time
@@ -81,6 +83,12 @@ type term struct {
 
 	mu   sync.Mutex
 	idle spells[piece.Owner]
+}
+
+// A look is when a duty last went through the records, and how many changes they had had by then.
+type look struct {
+	changes int64
+	at      time.Time
 }
 
 var errNotLead = errors.New("this node does not lead its site now; ask again")
@@ -157,9 +165,9 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 	k.Ledger.FollowFates(ctx, func(owner piece.Owner) {
 		if _, isAttempt := ledger.JobOf(owner); isAttempt {
-			t.recordsChanged.Store(true)
+			t.changes.Add(1)
 		}
-	}, func() { t.recordsChanged.Store(true) })
+	}, func() { t.changes.Add(1) })
 	duties.Wait()
 }
 

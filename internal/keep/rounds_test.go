@@ -24,7 +24,7 @@ import (
 
 // A rig is the keepers of three sites with a real ledger and no disks. The test plays their rounds, and counts their work.
 type rig struct {
-	t      *testing.T
+	t      testing.TB
 	meshes *meshtest.Cluster
 	book   *ledger.Ledger
 	terms  map[piece.Site]*term
@@ -70,7 +70,7 @@ func (t countingTxn) Commit() (*clientv3.TxnResponse, error) {
 	return resp, err
 }
 
-func newRig(t *testing.T) *rig {
+func newRig(t testing.TB) *rig {
 	r := &rig{
 		t: t, meshes: meshtest.Start(t, "a/0", "b/0", "c/0"), terms: map[piece.Site]*term{}, policy: defaults, onShip: func() {},
 		stock: map[piece.Owner]int{}, version: 1, lost: map[piece.Hash]bool{},
@@ -149,7 +149,7 @@ func (r *rig) publish(outputs, parts int, partSize int64) (last ledger.Job) {
 	}
 	r.must(publishing.Wait())
 	for _, t := range r.terms {
-		t.recordsChanged.Store(true)
+		t.changes.Add(1)
 	}
 	return last
 }
@@ -162,6 +162,7 @@ func (r *rig) play(rounds int, sites string) string {
 		t, ctx := r.terms[site], r.t.Context()
 		r.must(t.audit(ctx, r.policy))
 		r.must(t.watch(ctx, r.policy))
+		r.must(t.expire(ctx, r.policy))
 		for kind := range tasks {
 			r.must(t.mend(ctx, kind))
 		}
@@ -200,6 +201,16 @@ func TestAKeepersWorkDoesNotGrowWithHistory(t *testing.T) {
 		t.Errorf("with 4 outputs: %q\nwith 404: %q\nwant the same, and the lost file sent once", first, later)
 	}
 	t.Logf("%q", later)
+}
+
+// BenchmarkIdleRounds plays one round, which comes every three seconds, at three sites with ninety nights of outputs.
+func BenchmarkIdleRounds(b *testing.B) {
+	r := newRig(b)
+	r.publish(18_000, 1, 1)
+	r.play(2, "abc")
+	for b.Loop() {
+		r.play(1, "abc")
+	}
 }
 
 func TestCopyingStopsWhenTheSiteReturns(t *testing.T) {
