@@ -7,11 +7,12 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
 - [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
-- [Shared uplinks](shared-uplinks.md): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
+- [Shared uplinks](shared-uplinks.md) (deleted since): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
 - [Flapping](flapping.md): a link's history, not a switching cost, tells a flap from a fall
 - [Drift](drift.md): work leaves a fallen link in 2 to 4 s; what is lost is the idle start, multiplied; what real link speeds found
 - [Sampling](sample-after-map.md): sample all map output, with one lot for each key
-- [An early start and a short tail](early-start.md): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle
+- [Ten mechanisms that served one-minute runs](ten-mechanisms.md): real runs were no slower without them, so eight are deleted
+- [An early start and a short tail](early-start.md) (mostly deleted since): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle
 
 ## The links
 
@@ -62,6 +63,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A full ledger](full-ledger.md): the quota is braid's own and refuses only new work, since etcd's also refuses the writes that would make room
 - [Checking a copy](checking-a-copy.md): a wrong answer under faults, and why verifying after the read was not enough
 - [Reading after a drop](reading-after-a-drop.md): wait for the ledger, and only then read without it, by id and with a warning
+- [A piece carries its run](runs-in-labels.md): rule 4 without an exception, so that any driver can go on with an exchange while a site is dark
+- [Parting a job's router from its rules](router-boundary.md): facts first, then proposals; traces did not change, and a random router found a missing check
 - [Parting a site's scheduler from its rules](scheduler-boundary.md): a view, checked proposals and a verifier of every task; traces did not change, and a random scheduler gives right answers
 
 ## Users and operators

@@ -1,5 +1,8 @@
 # An early start and a short tail
 
+**Mostly superseded.** Heads, crumbs and combining before reducing are [deleted](ten-mechanisms.md). A stage is still cut without a site that is dark or far behind,
+but rule 4 [no longer rests on authorship](runs-in-labels.md).
+
 **Problem.** Groups were cut only when every site had mapped, so the links carried nothing for the first 4 to 13 s, and one
 slow or dark site held up everybody. `scattered-keys` and `regional-keys` took 1.2 times the ideal. There the largest site must send each of its
 rows once whatever the placement, which alone takes 0.9 of the ideal; only 5 s are left for all that is not sending.

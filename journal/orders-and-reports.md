@@ -19,7 +19,7 @@ driver needs one extra thing, the old driver's *choices* (which cannot be worked
 site is sent all of them and any site can hand them back (`job/recall.go`). The first night ever run
 (`bench/run night --scale 0.01 --seed 1`, with a kill, a pause and a wipe) gave `bad=0` with no fault-specific debugging.
 
-**Rule 4 became structural.** The design has each piece carry a fingerprint of each share's run. Since groups are cut only
+**Rule 4 became structural** (superseded: [a piece now carries its run](runs-in-labels.md)). The design has each piece carry a fingerprint of each share's run. Since groups are cut only
 after every site has mapped, the runs are known by then, so they go into the layout's *name* instead. A piece carries only
 that name. A site whose rerun differs cannot make pieces for the layout; it reports its new run, the driver makes a new
 layout, and the old pieces can never be picked up again. Likewise a feed's name includes the fingerprint of every part that

@@ -1,5 +1,7 @@
 # Inferring a shared uplink
 
+**Superseded.** This gained nothing that could be measured, and is [deleted](ten-mechanisms.md).
+
 **Problem.** Where a site's links share an uplink, a link's measured rate is only its present share. Nobody configures the uplink, and
 the model would like both limits.
 

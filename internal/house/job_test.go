@@ -14,7 +14,7 @@ const jobRules = "internal/job/rules"
 // The compiler keeps a job's state from all packages but job/rules. This shuts the other ways in (rule 7).
 func TestOnlyTheDriverCanChangeAJob(t *testing.T) {
 	for _, s := range sources(t) {
-		if path.Dir(s.path) == "internal/job" || !slices.Contains(s.imports(), "braid/"+jobRules) {
+		if dir := path.Dir(s.path); dir == "internal/job" || dir == jobRules || !slices.Contains(s.imports(), "braid/"+jobRules) {
 			continue
 		}
 		ast.Inspect(s.File, func(node ast.Node) bool {

@@ -44,7 +44,7 @@ import (
 //     then, but nothing bounds their tries.
 //
 // Only the last case fails a job, once its driver has tried reducing elsewhere, and
-// beginning again if other jobs or faults had a say in its placement (job/disk.go); or else map
+// beginning again if other jobs or faults had a say in its placement (job/watch/disk.go); or else map
 // output that has been measured to be larger than the disks (oversize.go). If nodes are down
 // or something else has filled them, the site is at fault and not the job, which then waits
 // and goes last as in 2.
