@@ -23,6 +23,8 @@ Figures are from `go test ./internal/ledger/voter -run - -bench WideArea -bencht
 
 ## Lists live in the ledger
 
+*Superseded: at the reference night this filled the ledger in 42 nights. See [lists of splits](split-lists.md) and [manifests](manifests.md).*
+
 The design had manifests and split lists as files, stored as safely as output before the ledger names them. They are
 instead compressed, named by hash and written into the ledger in chunks of 32 KiB, the last in the write that names them.
 That puts them on most sites, which is more than rule 5 asks; a small one costs no round; and there is no second kind of

@@ -203,8 +203,12 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 		byPath: map[uint64][]*loadedFile{}, byClue: map[clue][]*loadedFile{}, tombstones: map[piece.ID]*loadedFile{},
 		elsewhere: map[clue][]*loadedFile{},
 	}
+	offered := map[string]bool{}
+	for _, s := range offer.Sources {
+		offered[s.Partition] = true
+	}
 	for _, f := range loaded {
-		c.index(f)
+		c.index(f, offered[f.Partition])
 	}
 	for i := range c.Sources {
 		s := &c.Sources[i]
@@ -219,7 +223,9 @@ func compare(offer Offer, site piece.Site, loaded []*loadedFile) *comparison {
 	return c
 }
 
-func (c *comparison) index(f *loadedFile) {
+// index notes a loaded file. Places, identities and clues are looked up only in the offer's partitions,
+// and would be most of the memory that last night's files take.
+func (c *comparison) index(f *loadedFile, beside bool) {
 	if f.Fingerprint.Tombstone {
 		if f.load.Site == c.site {
 			c.tombstones[f.ID] = f
@@ -231,12 +237,16 @@ func (c *comparison) index(f *loadedFile) {
 		c.byContent[f.content()] = cmp.Or(c.byContent[f.content()], f)
 	}
 	if f.load.Site != c.site {
-		addClues(c.elsewhere, f)
+		if beside {
+			addClues(c.elsewhere, f)
+		}
 		return
 	}
-	c.byPlace[placeOf(f.Source)] = cmp.Or(c.byPlace[placeOf(f.Source)], f)
-	for _, id := range identitiesOf(f.Source) {
-		c.byIdentity[id] = append(c.byIdentity[id], f)
+	if beside {
+		c.byPlace[placeOf(f.Source)] = cmp.Or(c.byPlace[placeOf(f.Source)], f)
+		for _, id := range identitiesOf(f.Source) {
+			c.byIdentity[id] = append(c.byIdentity[id], f)
+		}
 	}
 	if f.Fingerprint.Empty {
 		return // whatever it has become, no row of it can be doubled
@@ -244,7 +254,9 @@ func (c *comparison) index(f *loadedFile) {
 	for _, path := range f.Fingerprint.Paths {
 		c.byPath[path] = append(c.byPath[path], f)
 	}
-	addClues(c.byClue, f)
+	if beside {
+		addClues(c.byClue, f)
+	}
 }
 
 func addClues(index map[clue][]*loadedFile, f *loadedFile) {
