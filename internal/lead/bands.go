@@ -88,11 +88,11 @@ func (p planner) planCuts(lacking []cut) {
 	for _, c := range lacking {
 		*p.stage.rounds[c.round].ask(c) = false
 	}
-	p.stage.effort += len(lacking)
 }
 
 func (p planner) planCut(c cut, lacking *[]cut) {
 	st, layout := p.stage, p.stage.layout
+	st.effort++
 	from, to := st.rounds[c.round-1], st.rounds[c.round]
 	lo := c.sheaf * to.width / from.width
 	hi := min(lo+to.width/from.width, len(from.sheaves))

@@ -12,10 +12,10 @@ import (
 // The two are kept apart: a label outlives the loss of its file, and is good
 // again if the file comes back. It has synced files only while they are in use (lookup.go).
 type catalog struct {
-	files  map[piece.Hash]*file
+	files  map[piece.Hash][]holder            // in the order in which they got it
 	owners map[piece.Owner]map[piece.Hash]int // how many nodes hold each file
 	usage  map[piece.Owner]order.Usage        // the bytes of those copies
-	labels map[piece.Owner]*labels
+	labels map[piece.Owner]labels
 	// unsynced counts each owner's holds that are, and scratch adds up their bytes.
 	unsynced map[piece.Owner]int
 	scratch  int64
@@ -24,14 +24,10 @@ type catalog struct {
 	era      int // changes whenever a synced copy goes
 }
 
-type file struct {
-	size    int64
-	holders []holder
-}
-
 type holder struct {
 	node    *Node
 	owner   piece.Owner
+	size    int64
 	durable bool
 }
 
@@ -48,51 +44,50 @@ type labels struct {
 
 func newCatalog() catalog {
 	return catalog{
-		files: map[piece.Hash]*file{}, owners: map[piece.Owner]map[piece.Hash]int{},
-		usage: map[piece.Owner]order.Usage{}, labels: map[piece.Owner]*labels{}, unsynced: map[piece.Owner]int{}, era: 1,
+		files: map[piece.Hash][]holder{}, owners: map[piece.Owner]map[piece.Hash]int{},
+		usage: map[piece.Owner]order.Usage{}, labels: map[piece.Owner]labels{}, unsynced: map[piece.Owner]int{}, era: 1,
 	}
 }
 
 // count adds a hold to the totals if sign is 1, or takes it away if sign is -1.
-func (c *catalog) count(f *file, h holder, sign int64) {
-	u, size := c.usage[h.owner], sign*f.size
-	if n := h.node; !h.durable {
-		u.Scratch, c.scratch, n.scratch = u.Scratch+size, c.scratch+size, n.scratch+size
-		if c.unsynced[h.owner] += int(sign); c.unsynced[h.owner] == 0 {
-			delete(c.unsynced, h.owner)
-		}
-	} else {
+func (c *catalog) count(hash piece.Hash, h holder, sign int) {
+	u, size := c.usage[h.owner], int64(sign)*h.size
+	if h.durable {
 		u.Synced += size
-		if n.synced[h.owner] += size; n.synced[h.owner] == 0 {
-			delete(n.synced, h.owner)
-		}
+		tally(h.node.synced, h.owner, size)
+	} else {
+		u.Scratch, c.scratch, h.node.scratch = u.Scratch+size, c.scratch+size, h.node.scratch+size
+		tally(c.unsynced, h.owner, sign)
 	}
-	if c.usage[h.owner] = u; u == (order.Usage{}) {
+	if c.owners[h.owner] == nil {
+		c.owners[h.owner] = map[piece.Hash]int{}
+	}
+	c.usage[h.owner] = u
+	if tally(c.owners[h.owner], hash, sign); len(c.owners[h.owner]) == 0 {
+		delete(c.owners, h.owner)
 		delete(c.usage, h.owner)
 	}
 }
 
+// tally adds to a count, and leaves no entry for one that comes to zero.
+func tally[K comparable, N int | int64](counts map[K]N, key K, n N) {
+	if counts[key] += n; counts[key] == 0 {
+		delete(counts, key)
+	}
+}
+
 func (l *Lead) gain(n *Node, h Hold) {
-	key := holdKey{h.Owner, h.File.Hash}
+	key, by := holdKey{h.Owner, h.File.Hash}, holder{n, h.Owner, h.File.Size, h.Durable}
 	if h.Durable {
 		l.lookups.use(h.Owner)
-		if n.holds[key] && slices.Contains(l.catalog.files[key.hash].holders, holder{n, h.Owner, true}) {
+		if n.holds[key] && slices.Contains(l.catalog.files[key.hash], by) {
 			return // the node has listed what it had told of
 		}
 	}
 	l.drop(n, key)
-	f := l.catalog.files[key.hash]
-	if f == nil {
-		f = &file{size: h.File.Size}
-		l.catalog.files[key.hash] = f
-	}
-	l.catalog.count(f, holder{n, h.Owner, h.Durable}, 1)
-	f.holders = append(f.holders, holder{n, h.Owner, h.Durable})
+	l.catalog.files[key.hash] = append(l.catalog.files[key.hash], by)
 	n.holds[key] = true
-	if l.catalog.owners[h.Owner] == nil {
-		l.catalog.owners[h.Owner] = map[piece.Hash]int{}
-	}
-	l.catalog.owners[h.Owner][key.hash]++
+	l.catalog.count(key.hash, by, 1)
 	l.changed(key, h.Durable)
 }
 
@@ -101,24 +96,17 @@ func (l *Lead) drop(n *Node, key holdKey) {
 		return
 	}
 	delete(n.holds, key)
-	f := l.catalog.files[key.hash]
-	at := slices.IndexFunc(f.holders, func(h holder) bool { return h.node == n && h.owner == key.owner })
-	durable := f.holders[at].durable
-	if durable {
+	holders := l.catalog.files[key.hash]
+	at := slices.IndexFunc(holders, func(h holder) bool { return h.node == n && h.owner == key.owner })
+	by := holders[at]
+	if by.durable {
 		l.catalog.era++
 	}
-	if f.holders = slices.Delete(f.holders, at, at+1); len(f.holders) == 0 {
+	if l.catalog.files[key.hash] = slices.Delete(holders, at, at+1); len(holders) == 1 {
 		delete(l.catalog.files, key.hash)
 	}
-	l.catalog.count(f, holder{n, key.owner, durable}, -1)
-	owned := l.catalog.owners[key.owner]
-	if owned[key.hash]--; owned[key.hash] == 0 {
-		delete(owned, key.hash)
-	}
-	if len(owned) == 0 {
-		delete(l.catalog.owners, key.owner)
-	}
-	l.changed(key, durable)
+	l.catalog.count(key.hash, by, -1)
+	l.changed(key, by.durable)
 }
 
 // changed notes that a file gained or lost a holder.
@@ -128,17 +116,15 @@ func (l *Lead) changed(key holdKey, durable bool) {
 	} else if l.catalog.owners[key.owner][key.hash] > 1 {
 		return // it was held and still is; an empty slice is one file with thousands of labels
 	}
-	if known := l.catalog.labels[key.owner]; known != nil {
-		for _, label := range known.byFile[key.hash] {
-			l.touch(label, l.catalog.owners[key.owner][key.hash] == 0)
-		}
+	for _, label := range l.catalog.labels[key.owner].byFile[key.hash] {
+		l.touch(label, l.catalog.owners[key.owner][key.hash] == 0)
 	}
 }
 
 func (l *Lead) label(p Product) {
-	known := l.catalog.labels[p.Label.Attempt]
-	if known == nil {
-		known = &labels{byPlace: map[Label][]*Product{}, byFile: map[piece.Hash][]Label{}}
+	known, ok := l.catalog.labels[p.Label.Attempt]
+	if !ok {
+		known = labels{byPlace: map[Label][]*Product{}, byFile: map[piece.Hash][]Label{}}
 		l.catalog.labels[p.Label.Attempt] = known
 	}
 	place := p.Label
@@ -155,7 +141,7 @@ func (l *Lead) label(p Product) {
 }
 
 // forget ends the labels of a file that has no other place.
-func (k *labels) forget(place Label, hash piece.Hash) {
+func (k labels) forget(place Label, hash piece.Hash) {
 	delete(k.byFile, hash)
 	k.byPlace[place] = slices.DeleteFunc(slices.Clone(k.byPlace[place]), func(p *Product) bool { return p.File.Hash == hash })
 	if len(k.byPlace[place]) == 0 {
@@ -164,30 +150,26 @@ func (k *labels) forget(place Label, hash piece.Hash) {
 }
 
 // labelled lists the products with this label, whatever their cover and run.
-func (c *catalog) labelled(place Label) []*Product {
-	if known := c.labels[place.Attempt]; known != nil {
-		return known.byPlace[place]
-	}
-	return nil
-}
+func (c *catalog) labelled(place Label) []*Product { return c.labels[place.Attempt].byPlace[place] }
 
 // held lists those of them that a live node holds.
 func (c *catalog) held(place Label) []*Product {
-	all := c.labelled(place)
-	lost := func(p *Product) bool { return c.owners[place.Attempt][p.File.Hash] == 0 }
-	if !slices.ContainsFunc(all, lost) {
+	return without(c.labelled(place), func(p *Product) bool { return c.owners[place.Attempt][p.File.Hash] == 0 })
+}
+
+// without leaves the products as they are, and copies them only if some must go, which is rare.
+func without(all []*Product, unwanted func(*Product) bool) []*Product {
+	if !slices.ContainsFunc(all, unwanted) {
 		return all
 	}
-	return slices.DeleteFunc(slices.Clone(all), lost)
+	return slices.DeleteFunc(slices.Clone(all), unwanted)
 }
 
 // holders lists the nodes that have a file, for any owner.
 func (c *catalog) holders(hash piece.Hash) (nodes []*Node) {
-	if f := c.files[hash]; f != nil {
-		for _, h := range f.holders {
-			if !slices.Contains(nodes, h.node) {
-				nodes = append(nodes, h.node)
-			}
+	for _, h := range c.files[hash] {
+		if !slices.Contains(nodes, h.node) {
+			nodes = append(nodes, h.node)
 		}
 	}
 	return nodes
@@ -196,11 +178,12 @@ func (c *catalog) holders(hash piece.Hash) (nodes []*Node) {
 // latestHolders names the last few nodes that got a file, in that order.
 func (c *catalog) latestHolders(hash piece.Hash, most int) []piece.Node {
 	nodes := make([]piece.Node, 0, most)
-	if f := c.files[hash]; f != nil {
-		for i := len(f.holders) - 1; i >= 0 && len(nodes) < most; i-- {
-			if name := f.holders[i].node.name; !slices.Contains(nodes, name) {
-				nodes = append(nodes, name)
-			}
+	for _, h := range slices.Backward(c.files[hash]) {
+		if len(nodes) == most {
+			break
+		}
+		if !slices.Contains(nodes, h.node.name) {
+			nodes = append(nodes, h.node.name)
 		}
 	}
 	slices.Reverse(nodes)
@@ -209,11 +192,9 @@ func (c *catalog) latestHolders(hash piece.Hash, most int) []piece.Node {
 
 // keepers lists the nodes that have a file synced for one owner.
 func (c *catalog) keepers(key holdKey) (nodes []*Node) {
-	if f := c.files[key.hash]; f != nil {
-		for _, h := range f.holders {
-			if h.durable && h.owner == key.owner {
-				nodes = append(nodes, h.node)
-			}
+	for _, h := range c.files[key.hash] {
+		if h.durable && h.owner == key.owner {
+			nodes = append(nodes, h.node)
 		}
 	}
 	return nodes

@@ -19,12 +19,10 @@ import (
 // unsynced, and returns them. One may have synced its copy since it last spoke, and a second lead may
 // be about to confirm that copy. So the node looks again, and keeps it if so (store.Discard).
 func (c *catalog) discard(owner piece.Owner, hash piece.Hash) (nodes []*Node) {
-	if f := c.files[hash]; f != nil {
-		for _, h := range f.holders {
-			if h.owner == owner && !h.durable {
-				h.node.directive.Discard = append(h.node.directive.Discard, Hold{Owner: owner, File: piece.File{Hash: hash, Size: f.size}})
-				nodes = append(nodes, h.node)
-			}
+	for _, h := range c.files[hash] {
+		if h.owner == owner && !h.durable {
+			h.node.directive.Discard = append(h.node.directive.Discard, Hold{Owner: owner, File: piece.File{Hash: hash, Size: h.size}})
+			nodes = append(nodes, h.node)
 		}
 	}
 	return nodes
@@ -74,7 +72,7 @@ func (p planner) discardBand(band int) {
 // A file that means something else too, as an empty one soon will, stays to the end.
 func (p planner) discard(place Label, keep func(*Product) bool) {
 	known := p.catalog.labels[place.Attempt]
-	for _, q := range slices.Clone(p.catalog.labelled(place)) {
+	for _, q := range known.byPlace[place] { // forget leaves this slice alone
 		hash := q.File.Hash
 		kept := keep != nil && slices.ContainsFunc(known.byPlace[place], func(o *Product) bool { return o.File == q.File && keep(o) })
 		if kept || q.Rows == 0 || len(known.byFile[hash]) == 0 || slices.ContainsFunc(known.byFile[hash], func(o Label) bool { return o != place }) {

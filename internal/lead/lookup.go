@@ -117,10 +117,9 @@ func (s *lookups) find(owners []piece.Owner, files []piece.Hash, then func()) {
 	for _, owner := range owners {
 		w.question = max(w.question, s.list(owner))
 	}
-	for i := 0; w.byHash && i < len(files); i++ {
-		f := s.lead.catalog.files[files[i]]
-		if f == nil || !slices.ContainsFunc(f.holders, func(h holder) bool { return s.isListed(h.owner) }) {
-			w.question, s.next.Files = s.sent+1, append(s.next.Files, files[i])
+	for _, hash := range files {
+		if w.byHash && !slices.ContainsFunc(s.lead.catalog.files[hash], func(h holder) bool { return s.isListed(h.owner) }) {
+			w.question, s.next.Files = s.sent+1, append(s.next.Files, hash)
 		}
 	}
 	s.await(w)
@@ -218,7 +217,7 @@ func (s *lookups) tidy() {
 	files := 0
 	for _, owner := range slices.Sorted(maps.Keys(s.uses)) {
 		// An attempt that has labels may be about to get its orders from a new driver.
-		if u := s.uses[owner]; u.jobs == 0 && l.catalog.labels[owner] == nil {
+		if _, labelled := l.catalog.labels[owner]; s.uses[owner].jobs == 0 && !labelled {
 			idle, files = append(idle, owner), files+len(l.catalog.owners[owner])
 		}
 	}

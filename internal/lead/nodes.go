@@ -51,8 +51,7 @@ func (l *Lead) Members(roster, gateways []piece.Node, sites []piece.Site) {
 // Heard takes a node's news.
 func (l *Lead) Heard(name piece.Node, news News) {
 	if news.Slots > 0 {
-		l.join(name, news.Slots, news.Session)
-		l.node(name).diskSize = news.DiskSize
+		l.join(name, news)
 	}
 	n := l.node(name)
 	if n == nil {
@@ -109,12 +108,15 @@ func (l *Lead) hearOfFiles(n *Node, news News) {
 	}
 }
 
-func (l *Lead) join(name piece.Node, slots int, session uint64) {
+func (l *Lead) join(name piece.Node, first News) {
 	l.Left(name)
 	at, _ := l.find(name)
-	l.nodes = slices.Insert(l.nodes, at, &Node{name: name, slots: slots, holds: map[holdKey]bool{}, synced: map[piece.Owner]int64{}, labelled: map[piece.Owner]bool{}})
+	l.nodes = slices.Insert(l.nodes, at, &Node{
+		name: name, slots: first.Slots, diskSize: first.DiskSize,
+		holds: map[holdKey]bool{}, synced: map[piece.Owner]int64{}, labelled: map[piece.Owner]bool{},
+	})
 	l.lookups.joined(l.nodes[at])
-	l.Replicas.Joined(name, session)
+	l.Replicas.Joined(name, first.Session)
 	l.markDraining()
 	l.touchAll()
 }
@@ -155,20 +157,10 @@ func (l *Lead) node(name piece.Node) *Node {
 	return nil
 }
 
-// spared reports whether a node should be given nothing new.
-func (l *Lead) spared(n *Node) bool { return n.draining || l.isFull(n) }
-
-func (l *Lead) isFull(n *Node) bool { return l.now < n.fullUntil }
-
 // spare notes that a node's disk is full.
 func (l *Lead) spare(n *Node) {
-	if !l.isFull(n) {
+	if !l.View().IsFull(n) {
 		l.touchAll()
 	}
 	n.fullUntil, l.shelf = l.now+FullFor, nil
-}
-
-// Absent lists the nodes that the site has had and that are not connected.
-func (l *Lead) Absent() []piece.Node {
-	return slices.DeleteFunc(slices.Clone(l.roster), func(name piece.Node) bool { return l.node(name) != nil })
 }

@@ -147,11 +147,9 @@ func (p planner) plan() {
 	clear(st.wholeIsHere)
 	needed := make([]bool, len(st.made))
 	bySeq := func(a, b order.Steps) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Group, b.Group)) }
-	if st.layout != nil {
-		for _, steps := range slices.SortedFunc(maps.Values(st.steps), bySeq) {
-			if lacksOwn := p.planGroup(steps); lacksOwn {
-				needed[st.layout.Band(st.share, steps.Group)] = true
-			}
+	for _, steps := range slices.SortedFunc(maps.Values(st.steps), bySeq) {
+		if lacksOwn := p.planGroup(steps); lacksOwn {
+			needed[st.layout.Band(st.share, steps.Group)] = true
 		}
 	}
 	if st.resolved {
@@ -187,10 +185,5 @@ func (p planner) output(kind Kind, group int, cover piece.Cover) Label {
 // held lists the site's files of one kind for a group. It is the only way to them, and it
 // passes over those of any run that the layout does not name (rule 4).
 func (p planner) held(kind Kind, group int) []*Product {
-	all := p.catalog.held(p.label(kind, group))
-	stray := func(q *Product) bool { return !p.stage.accepts(q.Label) }
-	if !slices.ContainsFunc(all, stray) {
-		return all
-	}
-	return slices.DeleteFunc(slices.Clone(all), stray)
+	return without(p.catalog.held(p.label(kind, group)), func(q *Product) bool { return !p.stage.accepts(q.Label) })
 }

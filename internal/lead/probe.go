@@ -2,6 +2,7 @@ package lead
 
 import (
 	"math"
+	"slices"
 
 	"braid/internal/sample"
 )
@@ -21,27 +22,19 @@ func (st *Stage) pickProbes() {
 	}
 }
 
-func (st *Stage) batchesOf(side int) (batches []*batch) {
-	for _, b := range st.batches {
-		if b.side == side {
-			batches = append(batches, b)
-		}
-	}
-	return batches
+func (st *Stage) batchesOf(side int) []*batch {
+	return slices.DeleteFunc(slices.Clone(st.batches), func(b *batch) bool { return b.side != side })
 }
 
 // glimpse is taken once the probes are mapped. It is nil if they are no guide to the rest.
 func (st *Stage) glimpse() (share sample.Share, taken bool) {
-	var probes []*batch
-	for _, b := range st.batches {
-		if b.probe && b.output == nil {
-			return nil, false
-		} else if b.probe {
-			probes = append(probes, b)
-		}
+	if slices.ContainsFunc(st.batches, func(b *batch) bool { return b.probe && b.output == nil }) {
+		return nil, false
 	}
 	for s, side := range st.feed.Stage.Sides {
-		seen, ok := sample.Glimpse(sampled(probes, s), len(st.batchesOf(s)), side.Combine != "")
+		all := st.batchesOf(s)
+		probes := slices.DeleteFunc(slices.Clone(all), func(b *batch) bool { return !b.probe })
+		seen, ok := sample.Glimpse(sampled(probes), len(all), side.Combine != "")
 		if !ok {
 			return nil, true
 		}

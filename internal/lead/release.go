@@ -19,22 +19,16 @@ import (
 
 // Owners lists those for whom the site runs anything, or holds labels or scratch. It leaves out the finished
 // jobs whose scratch is all on the shelf, so at a site with nothing to do it is empty.
-func (l *Lead) Owners() (owners []piece.Owner) {
+func (l *Lead) Owners() []piece.Owner {
 	unshelved := maps.Clone(l.catalog.unsynced)
 	for _, shelved := range l.shelf {
-		if f := l.catalog.files[shelved.hash]; f != nil {
-			for _, h := range f.holders {
-				if h.owner == shelved.owner && !h.durable {
-					unshelved[h.owner]--
-				}
+		for _, h := range l.catalog.files[shelved.hash] {
+			if h.owner == shelved.owner && !h.durable {
+				tally(unshelved, h.owner, -1)
 			}
 		}
 	}
-	for owner, holds := range unshelved {
-		if holds > 0 {
-			owners = append(owners, owner)
-		}
-	}
+	owners := slices.Collect(maps.Keys(unshelved))
 	owners = slices.AppendSeq(owners, maps.Keys(l.catalog.labels))
 	owners = slices.AppendSeq(owners, maps.Keys(l.byOwner))
 	for _, n := range l.nodes {
@@ -74,10 +68,9 @@ func (l *Lead) Release(owner piece.Owner, keeps func(piece.Hash) bool) {
 		}
 	}
 	for hash := range l.catalog.owners[owner] {
-		f := l.catalog.files[hash]
-		for _, h := range f.holders {
+		for _, h := range l.catalog.files[hash] {
 			if h.owner == owner && (!h.durable || !keeps(hash)) && !l.shelf.has(holdKey{owner, hash}) {
-				releases[h.node] = append(releases[h.node], Hold{owner, piece.File{Hash: hash, Size: f.size}, h.durable})
+				releases[h.node] = append(releases[h.node], Hold{owner, piece.File{Hash: hash, Size: h.size}, h.durable})
 			}
 		}
 	}

@@ -35,7 +35,7 @@ func (l *Lead) suspect(key holdKey) {
 func (l *Lead) kept(key holdKey) bool {
 	keepers := l.catalog.keepers(key)
 	return staying(keepers) >= l.Copies(key.owner) || len(keepers) > 0 && !slices.ContainsFunc(l.nodes, func(n *Node) bool {
-		return !l.spared(n) && !slices.Contains(keepers, n)
+		return !l.View().IsSpared(n) && !slices.Contains(keepers, n)
 	})
 }
 
@@ -67,7 +67,7 @@ func (l *Lead) sources(key holdKey) []*Node {
 }
 
 func (l *Lead) copy(key holdKey) {
-	input := Input{File: piece.File{Hash: key.hash, Size: l.catalog.files[key.hash].size}, From: names(l.sources(key))}
+	input := Input{File: piece.File{Hash: key.hash, Size: l.catalog.files[key.hash][0].size}, From: names(l.sources(key))}
 	to, found := l.Replicas.Receiver(input.File, names(l.catalog.keepers(key)))
 	if !found {
 		return
@@ -131,7 +131,7 @@ func (s replicaSite) Busy() bool                     { return len(s.l.attempts) 
 
 func (s replicaSite) Room(name piece.Node) (free int64, open bool) {
 	n := s.l.node(name)
-	return n.DiskFree(), !s.l.spared(n)
+	return n.DiskFree(), !s.l.View().IsSpared(n)
 }
 
 func (s replicaSite) Ask(name piece.Node, q replica.Question) {

@@ -41,10 +41,9 @@ func (l *Lead) report(a *Job) {
 		a.report.Shortage, a.shortageTold = new(a.shortage), a.shortage.State
 	}
 	a.reportUsage(l.catalog.usage[a.owner])
-	r := a.report
-	if !r.Empty() {
-		r.Attempt, r.Epoch = a.owner, a.epoch
-		l.out.Reports = append(l.out.Reports, Report{a.driver, r})
+	if !a.report.Empty() {
+		a.report.Attempt, a.report.Epoch = a.owner, a.epoch
+		l.out.Reports = append(l.out.Reports, Report{a.driver, a.report})
 		a.report = order.Report{}
 	}
 }
@@ -95,7 +94,7 @@ func (r reporter) reportUnlisted() {
 	now := order.Progress{Feed: st.feed.ID, Batches: 1}
 	if r.lead.now < st.unlistedUntil {
 		now.Missing = new(st.unlisted)
-		now.Missing.Absent = r.lead.Absent()
+		now.Missing.Absent = r.lead.View().Absent()
 	}
 	if !sameMissing(now.Missing, st.progress.told.Missing) {
 		st.progress.told, a.report.Progress = now, append(a.report.Progress, now)
@@ -107,12 +106,12 @@ func (r reporter) progress() order.Progress {
 	a, st := r.attempt, r.stage
 	now := order.Progress{
 		Feed: st.feed.ID, Mapped: len(st.batches) - st.all.unmapped, Batches: len(st.batches), Bytes: st.all.bytes, Missing: st.progress.missing,
+		Took:   st.took[Map].median,
 		Rivals: slices.ContainsFunc(r.lead.attempts, func(b *Job) bool { return b != a && b.rank.Work >= piece.LongWork }),
 	}
 	now.Run, _ = st.run()
-	now.Took = st.took[Map].median
 	if now.Missing != nil {
-		now.Missing.Absent = r.lead.Absent()
+		now.Missing.Absent = r.lead.View().Absent()
 	}
 	return now
 }
@@ -127,16 +126,14 @@ func sameMissing(a, b *order.Missing) bool {
 func (st *Stage) sample() sample.Share {
 	share := make(sample.Share, len(st.feed.Stage.Sides))
 	for s, side := range st.feed.Stage.Sides {
-		share[s] = sample.Merge(sampled(st.batches, s), side.Combine != "")
+		share[s] = sample.Merge(sampled(st.batchesOf(s)), side.Combine != "")
 	}
 	return share
 }
 
-func sampled(batches []*batch, side int) (files []sample.File) {
+func sampled(batches []*batch) (files []sample.File) {
 	for _, b := range batches {
-		if b.side == side {
-			files = append(files, sample.File{Rows: b.output.Rows, Bytes: b.output.Tight, Marks: b.output.Sample})
-		}
+		files = append(files, sample.File{Rows: b.output.Rows, Bytes: b.output.Tight, Marks: b.output.Sample})
 	}
 	return files
 }

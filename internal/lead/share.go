@@ -39,7 +39,6 @@ type mapping struct {
 	meets    []map[piece.Hash]uint64 // by side and split, as Split.Meets
 	stored   int64                   // the bytes of the splits
 	widest   int64                   // the largest output, as a piece
-	written  int64                   // the bytes of the outputs' files
 	mode     Mode
 	all      sheaf // of every batch
 	// unlisted is the file for want of which it cannot be divided, as far as is known until then.
@@ -51,7 +50,8 @@ type mapping struct {
 type sheaf struct {
 	unmapped int
 	run      piece.Fingerprint // of the others
-	bytes    int64
+	bytes    int64             // of their outputs as pieces
+	written  int64             // and as files
 }
 
 // replace notes that a batch has its first output, or another.
@@ -59,9 +59,9 @@ func (s *sheaf) replace(was, now *Product) {
 	if was == nil {
 		s.unmapped--
 	} else {
-		s.run, s.bytes = s.run-was.Sum, s.bytes-was.Tight
+		s.run, s.bytes, s.written = s.run-was.Sum, s.bytes-was.Tight, s.written-was.File.Size
 	}
-	s.run, s.bytes = s.run+now.Sum, s.bytes+now.Tight
+	s.run, s.bytes, s.written = s.run+now.Sum, s.bytes+now.Tight, s.written+now.File.Size
 }
 
 // weight counts a wide row as several.
@@ -148,17 +148,15 @@ func (st *Stage) run() (sum piece.Fingerprint, known bool) {
 // planShare wants whatever brings the share's pieces nearer. Needed has the
 // bands that steps are waiting for.
 func (p planner) planShare(needed []bool) {
-	st := p.stage
 	p.adoptOutputs()
-	if st.mode != Keep {
+	switch st := p.stage; {
+	case st.mode != Keep:
 		p.measure()
-		return
-	}
-	if st.layout == nil || st.strays() {
+	case st.layout == nil || st.strays():
 		p.mapAll() // the driver is waiting for a sample of one whole run
-		return
+	default:
+		p.planBands(needed)
 	}
-	p.planBands(needed)
 }
 
 // measure wants the maps whose size is not known, and deletes the files of the others. Their labels stay, with the sizes.
@@ -167,7 +165,6 @@ func (p planner) measure() {
 		if p.mapped(i) != nil {
 			p.discard(p.mappedLabel(i), nil)
 		} else if b.output == nil && p.stage.mode != Halt {
-			p.stage.effort++
 			p.planMap(i)
 		}
 	}
@@ -191,7 +188,6 @@ func (p planner) mapAll() {
 	for _, first := range []bool{true, false} {
 		for i, b := range p.stage.batches {
 			if first == b.probe && p.mapped(i) == nil {
-				p.stage.effort++
 				p.planMap(i)
 			}
 		}
@@ -226,9 +222,6 @@ func (st *Stage) adopt(i int, output *Product) {
 	for _, r := range st.rounds {
 		r.replace(i, b.output, output)
 	}
-	if st.written += output.File.Size; b.output != nil {
-		st.written -= b.output.File.Size
-	}
 	b.output, st.widest = output, max(st.widest, output.Tight)
 }
 
@@ -239,6 +232,7 @@ func (p planner) mappedLabel(i int) Label {
 func (p planner) planMap(i int) {
 	st, b := p.stage, p.stage.batches[i]
 	side := st.feed.Stage.Sides[b.side]
+	st.effort++
 	if b.present != p.catalog.era {
 		if at := slices.IndexFunc(b.splits, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }); at >= 0 {
 			if st.listing <= p.catalog.answered { // or else a node has yet to say whether it has it
@@ -248,14 +242,13 @@ func (p planner) planMap(i int) {
 		}
 		b.present = p.catalog.era
 	}
-	inputs := b.splits
 	var parts []*Product
 	for _, g := range b.groups {
 		part := p.sourcePart(st.feed.Source(side.From), g)
 		if part == nil {
 			return
 		}
-		inputs, parts = append(inputs, part.File), append(parts, part)
+		parts = append(parts, part)
 	}
 	if !p.hasWholes(side.Wholes) {
 		return
@@ -263,7 +256,7 @@ func (p planner) planMap(i int) {
 	if b.unread != "" && st.progress.missing == nil {
 		st.progress.missing = &order.Missing{Table: side.Scan.Table, Unread: b.unread}
 	}
-	p.want(workKey{op: Map, of: st.feed.ID, index: i}, inputs, func(t *Task) {
+	p.want(workKey{op: Map, of: st.feed.ID, index: i}, append(b.splits, filesOf(parts)...), func(t *Task) {
 		t.InPlace, t.Hidden = b.inPlace, b.hidden
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)
 		t.Outputs = []Label{p.mappedLabel(i)}

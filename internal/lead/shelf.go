@@ -24,10 +24,6 @@ type shelved struct {
 // shelve adds the files of the stages that an attempt read whole. Their pieces
 // are among them, since a table at several sites is gathered first.
 func (l *Lead) shelve(a *Job) {
-	known := l.catalog.labels[a.owner]
-	if known == nil {
-		return
-	}
 	wholes := map[piece.ID]bool{}
 	for _, st := range a.stages {
 		for _, source := range st.feed.Sources {
@@ -35,11 +31,9 @@ func (l *Lead) shelve(a *Job) {
 		}
 	}
 	var files []piece.File
-	for label := range known.byPlace {
+	for label := range l.catalog.labels[a.owner].byPlace {
 		if wholes[label.Of] && (label.Kind == Piece || label.Kind == Part) {
-			for _, p := range l.catalog.held(label) {
-				files = append(files, p.File)
-			}
+			files = append(files, filesOf(l.catalog.held(label))...)
 		}
 	}
 	slices.SortFunc(files, func(a, b piece.File) int { return cmp.Or(cmp.Compare(b.Size, a.Size), compareHashes(a.Hash, b.Hash)) })
@@ -76,6 +70,5 @@ func (l *Lead) familiar(t *Task) bool {
 	if t.Op != Send || t.Durable || t.Product.File.Size < worthAsking {
 		return false
 	}
-	f := l.catalog.files[t.Product.File.Hash]
-	return f != nil && slices.ContainsFunc(f.holders, func(h holder) bool { return h.owner != t.Owner })
+	return slices.ContainsFunc(l.catalog.files[t.Product.File.Hash], func(h holder) bool { return h.owner != t.Owner })
 }

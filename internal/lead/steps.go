@@ -44,7 +44,7 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 		if tiles, _ := gather(send.Cover); len(tiles) == 1 {
 			p.planSend(tiles[0], send.To, steps.Seq)
 		} else if len(tiles) > 1 {
-			p.planMerge(tiles)
+			p.planMerge(steps.Group, send.Cover, tiles)
 		}
 	}
 	parts := p.held(Part, steps.Group)
@@ -83,12 +83,8 @@ func tile(pieces []*Product, cover piece.Cover) ([]*Product, bool) {
 	return tiles, ok
 }
 
-func (p planner) planMerge(tiles []*Product) {
-	var cover piece.Cover
-	for _, t := range tiles {
-		cover |= t.Label.Cover
-	}
-	label := p.output(Piece, tiles[0].Label.Group, cover)
+func (p planner) planMerge(group int, cover piece.Cover, tiles []*Product) {
+	label := p.output(Piece, group, cover)
 	p.wantMerged(workKey{op: Combine, of: label.Of, index: label.Group, cover: cover, run: label.Run}, tiles, func(t *Task) {
 		t.Outputs = []Label{label}
 	})

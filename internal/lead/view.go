@@ -46,7 +46,9 @@ func (v View) Node(name piece.Node) *Node { return v.l.node(name) }
 func (v View) NodeCount() int { return max(len(v.l.roster), len(v.l.nodes)) }
 
 // Absent lists the nodes that the site has had and that are not connected.
-func (v View) Absent() []piece.Node { return v.l.Absent() }
+func (v View) Absent() []piece.Node {
+	return slices.DeleteFunc(slices.Clone(v.l.roster), func(name piece.Node) bool { return v.Node(name) != nil })
+}
 
 // Computing lists the tasks that are in a kernel, the oldest first. Some may be paused or cancelled.
 func (v View) Computing() List[*TaskRun] { return List[*TaskRun]{v.l.computing} }
@@ -54,7 +56,7 @@ func (v View) Computing() List[*TaskRun] { return List[*TaskRun]{v.l.computing} 
 // Slots counts those of the nodes that are not spared.
 func (v View) Slots() (slots int) {
 	for _, n := range v.l.nodes {
-		if !v.l.spared(n) {
+		if !v.IsSpared(n) {
 			slots += n.slots
 		}
 	}
@@ -62,10 +64,10 @@ func (v View) Slots() (slots int) {
 }
 
 // IsFull reports whether a node has lately refused a file for want of space.
-func (v View) IsFull(n *Node) bool { return v.l.isFull(n) }
+func (v View) IsFull(n *Node) bool { return v.l.now < n.fullUntil }
 
 // IsSpared reports whether a node should be given nothing new, because it is full or draining.
-func (v View) IsSpared(n *Node) bool { return v.l.spared(n) }
+func (v View) IsSpared(n *Node) bool { return n.draining || v.IsFull(n) }
 
 // Holders lists the nodes that have a file.
 func (v View) Holders(hash piece.Hash) []*Node { return v.l.catalog.holders(hash) }
@@ -206,7 +208,7 @@ type Share struct {
 func (st *Stage) Share() Share {
 	return Share{
 		Divided: st.resolved, Batches: len(st.batches), Mapped: len(st.batches) - st.all.unmapped,
-		Guess: float64(st.feed.Stage.Bytes) / float64(max(len(st.feed.Sites), 1)), Input: st.stored, Written: st.written, Output: st.all.bytes, Widest: st.widest,
+		Guess: float64(st.feed.Stage.Bytes) / float64(max(len(st.feed.Sites), 1)), Input: st.stored, Written: st.all.written, Output: st.all.bytes, Widest: st.widest,
 	}
 }
 

@@ -161,6 +161,6 @@ func (o *Office) serveQuestions() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
 		l := t.decider
-		return &View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.Absent(), Links: l.View().Links(), Health: l.Health()}, nil
+		return &View{Lead: o.mesh.Self(), Nodes: explain.Nodes(l.View()), Absent: l.View().Absent(), Links: l.View().Links(), Health: l.Health()}, nil
 	})
 }

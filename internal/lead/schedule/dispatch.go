@@ -273,9 +273,4 @@ func (m *memos) add(recipe piece.ID, n piece.Node) {
 	m.recent[recipe] = n
 }
 
-func (m *memos) find(recipe piece.ID) piece.Node {
-	if n, ok := m.recent[recipe]; ok {
-		return n
-	}
-	return m.older[recipe]
-}
+func (m *memos) find(recipe piece.ID) piece.Node { return cmp.Or(m.recent[recipe], m.older[recipe]) }

@@ -12,15 +12,12 @@ import "braid/internal/lead"
 
 // watchMaps starts and stops the measuring of a job's stages.
 func (s survey) watchMaps(a *job) {
-	tooLarge := false
 	for st := range a.Stages().All() {
-		mode := s.modeFor(st)
-		if mode != st.Mode() {
+		if mode := s.modeFor(st); mode != st.Mode() {
 			s.propose.SetMode(a.Job, st, mode)
 		}
-		tooLarge = tooLarge || mode == lead.Halt
 	}
-	if !tooLarge {
+	if !a.Stages().Any(func(st *lead.Stage) bool { return st.Mode() == lead.Halt }) {
 		a.disk.tooLargeSince = 0
 	} else if a.disk.tooLargeSince == 0 {
 		a.disk.tooLargeSince = s.now

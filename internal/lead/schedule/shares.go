@@ -63,17 +63,13 @@ type shares struct {
 // advance sorts the jobs, which are in order of rank, into their pools, and charges
 // everyone for the time since the last decision.
 func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
-	for _, p := range s.pools {
-		p.jobs, p.held = p.jobs[:0], 0
-	}
 	before := s.byKey
 	s.pools, s.byKey = s.pools[:0], make(map[poolKey]*pool, len(before))
 	for _, a := range jobs {
 		key := poolKey{a.Rank().Priority, a.Rank().User}
 		if a.pool = s.byKey[key]; a.pool == nil {
-			if a.pool = before[key]; a.pool == nil {
-				a.pool = &pool{poolKey: key}
-			}
+			a.pool = cmp.Or(before[key], &pool{poolKey: key})
+			a.pool.jobs, a.pool.held = a.pool.jobs[:0], 0
 			s.pools, s.byKey[key] = append(s.pools, a.pool), a.pool
 		}
 		a.held = a.Slotted().Len()
