@@ -23,7 +23,7 @@ The nodes' disks go under $TMPDIR, which is best in memory, such as /dev/shm.`,
 	}
 	flags := cmd.Flags()
 	flags.IntVar(&o.Nights, "nights", 90, "how many nights are kept")
-	splitMB := flags.Int64("split-mb", 256, "the size of a split, which sets their count")
+	splitMB := flags.Int64("split-mb", 0, "the size of every split, such as 8; by default as a load would choose")
 	flags.Float64Var(&o.Scale, "scale", 1, "multiplies a night's 60 TB")
 	flags.IntVar(&o.Loads, "loads", 1, "loads a night, for each of five tables at each site")
 	flags.IntVar(&o.Sources, "sources", 40, "input files in a load")

@@ -4,6 +4,7 @@ package ninetieth
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -14,6 +15,7 @@ import (
 
 	"braid/api"
 	"braid/client"
+	"braid/internal/load"
 )
 
 const (
@@ -24,16 +26,37 @@ const (
 // dayOf counts nights from 1. The last is yesterday's.
 func (r *run) dayOf(night int) time.Time { return r.today.AddDate(0, 0, night-r.Nights-1) }
 
-// splitsANight is the count in all of a night's loads, but for rounding.
-func (o Options) splitsANight() float64 { return nightBytes * o.Scale / float64(o.SplitBytes) }
-
-// filesFor shares out the stand-in files. The first night and the last are measured, and may take a quarter each.
-func (o Options) filesFor(night int) float64 {
-	measured := min(o.splitsANight(), float64(o.Files)/4)
-	if night == 1 || night == o.Nights {
-		return measured
+// splitsOf gives the count and the rows of the splits in one load of a table at a site.
+func (o Options) splitsOf(t table, s site) (count int, rowsEach int64) {
+	share := o.Scale * t.share * s.share / float64(o.Loads)
+	size := o.SplitBytes
+	if size == 0 {
+		sizer := load.Sizer{Slots: int(clusterSlots * s.share)}
+		sizer.Add("", "night.parquet", int64(nightBytes*share))
+		size = cmp.Or(sizer.SplitBytes(""), smallSplit)
 	}
-	return min(o.splitsANight(), (float64(o.Files)-2*measured)/float64(o.Nights-2))
+	count = int(math.Ceil(nightBytes * share / float64(size)))
+	return count, max(1, int64(nightRows*share)/int64(count))
+}
+
+func (r *run) splitsANight() (all float64) {
+	for _, t := range tables {
+		for _, s := range r.sites {
+			count, _ := r.splitsOf(t, s)
+			all += float64(count * r.Loads)
+		}
+	}
+	return all
+}
+
+// filesPerSplit shares out the stand-in files. The first night and the last are measured, and may take a quarter each.
+func (r *run) filesPerSplit(night int) float64 {
+	splits := r.splitsANight()
+	measured := min(splits, float64(r.Files)/4)
+	if night == 1 || night == r.Nights {
+		return measured / splits
+	}
+	return min(1, (float64(r.Files)-2*measured)/float64(r.Nights-2)/splits)
 }
 
 // age plays the nights from one to another: their loads, their seals and their jobs.
@@ -67,8 +90,8 @@ func (r *run) loadNight(ctx context.Context, night int) error {
 			return err
 		}
 		for _, s := range r.sites {
-			share := t.share * s.share / float64(r.Loads)
-			each := batch{t, day, file, int(math.Ceil(r.splitsANight() * share)), int(math.Ceil(r.filesFor(night) * share)), int64(nightRows / nightBytes * float64(r.SplitBytes))}
+			splits, rows := r.splitsOf(t, s)
+			each := batch{t, day, file, splits, int(math.Ceil(float64(splits) * r.filesPerSplit(night))), rows}
 			loads.Go(func() error {
 				for range r.Loads {
 					if err := r.load(ctx, r.at[s.name], each); err != nil {
@@ -96,19 +119,19 @@ type batch struct {
 
 func (r *run) load(ctx context.Context, at *client.Client, b batch) error {
 	partition := partitionOf(b.day)
-	load, err := at.BeginLoad(ctx, &api.BeginLoadRequest{Table: b.name, Sources: sourcesOf(partition, min(r.Sources, b.splits))})
+	open, err := at.BeginLoad(ctx, &api.BeginLoadRequest{Table: b.name, Sources: sourcesOf(partition, min(r.Sources, b.splits))})
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go load.Hold(ctx)
+	go open.Hold(ctx)
 	files := make([]*api.File, b.files)
 	var puts errgroup.Group
 	puts.SetLimit(putsAtOnce)
 	for i := range files {
 		puts.Go(func() (err error) {
-			files[i], err = load.Put(ctx, i, bytes.NewReader(b.file.another()))
+			files[i], err = open.Put(ctx, i, bytes.NewReader(b.file.another()))
 			return err
 		})
 	}
@@ -122,7 +145,7 @@ func (r *run) load(ctx context.Context, at *client.Client, b batch) error {
 	r.loaded.loads.Add(1)
 	r.loaded.splits.Add(int64(b.splits))
 	r.loaded.files.Add(int64(b.files))
-	return load.Commit(ctx, b.apiColumns(), splits)
+	return open.Commit(ctx, b.apiColumns(), splits)
 }
 
 // loadDepots gives every site a row of the table.

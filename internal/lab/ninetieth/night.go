@@ -22,6 +22,9 @@ import (
 // A night's 60 TB of logs are so many rows, and so many bytes once they are Parquet.
 const nightRows, nightBytes = 889e9, 14e12
 
+// The true cluster has so many slots. A small load's splits are of about smallSplit bytes.
+const clusterSlots, smallSplit = 8000, 8 << 20
+
 type site struct {
 	name  piece.Site
 	share float64 // of the rows

@@ -36,7 +36,8 @@ type Options struct {
 	// Sites is at least 2 and at most 7. Nodes is the largest site's, and each other has OtherNodes.
 	Sites, Nodes, OtherNodes int
 	// Scale multiplies a night's rows, and so its splits.
-	Scale      float64
+	Scale float64
+	// SplitBytes is 0 for the size that `braid load` would choose on the true cluster.
 	SplitBytes int64
 	// Loads is for each table, site and night, Sources for each load, and Jobs for each night.
 	Loads, Sources, Jobs int
@@ -100,8 +101,8 @@ type run struct {
 
 // Run ages a new cluster and measures it. With an error, the report has what was measured before it.
 func Run(ctx context.Context, o Options) (_ Report, err error) {
-	if o.Nights < 2 || o.Sites < 2 || o.Sites > len(sites) || min(o.Nodes, o.OtherNodes) < 2 || min(o.Loads, o.Sources, o.Jobs, o.Files) < 1 || o.Scale <= 0 || o.SplitBytes < 1<<20 {
-		return Report{}, fmt.Errorf("it takes at least 2 nights, 2 to %d sites of 2 nodes or more, splits of 1 MB or more, and other counts above 0", len(sites))
+	if o.Nights < 2 || o.Sites < 2 || o.Sites > len(sites) || min(o.Nodes, o.OtherNodes) < 2 || min(o.Loads, o.Sources, o.Jobs, o.Files) < 1 || o.Scale <= 0 || o.SplitBytes < 0 {
+		return Report{}, fmt.Errorf("it takes at least 2 nights, 2 to %d sites of 2 nodes or more, and other counts above 0", len(sites))
 	}
 	r := &run{Options: o, at: map[piece.Site]*client.Client{}, began: time.Now(), today: time.Now().UTC().Truncate(24 * time.Hour), report: Report{Options: o}}
 	r.sites = append(slices.Clone(sites[:o.Sites-1]), sites[len(sites)-1])

@@ -42,8 +42,8 @@ func (r Report) Print(to io.Writer) {
 	if r.Last.Ledger == 0 {
 		return
 	}
-	fmt.Fprintf(to, "%d nights: %d loads, %d splits of %d MB in %d distinct files, %d jobs with their outputs; aged in %.0f s\n\n",
-		r.Nights, r.Loaded.Loads, r.Loaded.Splits, r.SplitBytes>>20, r.Loaded.Files, r.Nights*r.Jobs, r.Ageing.Seconds())
+	fmt.Fprintf(to, "%d nights: %d loads, %d splits in %d distinct files, %d jobs with their outputs; aged in %.0f s\n\n",
+		r.Nights, r.Loaded.Loads, r.Loaded.Splits, r.Loaded.Files, r.Nights*r.Jobs, r.Ageing.Seconds())
 	row("", "MEASURED", "TARGET")
 	row("first task, slowest of 20 jobs, first night", seconds(r.First.Starts...), "")
 	row("  on the last night", seconds(r.Last.Starts...), "2 s")
