@@ -10,7 +10,7 @@ import (
 )
 
 func labNinetiethVerb() *cobra.Command {
-	o := ninetieth.Options{Progress: os.Stderr}
+	o := ninetieth.Options{AtOnce: 20, Rounds: 3, Progress: os.Stderr}
 	cmd := &cobra.Command{
 		Use:   "ninetieth",
 		Short: "Age a cluster by ninety nights, and measure what the history costs",

@@ -24,10 +24,17 @@ const (
 
 // resolve looks up this site's splits for a feed, for as long as the attempt lives.
 func (t *term) resolve(r lead.Resolve) {
-	for {
+	for began := time.Now(); ; {
 		splits, err := t.splits(r)
 		if err == nil || errors.As(err, new(*plan.Refusal)) || errors.Is(err, ledger.ErrForged) || errors.Is(err, splitlist.ErrMalformed) {
 			t.with(func(l *lead.Lead) { l.Resolved(r, splits, err) })
+			found := 0
+			for _, side := range splits {
+				found += len(side)
+			}
+			if found > 0 {
+				slog.Info("found a job's splits", "attempt", r.Attempt, "splits", found, "took", time.Since(began).Round(time.Millisecond))
+			}
 			return
 		}
 		if !t.worthAnotherTry(t.ctx, r.Attempt, err) {

@@ -7,8 +7,11 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -25,7 +28,7 @@ import (
 	"braid/internal/pki"
 )
 
-const lookEvery = 50 * time.Millisecond
+const lookEvery = 20 * time.Millisecond
 
 // until polls, and returns how long it took since a moment.
 func until(ctx context.Context, since time.Time, holds func() (bool, error)) (time.Duration, error) {
@@ -39,43 +42,66 @@ func until(ctx context.Context, since time.Time, holds func() (bool, error)) (ti
 	}
 }
 
-// start submits jobs at once, and returns how long the slowest took to its first task. That is when the
-// largest site says that it has found its splits and cut them into tasks: whether a slot is then free
-// depends on this machine, and not on the history. The jobs are cancelled, since their rows are not there.
-func (r *run) start(outer context.Context, queries ...string) (slowest time.Duration, err error) {
+// A milestone reports whether a job has come so far.
+type milestone func(context.Context, *api.Job) (bool, error)
+
+// start submits jobs at once, and returns how long the slowest took to a milestone.
+// Each is then cancelled, since its rows are not there.
+func (r *run) start(outer context.Context, reached milestone, queries ...string) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(outer, r.Patience)
 	defer cancel()
-	took, jobs, began := make([]time.Duration, len(queries)), make([]*api.Job, len(queries)), time.Now()
-	at := r.at[r.sites[0].name]
+	took, began := make([]time.Duration, len(queries)), time.Now()
 	var all errgroup.Group
 	for i, sql := range queries {
-		all.Go(func() (err error) {
-			if jobs[i], err = at.Submit(ctx, &api.SubmitRequest{Sql: sql}); err != nil {
-				return err
+		all.Go(func() error {
+			job, err := r.at[r.sites[0].name].Submit(ctx, &api.SubmitRequest{Sql: sql})
+			if err == nil {
+				took[i], err = until(ctx, began, func() (bool, error) { return reached(ctx, job) })
 			}
-			took[i], err = until(ctx, began, func() (bool, error) {
-				status, err := at.Status(ctx, jobs[i].Id)
-				if err == nil && status.Job.State == api.State_FAILED {
-					err = fmt.Errorf("job %s failed: %s", jobs[i].Id, status.Job.Reason)
-				}
-				return err == nil && (status.Job.State == api.State_FINISHED || hasTasks(status, r.sites[0].name)), err
-			})
-			return err
+			if time.Since(began) > r.Patience-time.Second { // a node may tell of the deadline a moment before it has passed here
+				took[i], err = never, nil
+			}
+			return errors.Join(err, r.cancelAll(outer, []*api.Job{job}))
 		})
 	}
-	err, slowest = all.Wait(), never
-	if time.Since(began) < r.Patience-time.Second { // a node may tell of the deadline a moment before it has passed here
-		slowest = slices.Max(took)
-	} else {
-		err = nil
-	}
-	return slowest, errors.Join(err, r.cancelAll(outer, jobs))
+	err := all.Wait()
+	return slices.Max(took), err
 }
 
-func hasTasks(status *api.JobStatus, site piece.Site) bool {
-	return slices.ContainsFunc(status.Stages, func(stage *api.StageStatus) bool {
-		return slices.ContainsFunc(stage.Sites, func(s *api.SiteProgress) bool { return s.Site == string(site) && s.Batches > 0 })
-	})
+// hasMapped is reached when a task has finished at the largest site. It serves only for a job that has the cluster to itself.
+func (r *run) hasMapped(ctx context.Context, job *api.Job) (bool, error) {
+	status, err := r.at[r.sites[0].name].Status(ctx, job.Id)
+	if err != nil {
+		return false, err
+	} else if status.Job.State == api.State_FAILED {
+		return false, fmt.Errorf("job %s failed: %s", job.Id, status.Job.Reason)
+	}
+	return status.Job.State == api.State_FINISHED || slices.ContainsFunc(status.Stages, func(stage *api.StageStatus) bool {
+		return slices.ContainsFunc(stage.Sites, func(s *api.SiteProgress) bool { return s.Site == string(r.sites[0].name) && s.BatchesMapped > 0 })
+	}), nil
+}
+
+// hasTasks is reached when the lead logs that it has found the job's splits, and so has cut them into tasks. Among
+// twenty jobs, when one then gets a slot depends on the others' work and on this machine, and not on the history.
+func hasTasks(lead *cluster.Node) (milestone, error) {
+	before, err := os.Stat(lead.Log())
+	if err != nil {
+		return nil, err
+	}
+	return func(_ context.Context, job *api.Job) (bool, error) {
+		log, err := os.Open(lead.Log())
+		if err != nil {
+			return false, err
+		}
+		defer log.Close()
+		lines := bufio.NewScanner(io.NewSectionReader(log, before.Size(), math.MaxInt32))
+		for lines.Scan() {
+			if strings.Contains(lines.Text(), "found a job's splits") && strings.Contains(lines.Text(), job.Id) {
+				return true, nil
+			}
+		}
+		return false, lines.Err()
+	}, nil
 }
 
 func (r *run) cancelAll(ctx context.Context, jobs []*api.Job) error {
@@ -174,29 +200,36 @@ func peakMemory(node *cluster.Node, step func() error) (peak int64, err error) {
 	}
 }
 
-// copiesMade counts the synced files that nodes gain during a step, for owners that had files before it.
-func copiesMade(nodes []*cluster.Node, step func() error) (made int, err error) {
-	had, owners := map[string]bool{}, map[string]bool{}
-	visit := func(each func(path, owner string)) {
-		for _, n := range nodes {
-			_ = filepath.WalkDir(n.Data, func(path string, entry fs.DirEntry, err error) error { // files come and go meanwhile
-				if owner := filepath.Dir(path); err == nil && !entry.IsDir() && filepath.Base(filepath.Dir(owner)) == "kept" {
-					each(path, filepath.Base(owner))
-				} else if err == nil && entry.Name() == "scratch" {
-					return fs.SkipDir
-				}
-				return nil
-			})
-		}
+// A hold is a synced file of one owner's, as a path below a node's store.
+type hold struct{ owner, hash string }
+
+// holders counts, for each hold, the nodes that have it.
+func holders(nodes []*cluster.Node) map[hold]int {
+	counts := map[hold]int{}
+	for _, n := range nodes {
+		_ = filepath.WalkDir(n.Data, func(path string, entry fs.DirEntry, err error) error { // files come and go meanwhile
+			if owner := filepath.Dir(path); err == nil && !entry.IsDir() && filepath.Base(filepath.Dir(owner)) == "kept" {
+				counts[hold{filepath.Base(owner), entry.Name()}]++
+			} else if err == nil && entry.Name() == "scratch" {
+				return fs.SkipDir
+			}
+			return nil
+		})
 	}
-	if visit(func(path, owner string) { had[path], owners[owner] = true, true }); len(had) == 0 {
+	return counts
+}
+
+// copiesMade counts the copies that the nodes gain during a step, of the holds that are chosen by how many they had.
+func copiesMade(nodes []*cluster.Node, chosen func(h hold, copies int) bool, step func() error) (made int, err error) {
+	before := holders(nodes)
+	if len(before) == 0 {
 		return 0, errors.New("the nodes have no synced file; the store's layout must have changed")
 	}
 	err = step()
-	visit(func(path, owner string) {
-		if owners[owner] && !had[path] {
-			made++
+	for h, now := range holders(nodes) {
+		if chosen(h, before[h]) {
+			made += max(0, now-before[h])
 		}
-	})
+	}
 	return made, err
 }

@@ -14,6 +14,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -41,6 +42,8 @@ type Options struct {
 	SplitBytes int64
 	// Loads is for each table, site and night, Sources for each load, and Jobs for each night.
 	Loads, Sources, Jobs int
+	// AtOnce jobs are timed together, in each of so many Rounds.
+	AtOnce, Rounds int
 	// Files is the most stand-ins that are stored in all.
 	Files int
 	// Unshaped runs on loopback, which needs no root, and leaves out what needs links.
@@ -58,16 +61,21 @@ const never = time.Duration(math.MaxInt64)
 
 // A Night is what is measured on the first night and again on the last.
 type Night struct {
-	// Starts has, for each round of twenty jobs over that night, the slowest one's time to its first task.
+	// Starts has, for each round of jobs over that night, the slowest one's time until its tasks were ready.
 	Starts []time.Duration
+	// Alone is the time of one such job until its first task had finished.
+	Alone time.Duration
 	// StartWork is the bytes that the largest site's lead allocated for the first round.
 	StartWork int64
 	// Ledger is the bytes in use.
 	Ledger int64
-	// IdleCores is each node's CPU with its children's, in rising order, and IdleWork the bytes that the lead allocated meanwhile.
-	IdleCores []float64
-	IdleWork  int64
+	// Idle is the CPU of the largest site's nodes, and IdleWork the bytes that its lead allocated meanwhile.
+	Idle     Idle
+	IdleWork int64
 }
+
+// Idle is in cores, each node with its children. The plain nodes are all but the lead and the member of the ledger.
+type Idle struct{ BusiestPlain, Lead, Member float64 }
 
 // A Report has zero for what was left out.
 type Report struct {
@@ -76,13 +84,13 @@ type Report struct {
 	// Loaded counts what the cluster was given.
 	Loaded struct{ Loads, Splits, Files int64 }
 	Ageing time.Duration
-	// AllNights is the time to the first task of a job over the largest table.
+	// AllNights is the time until the first task of a job over the largest table had finished.
 	AllNights time.Duration
 	// LeadMemory is the peak with all of a night's jobs submitted at once.
 	LeadMemory int64
 	// FarLoad is the time of a load at the farthest site beside a hundred elsewhere, and FarLoads that of a hundred there.
 	FarLoad, FarLoads time.Duration
-	// TakeOver is from killing the largest site's lead to a new job's first task there.
+	// TakeOver is from killing the largest site's lead until a new job's first task there had finished.
 	TakeOver                     time.Duration
 	TakeOverCopies, OutageCopies int
 	// Revote is from wiping the farthest site's voter until that site votes again.
@@ -101,7 +109,7 @@ type run struct {
 
 // Run ages a new cluster and measures it. With an error, the report has what was measured before it.
 func Run(ctx context.Context, o Options) (_ Report, err error) {
-	if o.Nights < 2 || o.Sites < 2 || o.Sites > len(sites) || min(o.Nodes, o.OtherNodes) < 2 || min(o.Loads, o.Sources, o.Jobs, o.Files) < 1 || o.Scale <= 0 || o.SplitBytes < 0 {
+	if o.Nights < 2 || o.Sites < 2 || o.Sites > len(sites) || min(o.Nodes, o.OtherNodes) < 2 || min(o.Loads, o.Sources, o.Jobs, o.Files, o.AtOnce, o.Rounds) < 1 || o.Scale <= 0 || o.SplitBytes < 0 {
 		return Report{}, fmt.Errorf("it takes at least 2 nights, 2 to %d sites of 2 nodes or more, and other counts above 0", len(sites))
 	}
 	r := &run{Options: o, at: map[piece.Site]*client.Client{}, began: time.Now(), today: time.Now().UTC().Truncate(24 * time.Hour), report: Report{Options: o}}
@@ -175,8 +183,6 @@ func (r *run) ageToTheLast(ctx context.Context) error {
 	return err
 }
 
-const jobsAtTheSameTime, rounds = 20, 3
-
 func (r *run) measure(ctx context.Context, night int, into *Night) error {
 	lead, err := r.await(ctx, r.sites[0].name, "lead")
 	if err != nil {
@@ -184,14 +190,22 @@ func (r *run) measure(ctx context.Context, night int, into *Night) error {
 	}
 	cluster.Sleep(ctx, r.Watch) // for what the night has left to do
 	if into.IdleWork, err = r.allocated(ctx, lead, func() (err error) {
-		into.IdleCores, err = r.idleCores(ctx)
+		into.Idle, err = r.idle(ctx)
 		return err
 	}); err != nil {
 		return err
 	}
-	for round := range rounds {
+	used, err := r.metric(ctx, r.Cluster.Nodes(string(r.sites[1].name))[0], "/metrics/cluster", "braid_ledger_used_bytes")
+	if into.Ledger = int64(used); err != nil {
+		return err
+	}
+	for round := range r.Rounds {
+		ready, err := hasTasks(lead)
+		if err != nil {
+			return err
+		}
 		work, err := r.allocated(ctx, lead, func() error {
-			took, err := r.start(ctx, r.tonight(night, jobsAtTheSameTime)...)
+			took, err := r.start(ctx, ready, r.tonight(night, r.AtOnce)...)
 			into.Starts = append(into.Starts, took)
 			return err
 		})
@@ -203,28 +217,39 @@ func (r *run) measure(ctx context.Context, night int, into *Night) error {
 		}
 		cluster.Sleep(ctx, r.Watch/10) // for the cancelled tasks to end
 	}
-	used, err := r.metric(ctx, r.Cluster.Nodes(string(r.sites[1].name))[0], "/metrics/cluster", "braid_ledger_used_bytes")
-	into.Ledger = int64(used)
+	into.Alone, err = r.start(ctx, r.hasMapped, r.tonight(night, 1)...)
 	return err
 }
 
-func (r *run) idleCores(ctx context.Context) (cores []float64, err error) {
+func (r *run) idle(ctx context.Context) (idle Idle, err error) {
+	listed, err := r.at[r.sites[0].name].Nodes(ctx)
+	if err != nil {
+		return idle, err
+	}
 	before, err := r.Usage()
 	if err != nil {
-		return nil, err
+		return idle, err
 	}
 	began := time.Now()
 	cluster.Sleep(ctx, r.Watch)
 	after, err := r.Usage()
-	for node, usage := range after {
-		cores = append(cores, float64(usage.CPU-before[node].CPU)/float64(time.Since(began)))
+	for _, n := range listed.Nodes {
+		name := piece.Node(n.Name)
+		into := &idle.BusiestPlain
+		if name.Site() != r.sites[0].name {
+			continue
+		} else if slices.Contains(n.Duties, "lead") {
+			into = &idle.Lead
+		} else if slices.Contains(n.Duties, "voter") || slices.Contains(n.Duties, "learner") {
+			into = &idle.Member
+		}
+		*into = max(*into, float64(after[name].CPU-before[name].CPU)/float64(time.Since(began)))
 	}
-	slices.Sort(cores)
-	return cores, err
+	return idle, err
 }
 
 func (r *run) allNights(ctx context.Context) (err error) {
-	r.report.AllNights, err = r.start(ctx, tables[0].rollup(time.Time{}, 0))
+	r.report.AllNights, err = r.start(ctx, r.hasMapped, tables[0].rollup(time.Time{}, 0))
 	return err
 }
 
@@ -255,11 +280,13 @@ func (r *run) takeOver(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.report.TakeOverCopies, err = copiesMade(r.Cluster.Nodes(string(r.sites[0].name)), func() (err error) {
+	others := slices.DeleteFunc(r.Cluster.Nodes(string(r.sites[0].name)), func(n *cluster.Node) bool { return n == lead })
+	// A file that is down to one copy should be copied at once.
+	r.report.TakeOverCopies, err = copiesMade(others, func(_ hold, copies int) bool { return copies > 1 }, func() (err error) {
 		if err := lead.Kill(); err != nil {
 			return err
 		}
-		r.report.TakeOver, err = r.start(ctx, r.tonight(r.Nights, 1)...)
+		r.report.TakeOver, err = r.start(ctx, r.hasMapped, r.tonight(r.Nights, 1)...)
 		cluster.Sleep(ctx, r.Watch)
 		return errors.Join(err, lead.Restart(), r.AwaitReady(ctx))
 	})
@@ -332,7 +359,7 @@ func (r *run) outage(ctx context.Context) (err error) {
 	}
 	dark := r.sites[0].name
 	others := slices.DeleteFunc(r.Cluster.Nodes(""), func(n *cluster.Node) bool { return n.Name.Site() == dark || n.Name.Site() == r.farthest() })
-	r.report.OutageCopies, err = copiesMade(others, func() error {
+	r.report.OutageCopies, err = copiesMade(others, func(h hold, _ int) bool { return strings.HasPrefix(h.owner, "job-") }, func() error {
 		if err := r.Network.Cut(dark); err != nil {
 			return err
 		}
