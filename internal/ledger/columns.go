@@ -37,12 +37,13 @@ func Agree(table, load []piece.Column) ([]piece.Column, error) {
 // Files that lie in no partition do not count.
 func PartitionedBy(loads []Load, others ...string) (columns []string) {
 	layouts := map[string]bool{}
-	for _, load := range loads {
-		for _, p := range load.Partitions {
-			layouts[layout(p.Name)] = true
+	names := scopeOf(others)
+	for i := range loads {
+		for _, p := range loads[i].Partitions {
+			names[p.Name] = true
 		}
 	}
-	for _, name := range others {
+	for name := range names {
 		layouts[layout(name)] = true
 	}
 	delete(layouts, "")

@@ -1,11 +1,15 @@
 package ledger
 
-// This file lets loads that only add rows be committed side by side.
+// This file lets the writes that every night makes go side by side: beginning a load, committing one that
+// only adds rows, and sealing.
 //
-// Such a commit does not guard the table's version, which every other load moves. It guards the head, which
-// every drop, replacement, seal and change of columns writes, and its own record. That leaves one thing to
-// rule out: two loads that bring the same file, and whose commits each miss the other's.
+// They do not guard the table's version, which each of them moves. They guard the head, which every other
+// change writes: a drop, a replacement, a new column. That leaves two things to rule out.
 //
+// A seal must not cross a load of its own site. So a load writes its site's key under begun/ as it begins,
+// which a seal guards, and a seal writes the one under sealed/, which a beginning and a commit guard.
+//
+// And two loads that bring the same file must not both be committed, each having missed the other.
 // Of any two loads, the one that began later sees the other's record, with its files, and is responsible. If it
 // would be refused once the earlier one was in the table, or cannot tell, that one is its rival. It then guards
 // the rival's record, so it fails if the rival is committed first. And it writes the rival's key under rival/,
@@ -77,21 +81,32 @@ func (l *Ledger) rivalsOf(ctx context.Context, h history, load Load, sources []S
 	return rivals
 }
 
-// guardBeside guards what a commit that only adds rows depends on.
-func (t *txn) guardBeside(h history, open Load, rivals []piece.Owner) error {
-	marks, err := t.peek(rivalPrefix + string(open.ID))
+// commute guards what such a write depends on: the head, and some keys as they are now.
+func (t *txn) commute(h history, keys ...string) error {
+	kvs, err := t.peek(keys...)
 	if err != nil {
 		return err
 	}
+	for i, key := range keys {
+		t.guard(key, kvs[i].GetModRevision())
+	}
 	t.commutes = true
 	t.guard(tablePrefix+h.id, h.headRevision)
+	t.touch(h.head)
+	return nil
+}
+
+func (h head) begunKey(site piece.Site) string  { return begunPrefix + h.id + "/" + string(site) }
+func (h head) sealedKey(site piece.Site) string { return sealedPrefix + h.id + "/" + string(site) }
+
+// commuteCommit is commute for the commit of an open load.
+func (t *txn) commuteCommit(h history, open Load, rivals []piece.Owner) error {
 	t.guard(open.key, open.written)
-	t.guard(rivalPrefix+string(open.ID), marks[0].GetModRevision())
 	for _, id := range rivals {
 		if rival, found := h.load(id); found && rival.Since == 0 {
 			t.guard(rival.key, rival.written)
 			t.put(rivalPrefix+string(id), true)
 		}
 	}
-	return nil
+	return t.commute(h, h.sealedKey(open.Site), rivalPrefix+string(open.ID))
 }

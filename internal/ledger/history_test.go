@@ -162,6 +162,7 @@ func TestAFarSiteIsNotOvertakenForEver(t *testing.T) {
 	var begun ledger.Loading
 	f.same(f.crowded(func() { begun = ok(f.begin("t", "b", file{"y", "day=2027-01-03"})) }), 1)
 	f.same(f.crowded(func() { ok(f.commit(begun, numbers)) }), 1)
+	f.same(f.crowded(func() { ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "b", Partition: "day=2027-01-03"})) }), 1)
 	// A drop's first try takes a place in the queue, and its second may meet a write that was already on its way.
 	if writes := f.crowded(func() { ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=2027-01-02"}, 0)) }); writes > 3 {
 		t.Errorf("the drop took %d writes", writes)
@@ -226,6 +227,8 @@ func TestACommitThatCrossesASealOrAPinIsOrdered(t *testing.T) {
 
 	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, near.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2027-01-03"})) })))
 	f.is(errOf(f.begin("t", "a", file{"w", "day=2027-01-03"})), ledger.ErrInvalid)
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(near.begin("t", "a", file{"v", "day=2027-01-04"})) })))
+	f.is(f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2027-01-04"}), ledger.ErrLoading)
 }
 
 func TestAWriterThatDiedInTheQueueDoesNotBlockIt(t *testing.T) {

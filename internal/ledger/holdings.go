@@ -102,4 +102,9 @@ func (s *statSums) nameRuns(columns []piece.Column, loads []*Load) []uint64 {
 }
 
 // bySince is the order of a table's loads. Those that are open come first.
-func bySince(a, b *Load) int { return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.key, b.key)) }
+func bySince(a, b *Load) int {
+	if a.Since != b.Since {
+		return cmp.Compare(a.Since, b.Since)
+	}
+	return cmp.Compare(a.key, b.key)
+}

@@ -22,6 +22,7 @@ import (
 //	version/<table>                written by every change to a table; its revision is the table's version
 //	table/<table>                  a table's head; written by every change but those that commute
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
+//	begun/<table>/<site>           written as a site begins a load, and sealed/... as it seals; see commute.go
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
@@ -37,6 +38,8 @@ const (
 	namedPrefix   = "named/"
 	endedPrefix   = "ended/"
 	versionPrefix = "version/"
+	begunPrefix   = "begun/"
+	sealedPrefix  = "sealed/"
 	rivalPrefix   = "rival/"
 	turnPrefix    = "turn/"
 	namePrefix    = "name/"

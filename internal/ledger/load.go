@@ -167,17 +167,13 @@ func (l *Ledger) begin(ctx context.Context, table string, load Load, check func(
 		if err := t.refuseGone(h, load.ID); err != nil {
 			return err
 		}
-		// Beginnings commute with each other: none writes the head, unless the table is new.
-		t.commutes = true
-		t.guard(tablePrefix+id, h.headRevision)
-		t.guard(loadKey(id, load.ID), 0)
 		if h.Name == "" {
 			t.put(tablePrefix+id, head{Name: table})
 		}
 		t.put(loadKey(id, load.ID), load)
 		t.writes = append(t.writes, blobs...)
-		t.touch(h.head)
-		return nil
+		t.put(h.begunKey(load.Site), true)
+		return t.commute(h, h.sealedKey(load.Site), loadKey(id, load.ID))
 	})
 }
 
@@ -394,8 +390,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 	t.delete(rivalPrefix + string(load.ID))
 	if open.onlyAdds() && len(h.Shapes) == shapes {
 		load.Since = sinceItsWrite
-		t.touch(h.head)
-		return t.putCommitted(h.id, load), t.guardBeside(h, open, rivals)
+		return t.putCommitted(h.id, load), t.commuteCommit(h, open, rivals)
 	}
 	if t.guard(versionPrefix+h.id, h.Version); len(p.Heals)+len(p.Replace) > 0 {
 		t.advance(h.head)

@@ -44,7 +44,7 @@ func sealKey(table string, s Seal) string {
 // The site can load no more into it, unless the partition is dropped.
 func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
 	return l.update(ctx, func(t *txn) error {
-		h, err := t.history(tableID(table))
+		h, err := t.peekHistory(tableID(table))
 		if err != nil {
 			return err
 		}
@@ -61,7 +61,8 @@ func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
 				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", ErrLoading, seal.Partition, table, open.ID)
 			}
 			t.put(sealKey(table, seal), seal)
-			t.extend(h.head)
+			t.put(h.sealedKey(seal.Site), true)
+			return t.commute(h, h.begunKey(seal.Site))
 		}
 		return err
 	})

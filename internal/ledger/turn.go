@@ -22,7 +22,7 @@ const (
 	// longestTurn is how long a writer may be first in a queue before it is taken for dead. It
 	// needs half a round trip to hear that it is, and one to write.
 	longestTurn = 3 * time.Second
-	// triesBeside is how often a write that commutes may lose without joining the queue. One seal makes
+	// triesBeside is how often a write that commutes may lose without joining the queue. One drop makes
 	// all that are on their way lose once, and they would then go one at a time.
 	triesBeside = 2
 	// A writer looks at the queue again after turnPause for each one ahead of it, which is

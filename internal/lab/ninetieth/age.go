@@ -102,7 +102,9 @@ func (r *run) loadNight(ctx context.Context, night int) error {
 			})
 		}
 	}
-	defer r.say("night %d is loaded", night)
+	if night%10 == 0 {
+		defer r.say("night %d is loaded", night)
+	}
 	return loads.Wait()
 }
 
@@ -168,8 +170,8 @@ FROM depots WHERE docks < %d AND depot <> 'closed' GROUP BY ALL`, n, 2+rand.IntN
 	if err == nil && job.State != api.State_FINISHED {
 		err = fmt.Errorf("job %s is %v: %s", job.Id, job.State, job.Reason)
 	}
-	if n%r.Jobs == 0 {
-		r.say("night %d's jobs have begun to finish", night)
+	if done := r.finished.Add(1); done%1000 == 0 {
+		r.say("%d jobs have finished", done)
 	}
 	return err
 }

@@ -104,6 +104,7 @@ type run struct {
 	at           map[piece.Site]*client.Client
 	began, today time.Time
 	loaded       struct{ loads, splits, files atomic.Int64 }
+	finished     atomic.Int64 // jobs
 	report       Report
 }
 
