@@ -26,6 +26,8 @@ type child struct {
 	replies  *gob.Decoder
 	stderr   head
 	reaped   chan struct{}
+	// background children have the lowest CPU priority, and serve only background tasks.
+	background bool
 }
 
 func startChild(ctx context.Context, parentDir string, memory int64) (*child, error) {

@@ -92,11 +92,11 @@ type tenants struct {
 }
 
 // withSlot lends a child to use, which holds a slot whenever the switch does not pause it.
-func (p *Pool) withSlot(ctx context.Context, s *Switch, use func(context.Context, *child) error) error {
+func (p *Pool) withSlot(ctx context.Context, s *Switch, background bool, use func(context.Context, *child) error) error {
 	if err := s.awaitSlot(ctx, p.slots); err != nil {
 		return err
 	}
-	c, err := p.take()
+	c, err := p.take(background)
 	if err != nil {
 		<-p.slots
 		return err

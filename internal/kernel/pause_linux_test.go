@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -172,4 +173,30 @@ func TestAPausedChildDiesWithItsParent(t *testing.T) {
 	check(t, parent.Process.Kill())
 	_ = parent.Wait()
 	eventually(t, "the child exits", func() bool { return states(pid) == "" })
+}
+
+// A priority cannot be raised again, so a child that ran a background task must run no other kind.
+func TestOnlyBackgroundTasksHaveTheLowestCPUPriority(t *testing.T) {
+	usual, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	const lowest = 20 - 19 // the system call reports 20 - nice
+	r := newRig(t, Config{})
+	for _, background := range []bool{false, true, false, true} {
+		err := r.pool.withSlot(t.Context(), NewSwitch(), background, func(_ context.Context, c *child) error {
+			threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", c.cmd.Process.Pid))
+			for _, thread := range threads {
+				id, _ := strconv.Atoi(thread.Name())
+				want := map[bool]int{false: usual, true: lowest}[background]
+				if got, err := syscall.Getpriority(syscall.PRIO_PROCESS, id); err == nil && got != want {
+					t.Errorf("background=%v: a thread has nice %d, not %d", background, 20-got, 20-want)
+				}
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
 }

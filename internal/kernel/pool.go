@@ -27,6 +27,7 @@ import (
 	"time"
 
 	"braid/internal/fair"
+	"braid/internal/kernel/proctree"
 )
 
 const (
@@ -159,7 +160,7 @@ func (p *Pool) inTurn(ctx context.Context, use func(*child) error) error {
 }
 
 func (p *Pool) lend(use func(*child) error) error {
-	c, err := p.take()
+	c, err := p.take(false)
 	if err != nil {
 		return err
 	}
@@ -170,24 +171,30 @@ func (p *Pool) lend(use func(*child) error) error {
 	return err
 }
 
-func (p *Pool) take() (*child, error) {
+// take returns an idle child of the kind that is asked for, or starts one.
+func (p *Pool) take(background bool) (*child, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.life.Err() != nil {
 		return nil, ErrClosed
 	}
-	for len(p.idle) > 0 {
-		c := p.idle[len(p.idle)-1]
-		p.idle = p.idle[:len(p.idle)-1]
-		if c.retire.Stop() && c.life.Err() == nil {
+	for i, c := range slices.Backward(p.idle) {
+		if c.background != background {
+			continue
+		}
+		if p.idle = slices.Delete(p.idle, i, i+1); c.retire.Stop() && c.life.Err() == nil {
 			return c, nil
 		}
 	}
 	c, err := startChild(p.life, p.config.Dir, p.config.Memory/int64(p.config.Slots))
-	if err == nil {
-		p.children.Go(c.reap)
+	if err != nil {
+		return nil, err
 	}
-	return c, err
+	if c.background = background; background {
+		proctree.Yield(c.cmd.Process.Pid)
+	}
+	p.children.Go(c.reap)
+	return c, nil
 }
 
 func (p *Pool) put(c *child) {

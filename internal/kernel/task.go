@@ -50,6 +50,8 @@ type Task struct {
 	Guard Guard
 	// ProgramOutput raises the bytes that a program's command may write, if it is more than the usual bound.
 	ProgramOutput int64
+	// Background gives the task only the processor time that nothing else on the machine wants.
+	Background bool
 
 	// Side, Share and Batch tell Map which rows it has. Its SQL may call
 	// braid_share() and braid_batch(), to tag a key with where its rows lie.
@@ -94,7 +96,7 @@ func (p *Pool) RunWith(ctx context.Context, task Task, s *Switch) (Result, error
 		return Result{}, errorf(Query, "this node runs no programs; an operator can allow them in each node's configuration")
 	}
 	var rep *reply
-	err := p.withSlot(ctx, s, func(ctx context.Context, c *child) (err error) {
+	err := p.withSlot(ctx, s, task.Background, func(ctx context.Context, c *child) (err error) {
 		rep, err = c.guarded(ctx, request{Task: &task, Hidden: p.config.Hidden})
 		return err
 	})

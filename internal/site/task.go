@@ -150,6 +150,7 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		return err
 	}
 	task.Guard = func(written int64) (int64, error) { return w.spill.judge(&t, written, pause.Paused()) }
+	task.Background = t.Rank.IsBackground()
 	task.ProgramOutput = t.Allowance.Limit(piece.Spill)
 	defer w.spill.forget(&t)
 	pool := w.pool

@@ -34,6 +34,25 @@ func Continue(pid int) {
 	_ = syscall.Kill(pid, syscall.SIGCONT) // it fails only for a process that has ended
 }
 
+// Yield gives a process the lowest CPU priority, for good: only root could raise it again.
+// Threads and processes that it starts later inherit that.
+func Yield(pid int) {
+	const nicest = 19
+	// Linux keeps a priority for each thread. One may be born during a pass, of a thread that
+	// the pass has not reached yet, so the last pass is one that finds nothing new.
+	done := map[string]bool{}
+	for before := -1; len(done) > before; {
+		before = len(done)
+		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pid))
+		for _, thread := range threads {
+			if id, err := strconv.Atoi(thread.Name()); err == nil && !done[thread.Name()] {
+				done[thread.Name()] = true
+				_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, nicest) // it fails only for a thread that has ended
+			}
+		}
+	}
+}
+
 // Memory sums the tree's resident memory in bytes, but for mapped files.
 func Memory(pid int) (sum int64) {
 	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
