@@ -7,6 +7,18 @@ unless something about it has changed.
 **Problem.** After 90 s of silence, all of a site's outputs were copied again. A whole round was judged at its start, so after a cut of 105 s, 67 of 69 copies were made once the site
 was back. No surplus was ever deleted. And every round read every manifest: nine idle nodes used 1.35 cores with 6,200 outputs kept.
 
+## Result
+
+`bench/run outage --seed 270051 --scale 0.1 --earlier-nights 1` keeps the 200 outputs of an earlier night, and reads the disks for new copies of them. One run each, on four busy cores.
+
+| Build | Hamburg is dark for | Wrong or failed jobs | Earlier outputs copied again |
+|---|---|---|---|
+| Four hours of trust | 1,800 s, the whole scenario | 0 | 0 of 200 |
+| The same design with the old 90 s, as a control | 170 s | 0 | 30 of 200 |
+
+In the first, no node's log has a copy of that night's own outputs either. `braid lab chaos` trusts a dark site for 1 s. With seeds 7101 and 7102, keepers made 35 batches of copies and
+dropped 34 batches of surplus, and no promise was broken.
+
 ## The clock
 
 A timer in the lead's memory would start again with each new lead, and nobody else could say when it ends. So the first keeper that misses a site writes the time to the ledger, and the
