@@ -120,6 +120,7 @@ type shift struct {
 	*end
 	lead    *term
 	session uint64
+	since   time.Duration
 	runs    map[uint64]*run
 	carries map[piece.Site]bool
 }
@@ -193,7 +194,7 @@ func (p *process) keepUp() {
 func (p *process) serve(t *term) {
 	near, far := p.dial(p, t.process)
 	p.sessions++
-	s := &shift{end: near, lead: t, session: p.sessions, runs: map[uint64]*run{}, carries: map[piece.Site]bool{}}
+	s := &shift{end: near, lead: t, session: p.sessions, since: p.now, runs: map[uint64]*run{}, carries: map[piece.Site]bool{}}
 	near.broke = func() {
 		p.shift = nil
 		for _, id := range slices.Sorted(maps.Keys(s.runs)) {

@@ -118,6 +118,16 @@ func (w *world) checkTrim(r *run, h lead.Hold) {
 	if left < copies(h.Owner) && w.fate(h.Owner, len(w.log)).Keeps(h.File.Hash) {
 		w.violate("rule 6: %s deleted %.8v of %s as surplus, which leaves %d copies", r.name, h.File.Hash, h.Owner, left)
 	}
+	// Two leads seldom race closely enough for a missing fence to cost a copy, so the fence is checked for itself.
+	fenced := 0
+	for n, vouchedAt := range r.shift.lead.survivors[r.ID] {
+		if n != r.node && vouchedAt >= r.shift.since {
+			fenced++
+		}
+	}
+	if fenced < copies(h.Owner) {
+		w.violate("rule 6: %s deleted %.8v of %s, though only %d survivors confirmed during its session", r.name, h.File.Hash, h.Owner, fenced)
+	}
 	if r.site.keepers(h.Owner, h.File.Hash) == 0 { // every survivor has been destroyed, which no number of copies outlives
 		w.reach("faults took all survivors before a surplus copy went")
 		w.lost[copyAt{r.site.name, h.Owner, h.File.Hash}] = w.now
