@@ -47,7 +47,9 @@ type file struct {
 	copies  int // that it should have
 	holders []*node
 	// suspects are the absent nodes that may have the copies which it lacks. The slice is shared.
-	suspects  []*node
+	suspects []*node
+	// doomed are the holders that have been told to delete their copy, and have not all answered.
+	doomed    []*node
 	notBefore time.Duration
 	failures  uint8 // changes the lots, so that the next try is likely to be on another node
 	// busy says that a copy or a trim is under way. The file then stays in the backlog, so no second one can begin.

@@ -274,7 +274,7 @@ type Health struct {
 	Stranded map[piece.Node]int
 }
 
-// Health goes through the backlog.
+// Health goes through the backlog. It does not count a copy that is being deleted, since nodes are removed on its word.
 func (m *Manager) Health() Health {
 	h := Health{Short: m.audit.overflow, Auditing: m.audit.surveyed < m.audit.wanted, Stranded: map[piece.Node]int{}}
 	for _, n := range m.nodes {
@@ -284,7 +284,7 @@ func (m *Manager) Health() Health {
 	}
 	most := staying(m.nodes)
 	for _, f := range m.backlog.files {
-		if !slices.ContainsFunc(f.holders, isHere) || staying(f.holders) >= min(f.copies, most) {
+		if !slices.ContainsFunc(f.holders, isHere) || staying(f.lasting()) >= min(f.copies, most) {
 			continue
 		}
 		h.Short++

@@ -427,6 +427,26 @@ func TestADrainingNodeIsStrandedUntilItsFilesAreListedAndCopied(t *testing.T) {
 	s.expect("later, since a draining node's copy is not surplus", split, 4)
 }
 
+// Otherwise an operator could remove every survivor, and the victim would then delete the last copy.
+func TestNoNodeIsRemovedOnTheStrengthOfACopyThatIsBeingDeleted(t *testing.T) {
+	s := newFakeSite(t, 4)
+	s.store("load", 0, 0, 1, 2, 3)
+	s.sick[name(3)], s.free[name(3)] = true, 1<<30
+	s.start()
+	if s.done[Confirm] != 3 {
+		t.Fatalf("the victim has not been told to delete, after %v", s.done)
+	}
+	s.SetDraining([]piece.Node{name(0), name(1), name(2)})
+	s.wait(soon)
+	if h := s.Health(); h.Short != 1 || h.Stranded[name(0)] != 1 {
+		t.Errorf("the only copy that would stay is being deleted, and the lead says %+v", h)
+	}
+	s.wait(2 * time.Minute) // the deletion is overdue, and the victim gives it up
+	if h := s.Health(); h.Short != 0 || h.Stranded[name(0)] != 0 {
+		t.Errorf("the copy has been kept after all, and the lead says %+v", h)
+	}
+}
+
 func TestASiteAtRestAsksNothingAndOnlyNewFilesAreUnjudged(t *testing.T) {
 	s := newFakeSite(t, 4)
 	s.store("load", 0, 0, 1, 2)

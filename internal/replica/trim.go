@@ -48,9 +48,21 @@ func (m *Manager) trim(f *file, isFree func(*node) bool) bool {
 			ended(false)
 			return
 		}
-		m.startOnAll(victims, Trim, f, ended)
+		f.doomed = victims
+		m.startOnAll(victims, Trim, f, func(ok bool) {
+			f.doomed = nil
+			ended(ok)
+		})
 	})
 	return true
+}
+
+// lasting lists the holders that have not been told to delete their copy.
+func (f *file) lasting() []*node {
+	if f.doomed == nil {
+		return f.holders
+	}
+	return slices.DeleteFunc(slices.Clone(f.holders), func(n *node) bool { return slices.Contains(f.doomed, n) })
 }
 
 // startOnAll calls ended when the task has ended on all of the nodes, and says whether it succeeded on all.
