@@ -109,17 +109,23 @@ func (w *world) waits(job *api.Job, pattern string) {
 	})
 }
 
+// keptForLoads lists the splits, and the lists of them, on site a's disks.
+func (w *world) keptForLoads() (all []string) {
+	for _, n := range w.Nodes("a") {
+		paths, _ := filepath.Glob(filepath.Join(n.Data, "store", "kept", "load-*", "*"))
+		all = append(all, paths...)
+	}
+	return all
+}
+
 // awaitSplits waits until site a's disks hold so many different splits.
 func (w *world) awaitSplits(want int) {
 	w.t.Helper()
 	labtest.Eventually(w.t, func() error {
 		hashes := map[string]bool{}
-		for _, n := range w.Nodes("a") {
-			paths, _ := filepath.Glob(filepath.Join(n.Data, "store", "kept", "load-*", "*"))
-			for _, path := range paths {
-				if cluster.IsParquet(path) {
-					hashes[filepath.Base(path)] = true
-				}
+		for _, path := range w.keptForLoads() {
+			if cluster.IsParquet(path) {
+				hashes[filepath.Base(path)] = true
 			}
 		}
 		if len(hashes) != want {
@@ -175,7 +181,12 @@ func TestEachJobReadsTheFilesAsTheyAreWhenItIsSubmitted(t *testing.T) {
 	w.Do("c", "detach", "scans", "--site", "a")
 	w.Must(os.RemoveAll(filepath.Join(w.twins, "scans")))
 	w.check("scans", byDay)
-	w.awaitSplits(0)
+	labtest.Eventually(w.t, func() error {
+		if left := w.keptForLoads(); len(left) > 0 {
+			return fmt.Errorf("site a is detached, and still holds %v", left)
+		}
+		return nil
+	})
 	w.Do("c", "drop", "--table", "scans")
 	w.refused("c", "does not exist", "sql", byDay)
 	w.refused("b", "is not attached at b", "detach", "scans")

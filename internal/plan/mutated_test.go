@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"braid/internal/piece"
 	"braid/internal/plan"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/syntax"
@@ -161,8 +162,22 @@ func (f *fuzzer) check(number uint64) {
 	}
 }
 
-// documentedRefusal matches the refusals of docs/sql.md that a mutation can earn. Any other is a fault.
-var documentedRefusal = regexp.MustCompile(`^a struct's field needs a name|^an output cannot hold a UNION within a UNION`)
+var (
+	namesFields = regexp.MustCompile(`(?i)struct_(pack|insert|update)|union_value`)
+	twoUnions   = regexp.MustCompile(`(?s)UNION\(.*UNION\(`)
+)
+
+// earnsRefusal reports whether a refusal is one of the two in docs/sql.md that a mutation
+// can earn, and the query has what it speaks of. Any other is a fault.
+func earnsRefusal(o oracle, query, reason string) bool {
+	switch {
+	case strings.HasPrefix(reason, "a struct's field needs a name"):
+		return namesFields.MatchString(query) && strings.Contains(strings.ToUpper(query), "GROUP BY")
+	case strings.HasPrefix(reason, "an output cannot hold a UNION within a UNION"):
+		return slices.ContainsFunc(must(o.columns(query)), func(c piece.Column) bool { return twoUnions.MatchString(c.Type) })
+	}
+	return false
+}
 
 func compare(o oracle, r *run, query string, want [][]string) (outcome, string) {
 	got, err := r.answerOrPanic(query)
@@ -170,7 +185,7 @@ func compare(o oracle, r *run, query string, want [][]string) (outcome, string) 
 		if r.plan != nil && failsAlike(o, query, err) {
 			return alsoFails, ""
 		}
-		if errors.As(err, new(*plan.Refusal)) && documentedRefusal.MatchString(err.Error()) {
+		if errors.As(err, new(*plan.Refusal)) && earnsRefusal(o, query, err.Error()) {
 			return refused, ""
 		}
 		return wrong, "failed: " + err.Error()
