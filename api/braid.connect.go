@@ -79,6 +79,12 @@ const (
 	BraidBeginLoadProcedure = "/braid.v1.Braid/BeginLoad"
 	// BraidPutSplitProcedure is the fully-qualified name of the Braid's PutSplit RPC.
 	BraidPutSplitProcedure = "/braid.v1.Braid/PutSplit"
+	// BraidReuseSplitsProcedure is the fully-qualified name of the Braid's ReuseSplits RPC.
+	BraidReuseSplitsProcedure = "/braid.v1.Braid/ReuseSplits"
+	// BraidReadersProcedure is the fully-qualified name of the Braid's Readers RPC.
+	BraidReadersProcedure = "/braid.v1.Braid/Readers"
+	// BraidReadFilesProcedure is the fully-qualified name of the Braid's ReadFiles RPC.
+	BraidReadFilesProcedure = "/braid.v1.Braid/ReadFiles"
 	// BraidListSplitsProcedure is the fully-qualified name of the Braid's ListSplits RPC.
 	BraidListSplitsProcedure = "/braid.v1.Braid/ListSplits"
 	// BraidCommitLoadProcedure is the fully-qualified name of the Braid's CommitLoad RPC.
@@ -163,6 +169,12 @@ type BraidClient interface {
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context) (*connect.ClientStreamForClientSimple[PutSplitRequest, PutSplitResponse], error)
+	// ReuseSplits gives an open load some splits of an earlier one that was interrupted.
+	ReuseSplits(context.Context, *ReuseSplitsRequest) (*ReuseSplitsResponse, error)
+	// Readers says which of the site's nodes can read a loader's files, and in which folders.
+	Readers(context.Context, *ReadersRequest) (*ReadersResponse, error)
+	// ReadFiles has one of those nodes describe some files, or convert them for an open load.
+	ReadFiles(context.Context, *ReadFilesRequest) (*ReadFilesResponse, error)
 	// ListSplits stores one page of the list of a load's splits, for its commit to name.
 	ListSplits(context.Context, *ListSplitsRequest) (*File, error)
 	// CommitLoad adds all of a load's splits to the table, or none.
@@ -342,6 +354,24 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("PutSplit")),
 			connect.WithClientOptions(opts...),
 		),
+		reuseSplits: connect.NewClient[ReuseSplitsRequest, ReuseSplitsResponse](
+			httpClient,
+			baseURL+BraidReuseSplitsProcedure,
+			connect.WithSchema(braidMethods.ByName("ReuseSplits")),
+			connect.WithClientOptions(opts...),
+		),
+		readers: connect.NewClient[ReadersRequest, ReadersResponse](
+			httpClient,
+			baseURL+BraidReadersProcedure,
+			connect.WithSchema(braidMethods.ByName("Readers")),
+			connect.WithClientOptions(opts...),
+		),
+		readFiles: connect.NewClient[ReadFilesRequest, ReadFilesResponse](
+			httpClient,
+			baseURL+BraidReadFilesProcedure,
+			connect.WithSchema(braidMethods.ByName("ReadFiles")),
+			connect.WithClientOptions(opts...),
+		),
 		listSplits: connect.NewClient[ListSplitsRequest, File](
 			httpClient,
 			baseURL+BraidListSplitsProcedure,
@@ -471,6 +501,9 @@ type braidClient struct {
 	detach      *connect.Client[DetachRequest, Done]
 	beginLoad   *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit    *connect.Client[PutSplitRequest, PutSplitResponse]
+	reuseSplits *connect.Client[ReuseSplitsRequest, ReuseSplitsResponse]
+	readers     *connect.Client[ReadersRequest, ReadersResponse]
+	readFiles   *connect.Client[ReadFilesRequest, ReadFilesResponse]
 	listSplits  *connect.Client[ListSplitsRequest, File]
 	commitLoad  *connect.Client[CommitLoadRequest, Done]
 	renewLoad   *connect.Client[Load, Done]
@@ -672,6 +705,33 @@ func (c *braidClient) PutSplit(ctx context.Context) (*connect.ClientStreamForCli
 	return c.putSplit.CallClientStreamSimple(ctx)
 }
 
+// ReuseSplits calls braid.v1.Braid.ReuseSplits.
+func (c *braidClient) ReuseSplits(ctx context.Context, req *ReuseSplitsRequest) (*ReuseSplitsResponse, error) {
+	response, err := c.reuseSplits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Readers calls braid.v1.Braid.Readers.
+func (c *braidClient) Readers(ctx context.Context, req *ReadersRequest) (*ReadersResponse, error) {
+	response, err := c.readers.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReadFiles calls braid.v1.Braid.ReadFiles.
+func (c *braidClient) ReadFiles(ctx context.Context, req *ReadFilesRequest) (*ReadFilesResponse, error) {
+	response, err := c.readFiles.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListSplits calls braid.v1.Braid.ListSplits.
 func (c *braidClient) ListSplits(ctx context.Context, req *ListSplitsRequest) (*File, error) {
 	response, err := c.listSplits.CallUnary(ctx, connect.NewRequest(req))
@@ -869,6 +929,12 @@ type BraidHandler interface {
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
 	// PutSplit stores one split of an open load.
 	PutSplit(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error)
+	// ReuseSplits gives an open load some splits of an earlier one that was interrupted.
+	ReuseSplits(context.Context, *ReuseSplitsRequest) (*ReuseSplitsResponse, error)
+	// Readers says which of the site's nodes can read a loader's files, and in which folders.
+	Readers(context.Context, *ReadersRequest) (*ReadersResponse, error)
+	// ReadFiles has one of those nodes describe some files, or convert them for an open load.
+	ReadFiles(context.Context, *ReadFilesRequest) (*ReadFilesResponse, error)
 	// ListSplits stores one page of the list of a load's splits, for its commit to name.
 	ListSplits(context.Context, *ListSplitsRequest) (*File, error)
 	// CommitLoad adds all of a load's splits to the table, or none.
@@ -1044,6 +1110,24 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("PutSplit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidReuseSplitsHandler := connect.NewUnaryHandlerSimple(
+		BraidReuseSplitsProcedure,
+		svc.ReuseSplits,
+		connect.WithSchema(braidMethods.ByName("ReuseSplits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidReadersHandler := connect.NewUnaryHandlerSimple(
+		BraidReadersProcedure,
+		svc.Readers,
+		connect.WithSchema(braidMethods.ByName("Readers")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidReadFilesHandler := connect.NewUnaryHandlerSimple(
+		BraidReadFilesProcedure,
+		svc.ReadFiles,
+		connect.WithSchema(braidMethods.ByName("ReadFiles")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidListSplitsHandler := connect.NewUnaryHandlerSimple(
 		BraidListSplitsProcedure,
 		svc.ListSplits,
@@ -1192,6 +1276,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidBeginLoadHandler.ServeHTTP(w, r)
 		case BraidPutSplitProcedure:
 			braidPutSplitHandler.ServeHTTP(w, r)
+		case BraidReuseSplitsProcedure:
+			braidReuseSplitsHandler.ServeHTTP(w, r)
+		case BraidReadersProcedure:
+			braidReadersHandler.ServeHTTP(w, r)
+		case BraidReadFilesProcedure:
+			braidReadFilesHandler.ServeHTTP(w, r)
 		case BraidListSplitsProcedure:
 			braidListSplitsHandler.ServeHTTP(w, r)
 		case BraidCommitLoadProcedure:
@@ -1321,6 +1411,18 @@ func (UnimplementedBraidHandler) BeginLoad(context.Context, *BeginLoadRequest) (
 
 func (UnimplementedBraidHandler) PutSplit(context.Context, *connect.ClientStream[PutSplitRequest]) (*PutSplitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.PutSplit is not implemented"))
+}
+
+func (UnimplementedBraidHandler) ReuseSplits(context.Context, *ReuseSplitsRequest) (*ReuseSplitsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.ReuseSplits is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Readers(context.Context, *ReadersRequest) (*ReadersResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Readers is not implemented"))
+}
+
+func (UnimplementedBraidHandler) ReadFiles(context.Context, *ReadFilesRequest) (*ReadFilesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.ReadFiles is not implemented"))
 }
 
 func (UnimplementedBraidHandler) ListSplits(context.Context, *ListSplitsRequest) (*File, error) {

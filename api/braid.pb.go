@@ -4388,7 +4388,9 @@ type BeginLoadRequest struct {
 	// The partitions whose rows at this site give way, with those below them.
 	Replace []string `protobuf:"bytes,13,rep,name=replace,proto3" json:"replace,omitempty"`
 	// The hashed paths of all the files in the sources' fingerprints' folders.
-	Present       []uint64 `protobuf:"fixed64,14,rep,packed,name=present,proto3" json:"present,omitempty"`
+	Present []uint64 `protobuf:"fixed64,14,rep,packed,name=present,proto3" json:"present,omitempty"`
+	// If the loader goes away, keep the splits for ReuseSplits, for as long as the policy says.
+	Resumable     bool `protobuf:"varint,15,opt,name=resumable,proto3" json:"resumable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4477,6 +4479,13 @@ func (x *BeginLoadRequest) GetPresent() []uint64 {
 		return x.Present
 	}
 	return nil
+}
+
+func (x *BeginLoadRequest) GetResumable() bool {
+	if x != nil {
+		return x.Resumable
+	}
+	return false
 }
 
 type BeginLoadResponse struct {
@@ -4956,8 +4965,10 @@ func (x *CommitLoadRequest) GetSplits() []*Split {
 }
 
 type AbortLoadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Load          *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Load  *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	// Keep the splits for ReuseSplits. A later call without this frees them.
+	KeepSplits    bool `protobuf:"varint,2,opt,name=keep_splits,json=keepSplits,proto3" json:"keep_splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4999,6 +5010,599 @@ func (x *AbortLoadRequest) GetLoad() *Load {
 	return nil
 }
 
+func (x *AbortLoadRequest) GetKeepSplits() bool {
+	if x != nil {
+		return x.KeepSplits
+	}
+	return false
+}
+
+type ReuseSplitsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Load  *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	// The id of the earlier load, of the same table and site.
+	From string `protobuf:"bytes,2,opt,name=from,proto3" json:"from,omitempty"`
+	// Up to 1,024.
+	Files         []*File `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReuseSplitsRequest) Reset() {
+	*x = ReuseSplitsRequest{}
+	mi := &file_braid_proto_msgTypes[63]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReuseSplitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReuseSplitsRequest) ProtoMessage() {}
+
+func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[63]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
+func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{63}
+}
+
+func (x *ReuseSplitsRequest) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *ReuseSplitsRequest) GetFrom() string {
+	if x != nil {
+		return x.From
+	}
+	return ""
+}
+
+func (x *ReuseSplitsRequest) GetFiles() []*File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+type ReuseSplitsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// All the files are now stored for the load, as PutSplit would have stored them.
+	Reused        bool `protobuf:"varint,1,opt,name=reused,proto3" json:"reused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReuseSplitsResponse) Reset() {
+	*x = ReuseSplitsResponse{}
+	mi := &file_braid_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReuseSplitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReuseSplitsResponse) ProtoMessage() {}
+
+func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
+func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *ReuseSplitsResponse) GetReused() bool {
+	if x != nil {
+		return x.Reused
+	}
+	return false
+}
+
+type ReadersRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadersRequest) Reset() {
+	*x = ReadersRequest{}
+	mi := &file_braid_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadersRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadersRequest) ProtoMessage() {}
+
+func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
+func (*ReadersRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *ReadersRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+type ReadersResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The folders that the site's nodes share, and may read.
+	Folders []string `protobuf:"bytes,1,rep,name=folders,proto3" json:"folders,omitempty"`
+	Nodes   []string `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// How many calls of ReadFiles each works on at once.
+	SlotsEach     int32 `protobuf:"varint,3,opt,name=slots_each,json=slotsEach,proto3" json:"slots_each,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadersResponse) Reset() {
+	*x = ReadersResponse{}
+	mi := &file_braid_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadersResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadersResponse) ProtoMessage() {}
+
+func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
+func (*ReadersResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *ReadersResponse) GetFolders() []string {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
+func (x *ReadersResponse) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *ReadersResponse) GetSlotsEach() int32 {
+	if x != nil {
+		return x.SlotsEach
+	}
+	return 0
+}
+
+// A SharedFile is an input file in a folder that the site's nodes share with the loader.
+type SharedFile struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absolute, and without symbolic links.
+	Path      string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Partition string `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Size      int64  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The file as the loader sees it. A node that sees anything else does not read it.
+	Stamp string `protobuf:"bytes,4,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The SHA-256 that it must have, once that is known.
+	Hash          []byte `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SharedFile) Reset() {
+	*x = SharedFile{}
+	mi := &file_braid_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SharedFile) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SharedFile) ProtoMessage() {}
+
+func (x *SharedFile) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
+func (*SharedFile) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{67}
+}
+
+func (x *SharedFile) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SharedFile) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *SharedFile) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *SharedFile) GetStamp() string {
+	if x != nil {
+		return x.Stamp
+	}
+	return ""
+}
+
+func (x *SharedFile) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+type ReadFilesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// Up to 200.
+	Files []*SharedFile `protobuf:"bytes,2,rep,name=files,proto3" json:"files,omitempty"`
+	Text  *TextOptions  `protobuf:"bytes,3,opt,name=text,proto3" json:"text,omitempty"`
+	// Infer types from every row, and not only from the first.
+	Whole bool `protobuf:"varint,4,opt,name=whole,proto3" json:"whole,omitempty"`
+	// Without this, the files are only described.
+	Conversion    *Conversion `protobuf:"bytes,5,opt,name=conversion,proto3" json:"conversion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFilesRequest) Reset() {
+	*x = ReadFilesRequest{}
+	mi := &file_braid_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFilesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFilesRequest) ProtoMessage() {}
+
+func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
+func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{68}
+}
+
+func (x *ReadFilesRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ReadFilesRequest) GetFiles() []*SharedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *ReadFilesRequest) GetText() *TextOptions {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *ReadFilesRequest) GetWhole() bool {
+	if x != nil {
+		return x.Whole
+	}
+	return false
+}
+
+func (x *ReadFilesRequest) GetConversion() *Conversion {
+	if x != nil {
+		return x.Conversion
+	}
+	return nil
+}
+
+// A Conversion turns files of one partition into splits, and stores those.
+type Conversion struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Load    *Load                  `protobuf:"bytes,1,opt,name=load,proto3" json:"load,omitempty"`
+	Columns []*Column              `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	// The columns whose types the user gave.
+	Declared []string `protobuf:"bytes,3,rep,name=declared,proto3" json:"declared,omitempty"`
+	// The size at which a split is cut, or 0 to cut by rows.
+	SplitBytes int64 `protobuf:"varint,4,opt,name=split_bytes,json=splitBytes,proto3" json:"split_bytes,omitempty"`
+	// As in PutSplitRequest, for the first split.
+	Index         int32 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Conversion) Reset() {
+	*x = Conversion{}
+	mi := &file_braid_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Conversion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Conversion) ProtoMessage() {}
+
+func (x *Conversion) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
+func (*Conversion) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{69}
+}
+
+func (x *Conversion) GetLoad() *Load {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+func (x *Conversion) GetColumns() []*Column {
+	if x != nil {
+		return x.Columns
+	}
+	return nil
+}
+
+func (x *Conversion) GetDeclared() []string {
+	if x != nil {
+		return x.Declared
+	}
+	return nil
+}
+
+func (x *Conversion) GetSplitBytes() int64 {
+	if x != nil {
+		return x.SplitBytes
+	}
+	return 0
+}
+
+func (x *Conversion) GetIndex() int32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type ReadFilesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each file, if they were described.
+	Files  []*FileDescription `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Splits []*Split           `protobuf:"bytes,2,rep,name=splits,proto3" json:"splits,omitempty"`
+	// Why the node could not do it. Another may.
+	Trouble string `protobuf:"bytes,3,opt,name=trouble,proto3" json:"trouble,omitempty"`
+	// A file is at fault. The loader learns how by reading it.
+	Malformed     bool `protobuf:"varint,4,opt,name=malformed,proto3" json:"malformed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadFilesResponse) Reset() {
+	*x = ReadFilesResponse{}
+	mi := &file_braid_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadFilesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadFilesResponse) ProtoMessage() {}
+
+func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
+func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{70}
+}
+
+func (x *ReadFilesResponse) GetFiles() []*FileDescription {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *ReadFilesResponse) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+func (x *ReadFilesResponse) GetTrouble() string {
+	if x != nil {
+		return x.Trouble
+	}
+	return ""
+}
+
+func (x *ReadFilesResponse) GetMalformed() bool {
+	if x != nil {
+		return x.Malformed
+	}
+	return false
+}
+
+type FileDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The SHA-256 of its bytes.
+	Hash []byte `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"`
+	// Without the fields that come from its path.
+	Fingerprint *Fingerprint `protobuf:"bytes,2,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// Its columns and their values' kinds, in braid's own encoding. Empty if it is malformed.
+	Findings      []byte `protobuf:"bytes,3,opt,name=findings,proto3" json:"findings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileDescription) Reset() {
+	*x = FileDescription{}
+	mi := &file_braid_proto_msgTypes[71]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileDescription) ProtoMessage() {}
+
+func (x *FileDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[71]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
+func (*FileDescription) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{71}
+}
+
+func (x *FileDescription) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *FileDescription) GetFingerprint() *Fingerprint {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return nil
+}
+
+func (x *FileDescription) GetFindings() []byte {
+	if x != nil {
+		return x.Findings
+	}
+	return nil
+}
+
 type Split struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -5011,7 +5615,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5023,7 +5627,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5036,7 +5640,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *Split) GetFile() *File {
@@ -5083,7 +5687,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5095,7 +5699,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5108,7 +5712,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -5175,7 +5779,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5187,7 +5791,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5200,7 +5804,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *User) GetName() string {
@@ -5242,7 +5846,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5254,7 +5858,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5267,7 +5871,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -5294,7 +5898,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5306,7 +5910,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5319,7 +5923,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -5344,7 +5948,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5356,7 +5960,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5369,7 +5973,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 type UsersResponse struct {
@@ -5381,7 +5985,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5393,7 +5997,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5406,7 +6010,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -5427,7 +6031,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5439,7 +6043,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5452,7 +6056,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -5478,7 +6082,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5490,7 +6094,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5503,7 +6107,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -5531,7 +6135,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5543,7 +6147,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5556,7 +6160,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *Node) GetName() string {
@@ -5616,7 +6220,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5628,7 +6232,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5641,7 +6245,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 type NodesResponse struct {
@@ -5655,7 +6259,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5667,7 +6271,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5680,7 +6284,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -5705,7 +6309,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5717,7 +6321,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5730,7 +6334,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 type DoctorResponse struct {
@@ -5743,7 +6347,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5755,7 +6359,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5768,7 +6372,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -5793,7 +6397,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5805,7 +6409,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5818,7 +6422,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *Finding) GetCheck() string {
@@ -5860,7 +6464,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5872,7 +6476,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5885,7 +6489,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -5914,7 +6518,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5926,7 +6530,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5939,7 +6543,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *Invitation) GetToken() string {
@@ -5977,7 +6581,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5989,7 +6593,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6002,7 +6606,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -6036,7 +6640,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6048,7 +6652,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6061,7 +6665,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -6080,7 +6684,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6092,7 +6696,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6105,7 +6709,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -6127,7 +6731,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6139,7 +6743,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6152,7 +6756,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -6185,6 +6789,8 @@ type Policy struct {
 	AbsentNode *durationpb.Duration `protobuf:"bytes,20,opt,name=absent_node,json=absentNode,proto3" json:"absent_node,omitempty"`
 	// How long a load stays open without RenewLoad.
 	IdleLoad *durationpb.Duration `protobuf:"bytes,6,opt,name=idle_load,json=idleLoad,proto3" json:"idle_load,omitempty"`
+	// How long the splits of a load that was given up are kept, for a rerun to reuse.
+	InterruptedLoad *durationpb.Duration `protobuf:"bytes,21,opt,name=interrupted_load,json=interruptedLoad,proto3" json:"interrupted_load,omitempty"`
 	// For every job. In a change, a limit of zero goes back to its default.
 	Limits *Limits `protobuf:"bytes,7,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The size of the ledger, in bytes, above which it takes no new job or load.
@@ -6195,7 +6801,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6207,7 +6813,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6220,7 +6826,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -6272,6 +6878,13 @@ func (x *Policy) GetIdleLoad() *durationpb.Duration {
 	return nil
 }
 
+func (x *Policy) GetInterruptedLoad() *durationpb.Duration {
+	if x != nil {
+		return x.InterruptedLoad
+	}
+	return nil
+}
+
 func (x *Policy) GetLimits() *Limits {
 	if x != nil {
 		return x.Limits
@@ -6294,7 +6907,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6306,7 +6919,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6319,7 +6932,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -6682,7 +7295,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tfirst_row\x18\x05 \x01(\x06R\bfirstRow\x12\x16\n" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
-	"\bnarrower\x18\b \x03(\x06R\bnarrower\"\xef\x01\n" +
+	"\bnarrower\x18\b \x03(\x06R\bnarrower\"\x8d\x02\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -6693,7 +7306,8 @@ const file_braid_proto_rawDesc = "" +
 	"\vskip_loaded\x18\f \x01(\bR\n" +
 	"skipLoaded\x12\x18\n" +
 	"\areplace\x18\r \x03(\tR\areplace\x12\x18\n" +
-	"\apresent\x18\x0e \x03(\x06R\apresent\"\xe6\x03\n" +
+	"\apresent\x18\x0e \x03(\x06R\apresent\x12\x1c\n" +
+	"\tresumable\x18\x0f \x01(\bR\tresumable\"\xe6\x03\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -6731,9 +7345,56 @@ const file_braid_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\acolumns\x18\x03 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12$\n" +
 	"\x05pages\x18\x05 \x03(\v2\x0e.braid.v1.FileR\x05pages\x12'\n" +
-	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splitsJ\x04\b\x02\x10\x03\"6\n" +
+	"\x06splits\x18\x04 \x03(\v2\x0f.braid.v1.SplitR\x06splitsJ\x04\b\x02\x10\x03\"W\n" +
 	"\x10AbortLoadRequest\x12\"\n" +
-	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\"\x8a\x01\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\x1f\n" +
+	"\vkeep_splits\x18\x02 \x01(\bR\n" +
+	"keepSplits\"r\n" +
+	"\x12ReuseSplitsRequest\x12\"\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\x12\n" +
+	"\x04from\x18\x02 \x01(\tR\x04from\x12$\n" +
+	"\x05files\x18\x03 \x03(\v2\x0e.braid.v1.FileR\x05files\"-\n" +
+	"\x13ReuseSplitsResponse\x12\x16\n" +
+	"\x06reused\x18\x01 \x01(\bR\x06reused\"$\n" +
+	"\x0eReadersRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\"`\n" +
+	"\x0fReadersResponse\x12\x18\n" +
+	"\afolders\x18\x01 \x03(\tR\afolders\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x1d\n" +
+	"\n" +
+	"slots_each\x18\x03 \x01(\x05R\tslotsEach\"|\n" +
+	"\n" +
+	"SharedFile\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x14\n" +
+	"\x05stamp\x18\x04 \x01(\tR\x05stamp\x12\x12\n" +
+	"\x04hash\x18\x05 \x01(\fR\x04hash\"\xc9\x01\n" +
+	"\x10ReadFilesRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12*\n" +
+	"\x05files\x18\x02 \x03(\v2\x14.braid.v1.SharedFileR\x05files\x12)\n" +
+	"\x04text\x18\x03 \x01(\v2\x15.braid.v1.TextOptionsR\x04text\x12\x14\n" +
+	"\x05whole\x18\x04 \x01(\bR\x05whole\x124\n" +
+	"\n" +
+	"conversion\x18\x05 \x01(\v2\x14.braid.v1.ConversionR\n" +
+	"conversion\"\xaf\x01\n" +
+	"\n" +
+	"Conversion\x12\"\n" +
+	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
+	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12\x1a\n" +
+	"\bdeclared\x18\x03 \x03(\tR\bdeclared\x12\x1f\n" +
+	"\vsplit_bytes\x18\x04 \x01(\x03R\n" +
+	"splitBytes\x12\x14\n" +
+	"\x05index\x18\x05 \x01(\x05R\x05index\"\xa5\x01\n" +
+	"\x11ReadFilesResponse\x12/\n" +
+	"\x05files\x18\x01 \x03(\v2\x19.braid.v1.FileDescriptionR\x05files\x12'\n" +
+	"\x06splits\x18\x02 \x03(\v2\x0f.braid.v1.SplitR\x06splits\x12\x18\n" +
+	"\atrouble\x18\x03 \x01(\tR\atrouble\x12\x1c\n" +
+	"\tmalformed\x18\x04 \x01(\bR\tmalformed\"z\n" +
+	"\x0fFileDescription\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x127\n" +
+	"\vfingerprint\x18\x02 \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x1a\n" +
+	"\bfindings\x18\x03 \x01(\fR\bfindings\"\x8a\x01\n" +
 	"\x05Split\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1c\n" +
@@ -6808,7 +7469,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x04site\x18\x01 \x01(\tR\x04site\"9\n" +
 	"\rRemoveRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\xd7\x03\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\x9d\x04\n" +
 	"\x06Policy\x123\n" +
 	"\aoutputs\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\aoutputs\x123\n" +
 	"\aunnamed\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\aunnamed\x125\n" +
@@ -6817,7 +7478,8 @@ const file_braid_proto_rawDesc = "" +
 	"\tdark_site\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\bdarkSite\x12:\n" +
 	"\vabsent_node\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\n" +
 	"absentNode\x126\n" +
-	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\x12(\n" +
+	"\tidle_load\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\bidleLoad\x12D\n" +
+	"\x10interrupted_load\x18\x15 \x01(\v2\x19.google.protobuf.DurationR\x0finterruptedLoad\x12(\n" +
 	"\x06limits\x18\a \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12!\n" +
 	"\fledger_quota\x18\b \x01(\x03R\vledgerQuota\"\x0f\n" +
 	"\rBackupRequest*a\n" +
@@ -6828,7 +7490,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\x87\x11\n" +
+	"\tCANCELLED\x10\x052\xd9\x12\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -6851,7 +7513,10 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Attach\x12\x17.braid.v1.AttachRequest\x1a\x18.braid.v1.AttachResponse\x121\n" +
 	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
-	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x129\n" +
+	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x12J\n" +
+	"\vReuseSplits\x12\x1c.braid.v1.ReuseSplitsRequest\x1a\x1d.braid.v1.ReuseSplitsResponse\x12>\n" +
+	"\aReaders\x12\x18.braid.v1.ReadersRequest\x1a\x19.braid.v1.ReadersResponse\x12D\n" +
+	"\tReadFiles\x12\x1a.braid.v1.ReadFilesRequest\x1a\x1b.braid.v1.ReadFilesResponse\x129\n" +
 	"\n" +
 	"ListSplits\x12\x1b.braid.v1.ListSplitsRequest\x1a\x0e.braid.v1.File\x129\n" +
 	"\n" +
@@ -6886,7 +7551,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -6953,56 +7618,65 @@ var file_braid_proto_goTypes = []any{
 	(*ListSplitsRequest)(nil),     // 62: braid.v1.ListSplitsRequest
 	(*CommitLoadRequest)(nil),     // 63: braid.v1.CommitLoadRequest
 	(*AbortLoadRequest)(nil),      // 64: braid.v1.AbortLoadRequest
-	(*Split)(nil),                 // 65: braid.v1.Split
-	(*ColumnStats)(nil),           // 66: braid.v1.ColumnStats
-	(*User)(nil),                  // 67: braid.v1.User
-	(*CapPriorityRequest)(nil),    // 68: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 69: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 70: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 71: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 72: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 73: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 74: braid.v1.Node
-	(*NodesRequest)(nil),          // 75: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 76: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 77: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 78: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 79: braid.v1.Finding
-	(*InviteRequest)(nil),         // 80: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 81: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 82: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 83: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 84: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 85: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 86: braid.v1.Policy
-	(*BackupRequest)(nil),         // 87: braid.v1.BackupRequest
-	nil,                           // 88: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 89: braid.v1.Program.FilesEntry
-	nil,                           // 90: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 91: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 92: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 93: google.protobuf.Duration
+	(*ReuseSplitsRequest)(nil),    // 65: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 66: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 67: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 68: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 69: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 70: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 71: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 72: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 73: braid.v1.FileDescription
+	(*Split)(nil),                 // 74: braid.v1.Split
+	(*ColumnStats)(nil),           // 75: braid.v1.ColumnStats
+	(*User)(nil),                  // 76: braid.v1.User
+	(*CapPriorityRequest)(nil),    // 77: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 78: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 79: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 80: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 81: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 82: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 83: braid.v1.Node
+	(*NodesRequest)(nil),          // 84: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 85: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 86: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 87: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 88: braid.v1.Finding
+	(*InviteRequest)(nil),         // 89: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 90: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 91: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 92: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 93: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 94: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 95: braid.v1.Policy
+	(*BackupRequest)(nil),         // 96: braid.v1.BackupRequest
+	nil,                           // 97: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 98: braid.v1.Program.FilesEntry
+	nil,                           // 99: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 100: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 101: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 102: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	92,  // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	92,  // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	92,  // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	101, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	101, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	101, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	93,  // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	88,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	102, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	97,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	93,  // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	89,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	93,  // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	102, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	98,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	102, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	93,  // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	102, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	93,  // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	102, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	92,  // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	101, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -7010,12 +7684,12 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	93,  // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	102, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	93,  // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	102, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -7027,13 +7701,13 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
 	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	90,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	91,  // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	99,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	100, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	52,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	92,  // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	92,  // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	101, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	101, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	56,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
 	55,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
@@ -7045,111 +7719,128 @@ var file_braid_proto_depIdxs = []int32{
 	31,  // 58: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
 	59,  // 59: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
 	28,  // 60: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	65,  // 61: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	74,  // 61: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
 	59,  // 62: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
 	28,  // 63: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
 	31,  // 64: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	65,  // 65: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	74,  // 65: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
 	59,  // 66: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	31,  // 67: braid.v1.Split.file:type_name -> braid.v1.File
-	66,  // 68: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	67,  // 69: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	67,  // 70: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	74,  // 71: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	79,  // 72: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	93,  // 73: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	92,  // 74: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	93,  // 75: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	93,  // 76: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	93,  // 77: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	93,  // 78: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	93,  // 79: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	93,  // 80: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	93,  // 81: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	6,   // 82: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	5,   // 83: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	9,   // 84: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	8,   // 85: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	8,   // 86: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	10,  // 87: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	23,  // 88: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	11,  // 89: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	11,  // 90: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	29,  // 91: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	33,  // 92: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	38,  // 93: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	35,  // 94: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	46,  // 95: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	47,  // 96: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	48,  // 97: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	49,  // 98: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	50,  // 99: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	53,  // 100: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	42,  // 101: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	45,  // 102: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	57,  // 103: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	60,  // 104: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	62,  // 105: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	63,  // 106: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	59,  // 107: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	64,  // 108: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	86,  // 109: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	87,  // 110: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	70,  // 111: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	72,  // 112: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	73,  // 113: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	68,  // 114: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	69,  // 115: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	75,  // 116: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	77,  // 117: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	80,  // 118: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	82,  // 119: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	85,  // 120: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	84,  // 121: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	3,   // 122: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 123: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 124: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 125: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 126: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 127: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 128: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 129: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 130: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 131: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 132: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 133: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 134: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 135: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	2,   // 136: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 137: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	51,  // 138: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	54,  // 139: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 140: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 141: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	58,  // 142: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	61,  // 143: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	31,  // 144: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 145: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 146: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 147: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	86,  // 148: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 149: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	71,  // 150: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 151: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 152: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	2,   // 153: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	2,   // 154: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	76,  // 155: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	78,  // 156: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	81,  // 157: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	83,  // 158: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 159: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	2,   // 160: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	122, // [122:161] is the sub-list for method output_type
-	83,  // [83:122] is the sub-list for method input_type
-	83,  // [83:83] is the sub-list for extension type_name
-	83,  // [83:83] is the sub-list for extension extendee
-	0,   // [0:83] is the sub-list for field type_name
+	59,  // 67: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	31,  // 68: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	69,  // 69: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	43,  // 70: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	71,  // 71: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	59,  // 72: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	28,  // 73: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	73,  // 74: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	74,  // 75: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	56,  // 76: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	31,  // 77: braid.v1.Split.file:type_name -> braid.v1.File
+	75,  // 78: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	76,  // 79: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	76,  // 80: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	83,  // 81: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	88,  // 82: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	102, // 83: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	101, // 84: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	102, // 85: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	102, // 86: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	102, // 87: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	102, // 88: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	102, // 89: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	102, // 90: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	102, // 91: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	102, // 92: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	6,   // 93: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	5,   // 94: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	9,   // 95: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	8,   // 96: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	8,   // 97: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	10,  // 98: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	23,  // 99: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	11,  // 100: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	11,  // 101: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	29,  // 102: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	33,  // 103: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	38,  // 104: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	35,  // 105: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	46,  // 106: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	47,  // 107: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	48,  // 108: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	49,  // 109: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	50,  // 110: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	53,  // 111: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	42,  // 112: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	45,  // 113: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	57,  // 114: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	60,  // 115: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	65,  // 116: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	67,  // 117: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	70,  // 118: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	62,  // 119: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	63,  // 120: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	59,  // 121: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	64,  // 122: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	95,  // 123: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	96,  // 124: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	79,  // 125: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	81,  // 126: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	82,  // 127: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	77,  // 128: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	78,  // 129: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	84,  // 130: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	86,  // 131: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	89,  // 132: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	91,  // 133: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	94,  // 134: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	93,  // 135: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	3,   // 136: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 137: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 138: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 139: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 140: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 141: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 142: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 143: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 144: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 145: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 146: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 147: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 148: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 149: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	2,   // 150: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 151: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	51,  // 152: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	54,  // 153: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 154: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 155: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	58,  // 156: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	61,  // 157: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	66,  // 158: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	68,  // 159: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	72,  // 160: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	31,  // 161: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 162: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 163: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 164: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	95,  // 165: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 166: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	80,  // 167: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 168: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 169: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	2,   // 170: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	2,   // 171: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	85,  // 172: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	87,  // 173: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	90,  // 174: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	92,  // 175: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 176: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	2,   // 177: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	136, // [136:178] is the sub-list for method output_type
+	94,  // [94:136] is the sub-list for method input_type
+	94,  // [94:94] is the sub-list for extension type_name
+	94,  // [94:94] is the sub-list for extension extendee
+	0,   // [0:94] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -7170,15 +7861,15 @@ func file_braid_proto_init() {
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[65].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[66].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[74].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[75].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   90,
+			NumMessages:   99,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

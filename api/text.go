@@ -9,3 +9,11 @@ func (o *TextOptions) Options() textfile.Options {
 		Nulls: o.GetNulls(), Columns: o.GetColumns(), Header: o.GetHeader(), DateFormats: o.GetDateFormats(),
 	}
 }
+
+// TextOptionsOf is the reverse of Options.
+func TextOptionsOf(o textfile.Options) *TextOptions {
+	return &TextOptions{
+		Delimiter: o.Delimiter, Quote: o.Quote, Escape: o.Escape, Encoding: o.Encoding,
+		Nulls: o.Nulls, Columns: o.Columns, Header: o.Header, DateFormats: o.DateFormats,
+	}
+}

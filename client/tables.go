@@ -164,9 +164,42 @@ func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.
 }
 
 // Abort frees the splits of a load that was not committed.
-func (l *Load) Abort(ctx context.Context) error {
-	_, err := ask(ctx, l.client, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: l.Load})
+func (l *Load) Abort(ctx context.Context) error { return l.client.AbortLoad(ctx, l.Load.Id) }
+
+// AbortLoad does the same for a load at the client's site that is open or was interrupted, given its id.
+func (c *Client) AbortLoad(ctx context.Context, id string) error {
+	_, err := ask(ctx, c, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: &api.Load{Id: id, Site: c.site}})
 	return err
+}
+
+// Interrupt gives up a load that was begun as resumable, but has the site keep its splits for Reuse.
+func (l *Load) Interrupt(ctx context.Context) error {
+	_, err := ask(ctx, l.client, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: l.Load, KeepSplits: true})
+	return err
+}
+
+// Reuse stands in for Put, for splits that an earlier load of the table stored. It reports whether the site still had them all.
+func (l *Load) Reuse(ctx context.Context, from string, splits []*api.Split) (bool, error) {
+	for some := range slices.Chunk(splits, pageSplits) {
+		req := &api.ReuseSplitsRequest{Load: l.Load, From: from}
+		for _, split := range some {
+			req.Files = append(req.Files, split.File)
+		}
+		if res, err := ask(ctx, l.client, api.BraidClient.ReuseSplits, req); !res.GetReused() {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// Readers says which of the site's nodes can read files in the client's place.
+func (c *Client) Readers(ctx context.Context) (*api.ReadersResponse, error) {
+	return ask(ctx, c, api.BraidClient.Readers, &api.ReadersRequest{Site: c.site})
+}
+
+// ReadFiles has one of them describe or convert some files.
+func (c *Client) ReadFiles(ctx context.Context, req *api.ReadFilesRequest) (*api.ReadFilesResponse, error) {
+	return ask(ctx, c, api.BraidClient.ReadFiles, req)
 }
 
 // Hold keeps the load open until the context ends. The site gives up a load that

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -28,6 +30,10 @@ file that may be one that the table has (moved, copied, corrected, grown, or rea
 with other options) is refused, until --skip-loaded, --append or --replace says
 what it is. Equal files within one load all count.
 
+If a load is interrupted, run the same command again, on the same machine: it
+converts only what was not stored yet. Files in a folder that the site's nodes
+share, and that the operator has allowed, are converted by those nodes.
+
 If the site has lost the splits of an earlier load, loading the same files with
 the same options heals it, from any folder.
 
@@ -45,7 +51,7 @@ or that belongs to a Delta, Iceberg or Hudi table. See docs/files.md.`,
 		Args: cobra.MinimumNArgs(2),
 	}
 	readTypes, readText := typeFlag(cmd), textFlags(cmd)
-	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once")
+	workers := cmd.Flags().Int("workers", min(runtime.GOMAXPROCS(0), 8), "how many files to convert at once on this machine; it leaves them to the site's nodes only if those offer as many slots")
 	appending := cmd.Flags().Bool("append", false, "files that resemble loaded ones hold new rows: add them")
 	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
@@ -88,6 +94,9 @@ func typeFlag(cmd *cobra.Command) func() (map[string]string, error) {
 func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 	pool := kernel.NewPool(kernel.Config{Slots: workers})
 	defer pool.Close()
+	if cache, err := os.UserCacheDir(); err == nil {
+		spec.Receipts = filepath.Join(cache, "braid", "loads")
+	}
 	var live display
 	live.show("looking for new files")
 	spec.Progress = func(p load.Progress) {
@@ -125,6 +134,12 @@ func (s *session) tellLoaded(ctx context.Context, spec load.Spec, done load.Prog
 	if done.Files > 0 {
 		fmt.Printf("loaded %s from %s into %s at %s (%s, %s)\n", count(done.Rows, "row"), count(done.Files, "file"),
 			spec.Table, s.Site(), count(done.Splits, "split"), size(done.Bytes))
+	}
+	if done.ResumedFiles > 0 {
+		fmt.Printf("resumed an interrupted load, which had stored %d of those files\n", done.ResumedFiles)
+	}
+	if done.NodeFiles > 0 {
+		fmt.Printf("the site's nodes converted %s\n", count(done.NodeFiles, "file"))
 	}
 	if done.Skipped > 0 {
 		fmt.Printf("passed over %s loaded before\n", count(done.Skipped, "file"))

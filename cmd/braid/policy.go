@@ -25,6 +25,7 @@ var policyTimes = []struct {
 	{"dark-site", "trust in the copies at a site that does not answer", func(p *api.Policy) **durationpb.Duration { return &p.DarkSite }},
 	{"absent-node", "trust in the copies on a node that is down", func(p *api.Policy) **durationpb.Duration { return &p.AbsentNode }},
 	{"idle-load", "an open load whose loader has gone", func(p *api.Policy) **durationpb.Duration { return &p.IdleLoad }},
+	{"interrupted-load", "the splits of a load that was given up, for a rerun to reuse", func(p *api.Policy) **durationpb.Duration { return &p.InterruptedLoad }},
 }
 
 func policyVerb() *cobra.Command {

@@ -2,10 +2,8 @@ package attach
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"path"
@@ -18,13 +16,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/crash"
-	"braid/internal/deal"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/load"
 	"braid/internal/mesh"
 	"braid/internal/piece"
-	"braid/internal/store"
 	"braid/internal/textfile"
 )
 
@@ -261,27 +257,11 @@ func (r reader) convert(ctx context.Context, i int, chosen load.Choice) (splits 
 	conversion.SplitBytes = r.SplitBytes[i]
 	converted, err := r.Pool.Convert(ctx, conversion)
 	for n, c := range converted {
-		stored, err := r.keep(ctx, c.Path, r.First+i+n)
+		stored, err := load.Store(ctx, r.Mesh, r.Store, r.Load, r.First+i+n, c.Path)
 		if err != nil {
 			return nil, fmt.Errorf("store a split of %s: %w", r.Files[i].Name, err)
 		}
 		splits = append(splits, r.split(i, stored, c))
 	}
 	return splits, err
-}
-
-func (r reader) keep(ctx context.Context, local string, index int) (piece.File, error) {
-	split, err := os.Open(local)
-	if err != nil {
-		return piece.File{}, err
-	}
-	defer split.Close()
-	sum := sha256.New()
-	size, err := io.Copy(sum, split)
-	if err != nil {
-		return piece.File{}, err
-	}
-	hold := store.Hold{Owner: r.Load, File: piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: size}, Durable: true}
-	_, err = deal.Split(ctx, r.Mesh, r.Store, hold, uint32(index), split)
-	return hold.File, err
 }

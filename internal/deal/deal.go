@@ -29,9 +29,15 @@ const Copies = 3
 // Split syncs a load's index'th split on live nodes of this node's site, and lists
 // them. A node that fails is passed over for the next. If too few could store it,
 // the error's code says whether another try may do better.
-func Split(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, index uint32, file io.ReaderAt) (holders []piece.Node, err error) {
-	next := turn(slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !n.Alive && n.Node != m.Self() }), hold.Owner, index)
-	var took []mesh.Member
+func Split(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, index uint32, file io.ReaderAt) ([]piece.Node, error) {
+	return complete(ctx, m, own, hold, index, file, nil)
+}
+
+// complete deals a split to as many nodes as its holders fall short by.
+func complete(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, index uint32, file io.ReaderAt, holders []piece.Node) ([]piece.Node, error) {
+	holds := func(n mesh.Member) bool { return slices.Contains(holders, n.Node) }
+	next := slices.DeleteFunc(turn(slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !n.Alive && n.Node != m.Self() }), hold.Owner, index), holds)
+	took := slices.DeleteFunc(m.Roster(), func(n mesh.Member) bool { return !holds(n) })
 	var failures []error
 	for len(holders) < Copies && len(next) > 0 {
 		var round []mesh.Member

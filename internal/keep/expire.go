@@ -44,7 +44,7 @@ func (t *term) abandon(ctx context.Context, policy Policy) error {
 		slog.Info("giving up a load whose loader has gone", "load", load)
 		// The loader may be back long before the ledger is.
 		ctx, cancel := context.WithTimeout(ctx, askTimeout)
-		err = errors.Join(err, t.Ledger.AbandonLoad(ctx, load))
+		err = errors.Join(err, t.Ledger.InterruptLoad(ctx, load))
 		cancel()
 	}
 	return err
@@ -55,6 +55,9 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 	if !t.inCharge() {
 		t.replaced = nil
 		return nil
+	}
+	if err := t.Ledger.ExpireInterrupted(ctx, time.Now().Add(-policy.InterruptedLoad)); err != nil {
+		return err
 	}
 	// Looking goes through every record, which was measured at 40 ms with ninety nights kept. So while
 	// nothing changes it is done once a minute, or as often as the policy's shortest time calls for.

@@ -25,6 +25,8 @@ type Policy struct {
 	AbsentNode time.Duration
 	// IdleLoad is how long a load stays open without word from its loader.
 	IdleLoad time.Duration
+	// InterruptedLoad is how long the splits of a load that was given up are kept, for a rerun to reuse.
+	InterruptedLoad time.Duration
 	// LedgerQuota is the size of the ledger, in bytes, above which it takes no new work.
 	LedgerQuota int64
 }
@@ -36,7 +38,8 @@ const day = 24 * time.Hour
 var defaults = Policy{
 	Outputs: 30 * day, Unnamed: day, Replaced: time.Minute, History: 30 * day,
 	DarkSite: 4 * time.Hour, AbsentNode: replica.DefaultGrace, IdleLoad: time.Minute,
-	LedgerQuota: defaultLedgerQuota,
+	InterruptedLoad: 12 * time.Hour, // a load that fails at night is run again in the morning
+	LedgerQuota:     defaultLedgerQuota,
 }
 
 const policyKey = "cluster"
@@ -46,7 +49,7 @@ func (p Policy) over(q Policy) Policy {
 	return Policy{
 		cmp.Or(p.Outputs, q.Outputs), cmp.Or(p.Unnamed, q.Unnamed), cmp.Or(p.Replaced, q.Replaced),
 		cmp.Or(p.History, q.History), cmp.Or(p.DarkSite, q.DarkSite), cmp.Or(p.AbsentNode, q.AbsentNode), cmp.Or(p.IdleLoad, q.IdleLoad),
-		cmp.Or(p.LedgerQuota, q.LedgerQuota),
+		cmp.Or(p.InterruptedLoad, q.InterruptedLoad), cmp.Or(p.LedgerQuota, q.LedgerQuota),
 	}
 }
 
@@ -66,7 +69,7 @@ func FollowPolicy(ctx context.Context, l *ledger.Ledger, each func(Policy)) {
 // ChangePolicy sets the fields that are not zero.
 func ChangePolicy(ctx context.Context, l *ledger.Ledger, change Policy) error {
 	p := change.over(defaults)
-	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode) < time.Second || p.IdleLoad < 2*api.RenewEvery {
+	if min(p.Outputs, p.Unnamed, p.Replaced, p.History, p.DarkSite, p.AbsentNode, p.InterruptedLoad) < time.Second || p.IdleLoad < 2*api.RenewEvery {
 		return fmt.Errorf("%w: each time must be at least 1s, and that for an idle load %v", ledger.ErrInvalid, 2*api.RenewEvery)
 	}
 	if p.LedgerQuota < leastLedgerQuota {

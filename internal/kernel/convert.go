@@ -34,6 +34,8 @@ type Conversion struct {
 	Dir      string // an empty folder for the splits
 	// SplitBytes, if set, is the size at which a split is cut, in place of half a million rows.
 	SplitBytes int64
+	// InTurn keeps it from the slot that is set aside for short tasks, however long it must then wait.
+	InTurn bool
 }
 
 func (v *Conversion) declares(column string) bool {

@@ -34,14 +34,15 @@ type Schema struct {
 	Columns []piece.Column
 }
 
-// An inspection asks a child what some files hold, and findings are its answer.
+// An inspection asks a child what some files hold.
 type inspection struct {
 	Sources []Source
 	Text    textfile.Options
 	Extent  textfile.Extent
 }
 
-type findings struct {
+// Findings are what some files hold, before their columns are united.
+type Findings struct {
 	Schemas []Schema
 	Shapes  map[textfile.Format]*textfile.Shape
 	known   map[piece.ID]bool // the schemas
@@ -55,8 +56,17 @@ type inference struct {
 
 // Infer reads the text files to the given extent, and the schema of each Parquet file. Errors name the file, the line and the remedy.
 func (p *Pool) Infer(ctx context.Context, sources []Source, text textfile.Options, extent textfile.Extent) (Inference, error) {
+	found, err := p.Inspect(ctx, sources, text, extent)
+	if err != nil {
+		return Inference{}, err
+	}
+	return p.Unite(ctx, sources, found)
+}
+
+// Inspect is the half of Infer that reads files.
+func (p *Pool) Inspect(ctx context.Context, sources []Source, text textfile.Options, extent textfile.Extent) (*Findings, error) {
 	lots := inspections(sources, inspection{Text: text, Extent: extent})
-	found := make([]*findings, len(lots))
+	found := make([]*Findings, len(lots))
 	group, each := errgroup.WithContext(ctx)
 	for i, lot := range lots {
 		group.Go(func() error {
@@ -68,12 +78,17 @@ func (p *Pool) Infer(ctx context.Context, sources []Source, text textfile.Option
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return Inference{}, err
+		return nil, err
 	}
-	var all findings
+	all := new(Findings)
 	for _, f := range found {
-		all.add(f)
+		all.Add(f)
 	}
+	return all, nil
+}
+
+// Unite is the other half, given the findings of all the sources.
+func (p *Pool) Unite(ctx context.Context, sources []Source, all *Findings) (Inference, error) {
 	if len(all.Schemas) == 0 {
 		return Inference{}, nil
 	}
@@ -100,7 +115,8 @@ func inspections(sources []Source, empty inspection) (lots []*inspection) {
 	return lots
 }
 
-func (f *findings) add(more *findings) {
+// Add takes in the findings of the next files.
+func (f *Findings) Add(more *Findings) {
 	if f.Shapes == nil {
 		f.Shapes, f.known = map[textfile.Format]*textfile.Shape{textfile.CSV: {}, textfile.JSON: {}}, map[piece.ID]bool{}
 	}
@@ -110,12 +126,14 @@ func (f *findings) add(more *findings) {
 		}
 	}
 	for format, shape := range more.Shapes {
-		f.Shapes[format].Merge(shape)
+		if known := f.Shapes[format]; known != nil && shape != nil { // findings may come from a node
+			known.Merge(shape)
+		}
 	}
 }
 
 // columns lists the columns of each format of text and of each Parquet schema, those of the first file first.
-func (f *findings) columns() (lists [][]piece.Column) {
+func (f *Findings) columns() (lists [][]piece.Column) {
 	listed := map[textfile.Format]bool{}
 	for _, schema := range f.Schemas {
 		if format := formatOf(schema.Path); format == parquet {
@@ -127,11 +145,11 @@ func (f *findings) columns() (lists [][]piece.Column) {
 	return lists
 }
 
-func (c clerk) inspect(lot *inspection) (*findings, error) {
+func (c clerk) inspect(lot *inspection) (*Findings, error) {
 	if _, err := batches(lot.Sources); err != nil {
 		return nil, err
 	}
-	found := new(findings)
+	found := new(Findings)
 	for _, source := range lot.Sources {
 		path, format := source.Path, formatOf(source.Path)
 		if format == parquet {
@@ -139,7 +157,7 @@ func (c clerk) inspect(lot *inspection) (*findings, error) {
 			if err != nil {
 				return nil, blame([]string{path}, err, nil)
 			}
-			found.add(&findings{Schemas: []Schema{{path, columns}}})
+			found.Add(&Findings{Schemas: []Schema{{path, columns}}})
 			continue
 		}
 		shape, err := textfile.Infer(path, lot.Text, lot.Extent)
@@ -150,7 +168,7 @@ func (c clerk) inspect(lot *inspection) (*findings, error) {
 		for _, field := range shape.Fields {
 			schema.Columns = append(schema.Columns, piece.Column{Name: field.Name})
 		}
-		found.add(&findings{Schemas: []Schema{schema}, Shapes: map[textfile.Format]*textfile.Shape{format: shape}})
+		found.Add(&Findings{Schemas: []Schema{schema}, Shapes: map[textfile.Format]*textfile.Shape{format: shape}})
 	}
 	return found, nil
 }
@@ -158,6 +176,9 @@ func (c clerk) inspect(lot *inspection) (*findings, error) {
 func (c clerk) infer(all *inference) (_ *Inference, err error) {
 	var result Inference
 	for _, found := range all.Found {
+		if err := checkTypes(found); err != nil {
+			return nil, err
+		}
 		query := noRows(found) // even one list goes through DuckDB, which spells its types as the ledger has them
 		if result.Columns != nil {
 			query = "(" + noRows(result.Columns) + ") UNION ALL BY NAME (" + query + ")"

@@ -126,7 +126,7 @@ func (p *Pool) Close() {
 // will do too, unless the request proves to need more memory than that has.
 func (p *Pool) ask(ctx context.Context, req request, each func(*reply) error) (rep *reply, err error) {
 	var beside chan struct{}
-	if p.tenants.any() && len(p.slots) == cap(p.slots) {
+	if p.tenants.any() && len(p.slots) == cap(p.slots) && (req.Convert == nil || !req.Convert.InTurn) {
 		beside = p.aside.slots
 	}
 	for {

@@ -44,7 +44,7 @@ type reply struct {
 	Block    *lane.Block
 	Returned []byte // by a Function
 	Result   Result
-	Found    *findings
+	Found    *Findings
 	Inferred *Inference
 }
 

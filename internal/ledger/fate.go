@@ -13,7 +13,7 @@ type Life int
 const (
 	// Unknown means that the voter has not heard of the owner. Keep everything.
 	Unknown Life = iota
-	// Alive is an attempt or a load that is under way. Keep everything.
+	// Alive is an attempt or a load that is under way, or a load that may still be resumed. Keep everything.
 	Alive
 	// Kept is a published attempt or a committed load. Keep the files it names.
 	Kept
@@ -141,10 +141,13 @@ func (t *txn) needed(h history, id piece.Owner) (Load, Life, error) {
 	load, found := h.load(id)
 	if !found {
 		gone, err := t.isGone(h, id)
-		if gone {
-			return load, Dead, nil
+		if !gone || err != nil {
+			return load, Unknown, err
 		}
-		return load, Unknown, err
+		if kept, err := t.get(interruptedKey(h.id, id), new(interruption)); kept || err != nil {
+			return load, Alive, err
+		}
+		return load, Dead, nil
 	}
 	if load.Since == 0 {
 		return load, Alive, nil

@@ -41,7 +41,7 @@ func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.
 	defer cancel()
 	var telling sync.Mutex
 	var watching sync.WaitGroup
-	for _, prefix := range []string{jobPrefix, loadPrefix} {
+	for _, prefix := range []string{jobPrefix, loadPrefix, interruptedPrefix} {
 		watching.Go(func() {
 			defer cancel()
 			for seen := from; ctx.Err() == nil; {
@@ -87,7 +87,7 @@ func (l *Ledger) watchFrom(ctx context.Context, prefix string, seen *int64, each
 // ownersOf lists the owners that a write to a job's or a load's record may have ended or cut down.
 func ownersOf(e *clientv3.Event) (owners []piece.Owner) {
 	key := string(e.Kv.Key)
-	if strings.HasPrefix(key, loadPrefix) {
+	if strings.HasPrefix(key, loadPrefix) || strings.HasPrefix(key, interruptedPrefix) {
 		return []piece.Owner{piece.Owner(path.Base(key))}
 	}
 	var before, after Job // an unreadable record names no owner, which can only keep too much

@@ -26,6 +26,7 @@ import (
 //	rival/<load>                   written by a commit that may bring an open load's files; see commute.go
 //	revised/<table>                written by each change to a table that does more than add
 //	load/<table>/<load>            a load
+//	interrupted/<table>/<load>     a load that was given up, and whose splits are still kept; see interrupted.go
 //	seal/<table>/<site>/<part>     a seal
 //	blob/<owner>/<hash>/<chunk>    a short list of sources, a manifest or a story
 //	gone/<job or load>             proof that a record was deleted on purpose
@@ -51,6 +52,8 @@ const (
 	blobPrefix    = "blob/"
 	gonePrefix    = "gone/"
 	shelfPrefix   = "shelf/"
+
+	interruptedPrefix = "interrupted/"
 )
 
 // tableID stands for a table in keys and in its loads' ids. DuckDB ignores case.

@@ -52,7 +52,8 @@ type pending struct {
 	// Sample has the lowest few of its files' retryMarks.
 	Sample []uint32 `cbor:",omitempty"`
 	// Relied is set if files were passed over because the table had them.
-	Relied earlierRows `cbor:",omitzero"`
+	Relied    earlierRows `cbor:",omitzero"`
+	Resumable bool        `cbor:",omitempty"`
 }
 
 // BeginLoad begins a load at the loader's site. End it with CommitLoad or AbandonLoad.
@@ -96,7 +97,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	begun.ID = loadID(id, h.Version)
 	begun.Notes = append(h.returning(begun), passedOver...)
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
-	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append)}, begun.Heals
+	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append), Resumable: offer.Resumable}, begun.Heals
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
@@ -386,7 +387,10 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 	if h.head, err = h.agreed(without(columns, load.hidden), load.Stats); err != nil {
 		return load, err
 	}
-	load.Since, load.Pending, load.Supersedes = h.Version+1, nil, h.superseded(load, begun.Sources)
+	if load.Supersedes, err = t.superseded(h, load, begun.Sources); err != nil {
+		return load, err
+	}
+	load.Since, load.Pending = h.Version+1, nil
 	t.delete(rivalPrefix + string(load.ID))
 	if open.onlyAdds() && len(h.Shapes) == shapes {
 		load.Since = sinceItsWrite
@@ -466,27 +470,6 @@ func (t *txn) stillNew(h history, begun Loading, p *pending) error {
 		return fmt.Errorf("another load added some of these files: table %s %w", h.Name, ErrChanged)
 	}
 	return nil
-}
-
-// AbandonLoad makes a load dead for good, so that its splits are deleted. A load
-// that has been committed stays as it is.
-func (l *Ledger) AbandonLoad(ctx context.Context, id piece.Owner) error {
-	table, ok := parseLoad(id)
-	if !ok {
-		return fmt.Errorf("%w: %q is not a load", ErrInvalid, id)
-	}
-	return l.update(ctx, func(t *txn) error {
-		h, err := t.history(table)
-		if load, found := h.load(id); err == nil && found && load.Since == 0 {
-			var partitions []string
-			for _, p := range load.Partitions {
-				partitions = append(partitions, p.Name)
-			}
-			t.bury(h, id)
-			t.extend(h.withSetback(load.Site, false, partitions))
-		}
-		return err
-	})
 }
 
 // bury deletes a load's records, and leaves the proof that it is dead.

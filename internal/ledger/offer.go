@@ -33,6 +33,8 @@ import (
 type Offer struct {
 	Sources []Source
 	Intent
+	// Resumable says that a rerun could reuse the load's splits, should it be interrupted.
+	Resumable bool
 	// OnlyHeal, if set, is why the site takes no new files. It is given before any load is opened.
 	OnlyHeal error
 	// Present has the hashed paths of all the files, offered or not, in the sources' Folders.

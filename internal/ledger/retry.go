@@ -1,6 +1,6 @@
 package ledger
 
-// A loader that is killed leaves its load open for a minute, and jobs and seals wait for it. This
+// A loader that is killed leaves its load open for a minute. Seals wait for it, and jobs even longer. This
 // file recognises the rerun, even if the folder has gained a file or had one corrected since.
 
 import (
@@ -26,11 +26,17 @@ func retrySample(sources []Source, appending bool) (sample []uint32) {
 	return slices.Clone(sample[:min(len(sample), mostMarks)])
 }
 
-// superseded gives the Files of the site's earlier open loads whose sampled files are all among a load's sources.
-func (h history) superseded(load Load, sources []Source) (files []piece.ID) {
-	var marks map[uint32]bool
+// superseded gives the Files of the site's earlier loads, open or interrupted, whose sampled files are all among a load's sources.
+func (t *txn) superseded(h history, load Load, sources []Source) (files []piece.ID, err error) {
+	tries, err := t.interruptions(h.id + "/")
 	for _, open := range h.loads {
-		if open.Pending == nil || open.Site != load.Site || open.Pending.Checked >= load.Pending.Checked || len(open.Pending.Sample) == 0 {
+		if open.Pending != nil {
+			tries = append(tries, interruptionOf(open))
+		}
+	}
+	var marks map[uint32]bool
+	for _, try := range tries {
+		if try.Site != load.Site || try.Checked >= load.Pending.Checked || len(try.Sample) == 0 {
 			continue
 		}
 		if marks == nil {
@@ -39,11 +45,11 @@ func (h history) superseded(load Load, sources []Source) (files []piece.ID) {
 				marks[retryMark(s, false)], marks[retryMark(s, true)] = true, true
 			}
 		}
-		if !slices.ContainsFunc(open.Pending.Sample, func(mark uint32) bool { return !marks[mark] }) {
-			files = append(files, open.Files)
+		if !slices.Contains(files, try.Files) && !slices.ContainsFunc(try.Sample, func(mark uint32) bool { return !marks[mark] }) {
+			files = append(files, try.Files)
 		}
 	}
-	return files
+	return files, err
 }
 
 // Brings reports whether a load has the files of another, given that one's Files.

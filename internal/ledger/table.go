@@ -91,7 +91,7 @@ type Load struct {
 	Healed bool `cbor:",omitempty"`
 	// StandsFor is the replacement whose rows it healed, if that could be reverted then. It is reverted with it.
 	StandsFor piece.Owner `cbor:",omitempty"`
-	// Supersedes has the Files of loads that were open when it was committed, and whose files it had too.
+	// Supersedes has the Files of loads that were open or interrupted when it was committed, and whose files it had too.
 	Supersedes []piece.ID `cbor:",omitempty"`
 	// Pending is set until it is committed.
 	Pending *pending `cbor:",omitempty"`

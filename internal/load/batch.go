@@ -68,14 +68,17 @@ type batch struct {
 	sources    []*source
 	splitBytes int64 // as in kernel.Conversion
 	splits     []*api.Split
+	// from is the earlier load that has the splits already, and stored says that this one has them now.
+	from   string
+	stored bool
 }
 
 // pack gathers small files, so that thousands of them make few splits. A large
-// one is a batch alone, and the kernel cuts it.
-func pack(sources []*source, nodes, slots int) (batches []*batch) {
+// one is a batch alone, and the kernel cuts it. Sizes go by the whole load, however little of it is left to do.
+func pack(whole, sources []*source, nodes, slots int) (batches []*batch) {
 	var all int64
 	sizer := Sizer{Slots: slots}
-	for _, s := range sources {
+	for _, s := range whole {
 		all += s.weight()
 		sizer.Add(s.partition, s.path, s.info.Size())
 	}

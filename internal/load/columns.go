@@ -44,7 +44,11 @@ func (l *loader) target() Target {
 
 func (l *loader) chooseColumns(ctx context.Context, sources []*source) error {
 	target := l.target()
-	chosen, err := Columns(ctx, l.pool, target, forKernel(sources))
+	inferred, err := l.infer(ctx, sources)
+	if err != nil {
+		return err
+	}
+	chosen, err := choose(ctx, l.pool, target, inferred)
 	if err != nil {
 		return err
 	}
@@ -71,8 +75,15 @@ type chooser struct {
 // Columns gives the sources' columns the types that the table will have. It refuses files that seem meant for another table.
 func Columns(ctx context.Context, pool *kernel.Pool, target Target, sources []kernel.Source) (Choice, error) {
 	inferred, err := pool.Infer(ctx, sources, target.Text, target.Extent)
-	if err != nil || len(inferred.Columns) == 0 {
+	if err != nil {
 		return Choice{}, err
+	}
+	return choose(ctx, pool, target, inferred)
+}
+
+func choose(ctx context.Context, pool *kernel.Pool, target Target, inferred kernel.Inference) (_ Choice, err error) {
+	if len(inferred.Columns) == 0 {
+		return Choice{}, nil
 	}
 	l, columns := chooser{target, inferred, pool}, inferred.Columns
 	if err := cmp.Or(l.refuseStrangers(), l.refuseUnpartitioned()); err != nil && !l.Healing {

@@ -26,40 +26,56 @@ import (
 	"braid/internal/piece"
 )
 
-// identify gives the source its id and its fingerprint. Header says whether a CSV file's first line is no row.
+// identify reads the source, and names it. Header says whether a CSV file's first line is no row.
 func (s *source) identify(ctx context.Context, pool *kernel.Pool, header bool) error {
-	file, err := os.Open(s.path)
+	hash, f, err := fingerprint(ctx, pool, s.path, header)
+	if err == nil {
+		s.name(hash, f)
+	}
+	return err
+}
+
+// name gives the source its id and its fingerprint, from what its bytes gave.
+func (s *source) name(hash []byte, f *api.Fingerprint) {
+	f.Path, f.Name, f.Folder = PathHash(s.real), s.nameInPartition(), s.overwrittenFolder()
+	s.hash, s.id, s.fingerprint = hash, piece.Name([]byte(s.real), hash), f
+}
+
+// undecodable marks a file that could be opened, but not read or decompressed to its end.
+type undecodable struct{ error }
+
+func (u undecodable) Unwrap() error { return u.error }
+
+// fingerprint gives a file's SHA-256, and as much of its fingerprint as comes from its bytes.
+func fingerprint(ctx context.Context, pool *kernel.Pool, path string, header bool) (hash []byte, f *api.Fingerprint, err error) {
+	file, err := os.Open(path)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer file.Close()
 	defer context.AfterFunc(ctx, func() { file.Close() })()
-	plain := UncompressedName(s.path)
+	plain := UncompressedName(path)
 	stored, content := sha256.New(), sha256.New()
 	rows := &rowSampler{skip: header && slices.Contains([]string{".csv", ".tsv"}, strings.ToLower(filepath.Ext(plain)))}
 	var sink io.Writer = rows
 	if isParquet(plain) {
 		sink = io.Discard
 	}
-	if plain == s.path {
+	if plain == path {
 		content = stored
 		_, err = io.Copy(io.MultiWriter(stored, sink), file)
 	} else {
 		err = decompress(io.MultiWriter(content, sink), io.TeeReader(file, stored))
 	}
 	if err != nil {
-		return fmt.Errorf("read %s: %w; correct the file or leave it out, and load again", s.path, err)
+		return nil, nil, undecodable{fmt.Errorf("read %s: %w; correct the file or leave it out, and load again", path, err)}
 	}
 	rows.endLine()
-	s.id = piece.Name([]byte(s.real), stored.Sum(nil))
-	s.fingerprint = &api.Fingerprint{
-		Content: content.Sum(nil)[:len(piece.ID{})], Path: PathHash(s.real), Name: s.nameInPartition(), Folder: s.overwrittenFolder(),
-		Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower,
-	}
+	f = &api.Fingerprint{Content: content.Sum(nil)[:len(piece.ID{})], Empty: len(rows.lowest) == 0, FirstRow: rows.first, Sample: rows.lowest, Narrower: rows.narrower}
 	if isParquet(plain) {
-		return s.sampleParquet(ctx, pool)
+		err = sampleParquet(ctx, pool, path, f)
 	}
-	return nil
+	return stored.Sum(nil), f, err
 }
 
 // Content gives what identify would for Fingerprint.Content, for a file whose hash is known.
@@ -240,8 +256,8 @@ func narrowerRows(row []byte) (hashes []uint64) {
 
 // sampleParquet samples only a file's first rows, since decoding all would cost half as much as loading them.
 // A file that has been written again, corrected or extended, nearly always begins as it did.
-func (s *source) sampleParquet(ctx context.Context, pool *kernel.Pool) error {
-	lines, err := pool.FirstRows(ctx, s.path)
+func sampleParquet(ctx context.Context, pool *kernel.Pool, path string, f *api.Fingerprint) error {
+	lines, err := pool.FirstRows(ctx, path)
 	if class := kernel.ClassOf(err); err != nil && class != kernel.Query && class != kernel.Input {
 		return err
 	}
@@ -249,9 +265,9 @@ func (s *source) sampleParquet(ctx context.Context, pool *kernel.Pool) error {
 	for _, line := range lines {
 		rows.add([]byte(line))
 	}
-	s.fingerprint.Narrower = rows.narrower
+	f.Narrower = rows.narrower
 	// If the file is at fault, conversion will say how.
-	s.fingerprint.Empty, s.fingerprint.FirstRow, s.fingerprint.Sample = err == nil && len(lines) == 0, rows.first, rows.lowest
+	f.Empty, f.FirstRow, f.Sample = err == nil && len(lines) == 0, rows.first, rows.lowest
 	return nil
 }
 

@@ -5,14 +5,18 @@
 // that write nothing is visible, and a load that is repeated adds only the files
 // that are new. Files whose splits the site has lost are loaded first, in a write
 // of their own that changes no row. Rows never leave the site.
+//
+// Where the files lie in a folder that the site's nodes share, the nodes do the
+// reading and converting (crew.go, reader.go). A load that was interrupted is
+// resumed by the same command (receipts.go).
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,6 +36,8 @@ const (
 	maxRounds = 5
 	// An open load that is never aborted only holds disk, until it expires.
 	abortLimit = 5 * time.Second
+	// stampsAtOnce hides the round trips to a file server, of which a large load has millions.
+	stampsAtOnce = 64
 )
 
 // A Spec says what to load.
@@ -48,6 +54,8 @@ type Spec struct {
 	Append, SkipLoaded bool
 	// Replace swaps the site's rows of the partitions that the paths name for the files' rows.
 	Replace bool
+	// Receipts, if set, is a folder in which to note what has been stored, so that a rerun can resume.
+	Receipts string
 	// Progress, if set, is called as the load goes on, never twice at once.
 	Progress func(Progress)
 }
@@ -63,6 +71,9 @@ type Progress struct {
 	Rows       int64  `json:"rows"`
 	Bytes      int64  `json:"bytes"`          // of the splits
 	Load       string `json:"load,omitempty"` // the id of the load that added them
+	// Of the new files, ResumedFiles had been stored by an interrupted load, and NodeFiles were converted by the site's nodes.
+	ResumedFiles int `json:"resumed_files,omitempty"`
+	NodeFiles    int `json:"node_files,omitempty"`
 	// Appended counts the new files that resemble loaded ones.
 	Appended int64 `json:"appended,omitempty"`
 	// HealedFiles were read to put HealedRows in place of lost ones. They are not among the new files.
@@ -77,8 +88,8 @@ type Progress struct {
 	Notes []string `json:"notes,omitempty"`
 }
 
-// Files loads files at the client's site: all that are new, or none. It converts
-// as many at once as the pool has slots. What it has healed is in the result even with an error.
+// Files loads files at the client's site: all that are new, or none. Those that the site's nodes do not
+// convert, it does, as many at once as the pool has slots. What it has healed is in the result even with an error.
 func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
 	var found finder
 	sources, err := found.find(spec.Paths)
@@ -90,20 +101,45 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 			return Progress{}, err
 		}
 	}
-	if err := inParallel(ctx, sources, func(ctx context.Context, s *source) error { return s.identify(ctx, pool, !spec.Text.Headerless()) }); err != nil {
+	cmd := &command{Spec: spec, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
+	if slices.ContainsFunc(cmd.receipts.read(), func(r receipt) bool { return r.Whole }) {
+		cmd.extent = textfile.Whole
+	}
+	if cmd.crew, err = newCrew(ctx, c, sources, pool.Slots()); err != nil {
+		return Progress{}, err
+	}
+	if err := cmd.describe(ctx, sources); err != nil {
 		return Progress{}, err
 	}
 	if err := refuseTwins(sources); err != nil {
 		return Progress{}, err
 	}
-	sofar := Progress{Skipped: len(sources), Notes: found.notes()}
-	for lost, extent := 0, textfile.Sample; len(sources) > 0; {
-		l := &loader{Spec: spec, pool: pool, extent: extent, progress: sofar}
-		switch err := l.run(ctx, c, sources); {
+	done, err := cmd.load(ctx, sources, Progress{Skipped: len(sources), Notes: found.notes()})
+	if err == nil {
+		cmd.receipts.settle(ctx, c)
+	}
+	done.Notes = slices.Concat(done.Notes, cmd.crew.notes())
+	return done, err
+}
+
+// A command is one call of Files, which may take several loads.
+type command struct {
+	Spec
+	client   *client.Client
+	pool     *kernel.Pool
+	crew     *crew
+	receipts *receiptBook
+	extent   textfile.Extent
+}
+
+func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
+	for lost := 0; len(sources) > 0; {
+		l := &loader{command: c, progress: sofar}
+		switch err := l.run(ctx, sources); {
 		// Most nights, the first rows and the table show all the types, and each file is read once. If a later row needs a
 		// wider type or has a new key, the load begins again with every row seen. A file that is wrong then fails again.
-		case kernel.ClassOf(err) == kernel.Input && extent == textfile.Sample:
-			extent = textfile.Whole
+		case kernel.ClassOf(err) == kernel.Input && c.extent == textfile.Sample:
+			c.extent = textfile.Whole
 		case errors.As(err, new(overtaken)) && lost+1 < maxRounds:
 			lost++
 		case err != nil:
@@ -113,7 +149,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 		default:
 			sofar = Progress{Notes: sofar.Notes, Skipped: l.progress.Skipped, HealedFiles: sofar.HealedFiles + l.progress.Files, HealedRows: sofar.HealedRows + l.progress.Rows}
 			sources = pick(sources, l.open.Later)
-			spec.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
+			c.Replace = false // only the repeat of a replacement heals, and what is left of it must not replace the rest
 		}
 	}
 	return sofar, nil
@@ -137,9 +173,9 @@ type overtaken struct{ error }
 
 func (o overtaken) Unwrap() error { return o.error }
 
-func inParallel[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+func inParallel[T any](ctx context.Context, limit int, items []T, do func(context.Context, T) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(max(4, runtime.GOMAXPROCS(0)))
+	group.SetLimit(limit)
 	for _, item := range items {
 		group.Go(func() error {
 			if err := ctx.Err(); err != nil {
@@ -153,10 +189,8 @@ func inParallel[T any](ctx context.Context, items []T, do func(context.Context, 
 
 // A loader is one try at a load.
 type loader struct {
-	Spec
-	pool   *kernel.Pool
+	*command
 	open   *client.Load
-	extent textfile.Extent
 	chosen Choice
 	dealt  atomic.Int32 // splits that have been given a number
 
@@ -164,16 +198,18 @@ type loader struct {
 	progress Progress
 }
 
-func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err error) {
+func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
+	offer.Resumable = l.receipts.resumable()
 	if offer.Present, err = presentBeside(all); err != nil {
 		return err
 	}
-	if l.open, err = c.BeginLoad(ctx, offer); connect.CodeOf(err) == connect.CodeInvalidArgument {
+	if l.open, err = l.client.BeginLoad(ctx, offer); connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)
 	} else if err != nil || l.open == nil {
 		return err
 	}
+	l.receipts.begin(l.open.Load.Id)
 	holding, release := context.WithCancel(ctx)
 	defer release()
 	go l.open.Hold(holding)
@@ -186,11 +222,18 @@ func (l *loader) run(ctx context.Context, c *client.Client, all []*source) (err 
 			p.InputBytes += s.info.Size()
 		}
 	})
-	if err = l.add(ctx, fresh); err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
-		defer cancel()
-		_ = l.open.Abort(ctx) // the first error is the one to tell
+	if err = l.add(ctx, fresh); err == nil {
+		l.receipts.end(false)
+		return nil
 	}
+	giveUp := l.open.Abort
+	if l.receipts.used {
+		giveUp = l.open.Interrupt
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
+	defer cancel()
+	stillOpen := giveUp(ctx) != nil // the first error is the one to tell
+	l.receipts.end(l.receipts.used || stillOpen)
 	return err
 }
 
@@ -217,28 +260,49 @@ func (l *loader) add(ctx context.Context, sources []*source) (err error) {
 	if err := l.chooseColumns(ctx, sources); err != nil {
 		return err
 	}
-	batches := pack(sources, int(l.open.Nodes), int(l.open.Slots))
-	if err := inParallel(ctx, batches, l.store); err != nil {
+	reused, left, err := l.reuse(ctx, sources)
+	if err != nil {
 		return err
 	}
-	for _, s := range sources {
-		if err := s.unchanged(); err != nil {
-			return err
-		}
+	batches := pack(sources, left, int(l.open.Nodes), int(l.open.Slots))
+	if err := inParallel(ctx, l.crew.slots(), batches, l.store); err != nil {
+		return err
 	}
-	var columns []*api.Column
-	for _, c := range l.chosen.Columns {
-		columns = append(columns, &api.Column{Name: c.Name, Type: c.Type})
+	if err := inParallel(ctx, stampsAtOnce, sources, func(_ context.Context, s *source) error { return s.unchanged() }); err != nil {
+		return err
 	}
-	var splits []*api.Split
-	for _, b := range batches {
-		splits = append(splits, b.splits...)
+	splits, err := splitsOf(slices.Concat(reused, batches), sources)
+	if err != nil {
+		return err
 	}
-	err = l.open.Commit(ctx, columns, splits)
+	err = l.open.Commit(ctx, l.columns(), splits)
 	if code := connect.CodeOf(err); connect.IsWireError(err) && (code == connect.CodeAborted || code == connect.CodeInvalidArgument) {
 		return overtaken{err}
 	}
 	return err
+}
+
+// splitsOf lists the batches' splits by partition. It checks that each source is in exactly one batch, which the site cannot.
+func splitsOf(batches []*batch, sources []*source) (splits []*api.Split, err error) {
+	slices.SortStableFunc(batches, func(a, b *batch) int { return cmp.Compare(a.sources[0].partition, b.sources[0].partition) })
+	times, packed := map[*source]int{}, 0
+	for _, b := range batches {
+		for _, s := range b.sources {
+			times[s]++
+		}
+		splits, packed = append(splits, b.splits...), packed+len(b.sources)
+	}
+	if packed != len(sources) || slices.ContainsFunc(sources, func(s *source) bool { return times[s] != 1 }) {
+		return nil, fmt.Errorf("a bug in braid: the load has %d files, but its batches have %d, of which %d differ; nothing was loaded", len(sources), packed, len(times))
+	}
+	return splits, nil
+}
+
+func (l *loader) columns() (columns []*api.Column) {
+	for _, c := range l.chosen.Columns {
+		columns = append(columns, &api.Column{Name: c.Name, Type: c.Type})
+	}
+	return columns
 }
 
 func (l *loader) note(change func(*Progress)) {
@@ -250,8 +314,48 @@ func (l *loader) note(change func(*Progress)) {
 	}
 }
 
-// store converts a batch, and has the site store its splits.
+// store has a batch converted, and its splits stored.
 func (l *loader) store(ctx context.Context, b *batch) error {
+	conversion := &api.Conversion{Load: l.open.Load, Columns: l.columns(), Declared: l.chosen.Declared, SplitBytes: b.splitBytes}
+	if b.sources[0].stamp != "" {
+		conversion.Index = l.dealt.Add(1)
+	}
+	nodeFiles := 0
+	if err := l.crew.do(ctx, task{
+		sources: b.sources,
+		request: &api.ReadFilesRequest{Text: api.TextOptionsOf(l.Text), Conversion: conversion},
+		accept: func(res *api.ReadFilesResponse) error {
+			b.splits, nodeFiles = res.Splits, len(b.sources)
+			return nil
+		},
+		local: func(ctx context.Context) error { return l.convert(ctx, b) },
+	}); err != nil {
+		return err
+	}
+	l.record(b, func(p *Progress) { p.NodeFiles += nodeFiles })
+	return nil
+}
+
+// record writes the receipt of a batch that is stored, and counts it.
+func (l *loader) record(b *batch, count func(*Progress)) {
+	r := receipt{Recipe: l.recipe(), Splits: b.splits, Whole: l.extent == textfile.Whole}
+	for _, s := range b.sources {
+		r.Sources = append(r.Sources, s.receiptKey())
+	}
+	l.receipts.add(r)
+	l.note(func(p *Progress) {
+		for _, s := range b.sources {
+			p.DoneBytes += s.info.Size()
+		}
+		for _, split := range b.splits {
+			p.Splits, p.Rows, p.Bytes = p.Splits+1, p.Rows+split.Rows, p.Bytes+split.File.GetSize()
+		}
+		count(p)
+	})
+}
+
+// convert does a batch in this process.
+func (l *loader) convert(ctx context.Context, b *batch) error {
 	dir, err := os.MkdirTemp("", "braid-load-")
 	if err != nil {
 		return err
@@ -263,32 +367,34 @@ func (l *loader) store(ctx context.Context, b *batch) error {
 	if err != nil {
 		return err
 	}
+	for _, s := range b.sources { // or the receipt would vouch for rows that its ids do not name
+		if err := s.unchanged(); err != nil {
+			return err
+		}
+	}
 	for _, c := range converted {
-		split, err := l.put(ctx, c, b.sources[0].partition)
+		file, err := l.put(ctx, c.Path)
 		if err != nil {
 			return fmt.Errorf("store a split of %s: %w", b.sources[0].path, err)
 		}
-		b.splits = append(b.splits, split)
-		l.note(func(p *Progress) { p.Splits, p.Rows, p.Bytes = p.Splits+1, p.Rows+split.Rows, p.Bytes+split.File.Size })
+		b.splits = append(b.splits, splitOf(c, b.sources[0].partition, file))
 	}
-	l.note(func(p *Progress) {
-		for _, s := range b.sources {
-			p.DoneBytes += s.info.Size()
-		}
-	})
 	return nil
 }
 
-func (l *loader) put(ctx context.Context, c kernel.Converted, partition string) (*api.Split, error) {
-	file, err := os.Open(c.Path)
+func (l *loader) put(ctx context.Context, path string) (*api.File, error) {
+	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	split := &api.Split{Rows: c.Rows, Partition: partition}
+	return l.open.Put(ctx, int(l.dealt.Add(1)), file)
+}
+
+func splitOf(c kernel.Converted, partition string, file *api.File) *api.Split {
+	split := &api.Split{File: file, Rows: c.Rows, Partition: partition}
 	for _, s := range c.Stats {
 		split.Stats = append(split.Stats, &api.ColumnStats{Column: s.Column, Min: []byte(s.Min), Max: []byte(s.Max), Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes, Sketch: s.Sketch})
 	}
-	split.File, err = l.open.Put(ctx, int(l.dealt.Add(1)), file)
-	return split, err
+	return split
 }

@@ -15,7 +15,7 @@ import (
 	"braid/internal/kernel"
 )
 
-// Whole loads need a site, and are tested in package service.
+// Whole loads need a site, and are tested in package service and in site_test.go.
 
 func must(t *testing.T, err error) {
 	t.Helper()
@@ -93,7 +93,7 @@ func TestBatchesAreFewButFeedEveryNodeAndMixNoPartitions(t *testing.T) {
 		for i := range c.files {
 			sources = append(sources, &source{path: "a.parquet", partition: fmt.Sprint("day=", i%c.partitions), info: info})
 		}
-		batches, packed := pack(sources, c.nodes, c.nodes), map[*source]bool{}
+		batches, packed := pack(sources, sources, c.nodes, c.nodes), map[*source]bool{}
 		for _, b := range batches {
 			for _, s := range b.sources {
 				if packed[s] || s.partition != b.sources[0].partition {
@@ -130,7 +130,8 @@ func TestSplitsGrowWithTheLoadAndLeaveWorkForEverySlot(t *testing.T) {
 	for nodes, ofSite := range map[int]float64{400: .40, 200: .20, 150: .15, 100: .10, 70: .07, 50: .05, 30: .03} {
 		for _, ofTable := range []float64{40, 24, 16, 12, 12} {
 			files := int(1.75e6 * ofSite * ofTable / 104)
-			batches := pack(parquetFiles(files, "day=1"), nodes, 8*nodes)
+			sources := parquetFiles(files, "day=1")
+			batches := pack(sources, sources, nodes, 8*nodes)
 			if splits += len(batches); len(batches) < 8*nodes || len(batches[0].sources)*8e6 > largestSplit || batches[0].splitBytes < int64(len(batches[0].sources))*8e6 {
 				t.Errorf("%d files at %d nodes are in %d batches, the first of %d files, cut at %d bytes", files, nodes, len(batches), len(batches[0].sources), batches[0].splitBytes)
 			}
@@ -144,7 +145,7 @@ func TestSplitsGrowWithTheLoadAndLeaveWorkForEverySlot(t *testing.T) {
 		days[i] = fmt.Sprintf("day=%d/hour=0", i)
 	}
 	for name, sources := range map[string][]*source{"a small load": parquetFiles(400, ""), "ninety small days": parquetFiles(90*400, days...)} {
-		if batches := pack(sources, 13, 13); slices.ContainsFunc(batches, func(b *batch) bool { return b.splitBytes != 0 }) {
+		if batches := pack(sources, sources, 13, 13); slices.ContainsFunc(batches, func(b *batch) bool { return b.splitBytes != 0 }) {
 			t.Errorf("%s has large splits", name)
 		}
 	}

@@ -24,6 +24,10 @@ type source struct {
 	// The site knows a file by these; see identify.
 	id          piece.ID
 	fingerprint *api.Fingerprint
+	hash        []byte // the SHA-256 of its bytes
+	// stamp is set if the site's nodes may read it, and found once one has.
+	stamp string
+	found nodeFindings
 }
 
 func isParquet(path string) bool { return strings.EqualFold(filepath.Ext(path), ".parquet") }

@@ -51,7 +51,7 @@ func (b bench) read(t *testing.T, dir string, target Target) ([]piece.Column, st
 		return nil, "", err
 	}
 	var reads []string
-	for _, batch := range pack(sources, 1, 1) {
+	for _, batch := range pack(sources, sources, 1, 1) {
 		splits, err := b.pool.Convert(t.Context(), target.Conversion(forKernel(batch.sources), chosen, t.TempDir()))
 		if err != nil {
 			return nil, "", err

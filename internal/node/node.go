@@ -89,7 +89,7 @@ func Run(ctx context.Context, c Config) error {
 	surveyor := survey.New(survey.Config{Mesh: m, Ledger: book, Data: c.Data, Links: worker.Carrier().Stats, Docket: driving.Docket, Stock: leading.Stock, Seats: seat.Standings})
 	web.Register(m, gate, surveyor)
 	service.Register(service.Config{
-		Mesh: m, Ledger: book, Store: files, Pool: pool, Gate: gate, Programs: c.Programs,
+		Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places, Gate: gate, Programs: c.Programs,
 		BackUp: seat.Backup, Desk: desk, Survey: surveyor, Locate: site.Locate, LocateOwned: site.LocateOwned, Ask: driver.Ask,
 	})
 	attach.Serve(ctx, attach.Config{Mesh: m, Ledger: book, Store: files, Pool: pool, Places: places})

@@ -161,6 +161,10 @@ func (p *Places) Fetch(ctx context.Context, name, version, to string) (piece.Fil
 	if err != nil {
 		return piece.File{}, err
 	}
+	return fetch(ctx, name, to, func(ctx context.Context, w io.Writer) error { return place.read(ctx, name, version, w) })
+}
+
+func fetch(ctx context.Context, name, to string, read func(context.Context, io.Writer) error) (piece.File, error) {
 	file, err := os.Create(to)
 	if err != nil {
 		return piece.File{}, err
@@ -169,7 +173,7 @@ func (p *Places) Fetch(ctx context.Context, name, version, to string) (piece.Fil
 	defer cancel(nil)
 	sum, moved := sha256.New(), &meter{ctx: ctx, stall: time.AfterFunc(stallLimit, func() { cancel(errStalled) })}
 	defer moved.stall.Stop()
-	err = errors.Join(place.read(ctx, name, version, io.MultiWriter(moved, file, sum)), file.Close())
+	err = errors.Join(read(ctx, io.MultiWriter(moved, file, sum)), file.Close())
 	if errors.Is(err, ErrChanged) {
 		return piece.File{}, fmt.Errorf("%s %w", name, ErrChanged)
 	} else if err != nil {

@@ -44,7 +44,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
-	offer := ledger.Offer{Sources: sources, Intent: intent, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Lost: s.lostHere}
+	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Lost: s.lostHere}
 	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err
@@ -187,14 +187,20 @@ func (s *Service) RenewLoad(ctx context.Context, req *api.Load) (*api.Done, erro
 
 // AbortLoad gives up a load that was not committed.
 func (s *Service) AbortLoad(ctx context.Context, req *api.AbortLoadRequest) (*api.Done, error) {
-	if _, open, err := s.findLoad(ctx, req.Load); errors.Is(err, ledger.ErrNotFound) {
-		return new(api.Done), nil
-	} else if err != nil || !open {
-		return new(api.Done), err
-	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	return new(api.Done), s.Ledger.AbandonLoad(ctx, piece.Owner(req.Load.Id))
+	switch load, open, err := s.findLoad(ctx, req.Load); {
+	case errors.Is(err, ledger.ErrNotFound) && req.KeepSplits:
+		return new(api.Done), nil
+	case errors.Is(err, ledger.ErrNotFound):
+		return new(api.Done), s.Ledger.ReleaseInterrupted(ctx, piece.Owner(req.Load.Id), s.site)
+	case err != nil || !open:
+		return new(api.Done), err
+	case req.KeepSplits:
+		return new(api.Done), s.Ledger.InterruptLoad(ctx, load.ID)
+	default:
+		return new(api.Done), s.Ledger.AbandonLoad(ctx, load.ID)
+	}
 }
 
 func parseAll[From, To any](from []From, parse func(From) (To, error)) (to []To, err error) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -13,6 +14,7 @@ import (
 	"braid/api"
 	"braid/internal/crash"
 	"braid/internal/deal"
+	"braid/internal/ledger"
 	"braid/internal/piece"
 	"braid/internal/store"
 )
@@ -47,6 +49,31 @@ func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api
 	nodes, err := deal.Split(ctx, s.Mesh, s.Store, hold, uint32(head.Index), spool)
 	crash.SplitStored.Reach()
 	return &api.PutSplitResponse{Nodes: each(nodes, text)}, err
+}
+
+// reusedAtOnce bounds a call of ReuseSplits.
+const reusedAtOnce = 1024
+
+// ReuseSplits has the holders of an earlier load's splits keep them for an open load too.
+func (s *Service) ReuseSplits(ctx context.Context, req *api.ReuseSplitsRequest) (*api.ReuseSplitsResponse, error) {
+	files, err := parseAll(req.Files, parseFile)
+	if err := cmp.Or(s.checkOpen(ctx, req.Load), err); err != nil {
+		return nil, err
+	}
+	from, to := piece.Owner(req.From), piece.Owner(req.Load.Id)
+	if !ledger.OfOneTable(from, to) || len(files) > reusedAtOnce {
+		return nil, invalid("a load may reuse only the splits of a load of its own table, and %d at a time", reusedAtOnce)
+	}
+	holders, err := s.LocateOwned(ctx, s.Mesh, s.site, map[piece.Owner][]piece.Hash{from: each(files, func(f piece.File) piece.Hash { return f.Hash })})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("find the splits of %s: %w", from, err))
+	}
+	for _, file := range files {
+		if found, err := deal.Again(ctx, s.Mesh, s.Store, from, store.Hold{Owner: to, File: file, Durable: true}, holders[file.Hash]); !found || err != nil {
+			return new(api.ReuseSplitsResponse), err
+		}
+	}
+	return &api.ReuseSplitsResponse{Reused: true}, nil
 }
 
 func receive(stream *connect.ClientStream[api.PutSplitRequest], file piece.File, to io.Writer) error {

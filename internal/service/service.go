@@ -20,8 +20,10 @@ import (
 	"braid/internal/job"
 	"braid/internal/kernel"
 	"braid/internal/ledger"
+	"braid/internal/load"
 	"braid/internal/membership"
 	"braid/internal/mesh"
+	"braid/internal/origin"
 	"braid/internal/piece"
 	"braid/internal/store"
 	"braid/internal/survey"
@@ -49,6 +51,8 @@ type Config struct {
 	Ledger *ledger.Ledger
 	Store  *store.Store
 	Pool   *kernel.Pool
+	// Places are the folders in which this node may read a loader's files.
+	Places *origin.Places
 	Gate   *auth.Gate
 	Desk   *membership.Desk
 	Survey *survey.Surveyor
@@ -68,6 +72,7 @@ type Config struct {
 type Service struct {
 	Config
 	site      piece.Site
+	reader    *load.Reader
 	farAsks   *rate.Limiter
 	manifests *lru.Cache[ledger.JobID, piece.Manifest]
 	outputs   *lru.Cache[ledger.JobID, *api.Relation]
@@ -84,12 +89,14 @@ func Register(config Config) {
 	s.manifests, _ = lru.New[ledger.JobID, piece.Manifest](cachedManifests) // fails only for a size below 1
 	s.outputs, _ = lru.New[ledger.JobID, *api.Relation](cachedOutputs)
 	s.readings, _ = lru.New[reading, time.Time](auditedReads)
+	s.reader = load.NewReader(s.Mesh, s.Store, s.Pool, s.Places)
+	mesh.Serve(s.Mesh, readFilesMethod, s.readFilesHere)
 	for procedure, role := range roles {
 		limit := maxRequest
 		switch {
 		case procedure == api.BraidBeginLoadProcedure:
 			limit = maxLoadRequest
-		case procedure == api.BraidListSplitsProcedure, procedure == api.BraidCommitLoadProcedure:
+		case procedure == api.BraidListSplitsProcedure, procedure == api.BraidCommitLoadProcedure, procedure == api.BraidReadFilesProcedure:
 			limit = maxPageRequest
 		case procedure == api.BraidSubmitProcedure && config.Programs:
 			limit += maxProgram
@@ -118,6 +125,9 @@ var roles = map[string]auth.Role{
 	api.BraidDropProcedure:        auth.Submit, // of a table: Administer
 	api.BraidBeginLoadProcedure:   auth.Load,
 	api.BraidPutSplitProcedure:    auth.Load,
+	api.BraidReuseSplitsProcedure: auth.Load,
+	api.BraidReadersProcedure:     auth.Load,
+	api.BraidReadFilesProcedure:   auth.Load,
 	api.BraidListSplitsProcedure:  auth.Load,
 	api.BraidCommitLoadProcedure:  auth.Load,
 	api.BraidRevertProcedure:      auth.Load, // in a sealed partition: Administer

@@ -25,7 +25,8 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 	if change := (keep.Policy{
 		Outputs: req.Outputs.AsDuration(), Unnamed: req.Unnamed.AsDuration(), Replaced: req.Replaced.AsDuration(),
 		History: req.History.AsDuration(), DarkSite: req.DarkSite.AsDuration(), AbsentNode: req.AbsentNode.AsDuration(), IdleLoad: req.IdleLoad.AsDuration(),
-		LedgerQuota: req.LedgerQuota,
+		InterruptedLoad: req.InterruptedLoad.AsDuration(),
+		LedgerQuota:     req.LedgerQuota,
 	}); change != (keep.Policy{}) {
 		err := auth.From(ctx).Need(auth.Administer)
 		if err == nil {
@@ -53,7 +54,8 @@ func (s *Service) Keep(ctx context.Context, req *api.Policy) (*api.Policy, error
 		Limits:  api.LimitsOf(limits),
 		Outputs: durationpb.New(p.Outputs), Unnamed: durationpb.New(p.Unnamed), Replaced: durationpb.New(p.Replaced),
 		History: durationpb.New(p.History), DarkSite: durationpb.New(p.DarkSite), AbsentNode: durationpb.New(p.AbsentNode), IdleLoad: durationpb.New(p.IdleLoad),
-		LedgerQuota: p.LedgerQuota,
+		InterruptedLoad: durationpb.New(p.InterruptedLoad),
+		LedgerQuota:     p.LedgerQuota,
 	}, err
 }
 

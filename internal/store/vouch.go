@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	vouchMethod = "store.Vouch"
+	vouchMethod   = "store.Vouch"
+	inheritMethod = "store.Inherit"
 	// vouchAtOnce bounds the wait for a node that is paused.
 	vouchAtOnce = 100
 	slowSync    = 100 * time.Millisecond
@@ -36,7 +37,31 @@ func Vouch(ctx context.Context, m *mesh.Mesh, node piece.Node, holds []Hold) (so
 	return sound, nil
 }
 
+// A bequest asks for a hold on a file that another owner has.
+type bequest struct {
+	From piece.Owner
+	Hold Hold
+}
+
+// Inherit is Vouch for one file, and only if the node holds it for the given owner.
+func Inherit(ctx context.Context, m *mesh.Mesh, node piece.Node, from piece.Owner, h Hold) (sound bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, longPatience+readTime(h.Size)+slowSync)
+	defer cancel()
+	found, err := mesh.Call[bequest, bool](ctx, m, node, inheritMethod, &bequest{from, h})
+	return err == nil && *found, err
+}
+
 func serveVouch(m *mesh.Mesh, s *Store) {
+	mesh.Serve(m, inheritMethod, func(ctx context.Context, b *bequest) (*bool, error) {
+		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
+			return nil, fmt.Errorf("%s may have files held only inside its own site", caller)
+		}
+		if !s.isDurable(b.From, b.Hold.Hash) {
+			return new(false), nil
+		}
+		found, err := s.Link(b.Hold)
+		return &found, err
+	})
 	mesh.Serve(m, vouchMethod, func(ctx context.Context, holds *[]Hold) (*[]Hold, error) {
 		if caller := mesh.Caller(ctx); caller.Site() != m.Self().Site() {
 			return nil, fmt.Errorf("%s may have files held only inside its own site", caller)

@@ -23,7 +23,7 @@ const (
 // NoType is the type of a column that has held no value.
 const NoType = `"NULL"`
 
-// A Shape sums up all the values of a column, or all the rows of some files. Its fields are exported only for gob.
+// A Shape sums up all the values of a column, or all the rows of some files. Its fields are exported only to be encoded.
 type Shape struct {
 	Name   string
 	Kinds  kind

@@ -65,23 +65,47 @@ func (r *run) turnOver(ctx context.Context, batch int) error {
 	return err
 }
 
-// arrive repeats a batch's load until it works, as a cron job would.
+// arrive repeats a batch's load until it works, as a cron job would. Odd batches lie where
+// the site's nodes convert them. The first loader of two batches in four is killed, and the next resumes.
 func (r *run) arrive(ctx context.Context, site piece.Site, batch int) error {
 	dir := filepath.Join(r.cluster.Dir(), "arrivals", fmt.Sprint("batch=", batch))
+	args := []string{"load", "arrivals", dir}
+	if batch%2 == 1 {
+		dir = filepath.Join(r.shared, filepath.Base(dir))
+		args = []string{"load", "--workers", "1", "arrivals", dir}
+	}
 	defer os.RemoveAll(dir)
 	if err := writeBatch(dir, batch); err != nil {
 		return err
 	}
 	r.mark(batch, func(l *life) *float64 { return &l.loading })
-	for {
+	for kill := batch%4 >= 2; ; kill = false {
 		began := r.now()
-		printed, err := r.cluster.Braid(ctx, site, "load", "arrivals", dir)
+		alive, end := context.WithCancel(ctx)
+		if kill {
+			go r.killOnReceipt(alive, end)
+		}
+		printed, err := r.cluster.Braid(alive, site, args...)
+		end()
 		r.note(Entry{Began: began, Who: "loader", What: "load", Site: string(site), Sent: filepath.Base(dir), Got: printed, Error: text(err)})
 		if err == nil {
 			r.mark(batch, func(l *life) *float64 { return &l.loaded })
 		}
 		if !cluster.Sleep(ctx, time.Second) || err == nil {
 			return err
+		}
+	}
+}
+
+// killOnReceipt ends a loader as soon as any has noted that some of its files are stored.
+func (r *run) killOnReceipt(ctx context.Context, kill func()) {
+	began := time.Now()
+	for cluster.Sleep(ctx, 5*time.Millisecond) {
+		receipts, _ := filepath.Glob(filepath.Join(r.cluster.CacheDir(), "braid", "loads", "*"))
+		for _, path := range receipts {
+			if info, err := os.Stat(path); err == nil && info.Size() > 0 && info.ModTime().After(began) {
+				kill()
+			}
 		}
 	}
 }

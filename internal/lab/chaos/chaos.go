@@ -23,6 +23,7 @@ import (
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/freight"
 	"braid/internal/lab/scenario"
+	"braid/internal/origin"
 	"braid/internal/piece"
 )
 
@@ -49,6 +50,7 @@ type run struct {
 	Options
 	*record
 	cluster *cluster.Cluster
+	shared  string // a folder that the nodes may read
 	user    *cluster.User
 	sites   []scenario.Site
 	holders []scenario.Site // those with input; the others may be wiped whole
@@ -99,8 +101,15 @@ func (r *run) start(ctx context.Context, draw *rand.Rand) (err error) {
 		links[i].Mbps, links[i].RTTms = []float64{4, 8, 16, 40}[draw.IntN(4)], float64(20+draw.IntN(180))
 	}
 	r.note(Entry{Who: "lab", What: "start", Sent: map[string]any{"seed": r.Seed, "sites": r.sites, "links": links}})
+	if r.shared, err = filepath.Abs(filepath.Join(r.Out, "shared")); err != nil {
+		return err
+	}
+	attach := map[piece.Site]origin.Config{}
+	for _, site := range r.holders {
+		attach[site.Name] = origin.Config{Folders: []string{r.shared}}
+	}
 	r.cluster, err = cluster.Start(ctx, cluster.Config{
-		Sites: r.sites, Links: links, Program: r.Program, Logs: filepath.Join(r.Out, "logs"), MemoryDisks: true, Programs: true,
+		Sites: r.sites, Links: links, Program: r.Program, Logs: filepath.Join(r.Out, "logs"), MemoryDisks: true, Programs: true, Attach: attach,
 	})
 	return err
 }
@@ -118,7 +127,8 @@ func (r *run) load(ctx context.Context) (err error) {
 	}
 	// Replaced outputs are then deleted among the faults, and not a minute after them. Likewise, sites
 	// that are dark for a few seconds have their outputs copied again, and leave a surplus when they return.
-	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--replaced", "2s", "--dark-site", "1s", "--absent-node", "10s"); err != nil {
+	// An interrupted load's splits last long enough to be resumed, and go before the run looks for leftovers.
+	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--replaced", "2s", "--dark-site", "1s", "--absent-node", "10s", "--interrupted-load", "20s"); err != nil {
 		return err
 	}
 	r.input = map[piece.Site][]string{}

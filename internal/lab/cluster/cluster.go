@@ -144,8 +144,11 @@ func (c *Cluster) Dir() string { return c.folder.path }
 // CrashDir is where to arm the crash points of the cluster's processes.
 func (c *Cluster) CrashDir() string { return filepath.Join(c.Dir(), "crash") }
 
+// CacheDir stands for the user's own, where loaders keep their receipts.
+func (c *Cluster) CacheDir() string { return filepath.Join(c.Dir(), "cache") }
+
 func (c *Cluster) environment(more ...string) []string {
-	return slices.Concat(os.Environ(), []string{crash.DirEnv + "=" + c.CrashDir()}, c.Env, more)
+	return slices.Concat(os.Environ(), []string{crash.DirEnv + "=" + c.CrashDir(), "XDG_CACHE_HOME=" + c.CacheDir()}, c.Env, more)
 }
 
 // Nodes returns the node that is named "site/N", or all those of a site, or

@@ -1,0 +1,172 @@
+package load
+
+// This file is a node's part in a load. The loader's is in crew.go.
+
+import (
+	"bytes"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"braid/api"
+	"braid/internal/crash"
+	"braid/internal/deal"
+	"braid/internal/fair"
+	"braid/internal/kernel"
+	"braid/internal/mesh"
+	"braid/internal/origin"
+	"braid/internal/piece"
+	"braid/internal/store"
+	"braid/internal/textfile"
+)
+
+// A Reader describes and converts files in shared folders, for the loaders of its node's site.
+//
+// It works on private copies. The kernel then opens no path that a user chose, and
+// the bytes that were hashed are the bytes that are parsed, whatever is written meanwhile.
+type Reader struct {
+	mesh   *mesh.Mesh
+	store  *store.Store
+	pool   *kernel.Pool
+	places *origin.Places
+	turns  *fair.Semaphore
+}
+
+// NewReader makes a node's reader.
+func NewReader(m *mesh.Mesh, files *store.Store, pool *kernel.Pool, places *origin.Places) *Reader {
+	r := &Reader{mesh: m, store: files, pool: pool, places: places}
+	r.turns = fair.NewSemaphore(r.Slots())
+	return r
+}
+
+// Slots is how many of the node's slots all loads together may use, with users taking turns. A conversion
+// queues for its slot with the jobs' tasks but cannot be paused, so the other half is left to those.
+func (r *Reader) Slots() int { return (r.pool.Slots() + 1) / 2 }
+
+// Read carries out a request whose options, partitions and types have been checked.
+func (r *Reader) Read(ctx context.Context, req *api.ReadFilesRequest) (*api.ReadFilesResponse, error) {
+	leave, err := r.turns.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	dir, err := r.store.TempDir()
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	copies, hashes, err := r.fetch(ctx, req.Files, dir)
+	if err != nil {
+		return nil, err
+	}
+	res := new(api.ReadFilesResponse)
+	if req.Conversion != nil {
+		res.Splits, err = r.convert(ctx, req, copies, dir)
+	} else {
+		res.Files, err = r.describe(ctx, req, copies, hashes)
+	}
+	if isFilesFault(err) {
+		return &api.ReadFilesResponse{Malformed: true}, nil
+	}
+	return res, err
+}
+
+func isFilesFault(err error) bool {
+	class := kernel.ClassOf(err)
+	return class == kernel.Input || class == kernel.Query || errors.As(err, new(undecodable))
+}
+
+func (r *Reader) fetch(ctx context.Context, files []*api.SharedFile, dir string) (copies []kernel.Source, hashes []piece.Hash, err error) {
+	var size int64
+	for _, f := range files {
+		size += f.Size
+	}
+	if share := r.store.Free() / int64(2*r.Slots()); size > share { // the splits need room too
+		return nil, nil, fmt.Errorf("its disk has no room for a copy of %d bytes of files", size)
+	}
+	for i, f := range files {
+		if !kernel.Loadable(f.Path) {
+			return nil, nil, Unloadable(f.Path)
+		}
+		local := filepath.Join(dir, fmt.Sprint(i, formatSuffix(f.Path)))
+		fetched, err := r.places.FetchShared(ctx, f.Path, f.Stamp, IsHidden, local)
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(f.Hash) > 0 && !bytes.Equal(f.Hash, fetched.Hash[:]) {
+			return nil, nil, fmt.Errorf("read %s: %w", f.Path, origin.ErrOtherFile)
+		}
+		copies, hashes = append(copies, kernel.Source{Path: local, Partition: f.Partition}), append(hashes, fetched.Hash)
+	}
+	return copies, hashes, nil
+}
+
+// formatSuffix is as much of a loadable file's name as says its format, such as .csv.gz.
+func formatSuffix(path string) string {
+	plain := UncompressedName(path)
+	return filepath.Ext(plain) + path[len(plain):]
+}
+
+// describe infers each file's columns by itself, since only the site's answer will show which files are new.
+func (r *Reader) describe(ctx context.Context, req *api.ReadFilesRequest, copies []kernel.Source, hashes []piece.Hash) (all []*api.FileDescription, err error) {
+	extent, text := textfile.Sample, req.Text.Options()
+	if req.Whole {
+		extent = textfile.Whole
+	}
+	for i, local := range copies {
+		d := &api.FileDescription{Hash: hashes[i][:]}
+		if _, d.Fingerprint, err = fingerprint(ctx, r.pool, local.Path, !text.Headerless()); err != nil {
+			return nil, err
+		}
+		// A malformed file is no error yet: the table may have it already, and then it is passed over.
+		if found, err := r.pool.Inspect(ctx, copies[i:i+1], text, extent); err == nil {
+			d.Findings = encodeFindings(found)
+		} else if !isFilesFault(err) {
+			return nil, err
+		}
+		all = append(all, d)
+	}
+	return all, nil
+}
+
+func (r *Reader) convert(ctx context.Context, req *api.ReadFilesRequest, copies []kernel.Source, dir string) (splits []*api.Split, err error) {
+	c := req.Conversion
+	converted, err := r.pool.Convert(ctx, kernel.Conversion{
+		Sources: copies, Columns: api.Columns(c.Columns), Declared: c.Declared, Text: req.Text.Options(), Dir: dir, SplitBytes: c.SplitBytes, InTurn: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	for n, each := range converted {
+		file, err := Store(ctx, r.mesh, r.store, piece.Owner(c.Load.GetId()), int(c.Index)+n, each.Path)
+		if err != nil {
+			return nil, fmt.Errorf("store a split of %s: %w", req.Files[0].Path, err)
+		}
+		splits = append(splits, splitOf(each, copies[0].Partition, &api.File{Hash: file.Hash[:], Size: file.Size}))
+		crash.SplitStored.Reach()
+	}
+	slog.Debug("converted files for a load", "load", c.Load.GetId(), "files", len(copies), "splits", len(splits))
+	return splits, nil
+}
+
+// Store deals a local file to the site's nodes, as a load's index'th split.
+func Store(ctx context.Context, m *mesh.Mesh, own *store.Store, load piece.Owner, index int, local string) (piece.File, error) {
+	split, err := os.Open(local)
+	if err != nil {
+		return piece.File{}, err
+	}
+	defer split.Close()
+	sum := sha256.New()
+	size, err := io.Copy(sum, split)
+	if err != nil {
+		return piece.File{}, err
+	}
+	hold := store.Hold{Owner: load, File: piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: size}, Durable: true}
+	_, err = deal.Split(ctx, m, own, hold, uint32(index), split)
+	return hold.File, err
+}
