@@ -75,7 +75,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Loading again](reloading.md): refuse a file that resembles a loaded one; heal and replace by swapping loads; compare with a bounded part of history
 - [Lists of splits](split-lists.md): files, pruned by load, page and split; a load's source files are listed at every site, since a digest cannot heal
 - [How large a split is](split-size.md): it grows with its load, to 256 MB, once there is one for every slot; the reference night has 58,000
-- [Loading](loading.md): a file is known by its path and its bytes; tiny files go in parallel lots
+- [Spreading and resuming a load](spread-loads.md): nodes read what they can prove is the loader's file, and the loader does the rest; a rerun is a new load that takes over stored splits
 - [Reading text strictly](strict-reading.md): Go parses and DuckDB only casts, at 1.2 times the CPU for CSV; two parsers would have been faster, but must agree for ever
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port

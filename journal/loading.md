@@ -16,6 +16,7 @@ The last fails only after something that the user did and can see, and the help 
 equal loads at once are settled by the commit, and the loser begins again and finds nothing new.
 
 Files are converted in the client's process, so that no node parses a user's text, and an error can name the user's own path.
+That is now so only for files [outside the site's shared folders](spread-loads.md).
 
 ## Thousands of tiny files
 
