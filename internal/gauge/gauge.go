@@ -8,52 +8,34 @@
 package gauge
 
 import (
+	"cmp"
 	"time"
 
 	"braid/internal/order"
 	"braid/internal/piece"
 )
 
-// A Gauge knows the links of any number of sites. Its zero value knows of none.
-type Gauge struct {
-	links map[[2]piece.Site]*link
-}
+// A Gauge knows the links of any number of sites, by sender and receiver.
+type Gauge map[[2]piece.Site]link
 
 type link struct {
-	rate   int64 // as last read
 	swings swings
 	cuts   cuts
 }
 
 // Read takes the present readings of a site's outgoing links.
-func (g *Gauge) Read(now time.Duration, from piece.Site, readings map[piece.Site]order.Link) {
+func (g Gauge) Read(now time.Duration, from piece.Site, readings map[piece.Site]order.Link) {
 	for to, reading := range readings {
-		l := g.link(from, to)
+		l := g[[2]piece.Site{from, to}]
 		l.cuts.read(now, reading.Down)
-		if reading.Rate != 0 { // or else a new lead has measured nothing yet
-			l.rate = reading.Rate
-		}
-		l.swings.read(now, float64(l.rate))
+		l.swings.read(now, cmp.Or(float64(reading.Rate), l.swings.rate)) // a new lead has measured nothing yet
+		g[[2]piece.Site{from, to}] = l
 	}
-}
-
-func (g *Gauge) link(from, to piece.Site) *link {
-	if g.links == nil {
-		g.links = map[[2]piece.Site]*link{}
-	}
-	ends := [2]piece.Site{from, to}
-	if g.links[ends] == nil {
-		g.links[ends] = &link{}
-	}
-	return g.links[ends]
 }
 
 // Rate is the bytes a second to plan a link's work with, or 0 if it has never
 // been measured. It is shaky if it has lately been cut again and again.
-func (g *Gauge) Rate(now time.Duration, from, to piece.Site) (rate float64, shaky bool) {
-	l := g.links[[2]piece.Site{from, to}]
-	if l == nil {
-		return 0, false
-	}
+func (g Gauge) Rate(now time.Duration, from, to piece.Site) (rate float64, shaky bool) {
+	l := g[[2]piece.Site{from, to}]
 	return l.swings.steady(now), l.cuts.shaky(now)
 }

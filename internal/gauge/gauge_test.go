@@ -9,7 +9,7 @@ import (
 )
 
 func TestAFlapIsAveragedAndALastingChangeIsNot(t *testing.T) {
-	var g Gauge
+	g := Gauge{}
 	var now time.Duration
 	for _, phase := range []struct {
 		rate, seconds int64
@@ -34,7 +34,7 @@ func TestAFlapIsAveragedAndALastingChangeIsNot(t *testing.T) {
 }
 
 func TestALinkIsShakyFromItsSecondCutUntilItHasRested(t *testing.T) {
-	var g Gauge
+	g := Gauge{}
 	var now time.Duration
 	for i, want := range []bool{false, false, true, true, true, true} {
 		now += 5 * time.Second

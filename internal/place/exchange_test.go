@@ -67,7 +67,7 @@ func (e *exchange) eachHop(route Route, g Group, visit func(link *Link, bytes in
 			visit(&e.Links[at][route.Next[at]], bytes)
 		}
 	}
-	visit(&e.Links[route.Reducer][route.Copy[0]], g.Out)
+	visit(&e.Links[route.Reducer][route.Copy], g.Out)
 }
 
 func (e *exchange) start(route Route, g *Group) {
@@ -89,7 +89,7 @@ func (e *exchange) arrive(site int, p *parcel) {
 		if p.awaited--; p.awaited > 0 {
 			return
 		}
-		to, p.size = p.Copy[0], p.out
+		to, p.size = p.Copy, p.out
 	}
 	p.left = p.size
 	e.queues[site][to] = append(e.queues[site][to], p)

@@ -79,9 +79,8 @@ func (m *model) cost(t tariff, d *demand, w way) float64 {
 
 // quote is what one member pays for an option at the posted prices.
 func (m *model) quote(o *option) (cost float64) {
-	price := m.price
 	for _, u := range o.uses {
-		cost += price[u.resource] * u.bytes
+		cost += m.price[u.resource] * u.bytes
 	}
 	return cost
 }
@@ -178,16 +177,6 @@ func (m *model) level(k *kind) {
 			m.pour(k, o, near)
 		}
 	}
-}
-
-func leastOf(options []*option, cost func(*option) float64) (best *option) {
-	var lowest float64
-	for _, o := range options {
-		if c := cost(o); best == nil || c < lowest {
-			best, lowest = o, c
-		}
-	}
-	return best
 }
 
 // pour moves members from one option to another until the two cost the same.

@@ -12,7 +12,6 @@ type Gate struct {
 
 // NewGate opens a gate on the problem's links, behind their Backlog.
 func NewGate(p Problem, horizon time.Duration) *Gate {
-	p.Overlap = nil
 	return &Gate{net: newNetwork(&p), horizon: horizon.Seconds()}
 }
 
@@ -31,11 +30,7 @@ func (g *Gate) Admit(group Group, route Route) bool {
 	for s, bytes := range group.Held {
 		d.held[s] = float64(bytes)
 	}
-	w := way{tree: newTree(route.Reducer, route.Next), copy: -1}
-	if len(route.Copy) > 0 {
-		w.copy = route.Copy[0]
-	}
-	g.uses = net.uses(g.uses[:0], &d, w)
+	g.uses = net.uses(g.uses[:0], &d, way{tree: newTree(route.Reducer, route.Next), copy: route.Copy})
 	var queue, weight float64
 	for _, u := range g.uses {
 		if r := u.resource; net.isLink(r) {

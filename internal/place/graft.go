@@ -62,8 +62,8 @@ func (g *graft) move(s int) (moved bool) {
 	if was != g.root {
 		g.bundleUp()
 	}
-	onward := g.onward(&branch)
-	size := g.sent(&branch)
+	onward := onward{graft: g, branch: &branch, known: only(g.root)}
+	size := branch.sent()
 	best, lowest := was, (g.carry(g.tariff, s, was, size)+onward.from(was))*worthGrafting
 	for to := range (g.live[s] &^ only(was)).all() {
 		if cost := g.carry(g.tariff, s, to, size); cost < lowest {
@@ -79,7 +79,8 @@ func (g *graft) move(s int) (moved bool) {
 	return best != was
 }
 
-func (g *graft) sent(b *bundle) float64 {
+// sent is the bytes that a relay passes on: the bundle merged, if that is worth a task.
+func (b *bundle) sent() float64 {
 	if size := b.size(); size < worthMerging*b.all.bytes {
 		return size
 	}
@@ -94,10 +95,6 @@ type onward struct {
 	cost   [MaxSites]float64
 }
 
-func (g *graft) onward(branch *bundle) onward {
-	return onward{graft: g, branch: branch, known: only(g.root)}
-}
-
 func (o *onward) from(site int) float64 {
 	if o.known.has(site) {
 		return o.cost[site]
@@ -106,7 +103,7 @@ func (o *onward) from(site int) float64 {
 	if to >= 0 {
 		with := o.bundles[site]
 		with.add(o.branch)
-		before, after := o.sent(&o.bundles[site]), o.sent(&with)
+		before, after := o.bundles[site].sent(), with.sent()
 		cost = o.from(to) + o.carry(o.tariff, site, to, after) - o.carry(o.tariff, site, to, before)
 		if after < with.all.bytes {
 			cost += o.tariff(o.compute(site), o.branch.all.bytes)

@@ -21,6 +21,7 @@ type option struct {
 	way
 	uses  []use
 	count float64 // members on it; whole only after rounding
+	dealt float64 // groups that have been given it
 }
 
 func (k *kind) drop(unwanted func(*option) bool) {
@@ -47,12 +48,7 @@ func (net *network) sortKinds(demands []demand) []*kind {
 	// average out.
 	fits := min(looseFit, float64(len(demands))/groupsPerFit) * weight / float64(len(demands))
 	for limit := kinds + net.n + extraKinds; kinds < limit; kinds++ {
-		worst := 0
-		for g := range misfit {
-			if misfit[g] > misfit[worst] {
-				worst = g
-			}
-		}
+		worst := slices.Index(misfit, slices.Max(misfit))
 		if misfit[worst] <= fits {
 			break
 		}

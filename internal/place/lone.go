@@ -11,7 +11,7 @@ func (net *network) delay(from, to int) float64 {
 
 // hop is the seconds for bytes to reach the next site.
 func (net *network) hop(from, to int, bytes float64) float64 {
-	return net.backlog[net.link(from, to)]*net.pace[net.link(from, to)] + bytes*net.hopPace(from, to) + net.delay(from, to)
+	return net.busy(net.link(from, to), bytes) + net.delay(from, to)
 }
 
 // latency is the seconds from the driver's order until it hears that a lone
@@ -61,7 +61,7 @@ func (net *network) quickestTree(d *demand, root int) *tree {
 		return best
 	}
 	for _, bytes := range [...]float64{slices.Max(d.held), d.size / float64(net.n), d.size} {
-		next, _ := net.shortest(root, func(from, to int) float64 { return net.hop(from, to, bytes) + relaySeconds })
+		next := net.shortest(root, func(from, to int) float64 { return net.hop(from, to, bytes) + relaySeconds })
 		t := newTree(root, next)
 		if seconds := net.gather(d, t); seconds < soonest {
 			best, soonest = t, seconds

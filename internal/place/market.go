@@ -9,9 +9,8 @@ import (
 // newMarket makes a market in which no group has bid yet.
 func newMarket(groups, sites int) *Market {
 	m := &Market{Bids: make([]Bid, groups)}
-	wishes, claims := make([]int, groups*sites), make([]float64, groups*sites)
 	for g := range m.Bids {
-		m.Bids[g] = Bid{Wishes: wishes[g*sites:][:0:sites], Claims: claims[g*sites:][:sites:sites]}
+		m.Bids[g] = Bid{Wishes: make([]int, 0, sites), Claims: make([]float64, sites)}
 	}
 	return m
 }
@@ -49,24 +48,6 @@ func (m *Market) match(sites int) []int {
 	}
 	return reducers
 }
-
-// why explains a group's reducer.
-func (b *Bid) why(d *demand, reducer int) string {
-	switch {
-	case len(b.Wishes) == 1:
-		return whyOnly
-	case d.share(reducer) > 0.5:
-		return "it holds most of the group's bytes"
-	case b.Wishes[0] == reducer:
-		return "it is the cheapest site for the group"
-	}
-	return "it is the cheapest site that had a seat for the group"
-}
-
-const (
-	whyNone = "no site can be reached from every site that holds a piece"
-	whyOnly = "no other site could take the group"
-)
 
 type sitter struct {
 	group int

@@ -33,6 +33,17 @@ func (s siteSet) least(cost func(site int) float64) int {
 	return best
 }
 
+// leastOf returns the first of these that has the least cost.
+func leastOf[T any](all []T, cost func(T) float64) (best T) {
+	var lowest float64
+	for i, one := range all {
+		if c := cost(one); i == 0 || c < lowest {
+			best, lowest = one, c
+		}
+	}
+	return best
+}
+
 // A network is a Problem's sites and links, seen as numbered resources: each
 // link, and each site's compute.
 type network struct {
@@ -73,12 +84,16 @@ func newNetwork(p *Problem) *network {
 		if site.Leaving {
 			net.leaving |= only(s)
 		}
-		net.pace[net.compute(s)] = inverse(max(site.Compute, 1))
+		net.pace[net.compute(s)] = 1 / max(site.Compute, 1)
 		net.backlog[net.compute(s)] = site.Queue.Seconds() * site.Compute
 	}
 	for from := range net.up.all() {
 		for to := range (net.up &^ net.barred &^ only(from)).all() {
-			net.connect(from, to, p.Links[from][to])
+			if l := p.Links[from][to]; l.Rate > 0 {
+				net.live[from] |= only(to)
+				net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
+				net.backlog[net.link(from, to)] = float64(max(l.Backlog, 0))
+			}
 		}
 	}
 	net.findReach()
@@ -93,15 +108,6 @@ func inverse(rate float64) float64 {
 		return 1 / rate
 	}
 	return 0
-}
-
-func (net *network) connect(from, to int, l Link) {
-	if !(l.Rate > 0) {
-		return
-	}
-	net.live[from] |= only(to)
-	net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
-	net.backlog[net.link(from, to)] = float64(max(l.Backlog, 0))
 }
 
 // shunShaky takes out each shaky link that there is a sound way round.
@@ -137,11 +143,6 @@ func (net *network) findReach() {
 
 // keepers narrows some sites to those that should keep output.
 func (net *network) keepers(sites siteSet) siteSet { return cmp.Or(sites&^net.leaving, sites) }
-
-// hopPace is the seconds that a byte takes from one site to the next.
-func (net *network) hopPace(from, to int) float64 {
-	return net.pace[net.link(from, to)]
-}
 
 // busy is the seconds that a resource needs for its backlog and so many bytes.
 func (net *network) busy(r int, bytes float64) float64 {

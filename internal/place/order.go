@@ -31,52 +31,35 @@ func (net *network) order(demands []demand, ways []way) []int {
 	order := make([]int, 0, len(demands))
 	stride := 1 + len(demands)/orderSteps
 	for len(lanes) > 0 {
-		i := laggard(lanes, done, lag)
-		l := &lanes[i]
+		l := leastOf(lanes, func(l *lane) float64 { return l.progress(done, lag) })
 		take := min(stride, len(l.groups))
 		order, l.groups = append(order, l.groups[:take]...), l.groups[take:]
 		add(done, l.uses, float64(take))
 		if len(l.groups) == 0 {
-			lanes = slices.Delete(lanes, i, i+1)
+			lanes = slices.DeleteFunc(lanes, func(other *lane) bool { return other == l })
 		}
 	}
 	return append(order, stranded...)
 }
 
-func laggard(lanes []lane, done, lag []float64) (best int) {
-	var least float64
-	for i := range lanes {
-		var progress float64
-		for _, u := range lanes[i].uses {
-			progress += u.bytes * lag[u.resource] * done[u.resource]
-		}
-		if progress /= lanes[i].time; i == 0 || progress < least {
-			best, least = i, progress
-		}
+// progress is how far the lane's links have got through their loads.
+func (l *lane) progress(done, lag []float64) (sum float64) {
+	for _, u := range l.uses {
+		sum += u.bytes * lag[u.resource] * done[u.resource]
 	}
-	return best
+	return sum / l.time
 }
 
-func (net *network) lanes(demands []demand, ways []way) (lanes []lane, stranded []int) {
-	index := map[way]int{}
-	for g, w := range ways {
-		if w.tree == nil {
-			stranded = append(stranded, g)
-			continue
-		}
-		if _, ok := index[w]; !ok {
-			index[w] = len(lanes)
-			lanes = append(lanes, lane{})
-		}
-		lanes[index[w]].groups = append(lanes[index[w]].groups, g)
-	}
-	for i := range lanes {
-		l := &lanes[i]
-		typical := mean(demands, l.groups)
-		l.uses, l.time = net.uses(nil, &typical, ways[l.groups[0]]), 1e-12
+// lanes also returns the groups that have no way.
+func (net *network) lanes(demands []demand, ways []way) (lanes []*lane, stranded []int) {
+	lists, stranded := classify(len(ways), func(g int) way { return ways[g] })
+	for _, groups := range lists {
+		typical := mean(demands, groups)
+		l := &lane{groups: groups, uses: net.uses(nil, &typical, ways[groups[0]]), time: 1e-12}
 		for _, u := range l.uses {
 			l.time += u.bytes * net.pace[u.resource]
 		}
+		lanes = append(lanes, l)
 	}
 	return lanes, stranded
 }

@@ -4,20 +4,26 @@ import "math"
 
 // byChoices lists the groups that can be placed, those with the same choices
 // together. There is one list unless the network is split.
-func byChoices(demands []demand) (lists [][]int) {
-	index := map[siteSet]int{}
-	for g := range demands {
-		choices := demands[g].choices
-		if choices == 0 {
-			continue
-		}
-		if _, ok := index[choices]; !ok {
-			index[choices] = len(lists)
-			lists = append(lists, nil)
-		}
-		lists[index[choices]] = append(lists[index[choices]], g)
-	}
+func byChoices(demands []demand) [][]int {
+	lists, _ := classify(len(demands), func(g int) siteSet { return demands[g].choices })
 	return lists
+}
+
+// classify lists together those of so many groups that have the same key, and sets aside those whose key is zero.
+func classify[K comparable](groups int, keyOf func(g int) K) (lists [][]int, aside []int) {
+	index := map[K]int{}
+	var zero K
+	for g := range groups {
+		key := keyOf(g)
+		if at, known := index[key]; known {
+			lists[at] = append(lists[at], g)
+		} else if key != zero {
+			index[key], lists = len(lists), append(lists, []int{g})
+		} else {
+			aside = append(aside, g)
+		}
+	}
+	return lists, aside
 }
 
 // plainMarket gives seats by compute. A group wishes for the site where it would
@@ -101,12 +107,10 @@ func (net *network) hash(demands []demand, reducers []int) {
 func (net *network) directWays(demands []demand, reducers []int) []way {
 	ways := make([]way, len(demands))
 	load := make([]float64, len(net.pace))
-	var uses []use
 	for g, site := range reducers {
 		if site >= 0 {
 			ways[g] = way{tree: net.direct(site), copy: -1}
-			uses = net.uses(uses[:0], &demands[g], ways[g])
-			add(load, uses, 1)
+			add(load, net.uses(nil, &demands[g], ways[g]), 1)
 		}
 	}
 	for g, site := range reducers {
@@ -122,10 +126,7 @@ func (net *network) sendCopy(load []float64, from int, bytes float64) int {
 	if bytes == 0 {
 		return -1
 	}
-	to := net.keepers(net.live[from]).least(func(to int) float64 {
-		link := net.link(from, to)
-		return net.busy(link, load[link]+bytes) + net.delay(from, to)
-	})
+	to := net.keepers(net.live[from]).least(func(to int) float64 { return net.hop(from, to, load[net.link(from, to)]+bytes) })
 	if to >= 0 {
 		load[net.link(from, to)] += bytes
 	}

@@ -77,11 +77,7 @@ func (m *model) moves() (some bool) {
 // market makes the groups' bids at the present prices.
 func (m *model) market(demands []demand) *Market {
 	market := newMarket(len(demands), m.n)
-	var level float64
-	for r, bytes := range m.load {
-		level += m.price[r] * bytes
-	}
-	seconds := m.span(m.load) * inverse(level)
+	seconds := m.span(m.load) * inverse(m.bill())
 	market.Prices = perLink(m.network, func(from, to int) float64 { return m.carry(m.posted, from, to, seconds) })
 	cost := make([]float64, m.n)
 	for i, k := range m.kinds {

@@ -235,7 +235,7 @@ func TestAFlappingLinkMovesFewGroups(t *testing.T) {
 func gauged(known answers, seed uint64, w workload, shares ...float64) (most int) {
 	const warm, counted = 4, 8
 	p, rate := freight(w, seed, 7, 300), 0.0
-	var g gauge.Gauge
+	g := gauge.Gauge{}
 	for flap := range warm + counted {
 		link, now := &p.Links[0][1], time.Duration(flap)*3*time.Second
 		rate = cmp.Or(rate, link.Rate)

@@ -98,7 +98,7 @@ type Group struct {
 }
 
 // A Presence is the share of the stage's distinct keys that lie at exactly
-// these sites.
+// these sites. Shares count only in proportion to each other.
 type Presence struct {
 	Sites uint64 // a bit each
 	Share float64
@@ -149,10 +149,9 @@ type Route struct {
 	// Merge has a bit for each site that merges all of that into one piece
 	// first. The others pass pieces on as they come.
 	Merge uint64
-	// Copy is the part's path from the reducer, which it leaves out, to the
-	// second site. It is empty if no copy is wanted or no site can take one. It
-	// never has more than one step: a relay would be a second site already.
-	Copy []int
+	// Copy is the part's second site, or -1 if no copy is wanted or no site can take
+	// one. It goes there straight from the reducer: a relay would be a second site already.
+	Copy int
 	// Why says in a few words why the reducer was chosen.
 	Why string
 }

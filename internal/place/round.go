@@ -72,9 +72,7 @@ func (m *model) cheapest(k *kind, now way) way {
 		try(w, m.cost(lump, d, w))
 	}
 	for _, o := range k.options {
-		if k.choices.has(o.root) {
-			try(o.way, lump.total(o.uses))
-		}
+		try(o.way, lump.total(o.uses))
 	}
 	if m.groups <= few {
 		for site := range k.choices.all() {
@@ -91,16 +89,10 @@ func (m *model) deal(reducers []int) []way {
 	ways := make([]way, len(reducers))
 	for _, k := range m.kinds {
 		k.drop(func(o *option) bool { return o.count == 0 })
-		dealt := make([]float64, len(k.options))
 		for _, g := range k.members {
-			best, least := -1, 0.0
-			for i, o := range k.options {
-				if o.root == reducers[g] && (best < 0 || (dealt[i]+0.5)/o.count < least) {
-					best, least = i, (dealt[i]+0.5)/o.count
-				}
-			}
-			ways[g] = k.options[best].way
-			dealt[best]++
+			o := leastOf(k.byRoot[reducers[g]], func(o *option) float64 { return (o.dealt + 0.5) / o.count })
+			ways[g] = o.way
+			o.dealt++
 		}
 	}
 	return ways

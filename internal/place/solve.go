@@ -21,22 +21,7 @@ func Solve(p Problem) Placement {
 	net.shunShaky()
 	demands := net.demands()
 	ways, market := net.choose(demands)
-	placement := net.describe(demands, ways)
-	placement.Market = market
-	for g := range placement.Routes {
-		route := &placement.Routes[g]
-		switch {
-		case route.Reducer < 0:
-			route.Why = whyNone
-		case market != nil:
-			route.Why = market.Bids[g].why(&demands[g], route.Reducer)
-		case p.Rule == Single:
-			route.Why = "it is the best single site"
-		default:
-			route.Why = "it was dealt the group, in proportion to its compute"
-		}
-	}
-	return placement
+	return net.describe(demands, ways, market)
 }
 
 func (net *network) choose(demands []demand) (ways []way, market *Market) {
@@ -59,19 +44,16 @@ func (net *network) choose(demands []demand) (ways []way, market *Market) {
 }
 
 // describe fits each way to its group, and sums up the load.
-func (net *network) describe(demands []demand, ways []way) Placement {
-	p := Placement{Routes: make([]Route, len(demands)), Order: net.order(demands, ways)}
+func (net *network) describe(demands []demand, ways []way, market *Market) Placement {
+	p := Placement{Routes: make([]Route, len(demands)), Order: net.order(demands, ways), Market: market}
 	load := make([]float64, len(net.pace))
-	slab := slices.Repeat([]int{-1}, (net.n+1)*len(demands))
-	var uses []use
 	for g, w := range ways {
-		mine := slab[g*(net.n+1):]
 		route := &p.Routes[g]
-		route.Reducer, route.Next = -1, mine[:net.n:net.n]
+		*route = Route{Reducer: -1, Next: slices.Repeat([]int{-1}, net.n), Copy: -1, Why: "no site can be reached from every site that holds a piece"}
 		if w.tree == nil {
 			continue
 		}
-		route.Reducer = w.root
+		route.Reducer, route.Copy, route.Why = w.root, w.copy, net.why(market, g, &demands[g], w.root)
 		for s, stream := range net.flow(&demands[g], w) {
 			if stream.sent > 0 {
 				route.Next[s] = w.next[s]
@@ -80,11 +62,7 @@ func (net *network) describe(demands []demand, ways []way) Placement {
 				route.Merge |= 1 << s
 			}
 		}
-		if w.copy >= 0 {
-			route.Copy = append(mine[net.n:net.n:net.n+1], w.copy)
-		}
-		uses = net.uses(uses[:0], &demands[g], w)
-		add(load, uses, 1)
+		add(load, net.uses(nil, &demands[g], w), 1)
 	}
 	seconds := net.span(load)
 	if len(ways) == 1 && ways[0].tree != nil {
@@ -95,10 +73,27 @@ func (net *network) describe(demands []demand, ways []way) Placement {
 	return p
 }
 
+// why explains a group's reducer. There is no market under Single and Hash.
+func (net *network) why(market *Market, g int, d *demand, reducer int) string {
+	switch {
+	case net.Rule == Single:
+		return "it is the best single site"
+	case net.Rule == Hash:
+		return "it was dealt the group, in proportion to its compute"
+	case len(market.Bids[g].Wishes) == 1:
+		return "no other site could take the group"
+	case d.share(reducer) > 0.5:
+		return "it holds most of the group's bytes"
+	case market.Bids[g].Wishes[0] == reducer:
+		return "it is the cheapest site for the group"
+	}
+	return "it is the cheapest site that had a seat for the group"
+}
+
 func perLink[T any](net *network, value func(from, to int) T) [][]T {
-	rows, slab := make([][]T, net.n), make([]T, net.n*net.n)
+	rows := make([][]T, net.n)
 	for from := range rows {
-		rows[from] = slab[from*net.n:][:net.n:net.n]
+		rows[from] = make([]T, net.n)
 		for to := range net.live[from].all() {
 			rows[from][to] = value(from, to)
 		}

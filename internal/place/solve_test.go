@@ -114,7 +114,7 @@ func checkRoute(t *testing.T, p Problem, g Group, r Route) {
 	for s := range p.Sites {
 		canCopy = canCopy || works(p, r.Reducer, s)
 	}
-	if (p.Copy && canCopy) != (len(r.Copy) == 1 && works(p, r.Reducer, r.Copy[0])) {
+	if (p.Copy && canCopy) != (r.Copy >= 0 && works(p, r.Reducer, r.Copy)) {
 		t.Errorf("bad copy in %+v", r)
 	}
 	if r.Merge != 0 && (p.Rule != Priced || p.Without.Merging) {
@@ -242,7 +242,7 @@ func TestALeavingSiteKeepsNoOutputUnlessItMust(t *testing.T) {
 				p := freight(common, 1, sites, groups)
 				p.Rule, p.Rebate, p.Sites[0].Leaving = rule, 0.9, true // it holds the most
 				for _, r := range Solve(p).Routes {
-					if r.Reducer == 0 || (r.Copy[0] == 0) != (sites == 2) {
+					if r.Reducer == 0 || (r.Copy == 0) != (sites == 2) {
 						t.Fatalf("%s, %d groups on %d sites: %+v", rule, groups, sites, r)
 					}
 				}

@@ -75,7 +75,7 @@ func (m *model) lump(r int, bytes float64) float64 {
 func (m *model) sharpen(steep int) {
 	span := max(m.span(m.load), 1e-9)
 	m.steep, m.scale, m.toll = steep, 1/span, 0
-	var sum, level float64
+	var sum float64
 	for r, bytes := range m.load {
 		if bytes >= crumb {
 			sum += m.power(m.busy(r, bytes) * m.scale)
@@ -83,17 +83,23 @@ func (m *model) sharpen(steep int) {
 	}
 	m.scale /= math.Pow(max(sum, 1), 1/float64(int(1)<<steep))
 	m.reprice()
-	for r, bytes := range m.load {
-		if bytes >= crumb {
-			level += bytes * m.price[r]
-		}
-	}
+	level := m.bill()
 	// A relay stores a piece before it passes it on. That costs little in a long
 	// exchange of many groups, and much in a short one of few.
 	relaying := min(1, 2*relaySeconds/span) + 0.5/m.groups
 	m.toll = (thrift + relaying) * level / m.weight
 	m.fee = m.switching * level / m.weight
 	m.reprice()
+}
+
+// bill is what the whole load costs at the present prices.
+func (m *model) bill() (cost float64) {
+	for r, bytes := range m.load {
+		if bytes >= crumb {
+			cost += bytes * m.price[r]
+		}
+	}
+	return cost
 }
 
 func (m *model) reprice() {

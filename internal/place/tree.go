@@ -13,8 +13,7 @@ type tree struct {
 }
 
 func newTree(root int, next []int) *tree {
-	order := make([]int, 1, len(next))
-	order[0] = root
+	order := append(make([]int, 0, len(next)), root)
 	for i := 0; i < len(order); i++ {
 		for s, to := range next {
 			if to == order[i] {
@@ -26,13 +25,9 @@ func newTree(root int, next []int) *tree {
 	return &tree{root: root, next: next, order: order[1:]}
 }
 
-// shortest finds the cheapest paths to the root, and what each costs. A link of
-// infinite cost is not used.
-func (net *network) shortest(root int, cost func(from, to int) float64) (next []int, distance []float64) {
-	next, distance = make([]int, net.n), make([]float64, net.n)
-	for s := range next {
-		next[s], distance[s] = -1, math.Inf(1)
-	}
+// shortest gives each site's next on its cheapest path to the root. A link of infinite cost is not used.
+func (net *network) shortest(root int, cost func(from, to int) float64) []int {
+	next, distance := slices.Repeat([]int{-1}, net.n), slices.Repeat([]float64{math.Inf(1)}, net.n)
 	distance[root] = 0
 	for open, to := net.up, root; to >= 0; to = open.least(func(s int) float64 { return distance[s] }) {
 		open &^= only(to)
@@ -45,17 +40,17 @@ func (net *network) shortest(root int, cost func(from, to int) float64) (next []
 			}
 		}
 	}
-	return next, distance
+	return next
 }
 
 // direct is the tree that uses the link to the root wherever that is not cut.
 func (net *network) direct(root int) *tree {
 	if net.straight[root] == nil {
-		next, _ := net.shortest(root, func(from, to int) float64 {
+		next := net.shortest(root, func(from, to int) float64 {
 			if to != root && net.live[from].has(root) {
 				return math.Inf(1)
 			}
-			return net.hopPace(from, to)
+			return net.pace[net.link(from, to)]
 		})
 		net.straight[root] = newTree(root, next)
 	}
@@ -87,7 +82,7 @@ func (m *model) cheapestPaths(t tariff, root int, bytes float64) *tree {
 	if m.Without.Relays {
 		return m.direct(root)
 	}
-	next, _ := m.shortest(root, func(from, to int) float64 { return m.carry(t, from, to, bytes) })
+	next := m.shortest(root, func(from, to int) float64 { return m.carry(t, from, to, bytes) })
 	return m.intern(root, next)
 }
 
@@ -96,11 +91,7 @@ func (m *model) wayAlong(t tariff, d *demand, along *tree) way {
 	w := way{tree: along, merges: m.keys != nil, copy: -1}
 	if d.out > 0 {
 		w.copy = m.keepers(m.live[w.root]).least(func(to int) float64 {
-			cost := m.carry(t, w.root, to, m.copySize(d, along, to))
-			if m.packs(w.root, to) {
-				cost += t(m.compute(to), d.out)
-			}
-			return cost
+			return m.carry(t, w.root, to, m.copySize(d, along, to)) + t(m.compute(to), m.packing(d, w.root, to))
 		})
 	}
 	return w

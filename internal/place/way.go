@@ -11,7 +11,6 @@ type demand struct {
 
 func (net *network) demands() []demand {
 	demands := make([]demand, len(net.Groups))
-	slab := make([]float64, net.n*len(demands))
 	var senders siteSet
 	for s := range net.up.all() {
 		if net.live[s] != 0 {
@@ -19,7 +18,7 @@ func (net *network) demands() []demand {
 		}
 	}
 	for g, group := range net.Groups {
-		d := demand{held: slab[g*net.n:][:net.n], choices: net.up &^ net.barred, was: group.Was}
+		d := demand{held: make([]float64, net.n), choices: net.up &^ net.barred, was: group.Was}
 		for s, bytes := range group.Held {
 			if bytes > 0 {
 				d.held[s] = float64(bytes)
@@ -63,7 +62,7 @@ func mean(demands []demand, members []int) demand {
 // A way is a Route before it is fitted to one group. The zero way leads nowhere.
 type way struct {
 	*tree
-	merges bool // relays merge wherever that is worth a task
+	merges bool // relays merge wherever that is worth a task; never if the network has no keys
 	copy   int  // the second site, or -1
 }
 
@@ -84,8 +83,7 @@ type stream struct {
 func (net *network) flow(d *demand, w way) []stream {
 	streams := net.scratch
 	clear(streams)
-	merges := w.merges && net.keys != nil
-	if merges {
+	if w.merges {
 		for _, s := range w.order {
 			streams[s].bundle = net.bundle(d, s)
 		}
@@ -93,7 +91,7 @@ func (net *network) flow(d *demand, w way) []stream {
 	for _, s := range w.order {
 		at, next := &streams[s], &streams[w.next[s]]
 		at.sent = d.held[s] + at.received
-		if merges {
+		if w.merges {
 			if size := at.size(); size < worthMerging*at.sent {
 				at.sent, at.merged = size, true
 			}
@@ -118,25 +116,26 @@ func (net *network) uses(list []use, d *demand, w way) []use {
 			take(net.compute(s), d.held[s]+streams[s].received)
 		}
 	}
-	work := d.held[w.root] + streams[w.root].received
-	if w.copy >= 0 && net.packs(w.root, w.copy) {
-		work += d.out
-	}
-	take(net.compute(w.root), work)
+	packed := net.packing(d, w.root, w.copy)
+	take(net.compute(w.root), d.held[w.root]+streams[w.root].received+packed)
 	if w.copy >= 0 {
 		take(net.link(w.root, w.copy), net.copySize(d, w.tree, w.copy))
-		if net.packs(w.root, w.copy) {
-			take(net.compute(w.copy), d.out)
-		}
+		take(net.compute(w.copy), packed)
 	}
 	return list
 }
 
-func (net *network) packs(from, to int) bool { return net.Packed && !net.Links[from][to].Plain }
+// packing is the bytes that each end of a link must work through to send the copy over it, if there is one.
+func (net *network) packing(d *demand, from, to int) float64 {
+	if to < 0 || !net.Packed || net.Links[from][to].Plain {
+		return 0
+	}
+	return d.out
+}
 
 // copySize is what the second copy costs, to a site that may know some of it.
 func (net *network) copySize(d *demand, t *tree, to int) float64 {
-	if net.Packed && !net.packs(t.root, to) {
+	if net.Packed && net.Links[t.root][to].Plain {
 		return d.out * net.Loose
 	}
 	if net.Rebate == 0 || t.next[to] != t.root {

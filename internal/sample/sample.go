@@ -11,6 +11,7 @@ package sample
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"braid/internal/piece"
@@ -121,14 +122,11 @@ func marksFor(size int64, keys []tally) (n int) {
 // marked, and returns the priority that this took.
 func gather(files []File) (keys []tally, floor float64) {
 	for _, f := range files {
-		lowest, rows := 0.0, int64(0)
-		for i, m := range f.Marks {
-			if p := priority(m.Rows, m.Lot); i == 0 || p < lowest {
-				lowest = p
-			}
-			rows += m.Rows
+		lowest, rows := math.Inf(1), int64(0)
+		for _, m := range f.Marks {
+			lowest, rows = min(lowest, priority(m.Rows, m.Lot)), rows+m.Rows
 		}
-		if rows < f.Rows {
+		if 0 < rows && rows < f.Rows {
 			floor = max(floor, lowest)
 		}
 	}

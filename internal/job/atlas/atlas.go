@@ -35,7 +35,7 @@ type atlasSite struct {
 }
 
 // New returns an atlas that knows of no site.
-func New() *Atlas { return &Atlas{sites: map[piece.Site]*atlasSite{}} }
+func New() *Atlas { return &Atlas{sites: map[piece.Site]*atlasSite{}, gauge: gauge.Gauge{}} }
 
 // Add names a site, which is not connected yet.
 func (a *Atlas) Add(name piece.Site, now time.Duration) {

@@ -28,7 +28,7 @@ func (r *Router) commit(st *stage) {
 		switch {
 		case !g.uncommitted():
 			return true
-		case g.offer.cover() != whole:
+		case coverOf(g.offer.tiles) != whole:
 			return false
 		case g.Seen() != whole && !few && !st.WasFinal(): // room on the links goes to groups that can use it at once
 			return false
@@ -59,7 +59,7 @@ func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	net := r.network()
 	hops := o.hops(st, g, net)
 	var copying []hop
-	for _, to := range o.Copy {
+	if to := o.Copy; to >= 0 {
 		h := net.hop(o.Reducer, to, 0, st.sizes.part(g))
 		h.Packed, h.Bases = r.packs(st, h), st.basesOf(g, hops, to, o.Reducer)
 		copying = append(copying, st.weigh(g, h))
@@ -73,7 +73,7 @@ func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	}
 	r.committed++
 	g.seq, g.committed = r.committed, r.view.Now()
-	g.route, g.spread, g.toward, g.offer = &route{o.cover(), hops}, copying, o.Reducer, nil
+	g.route, g.spread, g.toward, g.offer = &route{coverOf(o.tiles), hops}, copying, o.Reducer, nil
 	if g.reducing() {
 		r.assign(g, o)
 	}

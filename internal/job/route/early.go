@@ -80,7 +80,7 @@ func (r *Router) commitEarly(st *stage) {
 	}
 	admit, whole := r.gate(horizon), st.Whole()
 	st.matching.queue = slices.DeleteFunc(st.matching.queue, func(g *group) bool {
-		cover := g.Seen() & g.offer.cover()
+		cover := g.Seen() & coverOf(g.offer.tiles)
 		if cover == whole || cover|late != whole || g.gathered.Contains(cover) {
 			return false
 		}
@@ -106,6 +106,6 @@ func (r *Router) lateShares(st *stage) piece.Cover {
 func (r *Router) narrow(o *offer, cover piece.Cover) *offer {
 	tiles := slices.DeleteFunc(slices.Clone(o.tiles), func(t tile) bool { return !cover.Contains(t.cover) })
 	some := &offer{tiles: tiles, group: place.Group{Held: r.bySite(tiles)}, Route: o.Route}
-	some.Copy = nil
+	some.Copy = -1
 	return some
 }

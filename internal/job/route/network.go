@@ -68,9 +68,10 @@ func (c *cluster) newNetwork() *network {
 			if links[to].Rate = cmp.Or(links[to].Rate, guess); !c.canSend(from, to) {
 				links[to] = place.Link{}
 			}
+			slots := min(n.sites[from].Compute, n.sites[to].Compute) / slotRate
+			links[to].Plain = links[to].Rate >= slots*packRate
 		}
 	}
-	n.markPlain()
 	for site := range c.view.Live().All() {
 		c.addBacklog(n, c.bulletin(site).Loads)
 	}

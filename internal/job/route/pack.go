@@ -11,16 +11,6 @@ func (r *Router) packs(st *stage, h hop) bool {
 	return st.IsOutput() && !r.config.Unpacked && h.size > packAbove && !r.network().links[h.From][h.To].Plain
 }
 
-// markPlain finds the links that are too fast for that.
-func (n *network) markPlain() {
-	for from, links := range n.links {
-		for to := range links {
-			slots := min(n.sites[from].Compute, n.sites[to].Compute) / slotRate
-			links[to].Plain = links[to].Rate >= slots*packRate
-		}
-	}
-}
-
 // rebate is how much of a piece that the second site has need not cross again in the
 // packed part. Only a rollup's part says what its pieces say, and then only if no filter has shrunk it.
 func (st *stage) rebate() float64 {
@@ -52,14 +42,11 @@ func (st *stage) basesOf(g *group, hops []hop, from, reducer int) (bases []piece
 
 // unknown is the bytes of a group's part that the bases say nothing of.
 func (st *stage) unknown(g *group, bases []piece.Cover) int64 {
-	var all, known int64
-	for share := range g.guess {
-		all += st.sizes.own(g, share)
-		if slices.ContainsFunc(bases, func(c piece.Cover) bool { return c.Contains(piece.Share(share)) }) {
-			known += st.sizes.own(g, share)
-		}
+	var known int64
+	for _, base := range bases {
+		known += st.sizes.apart(g, base)
 	}
-	return int64(float64(st.sizes.part(g)) * (1 - st.rebate()*float64(known)/float64(max(all, 1))))
+	return int64(float64(st.sizes.part(g)) * (1 - st.rebate()*float64(known)/float64(max(st.sizes.apart(g, st.Whole()), 1))))
 }
 
 // weigh sets what a hop of a part has yet to carry.

@@ -1,6 +1,8 @@
 package route
 
 import (
+	"cmp"
+
 	"braid/internal/job/rules"
 	"braid/internal/piece"
 	"braid/internal/place"
@@ -55,18 +57,10 @@ func (s *sizes) revise(overlaps []sample.Overlap, groups []*group, guesses [][]i
 	}
 }
 
-// own is the size of one share's piece of a group.
-func (s *sizes) own(g *group, share int) int64 {
-	if g.real[share] > 0 {
-		return g.real[share]
-	}
-	return s.pieces.of(g.guess[share])
-}
-
-// apart is the size of these shares' own pieces together.
+// apart is the size of these shares' own pieces together: as reported, or else as guessed.
 func (s *sizes) apart(g *group, cover piece.Cover) (size int64) {
 	for share := range cover.Shares() {
-		size += s.own(g, share)
+		size += cmp.Or(g.real[share], s.pieces.of(g.guess[share]))
 	}
 	return size
 }
@@ -96,12 +90,8 @@ func (s *sizes) part(g *group) int64 {
 
 // presences restates the overlaps by site.
 func (s *sizes) presences(shares []rules.Share) (presences []place.Presence) {
-	var total float64
 	for _, o := range s.overlaps {
-		total += float64(o.Bytes)
-	}
-	for _, o := range s.overlaps {
-		p := place.Presence{Share: float64(o.Bytes) / max(total, 1)}
+		p := place.Presence{Share: float64(o.Bytes)}
 		for i := range o.Cover.Shares() {
 			p.Sites |= 1 << shares[i].Site
 		}

@@ -41,8 +41,8 @@ type offer struct {
 	place.Route
 }
 
-func (o *offer) cover() (cover piece.Cover) {
-	for _, t := range o.tiles {
+func coverOf(tiles []tile) (cover piece.Cover) {
+	for _, t := range tiles {
 		cover |= t.cover
 	}
 	return cover
@@ -66,11 +66,10 @@ func (r *Router) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 			all = append(all, tile{i, own, st.sizes.apart(g, own)})
 		}
 	}
-	covers, reach := make([]piece.Cover, len(all)), piece.Cover(0)
+	covers, reach := make([]piece.Cover, len(all)), coverOf(all)&st.Whole()
 	for i, t := range all {
-		covers[i], reach = t.cover, reach|t.cover
+		covers[i] = t.cover
 	}
-	reach &= st.Whole()
 	mayGoEarly := !g.gathered.Contains(reach) && !st.HasFewGroups() && r.eager(st)
 	if reach != st.Whole() && !mayGoEarly {
 		return nil, false
@@ -103,10 +102,7 @@ func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
 		if len(carried) < 2 || !rules.SiteSet(o.Merge).Has(site) {
 			return carried
 		}
-		var cover piece.Cover
-		for _, t := range carried {
-			cover |= t.cover
-		}
+		cover := coverOf(carried)
 		return []tile{{site, cover, st.sizes.merged(g, cover)}}
 	}
 	gather(o.Reducer)

@@ -56,7 +56,8 @@ func (w *Watch) holdUp(st *rules.Stage) (why string, hopeless bool) {
 		return why, false
 	}
 	for _, earlier := range st.Sources() {
-		if !st.IsCut() || slices.Contains(st.Spec().Wholes, earlier.Spec().ID) || w.lacksPieces(st) {
+		// A stage that lacks some pieces may have to read its input again.
+		if !st.IsCut() || slices.Contains(st.Spec().Wholes, earlier.Spec().ID) || w.lacking(st, st.Whole()) > 0 {
 			if why, hopeless := w.holdUp(earlier); why != "" {
 				return why, hopeless
 			}
@@ -91,12 +92,6 @@ func (w *Watch) noSecondSite(st *rules.Stage) (why string) {
 		return "no second site can be reached to keep a copy of the output"
 	}
 	return ""
-}
-
-// lacksPieces reports whether some live share has no piece for a group that
-// needs one, so that the stage may have to read its input again.
-func (w *Watch) lacksPieces(st *rules.Stage) bool {
-	return w.lacking(st, st.Whole()) > 0
 }
 
 // DarkSite names a dark site whose input the stage still needs.
