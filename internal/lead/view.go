@@ -180,6 +180,9 @@ func (j *Job) Load() time.Duration { return j.load }
 // ListStandsUntil is the earliest that the lists of work are made again. Until then they include what has been finished.
 func (j *Job) ListStandsUntil() time.Duration { return j.standsUntil }
 
+// Ration is as it was last proposed.
+func (j *Job) Ration() Ration { return j.ration }
+
 // IsRationed reports whether the job's Ration has kept some work off its lists.
 func (j *Job) IsRationed() bool { return j.rationed }
 

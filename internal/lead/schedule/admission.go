@@ -52,15 +52,13 @@ import (
 // A first job that hangs does not end. Its reservation lapses, but it keeps the files that it
 // has until its limit on running time (lead/limits.go), since it cannot be told from one with long tasks.
 
-// A tenure is one job's standing on the site's disks.
+// A tenure is one job's standing on the site's disks, beside its Ration. It is held back under any
+// ration but Unlimited, and evicted as well under Nothing.
 type tenure struct {
 	heardAt      time.Duration // when its driver last gave orders
 	grantedAt    time.Duration // since when it has not been held back
 	progressedAt time.Duration // when it last made or received a file
 
-	heldBack bool
-	mayProbe bool // though it is held back
-	evicted  bool // as well as held back
 	// blocked says that it needs space which the site has lost. It lasts until the site is
 	// mended, or the job makes something.
 	blocked bool
@@ -114,18 +112,7 @@ func (c *tenure) isIdle(now time.Duration) bool {
 	return c.grantedAt > 0 && now-c.progressedAt > max(idleAfter, c.progressedAt-c.grantedAt)
 }
 
-// ration is the work that the job has space for.
-func (c *tenure) ration() lead.Ration {
-	switch {
-	case c.evicted:
-		return lead.Nothing
-	case c.mayProbe:
-		return lead.ProbesOnly
-	case c.heldBack:
-		return lead.NoNewMaps
-	}
-	return lead.Unlimited
-}
+func (a *job) isEvicted() bool { return a.Ration() == lead.Nothing }
 
 type admission struct {
 	*site
@@ -238,11 +225,11 @@ func scratchToCome(st *lead.Stage, mostGuessed int64) float64 {
 // earlier one, so it cannot make that wait longer.
 func (s survey) reserve(queue []*job, firstIsStarved bool) {
 	left, forTiny, parked := s.share(reservable), s.share(tinyJobs), int64(0)
-	heldBack := make([]bool, len(queue))
+	rations := make([]lead.Ration, len(queue))
 	for i, a := range queue {
 		switch need := s.need(a); {
 		case i > 0 && firstIsStarved:
-			heldBack[i] = true
+			rations[i] = lead.NoNewMaps
 		case i == 0 || need <= left:
 			if a.disk.isIdle(s.now) {
 				need = s.held(a)
@@ -251,17 +238,19 @@ func (s survey) reserve(queue []*job, firstIsStarved bool) {
 		case need <= min(s.share(tinyJob), forTiny):
 			forTiny -= need
 		default:
-			heldBack[i], parked = true, parked+s.held(a)
+			rations[i], parked = lead.ProbesOnly, parked+s.held(a)
 		}
 	}
 	for i, a := range queue {
-		c, mayProbe := &a.disk, heldBack[i] && !firstIsStarved && parked < s.share(probing)
-		if c.heldBack != heldBack[i] || c.mayProbe != mayProbe {
-			c.heldBack, c.mayProbe, c.evicted = heldBack[i], mayProbe, c.evicted && heldBack[i]
-			s.propose.Ration(a.Job, c.ration())
+		heldBack := rations[i] != lead.Unlimited
+		if heldBack && parked >= s.share(probing) {
+			rations[i] = lead.NoNewMaps
 		}
-		if c.heldBack || c.grantedAt == 0 {
-			c.grantedAt, c.progressedAt = s.now, s.now
+		if staysEvicted := heldBack && a.isEvicted(); !staysEvicted && rations[i] != a.Ration() {
+			s.propose.Ration(a.Job, rations[i])
+		}
+		if heldBack || a.disk.grantedAt == 0 {
+			a.disk.grantedAt, a.disk.progressedAt = s.now, s.now
 		}
 	}
 }
@@ -281,11 +270,11 @@ func (s survey) evict(queue []*job, refused bool) {
 	for _, a := range slices.Backward(queue) {
 		c, scratch := &a.disk, s.Usage(a.Job).Scratch
 		// A task's temporary files are in nobody's usage, so a starved job evicts even those that hold nothing.
-		if !c.evicted && c.heldBack && wanted > 0 && (scratch > 0 || refused) {
-			c.evicted, c.least, c.starvation = true, max(c.least, s.held(a)), starvation{}
-			s.propose.Ration(a.Job, c.ration())
+		if !a.isEvicted() && a.Ration() != lead.Unlimited && wanted > 0 && (scratch > 0 || refused) {
+			c.least, c.starvation = max(c.least, s.held(a)), starvation{}
+			s.propose.Ration(a.Job, lead.Nothing)
 		}
-		if c.evicted && scratch > 0 { // more arrives until its driver has heard
+		if a.isEvicted() && scratch > 0 { // more arrives until its driver has heard
 			s.discardScratch(a.Owner())
 			wanted -= scratch
 		}
@@ -330,7 +319,7 @@ func (s survey) judge(a *job, firstAndStarved bool) order.Shortage {
 	case c.aloneSince > 0 && c.last-c.aloneSince >= exhaustedAfter:
 		shortage.State, shortage.Room = order.Exhausted, s.Free+s.held(a)
 		shortage.Least, shortage.Kept = s.held(a)+s.mostFree, s.Kept+s.Room-shortage.Room
-	case c.evicted:
+	case a.isEvicted():
 		shortage.State = order.Evicted
 	case a.IsRationed():
 		shortage.State = order.HeldBack
