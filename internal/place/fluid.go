@@ -58,7 +58,7 @@ func (m *model) relax() {
 	for round, steep := range schedule {
 		m.sharpen(steep)
 		for root := range m.up.all() {
-			paths[root] = m.cheapestPaths(m.posted, root, 1)
+			paths[root] = m.cheapestPaths(root)
 		}
 		for _, k := range m.kinds {
 			m.explore(k, paths, round)

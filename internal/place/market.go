@@ -2,8 +2,8 @@ package place
 
 import (
 	"cmp"
-	"container/heap"
 	"slices"
+	"sort"
 )
 
 // newMarket makes a market in which no group has bid yet.
@@ -54,30 +54,17 @@ type sitter struct {
 	claim float64
 }
 
-// A bench is one site's seats of one kind: a heap, the weakest claim on top.
+// A bench is one site's seats of one kind, the strongest claim first.
 type bench []sitter
 
-// seat offers the bench one more group. It returns the group that is turned
-// away, or -1.
+// seat offers the bench one more group, which goes behind those with an equal claim. It
+// returns the group that is turned away, or -1.
 func (b *bench) seat(s sitter, seats int) int {
-	if len(*b) < seats {
-		heap.Push(b, s)
+	at := sort.Search(len(*b), func(i int) bool { return (*b)[i].claim < s.claim })
+	if *b = slices.Insert(*b, at, s); len(*b) <= seats {
 		return -1
 	}
-	if seats > 0 && (*b)[0].claim < s.claim {
-		s, (*b)[0] = (*b)[0], s
-		heap.Fix(b, 0)
-	}
-	return s.group
-}
-
-func (b bench) Len() int           { return len(b) }
-func (b bench) Less(i, j int) bool { return b[i].claim < b[j].claim }
-func (b bench) Swap(i, j int)      { b[i], b[j] = b[j], b[i] }
-func (b *bench) Push(s any)        { *b = append(*b, s.(sitter)) }
-
-func (b *bench) Pop() any {
-	last := (*b)[len(*b)-1]
-	*b = (*b)[:len(*b)-1]
-	return last
+	weakest := (*b)[seats]
+	*b = (*b)[:seats]
+	return weakest.group
 }

@@ -3,7 +3,6 @@ package place
 import (
 	"cmp"
 	"math"
-	"slices"
 )
 
 // priced takes seats and prices from the model, matches the groups to the seats,
@@ -81,44 +80,27 @@ func (m *model) market(demands []demand) *Market {
 	market.Prices = perLink(m.network, func(from, to int) float64 { return m.carry(m.posted, from, to, seconds) })
 	cost := make([]float64, m.n)
 	for i, k := range m.kinds {
-		fares := m.fares(k)
+		ways := m.cheapestWays(k)
 		for _, g := range k.members {
-			d := &demands[g]
-			for root := range k.choices.all() {
-				cost[root] = d.out * fares[root][m.n]
-				for s, bytes := range d.held {
-					cost[root] += bytes * fares[root][s]
-				}
+			for _, w := range ways {
+				cost[w.root] = m.cost(m.posted, &demands[g], w)
 			}
-			market.Bids[g].bid(i, d, cost)
+			market.Bids[g].bid(i, &demands[g], cost)
 		}
 	}
 	return market
 }
 
-// fares is, by reducer, the price of a byte held at each site and then of a byte
-// of output, along the kind's cheapest way there.
-func (m *model) fares(k *kind) [][]float64 {
-	fares := make([][]float64, m.n)
+// cheapestWays has the kind's cheapest way to each site that could reduce it.
+func (m *model) cheapestWays(k *kind) (ways []way) {
 	for root := range k.choices.all() {
-		w := m.wayAlong(m.posted, &k.demand, m.cheapestPaths(m.posted, root, 1))
+		w := m.wayAlong(m.posted, &k.demand, m.cheapestPaths(root))
 		for _, o := range k.byRoot[root] {
 			if m.quote(o) < m.cost(m.posted, &k.demand, w) {
 				w = o.way
 			}
 		}
-		fare, streams := make([]float64, m.n+1), m.flow(&k.demand, w)
-		fare[root] = m.price[m.compute(root)]
-		for _, s := range slices.Backward(w.order) {
-			fare[s] = m.carry(m.posted, s, w.next[s], 1) + fare[w.next[s]]
-			if streams[s].merged {
-				fare[s] = fare[s]*streams[s].sent/(k.held[s]+streams[s].received) + m.price[m.compute(s)]
-			}
-		}
-		if w.copy >= 0 {
-			fare[m.n] = m.carry(m.posted, root, w.copy, 1)
-		}
-		fares[root] = fare
+		ways = append(ways, w)
 	}
-	return fares
+	return ways
 }

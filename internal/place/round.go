@@ -67,19 +67,11 @@ func (m *model) cheapest(k *kind, now way) way {
 			best, lowest = w, cost
 		}
 	}
-	afresh := func(t *tree) {
-		w := m.wayAlong(lump, d, m.regraft(lump, d, t, -1))
-		try(w, m.cost(lump, d, w))
-	}
 	for _, o := range k.options {
 		try(o.way, lump.total(o.uses))
 	}
-	if m.groups <= few {
-		for site := range k.choices.all() {
-			afresh(m.cheapestPaths(lump, site, d.size/float64(m.n)))
-		}
-	}
-	afresh(best.tree)
+	regrafted := m.wayAlong(lump, d, m.regraft(lump, d, best.tree, -1))
+	try(regrafted, m.cost(lump, d, regrafted))
 	return best
 }
 

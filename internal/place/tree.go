@@ -77,12 +77,12 @@ func (m *model) intern(root int, next []int) *tree {
 	return t
 }
 
-// cheapestPaths is the best tree for pieces of one size that do not merge.
-func (m *model) cheapestPaths(t tariff, root int, bytes float64) *tree {
+// cheapestPaths is the best tree, at the present prices, for pieces that do not merge.
+func (m *model) cheapestPaths(root int) *tree {
 	if m.Without.Relays {
 		return m.direct(root)
 	}
-	next := m.shortest(root, func(from, to int) float64 { return m.carry(t, from, to, bytes) })
+	next := m.shortest(root, func(from, to int) float64 { return m.price[m.link(from, to)] })
 	return m.intern(root, next)
 }
 

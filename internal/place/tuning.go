@@ -63,8 +63,6 @@ const (
 	// A pass of repairs tries leastRepairs ways of each kind, and sharedRepairs more among all kinds.
 	// A group moves for the share worthRepairing of its cost.
 	leastRepairs, sharedRepairs, worthRepairing = 4, 24, 0.99
-	// few is the most groups for which it pays to search afresh at every site.
-	few = 12
 	// orderSteps bounds the steps in which groups are put in order, so that a huge problem stays cheap.
 	orderSteps = 4096
 	// copyBatches is enough batches to spread a single site's copies within a percent or two.
