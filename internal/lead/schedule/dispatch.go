@@ -55,14 +55,9 @@ func (d *dispatcher) fill(free []*lead.Node) []*lead.Node {
 		return r != nil
 	}
 	// A job resumes what it has begun before it begins more, and moves a paused task only if it has nothing else to do.
-	forAll := []chooser{d.ownNode, d.localNode, d.anyNode, d.otherNode}
-	forSteps := []chooser{d.ownNode, d.stepNode}
+	passes := []chooser{d.ownNode, d.localNode, d.anyNode, d.otherNode}
 	for t := range d.turns() {
-		passes := forAll
-		if t.stepsOnly {
-			passes = forSteps
-		}
-		onlyForPaused := t.pass == 0 || t.pass == len(forAll)-1
+		onlyForPaused := t.pass == 0 || t.pass == len(passes)-1
 		if onlyForPaused && t.Paused() == 0 || !give(t, passes[t.pass]) {
 			t.endPass(len(passes))
 		}
@@ -83,10 +78,13 @@ func (d *dispatcher) offer(to *turn, choose func(*work) *lead.Node) *task {
 	for wanted := to.Wanted(); to.next < wanted.Len() && !to.quota.spent(); {
 		w := workOf(wanted.At(to.next))
 		to.next++
+		if to.probesOnly && !w.isFirstProbe() && !w.isUnderWay() {
+			continue
+		}
 		if !w.offered {
 			w.offered, w.offeredAt = true, d.now
 		}
-		if d.now < w.notBefore || !to.stepsOnly && d.reuse(w) {
+		if d.now < w.notBefore || d.reuse(w) {
 			continue
 		}
 		paused := w.pausedTask()
@@ -215,17 +213,6 @@ func (w *work) shunned(now time.Duration) *lead.Node {
 		return nil
 	}
 	return w.failedOn
-}
-
-// stepNode picks a node only for probes, and for the tasks of groups that are under way.
-func (d *dispatcher) stepNode(w *work, free []*lead.Node) *lead.Node {
-	switch {
-	case w.isFirstProbe():
-		return cmp.Or(d.localNode(w, free), d.anyNode(w, free))
-	case w.IsStep():
-		return d.anyNode(w, free)
-	}
-	return nil
 }
 
 // idlest picks the node with the most free slots, and of those the one that has

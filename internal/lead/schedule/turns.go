@@ -21,8 +21,9 @@ func (a *job) wantsLinks() bool { return a.Rank().Work >= piece.LongWork }
 // A turn is one job's chance at the slots. It lasts until its user sets done.
 type turn struct {
 	*job
-	quota     *quota
-	stepsOnly bool
+	quota *quota
+	// probesOnly says that it may begin no other work, though it may go on with any.
+	probesOnly bool
 
 	pass, next int // how far it has got: through the ways to choose a node, and through the wanted work
 	done       bool
@@ -121,16 +122,15 @@ func (p *pool) turns() (turns []turn) {
 	return turns
 }
 
-// turnsAmong orders jobs that are equally urgent. The links' quota goes to probes and the
-// groups that are under way, and then to the largest job. Every lead sees the same ranks,
-// so all work on the same one.
+// turnsAmong orders jobs that are equally urgent. The links' quota goes to large jobs' probes,
+// and then to the largest job. Every lead sees the same ranks, so all work on the same one.
 func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
 	}
 	large := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.wantsLinks() || a.isStalled() })
 	for _, a := range large {
-		turns = append(turns, turn{job: a, quota: &p.forLinks, stepsOnly: true})
+		turns = append(turns, turn{job: a, quota: &p.forLinks, probesOnly: true})
 	}
 	slices.SortStableFunc(large, func(a, b *job) int { return b.Rank().Work - a.Rank().Work })
 	for _, a := range large {
