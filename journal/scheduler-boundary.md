@@ -3,6 +3,7 @@
 **Conclusion.** Package `lead` holds a site's state and its rules. `lead/schedule` reads a view and makes proposals, which the lead checks, and `lead/explain`
 only reads. Every task is verified against rules 2 and 4 just before it starts, by code that shares nothing with the planner but the layout and the batches.
 The move changed no decision in 600 simulated runs. A scheduler that chooses at random, and proposes nonsense, gave no wrong answer in 10,000.
+Someone who had not written it then [added a rule](#a-newcomer-adds-a-rule) without touching `lead`.
 **The lead did not get shorter:** the boundary and the verifying cost more statements than deleting the early start saved.
 
 ## Problem
@@ -89,8 +90,24 @@ Statements are counted with `go/ast`, without blocks and without tests.
 Of the 2,322, about 270 are the view, the checks of proposals and the verifying, so what moved is as long as it was. I deleted no mechanism to make up for them: nearly all of the scheduler is preemption
 and admission by bytes, whose parts each answer a failure in [preemption.md](preemption.md) or [scratch.md](scratch.md).
 At `565e42c`, which also has the split of `job` and the lookups of files, the three have 2,469. With `job`, `place`, `gauge` and `sample` that makes 5,640, against 5,216 at `709535c`,
-and the new package `replica` has 525 more. **The aim of fewer statements is missed.**
+and the new package `replica` has 525 more. **The aim of fewer statements is missed,** and still was after [a further pass](fewer-statements.md), which ended at 5,462.
 
 Most of the scheduler's numbers are shares of the site's slots or disks, or multiples of a task's measured time. Those that are still fixed are in each package's `tuning.go`, and most say
-"chosen", because nobody has measured another value. I changed none. The one most likely to be wrong at full size is `patience`, the 300 ms that a map waits for a node that has its split. The simulator
-charges nothing for a site's own network, so it cannot yet say what that should follow.
+"chosen", because nobody has measured another value. I changed none.
+
+## A newcomer adds a rule
+
+I had not seen this code before, and began from `docs/architecture.md` and the package comments. **The rule could be added without touching `lead` or `job/rules`** (`c06bebd`).
+
+A map waited a fixed 300 ms for a node that has its split, and then fetched it. A split of 256 MB takes two seconds to fetch at 1 Gbps. It now waits as long as the fetch would
+take, from 300 ms up to 2 s. The change is in `schedule/dispatch.go` and `tuning.go`, and the test is `testdata/slots/locality`, with a new command in `preempt_test.go` and `turns_test.go`.
+The view already had the inputs' sizes and holders, and the package comment named the right file.
+
+| What stopped or misled me | Mended |
+|---|---|
+| The comment said to add a chooser to the passes in `fill`. The first and last passes are only for paused tasks, so one added at either end would seldom have run | It says where a chooser goes |
+| It did not say that work which declines a free node pauses no task meanwhile. An unbounded wait would have broken the five seconds that urgent jobs are promised. I found that only by reading `preempt.go` | It says so, and the wait stops at `timeSlice` |
+| It did not say that preemption and the tasks beside the slots choose their nodes elsewhere | It names `victimFor` and `beside` |
+| In the transcripts every node had the one split, of one byte, so none could show a choice of node | The command `input` |
+
+**The rule's gain is not measured.** The simulator charges nothing for a site's own network, so it can show only what waiting costs. The 1 Gbps is a guess.
