@@ -19,7 +19,7 @@ from history import UNFOLLOWED, History
 from probe import all_reach, processes
 
 # Short, so that expiry and repair happen within a run. In seconds.
-POLICY = {"replaced": 5, "dark-site": 8, "absent-node": 10, "idle-load": 12}
+POLICY = {"replaced": 5, "dark-site": 8, "absent-node": 10, "idle-load": 12, "interrupted-load": 8}
 
 
 def sha256(path):
@@ -31,6 +31,7 @@ class Lab:
         self.braid, self.world, self.folder = str(braid), world, folder
         self.scratch = Path(tempfile.mkdtemp(prefix="chk"))  # A short path: sockets lie deep below it.
         self.env = os.environ | {"TMPDIR": str(self.scratch), "BRAID_LAB": self.scratch.name, "BRAID_LOG": "debug"}
+        self.env["XDG_CACHE_HOME"] = str(self.scratch / "cache")
         self.zero, self.entries, self.lock = time.monotonic(), [], threading.Lock()
         self.serial, self.joiners = itertools.count(1), {}
         (folder / "received").mkdir()

@@ -158,6 +158,13 @@ func TestNodesReadFilesAsTheLoaderWould(t *testing.T) {
 	if out := s.Do("a", "load", "--workers", "100", "mixed1", filepath.Join(s.shared, "mixed")); !strings.HasPrefix(out, "nothing to load") {
 		t.Errorf("the repeat printed %q", out)
 	}
+	// A change of mode alters a file's stamp and not its rows. To the nodes that is another file, so the loader must read it.
+	dir := s.bins(filepath.Join(s.shared, "unlike"), 1)
+	done := s.mustLoad("unlike", dir, func(load.Progress) { s.Must(os.Chmod(dir+"/bin=0/log.csv", 0o400)) })
+	if notes := fmt.Sprint(done.Notes); done.NodeFiles > 0 || !strings.Contains(notes, "not the file that the loader sees") || !strings.Contains(notes, "by this command itself") {
+		t.Errorf("nodes converted %d files that were not the loader's, with the notes %s", done.NodeFiles, notes)
+	}
+	s.wantBins("unlike", 1)
 	t.Run("and no others", func(t *testing.T) { testWhatNodesRefuse(t, s) })
 }
 

@@ -1,0 +1,40 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"braid/internal/ledger"
+)
+
+func TestAnInterruptedLoadKeepsItsSplitsForAWhileAndCannotBeCommitted(t *testing.T) {
+	f := setUp(t)
+	begin := func(resumable bool, sources ...ledger.Source) ledger.Loading {
+		return ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: sources, Resumable: resumable}))
+	}
+	life := func(load ledger.Loading) ledger.Life { return ok(f.Fate(f.ctx, load.ID)).Life }
+	plain, released, expired := begin(false, at(1, "day=1", "x")), begin(true, at(2, "day=2", "y")), begin(true, at(3, "day=3", "z"))
+	for _, load := range []ledger.Loading{plain, released, expired} {
+		ok(0, f.InterruptLoad(f.ctx, load.ID))
+		f.is(errOf(f.commit(load, numbers)), ledger.ErrFenced)
+	}
+	ok(0, f.ReleaseInterrupted(f.ctx, released.ID, "b"))
+	ok(0, f.ExpireInterrupted(f.ctx, time.Now().Add(-time.Hour)))
+	ok(f.Tidy(f.ctx))
+	f.same([]ledger.Life{life(plain), life(released), life(expired)}, []ledger.Life{ledger.Dead, ledger.Alive, ledger.Alive})
+
+	ok(0, f.ReleaseInterrupted(f.ctx, released.ID, "a"))
+	f.same([]ledger.Life{life(released), life(expired)}, []ledger.Life{ledger.Dead, ledger.Alive})
+	ok(0, f.ExpireInterrupted(f.ctx, time.Now().Add(time.Hour)))
+	ok(0, f.InterruptLoad(f.ctx, expired.ID)) // a late repeat must not bring it back
+	f.same(life(expired), ledger.Dead)
+}
+
+func TestALoadWhoseRerunCameFirstLeavesNoWarningAndNoSplits(t *testing.T) {
+	f := setUp(t)
+	killed := ok(f.BeginLoad(f.ctx, "t", "a/0", ledger.Offer{Sources: []ledger.Source{at(1, "day=1", "x")}, Resumable: true}))
+	f.add("a", plainly, at(1, "day=1", "corrected"))
+	ok(0, f.InterruptLoad(f.ctx, killed.ID))
+	f.same(len(ok(f.Table(f.ctx, "t")).OpenSetbacks()), 0)
+	f.same(ok(f.Fate(f.ctx, killed.ID)).Life, ledger.Dead)
+}
