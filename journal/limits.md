@@ -3,10 +3,10 @@
 **Now:** each limit is enforced by whoever can see it. A node measures a task's files from outside, and stops it at half of the
 node's room. A lead counts scratch and running time, and the driver counts output. Running time is a count that all sites share
 as they would a Lamport clock. A job that only burns time is named by the doctor after 15 s, and ended after six hours.
-[docs/limits.md](../docs/limits.md) is the manual. `bench/run bad-night` is right in every rehearsal since `071de40`, but **its
-target of 1.25 times the plain night was not met on four cores** (1.5 to 1.9), and those runs cannot say what a full machine gives.
+[docs/limits.md](../docs/limits.md) is the manual. On a quiet machine `bench/run bad-night` takes 0.99, 1.02 and **1.51**
+times as long as the plain night on three seeds, against a target of 1.25. [That took two changes](#on-a-quiet-machine), neither of which gains alone.
 
-All figures are single runs on four cores of a shared, overloaded machine.
+Outside that section, all figures are single runs on four cores of a shared, overloaded machine.
 
 ## The problem
 
@@ -81,6 +81,35 @@ that job failed as one that does not fit. At small scales it has too few batches
 65 s (`fc909b4`, removed in `4af3bb5`). I then blamed the 2 s that a stalled job's duplicate tasks may keep a free slot. Without
 those, the night with a sleeping mapper took 37 s against 38 s, so that was not committed. Small jobs took about 7 s beside that
 mapper and 3 s without, which I have not explained; but a later plain night had them at 13 s, so the machine may be the cause.
+
+### On a quiet machine
+
+`bench/run bad-night --seed N`, in turns with `--bad none`, at scale 1 on 32 processors that ran nothing else. The figure is `last_good_s`.
+In all twelve bad nights the 200 good jobs were right, no node died, and each mistake ended or was named.
+
+| A job of negative priority… | Commit | Seeds | Plain night, s | Bad night, s | Ratios |
+|---|---|---|---|---|---|
+| is like any other | `b02c717` | 71500 to 71502 | 49.2, 39.8, 34.5 | 73.1, 51.9, 46.8 | 1.49, 1.30, 1.36 |
+| has the lowest CPU priority | as `fb3df70` | 71510 to 71512 | 39.2, 35.0, 34.5 | 56.1, 50.0, 44.7 | 1.43, 1.43, 1.29 |
+| is paused at once, and lends slots to races | `1fef324` | 71520 to 71522 | 51.4, 41.7, 35.3 | 67.2, 58.6, 49.5 | 1.31, 1.41, 1.40 |
+| both (**kept**) | `57e225b` | 71530 to 71532 | 35.0, 34.0, 42.6 | 34.5, 51.2, 43.6 | 0.99, **1.51**, 1.02 |
+
+The host was not always quiet: its processors were awaited for 1 to 380 s a run, and for 42 s in the plain night behind the 0.99.
+
+There were two causes, and either was enough to make the night late. I found them by adding the mistakes a few at a time (seed 71510, single runs, not judged).
+
+- **Each gap cost two seconds.** A job's tasks come in bursts. A hog took the slot in between, and then had its time slice. A mapper that only sleeps, and so uses
+  no processor, made the night 41.8 s long; once it was paused at once, 33.0 s. That explains the small jobs above.
+- **Idle slots are not idle processors.** The lab has 35 slots, and its nodes and links besides, on 32 processors. The plain night uses about half of them, and the hogs take the rest.
+  A real node whose slots are all its processors has the same trouble in carrying its links.
+
+In those runs one night with three hogs took 60 s. Reading the scheduler showed that a straggler was raced only on an idle slot or a stalled job's, and a cross join that finishes
+a task now and then leaves neither. So a frozen node could hold a job up until it thawed. That is mended (`02bfb57`), but I kept no log to show that it was that night's cause.
+
+**Wrong guess:** that a change which gains nothing alone is useless. I removed the CPU priority twice for that (`4af3bb5`, `f45a840`).
+
+I have not explained the 1.51, where three large joins ended about 17 s late. Both changes apply only below priority 0. A hog of priority 0 beside jobs of priority 10
+still has its time slice, because pausing every ordinary task at once [risks evicting it](preemption.md).
 
 ## Not done
 
