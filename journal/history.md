@@ -1,0 +1,85 @@
+# Reading the ledger on the ninetieth night
+
+**Conclusion.** Each node mirrors the records that it uses, and fetches only those whose revisions have changed. Jobs are found through two indexes that are read
+by their keys alone. The writes that every night makes (beginning a load, committing it, sealing) guard only what they depend on, so they do not conflict,
+and any other change to a table that loses a race joins a queue. With 90 nights kept, jobs start as quickly as on the first.
+
+All figures are single runs on four cores of a machine whose load average was 80 to 170, so counts and bytes hold and times are rough.
+
+## The problem
+
+Every begin, commit, pin and plan decoded all of a table's loads again whenever one had changed. Finding a job by its name, `braid jobs`, the dashboard's first look and
+the keeper's rounds decoded all jobs. And every load swapped the table's one head, so a far site lost each race against loaders beside the leader.
+
+`braid lab ninetieth --jobs 4 --files 30000 --watch 10s --outage 0 --nodes 6 --other-nodes 2`. The second column also has the lists in files and the lead's smaller catalog.
+
+| | b02c717, `--nights 4 --split-mb 256` | 8875b6e, 90 nights |
+|---|---|---|
+| Splits kept | 209,000 | 5.2 million |
+| Slowest of 20 jobs until its tasks are ready, three rounds, first night | 12.4, 3.7, 3.5 s | 10.8, 4.9, 4.7 s |
+| The same on the last night | 17.4, 10.1, 8.4 s | 10.5, 4.4, 3.4 s |
+| Allocated by the lead for the first round, first and last night | 531, 1,412 MB | 369, 430 MB |
+| The ledger, a night | 5.9 MB | 0.17 MB |
+| An idle node without duties, last night | 6.6% | 0.9% |
+| A job over all nights, until a task has finished | 3.9 s | 17 s |
+| The lead's memory, with a night's jobs just after that one | 602 MB | 1,723 MB |
+
+The target of 2 s is not shown: 18 nodes with their planners shared those four cores. These runs had 4 jobs a night, not 200. A lead or a voter idles at about 4% of a core,
+on the first night as on the last; profiles show it spread over timers and heartbeats.
+
+## Finding what has changed
+
+| Option | Why not, or why |
+|---|---|
+| A watch for each cache | A reader cannot tell that a watch has reached its own revision, and each idle node that once served a request would hold some. |
+| A log of changed keys, written with each change | It is proportional to the change alone, but needs trimming, a floor, and a second way for readers behind the floor. |
+| **List the keys written since a revision, and compare the count** | Etcd 3.7 answers a list of keys from memory. The count shows whether any was deleted. There is nothing more to write or to trim. |
+
+Only the last was built (934afe9). It reads and decodes only what has changed, and `TestWhatIsDoneEveryNightReadsNoMoreOnALaterOne` holds it to that. **It is not free of the
+history:** the voter walks its keys, and the node copies its list of loads, once for each new version. At a hundred loads a night (`BenchmarkHundredLoadsANight`, run for 30 nights) a load took
+3, 8 and 16 ms on nights 1, 10 and 30, and the first read after it 0.5, 2.7 and 7 ms. That is small beside a round trip. A table of some 100,000 loads would need the log.
+
+## Loads that do not conflict
+
+A table's version was a counter in its head, so every write had to swap the head. It is now the ledger's revision at the table's last change, which a write can
+move without reading it.
+
+| Option | A far site's load beside 100 loaders | 100 loaders at the far site |
+|---|---|---|
+| Swap the head, and try again (36a4672) | 32 to 46 s | not measured |
+| A writer that loses joins a queue (934afe9) | 3.5 s | not done after 163 s |
+| **That, and commits that only add rows guard only their rivals** (05850fc) | 1.8 s | 2.7 s |
+
+The queue alone is fair, but lets one write through for each round trip. It stays, for drops and replacements. `commute.go` has the argument that two loads of one
+file cannot both be committed; taking out either of its two guards fails `TestOfTwoCommitsThatCrossOnlyOneBringsAFile`.
+
+**A wrong guess:** that seals are too rare to matter. Each swapped the head, which made all commits on their way lose and join the queue. Ageing four nights at once took about 100 s,
+and about 20 s once seals went side by side too (8875b6e), though the first of those runs had busier cores.
+
+**Left:** a load takes for a rival every earlier open load at another site whose list of sources is a file, since it does not fetch that list. So large loads at several sites
+that are committed within a round trip of each other still retry, and then queue.
+
+## A wiped voter
+
+A learner was given up after 15 minutes, however well its copy went. It now reports how far its snapshot has got, and only a stall counts. HTTP/2's window went from 1 to 4 MiB,
+the log keeps 10,000 entries in place of 2,000, and the scrub of all records, which ran each minute, rests in proportion to its time.
+
+Over 40 Mbps and 200 ms, a wiped voter voted again after 18 to 21 s in four runs with ledgers of up to 30 MB, by snapshot or from the log. In the run of 90 nights above it
+took 156 s for 16 MB. **That is not explained:** the member was added after 5 s, and logged nothing until it served.
+
+## Retention
+
+Expiry is an ordinary drop, so pins protect running jobs with no new rule. What needed thought:
+
+- **Telling a job.** The head keeps bounds on every column of the expired rows, for each of the last few months, and the planner tries the job's filters on them as on any split.
+  Keeping the names of expired partitions would have grown for ever, and would have warned every job that filters on a timestamp. It is a warning and not a failure, since
+  "all that is kept" is a fair thing to ask for.
+- **Clocks.** The days are counted back from the newest partition if that is earlier than today, so a clock that is years ahead drops no more than a right one would once tonight is loaded.
+  The price is that a table which is no longer loaded never empties.
+- **Proofs of death.** Rule 6 needs a record that a load is dead, and a node may come back after months. A load's id now has the version at which it began, and one number in
+  the head stands for all the proofs before it. A forgotten job still leaves one key, since its request id must stay used.
+
+## What the benchmark got wrong first
+
+It timed jobs by their status, and saw 12 to 25 s on the first night with idle cores. A site tells of a job's tasks only when the first has finished, so that was the wait for a slot.
+Its small form first allowed the lead 1.5 times the first night's allocation, which is within the noise of cancelled tasks. With more splits in the history, not skipping loads gives 3.8 times, and the limit is 2.5.
