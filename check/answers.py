@@ -221,6 +221,7 @@ DATED = {
 }
 # These read a table that changes. Its rows come in numbered lots, and the answer says which it saw.
 CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates", "books": "books"}
+CHANGING |= {"crates": "crates", "aging": "aging"}
 CHANGING |= dict.fromkeys(DATED, "daily")
 QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | {
     "books": Query(
@@ -232,6 +233,12 @@ QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | {
         """SELECT lot, truck, sum(kg * cents) AS fare, min(note) AS note
         FROM trips JOIN rates ON trips.id % 2000 = rates.class GROUP BY ALL""",
         EXACT,
+    ),
+    "crates": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM crates GROUP BY ALL", EXACT),
+    "aging": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM aging GROUP BY ALL", EXACT),
+    # A manifest has the columns' names, so this one is too long for the ledger and becomes a file.
+    "long manifest": Query(
+        f"SELECT note, kg + {{salt}} AS {'k' * 7000} FROM trips ORDER BY note", EXACT | in_order("note")
     ),
     "orphan": Query('SELECT count(*) AS n FROM "{input}"', {}),
     "gates": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM gates GROUP BY ALL", EXACT),

@@ -1,5 +1,7 @@
 """What the disks must hold. A census maps each node to its files, as OWNER/HASH."""
 
+from collections import Counter, defaultdict
+
 
 def holders(census, name):
     return {node for node, files in census.items() if any(file.endswith(name) for file in files)}
@@ -23,6 +25,35 @@ def short_of_copies(history, census):
         for split in {file for files in local.values() for file in files if file.startswith("load")}:
             if len(nodes := holders(local, split)) < min(len(local), 3):
                 yield f"split {split} is only on {sorted(nodes)}"
+
+
+def copies(census):
+    """For each file, how many nodes of each site have it."""
+    counts = defaultdict(Counter)
+    for node, files in census.items():
+        for file in files:
+            counts[file][node.split("/")[0]] += 1
+    return counts
+
+
+def surplus(census):
+    """Input belongs on three nodes of a site, and output on two nodes at each of two sites."""
+    for file, sites in copies(census).items():
+        if max(sites.values()) > 3 if file.startswith("load") else max(len(sites), *sites.values()) > 2:
+            yield file, dict(sites)
+
+
+def safety(census, last):
+    """The counts that no deletion may lower. A site that is giving up an output, as the `last` census shows, has none."""
+    counts, staying = Counter(), copies(last)
+    for file, sites in copies(census).items():
+        is_input = file.startswith("load")
+        if not is_input:
+            counts[file, "sites"] = min(len(sites), 2)
+        for site, nodes in sites.items():
+            if is_input or (site in staying[file] and len(staying[file]) <= 2):
+                counts[file, f"nodes of {site}"] = min(nodes, 3 if is_input else 2)
+    return counts
 
 
 def leftovers(_, census):

@@ -166,7 +166,9 @@ class Nemesis:
         files = [(node.split("/")[0], path) for node in fault.nodes for path in self.lab.stored(node)]
         for site, path in files:
             is_input = path.parent.name.startswith("load")
-            heirs = [node for node in others if not is_input or node.startswith(site)]
+            # These loads never move, so a file of theirs that another site has too is a list that every site keeps.
+            is_mirrored = path.parent.name.rsplit("-", 1)[0] == self.world.mirrored
+            heirs = [node for node in others if not is_input or is_mirrored or node.startswith(site)]
             with contextlib.suppress(FileNotFoundError):
                 is_old = path.stat().st_mtime <= self.last_harm
                 needs_heir = is_old or (is_input and path.name not in moving)

@@ -7,12 +7,13 @@ import json
 import math
 import re
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
+from datetime import date
 from pathlib import Path
 
 import disks
 from answers import BAD, CHANGING, DATED, Oracle
-from history import OUTDATED, History, earliest, settled
+from history import EXPIRED, KEPT_DAYS, OUTDATED, History, earliest, settled
 
 LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
@@ -50,7 +51,7 @@ def right_answers(history, oracle):
 
 def pinned_input(history, oracle):
     for job, files in outputs(history):
-        if (table := job.ask["query"]) not in ("feed", "rates", "gates"):
+        if (table := job.ask["query"]) not in ("feed", "rates", "gates", "crates"):
             continue
         seen = oracle.lots_in(files)
         for lot, may_come, came, may_go, went in history.lots(table):
@@ -263,6 +264,8 @@ def whole_downloads(history, _):
     for get in history.all("get") + history.all("fetch"):
         if get["exit"] not in (0, None) and get["files"]:
             yield f"the failed download at {get['began']} left {len(get['files'])} files"
+        if get["exit"] is None and "arrived" in get and get["files"] not in ([], history.jobs[get["sent"][1]].parts):
+            yield f"the download that was killed at {get['ended']} left files that are not the whole output"
     for get, job in downloads(history, "fetch"):
         (reply,) = get["got"]
         if reply["job"]["state"] != "finished" or get["sent"][1] not in (job.id, job.name):
@@ -413,6 +416,7 @@ def roles_hold(history, _):
 def repair_and_cleanup(history, _):
     rules = {
         "healed": disks.short_of_copies,
+        "surplus gone": disks.short_of_copies,
         "site lost": disks.outputs_short_of_copies,
         "all dropped": disks.leftovers,
     }
@@ -422,12 +426,41 @@ def repair_and_cleanup(history, _):
             yield from (f"{when}: {complaint}" for complaint in complaints(then, look["disks"]))
 
 
+def only_surplus_goes(history, _):
+    """Nothing destroys a file while the check watches, so a count of sound copies that falls is braid's doing."""
+    for watch in history.all("surplus"):
+        most = Counter()
+        for look in watch["looks"]:
+            now = disks.safety(look, watch["looks"][-1])
+            for file, where in most - now:
+                yield f"after {watch['kind']}, {file} went from {most[file, where]} {where} to {now[file, where]}"
+            most |= now
+        for file, sites in disks.surplus(watch["disks"]):
+            yield f"after {watch['kind']}, {file} is still on {sites} at {watch['ended']}"
+
+
+def only_old_rows_expire(history, oracle):
+    """The dates are long past, so the days that are kept count back from the newest. right_answers wants whole lots."""
+    loads = [load for load in history.all("load") if load["sent"][1] == "aging"]
+    days = {load["lot"]: date.fromisoformat(load["partition"].removeprefix("day=")) for load in loads}
+    for job, files in outputs(history):
+        if job.ask["query"] != "aging":
+            continue
+        seen, warned = oracle.lots_in(files), EXPIRED in " ".join(job.seen("finished")[0]["warnings"])
+        newest = max(days[load["lot"]] for load in loads if load["began"] < job.pinned_by)
+        for lot in {load["lot"] for load in loads if load["exit"] == 0 and load["ended"] < job.submitted} - seen:
+            if (newest - days[lot]).days < KEPT_DAYS:
+                yield f"job {job.id} lacks {days[lot]}, though the newest day was at most {newest}"
+            if not warned:
+                yield f"job {job.id} lacks {days[lot]}, and has no warning"
+
+
 CHECKS = [
     right_answers, pinned_input, seals, failures_have_cause, finished_is_final, cancel_hides_output, whole_downloads,
     names_and_drops, nothing_is_forgotten, one_job_a_request, two_sites_at_success, survives_a_site, work_goes_on,
     roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger, replacing_is_atomic,
     no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
-    outdated_outputs_say_so,
+    outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire,
 ]  # fmt: skip
 
 

@@ -155,10 +155,11 @@ class Lab:
         stages = [{key: stage[key] for key in ("title", "sites", "groups")} for stage in stages]
         self.record("explain", began, **reply | {"got": []}, job=job, stages=stages)
 
-    def get(self, site, job, *flags, patience=4, what="get", **notes):
+    def get(self, site, job, *flags, patience=4, what="get", target=None, kill_after=None, **notes):
         """Downloads an output, and moves whatever appeared to received/. One that may skip the ledger is a "fetch"."""
-        began, target = self.now(), self.folder / f"download-{next(self.serial)}"
-        reply, files = self.client(site, ["get", job, target, *flags], patience + 26, patience=patience), []
+        began, target = self.now(), target or self.folder / f"download-{next(self.serial)}"
+        kill_after = kill_after or patience + 26
+        reply, files = self.client(site, ["get", job, target, *flags], kill_after, patience=patience), []
         for path in sorted(target.glob("*")):
             files.append(sha256(path))
             path.rename(self.folder / "received" / files[-1])

@@ -1,10 +1,11 @@
-"""Plays one seed: sieges, rounds of faults, lone jobs, healing, and the loss of a site for good."""
+"""Plays one seed: sieges, rounds of faults, lone jobs, healing, surplus copies, and the loss of a site for good."""
 
 import functools
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import archive
 import disks
 import intern
 import loaders
@@ -12,6 +13,7 @@ from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
 from lab import POLICY, Lab
 from reach import traces
+from surplus import Watch
 from upkeep import Operator, done
 from world import World
 
@@ -28,7 +30,7 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal):
         run = Run(lab, must_heal)
         try:
             run.storm(faults, only, long_cut)
-            for step in (run.solos, run.heal, run.lose_site, run.drop_everything):
+            for step in (run.solos, run.heal, run.make_surplus, run.lose_site, run.drop_everything):
                 if not run.history().all("gave up"):
                     step()
         finally:
@@ -69,8 +71,9 @@ class Run:
         self.client.ask("policy", *(f"--{name}={seconds}s" for name, seconds in POLICY.items()))
         self.client.prepare_tables()
         loaders.prepare(self.client)
+        archive.prepare(Client(self.lab, self.shift, "archive"))
         self.shift.give_up = float("inf")
-        everyone = CREW + loaders.CREW + intern.CREW
+        everyone = CREW + loaders.CREW + intern.CREW + archive.CREW
         with ThreadPoolExecutor(len(everyone) + 1) as pool:
             crew = [pool.submit(Client(self.lab, self.shift, i).work, *tasks) for i, tasks in enumerate(everyone)]
             try:
@@ -80,7 +83,7 @@ class Run:
                 self.siege(cut, "sort", blow, ["priced", "priced,cramped", "hash"])
                 if long_cut:
                     self.long_cut()
-                operator = Operator(self.lab, self.shift, self.nemesis)
+                operator = self.operator = Operator(self.lab, self.shift, self.nemesis)
                 changes = pool.submit(operator.carry_out)
                 self.nemesis.rounds(faults - 2, only, lambda: not changes.done())
                 self.renew_patience()
@@ -184,11 +187,32 @@ class Run:
         self.renew_patience()
         self.read_all()
         self.await_disks("healed", self.world.nodes(), disks.short_of_copies)
+        self.await_voters()
+
+    def await_voters(self):
         self.renew_patience()
         self.client.insist(
             lambda: self.lab.record("voters", self.lab.now(), whole=self.nemesis.ledger_is_whole()),
             lambda entry: entry["whole"],
         )
+
+    def make_surplus(self):
+        """Input can have a surplus copy only at a site of four nodes, so one is grown to that."""
+        self.renew_patience()
+        site = max(self.world.homes(), key=self.world.sites.get)
+        for _ in range(4 - self.world.sites[site]):
+            self.operator.join(site)
+            self.renew_patience()
+        self.await_voters()
+        self.renew_patience()
+        watch = Watch(Client(self.lab, self.shift, "surplus"), self.nemesis, PATIENCE)
+        if not watch.prepare():
+            self.lab.record("gave up", self.lab.now(), error="the outputs that were to be watched could not be made")
+            return
+        for absence in (lambda: watch.absent_node(site), watch.dark_site):
+            absence()
+            self.await_voters()
+        self.await_disks("surplus gone", self.world.nodes(), disks.short_of_copies)
 
     def lose_site(self):
         """Wipes a site straight after a success. It stays away, or comes back empty."""
@@ -221,6 +245,8 @@ class Run:
             self.renew_patience()
             blow = self.nemesis.make("kill node", 2, draw.choice(self.world.nodes(site)))
             loaders.heal(self.client, site, job, lambda: self.nemesis.inject(blow))
+            self.renew_patience()
+            archive.heal(self.client, site)
 
     def give_up_site(self, site):
         """Removes a lost site by force. Later jobs must answer without its rows, and with all others."""
@@ -237,7 +263,7 @@ class Run:
         self.renew_patience()
         jobs = self.client.ask("jobs", "--limit", 0)["got"]
         drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not job["reason"]]
-        tables = ("trips", "trucks", "tolls", "scans", "rates", "feed", "days", "books", "daily")
+        tables = ("trips", "trucks", "tolls", "scans", "rates", "feed", "days", "books", "daily", "crates", "aging")
         drops += [["--table", table] for table in tables]
         for site in self.world.attachers:
             self.client.ask("detach", "gates", "--site", site)

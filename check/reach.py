@@ -60,6 +60,8 @@ def reached(history):
             and any(runs_at(history, job, call["ended"]) for call in history.all("replace", exit=0)),
             "jobs that waited for a late site": job.ask["query"] in DATED
             and any("has not loaded" in seen["reason"] for seen in job.sightings),
+            "jobs that were warned of expired rows": job.ask["query"] == "aging"
+            and job.seen("finished")[0]["warnings"],
             "jobs marked as partial": job.ask.get("partial") and job.seen("finished")[0]["partial"],
             "jobs that inherited the mark": "source" in job.ask and job.seen("finished")[0]["partial"],
             "jobs that finished beside six hogs": job.ask.get("beside hogs"),
@@ -81,6 +83,10 @@ def reached(history):
     yield from ("planner killers refused" for call in history.all("submit", exit=3) if "planner" in call["error"])
     yield from ("hogs' tasks seen paused" for look in history.all("hogs") for _ in range(look["paused"]))
     yield from ("wiped sites healed" for _ in history.all("retry", healed=True, exit=0))
+    yield from ("downloads that resumed" for get in history.all("get", exit=0) if get.get("arrived"))
+    for watch in history.all("surplus"):
+        yield from (f"files with a surplus copy after {watch['kind']}" for _ in range(watch["files"]))
+        yield from (f"copies that rotted during {watch['kind']}" for _ in range(watch["rotted"]))
     yield from changes(history)
 
 

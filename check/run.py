@@ -2,6 +2,7 @@
 
 import argparse
 import math
+import os
 import shutil
 import sys
 import time
@@ -39,13 +40,14 @@ def one_seed(seed, options):
         play(options.out / "braid", seed, folder, options.faults, options.only, options.long_cut, options.heal)
         history = History.read(folder)
         counts, problems = tally(history), judge(history, Oracle(folder))
-        if (landed := len(history.all("fault", landed=True))) < options.faults:
+        if (landed := len(history.all("fault", landed=True, absence=None))) < options.faults:
             problems.append(("incomplete", f"only {landed} faults landed"))
     except Exception:  # noqa: BLE001 One broken run must not hide the others.
         counts, problems = Counter(), [("incomplete", traceback.format_exc())]
     lines = [f"  {check}: {text}" for check, text in problems]
     verdict = f"FAILED, see {folder}" if problems else "ok"
-    print("\n".join([f"seed {seed}: {verdict} ({time.time() - began:.0f} s)", *lines[:8]]), flush=True)
+    cost = f"{time.time() - began:.0f} s, load average {os.getloadavg()[1]:.0f}"
+    print("\n".join([f"seed {seed}: {verdict} ({cost})", *lines[:8]]), flush=True)
     if not problems and not options.keep:
         shutil.rmtree(folder)
     return seed, counts, problems

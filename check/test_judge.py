@@ -9,7 +9,7 @@ from pathlib import Path
 import duckdb
 
 from answers import BAD, HEAVY, STEADY, Oracle, job_of, sql_of
-from history import OUTDATED, History
+from history import EXPIRED, OUTDATED, History
 from judge import judge
 from lab import POLICY, sha256
 from reach import reached
@@ -30,6 +30,7 @@ class Doctored(unittest.TestCase):
         for lot, day in [(1, 1), (2, 1), (3, 2), (4, 2)]:
             cls.world.write_lot("daily", f"day=2024-01-0{day}", lot)
             cls.world.write_book(lot)
+            cls.world.write_lot("aging", f"day=2024-01-0{lot}", lot)
         for lot in (1, 2):
             cls.world.write_lot("feed", f"batch={lot}", lot)
             cls.world.write_lot("days", "day=1", lot)
@@ -43,7 +44,7 @@ class Doctored(unittest.TestCase):
         self.add("start", sites={"a": 1, "b": 1, "c": 2}, policy=POLICY)
         for table in ("trips", "trucks", "tolls", "scans"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
-        for table in ("feed", "days", "rates", "gates", "books", "daily"):
+        for table in ("feed", "days", "rates", "gates", "books", "daily", "aging"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/lots/{table}/*/*/*.parquet'")
 
     def add(self, what, *sent, **fields):
@@ -54,7 +55,7 @@ class Doctored(unittest.TestCase):
         self.add(what, *sent, exit=exit, got=list(got), error=error, **notes)
 
     def job(self, state, id="j", attempt=1, reason=""):
-        same = {"name": self.names.get(id, "n"), "rows": 0, "bytes": 0, "driver": "a", "partial": []}
+        same = {"name": self.names.get(id, "n"), "rows": 0, "bytes": 0, "driver": "a", "partial": [], "warnings": []}
         return {"id": id, "request_id": id, "state": state, "attempt": attempt, "reason": reason, **same}
 
     def submit(self, ask=ROLLUP, id="j"):
@@ -669,3 +670,43 @@ class Doctored(unittest.TestCase):
             self.call("status", "j", got=[{"job": self.job("cancelled")}])
             self.expect(*checks)
             del self.entries[1:]
+
+    def test_a_deletion_that_leaves_too_few_sound_copies(self):
+        for file, looks, *checks in [
+            ["load/x", ["a/0 a/1 a/2 a/3", "a/0 a/1 a/3"]],
+            ["load/x", ["a/0 a/1", "a/0 a/1 a/2"]],
+            ["load/x", ["a/0 a/1 a/2 a/3", "a/0 a/1", "a/0 a/1 a/2"], "only_surplus_goes"],
+            ["load/x", ["a/0 a/1 a/2 b/0", "a/0 a/1 a/2"], "only_surplus_goes"],
+            ["load/x", ["a/0 a/1 a/2 a/3"], "only_surplus_goes"],
+            ["job/x", ["a/0 b/0 c/0 c/1", "a/0 b/0 c/0", "a/0 b/0"]],
+            ["job/x", ["b/0 c/0", "b/0", "a/0 b/0"], "only_surplus_goes"],
+            ["job/x", ["a/0 c/0 c/1 c/2", "a/0 c/0", "a/0 c/0 c/1"], "only_surplus_goes"],
+            ["job/x", ["a/0 b/0 c/0"], "only_surplus_goes"],
+        ]:
+            with self.subTest(file=file, looks=looks):
+                del self.entries[1:]
+                looks = [{node: [file] for node in look.split()} for look in looks]
+                self.add("surplus", kind="kill node", looks=looks, disks=looks[-1])
+                self.expect(*checks)
+
+    def test_rows_that_expire_too_soon_or_silently(self):
+        for oldest, warnings, *checks in [
+            [1, []],
+            [3, [EXPIRED]],
+            [4, [EXPIRED], "only_old_rows_expire"],
+            [3, [], "only_old_rows_expire"],
+        ]:
+            with self.subTest(oldest=oldest, warnings=warnings):
+                del self.entries[1:]
+                for lot in (1, 2, 3, 4):
+                    self.call("load", "aging", site="a", lot=lot, partition=f"day=2024-01-0{lot}")
+                self.read_feed(f"lot >= {oldest}", "aging")
+                self.entries[-1]["got"][0]["job"]["warnings"] = warnings
+                self.expect(*checks)
+
+    def test_a_killed_download_leaves_part_of_an_output(self):
+        self.submit()
+        part = self.get()
+        for files, *checks in [[[]], [[part]], [["half"], "whole_downloads"]]:
+            self.call("get", "j", exit=None, files=files, arrived=0)
+            self.expect(*checks)

@@ -63,6 +63,7 @@ class World:
             self.changes.remove("add site")
             self.changes.insert(draw.randint(0, self.changes.index("retire site")), "add site")
         self.leaving, self.heirs = set(), {}
+        self.mirrored = None  # How the ids begin of the loads that have a list at every site.
 
     @property
     def sites(self):
@@ -111,12 +112,12 @@ class World:
                 write_rows(data / "scans" / f"{n}.parquet", "scans", range(start, start + 100_000))
         write_rows(self.folder / "data" / self.toll_site / "tolls" / "0.parquet", "tolls", range(15_000))
 
-    def write_lot(self, table, partition, lot):
-        """Makes the input of one load. It has two files, so that half a load would show."""
+    def write_lot(self, table, partition, lot, files=2):
+        """Makes the input of one load. It has several files, so that half a load would show."""
         folder = self.folder / "lots" / table / str(lot) / partition
         kind = "rates" if table == "rates" else "lot"
-        for n in range(2):
-            write_rows(folder / f"{lot}-{n}.parquet", kind, range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, 2))
+        for n in range(files):
+            write_rows(folder / f"{lot}-{n}.parquet", kind, range(lot * 1_000_000 + n, lot * 1_000_000 + 2_000, files))
         return folder
 
     def write_book(self, lot):
