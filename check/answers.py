@@ -1,5 +1,6 @@
 """The queries, and what makes an answer to each right. The oracle is DuckDB on one machine."""
 
+import random
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -211,6 +212,7 @@ BAD = {
     "planner killer": Query("FROM range(length(repeat(repeat('x', 60000), 60000)))", {}, reason="the planner"),
     "sleeping mapper": Query("", {}, program("sleep 9999 # SALT", "cat")),
 }
+LONG_NAME = "k" + random.Random(0).randbytes(8000).hex()  # Random, so that it is long even when compressed.
 DOOMED = ("broken mapper", "orphan", *BAD)
 LOTS = "SELECT lot, tag, count(*) AS n, sum(units) AS units FROM daily {} GROUP BY ALL"
 DATED = {
@@ -238,7 +240,7 @@ QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | {
     "aging": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM aging GROUP BY ALL", EXACT),
     # A manifest has the columns' names, so this one is too long for the ledger and becomes a file.
     "long manifest": Query(
-        f"SELECT note, kg + {{salt}} AS {'k' * 7000} FROM trips ORDER BY note", EXACT | in_order("note")
+        f"SELECT note, kg + {{salt}} AS {LONG_NAME} FROM trips ORDER BY note", EXACT | in_order("note")
     ),
     "orphan": Query('SELECT count(*) AS n FROM "{input}"', {}),
     "gates": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM gates GROUP BY ALL", EXACT),

@@ -381,6 +381,10 @@ def two_sites_at_success(history, _):
         for part in job.parts or []:
             if len((sites := disks.sites_with(look["disks"], part)) | harmed) < 2:
                 yield f"job {job.id} was reported finished with part {part[:12]} only at {sorted(sites)}"
+        if job.ask["query"] == "long manifest" and job.parts:
+            others = {file.split("/")[1] for files in look["disks"].values() for file in files} - set(job.parts)
+            if all(len(sites | harmed) < 2 for sites in [set(), *(disks.sites_with(look["disks"], f) for f in others)]):
+                yield f"job {job.id} was reported finished without its manifest's file at two sites"
 
 
 def survives_a_site(history, _):

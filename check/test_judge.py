@@ -710,3 +710,12 @@ class Doctored(unittest.TestCase):
         for files, *checks in [[[]], [[part]], [["half"], "whole_downloads"]]:
             self.call("get", "j", exit=None, files=files, arrived=0)
             self.expect(*checks)
+
+    def test_a_manifests_file_at_one_site(self):
+        self.submit(ask := {"query": "long manifest", "salt": 1})
+        part = self.get(sql_of(ask))
+        for holders, *checks in [["ab"], ["a", "two_sites_at_success"], ["", "two_sites_at_success"]]:
+            disks = {f"{site}/0": [f"j/{part}", *["j/manifest"] * (site in holders)] for site in "ab"}
+            self.add("disks", when="success", job="j", disks=disks)
+            self.expect(*checks)
+            self.entries.pop()
