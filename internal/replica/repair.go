@@ -87,17 +87,19 @@ type change struct {
 	held bool
 }
 
-// apply reports whether the change is to a file in the backlog.
+// apply reports whether the backlog takes care of the change, so that its owner need not be listed again. It
+// does not if the site has lost the file or got it back: only a listing tells the caller of the new count.
 func (b *backlog) apply(c change) bool {
 	f := b.files[c.key]
 	if f == nil {
 		return false
 	}
+	wasHere := slices.ContainsFunc(f.holders, isHere)
 	f.holders, b.unsorted = slices.DeleteFunc(f.holders, func(n *node) bool { return n == c.node }), true
 	if c.held {
 		f.holders = append(f.holders, c.node)
 	}
-	return !f.unneeded
+	return !f.unneeded && wasHere && slices.ContainsFunc(f.holders, isHere)
 }
 
 func (b *backlog) abandon(k key) {

@@ -35,6 +35,7 @@ type fakeSite struct {
 	done      map[Op]int
 	questions int
 	unjudged  []piece.Owner
+	stock     map[piece.Owner]int // as last found
 }
 
 func name(i int) piece.Node { return piece.Node(fmt.Sprint("a/", i)) }
@@ -43,6 +44,7 @@ func newFakeSite(t *testing.T, nodes int) *fakeSite {
 	s := &fakeSite{
 		t: t, disks: map[piece.Node]*Inventory{}, up: map[piece.Node]bool{}, free: map[piece.Node]int64{},
 		mute: map[piece.Node]bool{}, spoilt: map[piece.Node]bool{}, sick: map[piece.Node]bool{}, inbox: map[piece.Node][]func(bool){}, done: map[Op]int{},
+		stock: map[piece.Owner]int{},
 	}
 	for i := range nodes {
 		s.disks[name(i)], s.free[name(i)] = &Inventory{}, 1<<40
@@ -100,7 +102,7 @@ func (s *fakeSite) wait(d time.Duration) {
 			}
 		}
 		for _, found := range s.Decide(s.clock).Owners {
-			if found.Unjudged {
+			if s.stock[found.Owner] = found.Files; found.Unjudged {
 				s.unjudged = append(s.unjudged, found.Owner)
 			}
 		}
@@ -259,6 +261,23 @@ func TestWhatIsKnownToBeLostIsCopiedAtOnceThoughAnotherNodeIsAway(t *testing.T) 
 		s.wait(soon)
 		s.expect(loss, lost, 3)
 		s.expect(loss+" elsewhere", awaited, 2)
+	}
+}
+
+// Other sites replace an output's file only when this site's count of that output's files has changed.
+func TestTheLossOfALastCopyIsCountedWheneverItComes(t *testing.T) {
+	for gap := time.Duration(0); gap < soon; gap += 100 * time.Millisecond {
+		s := newFakeSite(t, 3)
+		part := s.store("job", 0, 0, 1)
+		s.start()
+		s.sick[name(0)], s.sick[name(2)] = true, true // so that no copy is made meanwhile
+		s.drop(name(0), part)
+		s.wait(gap)
+		s.drop(name(1), part)
+		s.wait(soon)
+		if s.stock["job"] != 0 {
+			t.Fatalf("both copies of its only file went, %v apart, and the job is still said to have %d", gap, s.stock["job"])
+		}
 	}
 }
 
