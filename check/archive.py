@@ -7,8 +7,9 @@ import time
 
 from answers import job_of
 from history import KEPT_DAYS
-from loaders import FIRST_DAY, copy_of
+from loaders import copy_of
 
+FIRST_DAY = datetime.date(2023, 1, 1)  # The judges know a partition of `daily` by its date, so these must be others.
 FILES = 48  # A list of this many source files is too long for the ledger, and becomes a file at every site.
 
 

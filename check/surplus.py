@@ -37,7 +37,22 @@ class Watch:
         # All of these owners' files: a manifest or a list has a name that no client is told.
         self.owners = {load["id"] for table in TABLES for load in client.ask("loads", table)["got"]}
         self.owners.add(attempts[self.archive["id"]])
+        self.unnamed = self.unnamed_copies(history)
         return True
+
+    def unnamed_copies(self, history):
+        """A job may have synced a part at a site that its manifest never named. Such a copy stays until the drop."""
+        named = {}
+        for reply in (get["got"][0] for get in history.all("get", exit=0)):
+            named |= {f"{reply['job']['attempt']}/{part['file']['hash']}": part["sites"] for part in reply["parts"]}
+        found = disks.copies(self.look()[0])
+        return {(file, site) for file in named.keys() & found.keys() for site in found[file] if site not in named[file]}
+
+    def without_unnamed(self, census):
+        return {
+            node: [file for file in files if (file, node.split("/")[0]) not in self.unnamed]
+            for node, files in census.items()
+        }
 
     def look(self):
         """Two censuses: of the watched files, and of the sound ones. A copy counts if either of two walks found it,
@@ -80,6 +95,7 @@ class Watch:
             readers = pool.submit(self.use, began + ABSENCE)
             while True:
                 named, sound = self.look()
+                named = self.without_unnamed(named)
                 if sound not in looks[-1:]:
                     looks.append(sound)
                 settled = readers.done() and not any(disks.surplus(named))
