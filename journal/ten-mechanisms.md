@@ -56,12 +56,26 @@ Do not read this as a gain of 5%:
 - The rollups kept five of their seven cores busy on average, and `backlog` eleven of eighteen. That favours whatever uses less CPU, more than a real night would.
 - No seed was played twice on one commit, so the spread above mixes noise with differences between seeds.
 
+### A dark site
+
+    bench/run outage --seed 71600 --scale 0.5 --speed 0.5
+
+Hamburg is dark for the true half hour. The three clusters ran side by side on a machine that was overloaded when it came back, so they compare only with each other. One run each; all had `bad=0`.
+
+| | Commit | Seconds after Hamburg's return | MB | CPU seconds |
+|---|---|---|---|---|
+| With all ten | `709535c` | 71 | 1,687 | 3,912 |
+| With none | `e2dd4dc` | **85** | 1,518 | 4,141 |
+| With eight deleted, and the rules parted from the tuning | `88c52ed` | 69 | 1,633 | 4,202 |
+
+This is the one loss beyond the spread. It is gone in the third run, which differs from the second above all in going on without the dark site.
+
 ## What stays, and why
 
 **The gauge and the second solve.** `TestAFlappingLinkMovesNoGroups` fails without either. Without the gauge, a flapping link moved 26 and 46 of 300 groups
 on its seed 3. Without the second solve, one moved 1 of 300 on its seed 5. So the second solve is there for little, but the test says none, and it stays as it is.
 
-**Going on without a site.** None of these runs had a dark site, so they say nothing against it, and in an outage of half an hour it is all that the other sites can do.
+**Going on without a site.** In an outage of half an hour it is all that the other sites can do, and the night ended a fifth later without it.
 Heads were the costly half of the early start: they were in 23 files, and made a share two numbers in a cover. Deleting them (`2703655`) saved 192 statements.
 The predictor still [credits them](router-boundary.md#that-nothing-changed) with 1 to 2%.
 
