@@ -67,6 +67,9 @@ the log keeps 10,000 entries in place of 2,000, and the scrub of all records, wh
 Over 40 Mbps and 200 ms, a wiped voter voted again after 18 to 21 s in four runs with ledgers of up to 30 MB, by snapshot or from the log. In the run of 90 nights above it
 took 156 s for 16 MB. **That is not explained:** the member was added after 5 s, and logged nothing until it served.
 
+With 450 MB that do not compress, which is the limit for ninety nights, it took 134 s (`BenchmarkWipedVoter`). At 1 Gbps it took 95 s, which is no faster than the 5 MB/s
+that the old window gave. The cores were busy and the connection is compressed, so the wider window's gain is not shown.
+
 ## Retention
 
 Expiry is an ordinary drop, so pins protect running jobs with no new rule. What needed thought:
