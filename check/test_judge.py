@@ -406,6 +406,26 @@ class Doctored(unittest.TestCase):
         self.get(by="n")
         self.expect("names_and_drops")
 
+    def test_reused_request_is_refused_for_another_reason(self):
+        self.submit()
+        self.get()
+        self.call("submit", exit=3, request="j", reused="n", error="no such table")
+        self.expect("one_job_a_request")
+
+    def test_refused_job_runs_all_the_same(self):
+        self.submit()
+        self.get()
+        self.call("submit", exit=3, request="j", reused="n", error="it was first used for job j")
+        self.call("jobs", got=[self.job("finished"), self.job("running", "k")])
+        self.assertIn("one_job_a_request", {check for check, _ in judge(History(self.entries), self.oracle)})
+
+    def test_finished_job_is_blamed_after_a_refusal(self):
+        self.submit()
+        self.get()
+        self.call("submit", exit=3, request="j", reused="n", error="it was first used for job j")
+        self.call("get", "n", exit=3, files=[], error="job j has no output, since it is failed")
+        self.expect("nothing_is_forgotten")
+
     def test_refusal_that_nobody_caused(self):
         self.call("jobs", got=[self.job("failed", reason="it was refused")])
         self.expect("failures_have_cause")

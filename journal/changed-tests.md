@@ -91,3 +91,41 @@ Twelve doctored histories and a sound one were given to the judge of `36a4672` a
 | The new clients and judges (`afd1fa3`, `b0d02db`), and debug logs (`aee8352`) | Stricter. The 90 s, the number of faults and the storm's draws are the same, and the new excuses reach only new queries. A cancel must now precede its effect. The main client and `fumble` draw more numbers than before, so an old seed may lose another site, with the same odds | |
 
 With the three strict forms, a copy of the judge fails all twelve histories and passes the sound one and its own 68 tests. Its rules for names and request ids find nothing in the kept runs 1441, 1461 and 1492.
+
+## A seventh review, of the changes from `9bfd543` to `0f2f354`, by someone who made none of them
+
+It covers every changed or removed line in tests, transcripts, `internal/sim`, `internal/lab` and `check/`, whether or not its author listed it.
+Three changes were weaker and are restored. Reading the deletion of surplus copies found one way to lose data, which is fixed. Verdicts are by reading, unless they give a figure.
+
+| Change | Verdict |
+|---|---|
+| Heads are deleted (`2703655`) | **Weaker,** though no limit changed. `TestChaos` gave up an early layout 31 times, and now does 3 times. `TestALayoutThatMissedAHotRangeIsGivenUpAmongFaults` adds 62 seeds in which it happens 43 times, and demands 30. The faults that were aimed at heads (91) are aimed at early pieces (265). A rerun under an early layout fell from 12 to 6, and is not restored |
+| `attach` counts only Parquet files as splits (`2ff45b1`) | **Weaker.** A detached site had to hold no file of a load, and now might keep their lists. `3ed17c9` demands an empty folder again, and passes |
+| The SQL fuzzer excuses two refusals (`2c7250b`) | **Weaker.** The planner's message alone excused any query. Since `3ed17c9` the query must have what the message speaks of |
+| Its oracle tries more orders and more rows before it calls an answer wrong (`042c488`, `aa63b80`) | Accepted. DuckDB itself must still differ, or fail with the same message, and a test has six queries that may not be excused. In four worlds 344 of 376 answers are simply equal |
+| The three strict forms of the sixth review (`bd41ac9`) | All three are in `check/judge.py`. None had a doctored history; each now has one, which fools the judge from before |
+| Labels name their run, so the audit no longer forbids two runs under one layout (`ecdd03c`) | As strict. Of 387 seeds, 18 catch a lead that takes any run, and 32 catch it if nobody checks. **But no seed of 1,937 catches a driver that takes any run.** The transcript `rerun-differs` and a test in `job/rules` do. The like bug in the old driver made the old simulator run on for ten minutes, with no verdict |
+| The simulator waits 1, 5 or 15 s for an absent node, and the real clusters 10 s (`dfa80cc`, `778b6ff`) | As strict. The time to tidy is still 30 s, and now covers surplus copies: a lead that never deletes fails 33 of 193 seeds. Files are copied as often (47,190 against 46,898), and the kinds of fault land about as often |
+| `checkTrim` counts a split as lost to faults if they destroy every survivor after it has confirmed (`7b68c60`) | Accepted. That is three disks, which no promise outlives, and each must have confirmed first. No seed of `TestChaos` takes that excuse. Deleting without a confirmation fails 111 of 500 seeds |
+| `lab chaos` trusts a dark site for 1 s, keeps an archive, has list files and kills loaders; it and `check/` keep an interrupted load for 20 s and 8 s | As strict, with more load. The patience is the same, and the disks must still empty. Whether the heavier batches mean fewer loads in a run was not measured |
+| The test of a split whose every copy is gone spoils only the split | As strict. Spoilt and missing lists have their own test, and must fail the job by name |
+| A failed `get` may leave a hidden folder (`e9bd799`) | Accepted, since it now resumes. No `.parquet` may be left, and nothing at all once the output is dropped |
+| `keep.TestRepairs`, `lead/repair_test.go`, `FuzzBlobs`, the Postgres scripts | Moved or replaced. The ten cases of the first are all kept, and lists of splits are fuzzed in `splitlist` |
+| The tests of uplinks, of sites' speeds and of later stages are gone (not listed) | So are their mechanisms. `place`'s random problems draw two numbers fewer for each site, so its seeds give other problems; its limits are the same |
+| The ledger's tests of large manifests and of tidying, and `membership`'s counts of files | As strict. A load has one blob fewer and one file more |
+| `check/` gains surplus copies, lists, retention and resumed downloads (`672987e` to `240c8dd`) | Stricter. The new faults do not count towards the 21. Its excuse for a copy that no manifest names is in a new rule only, but would also pass a copy that was dropped during the storm and never deleted |
+
+**One overrun.** The new test was also played on 250 fresh seeds, and 2000005131 took longer than the four minutes, with right answers. Six jobs shared a site's only way out, of 262 kB/s,
+which was 97% full all that time. The test's hot range is the likely cause; whether each of those bytes was needed was not checked. Neither the limit nor the workload was changed for it.
+
+### Can deleting a surplus copy lose data?
+
+**Inside a site it could, together with a drain.** The proof in `replica/trim.go` holds for deletions, by any number of leads. But the lead still counted a victim's copy when it told an operator that a
+draining node might be removed. With a victim that was slow to delete, all survivors could be removed, and the last copy then went. `TestNoNodeIsRemovedOnTheStrengthOfACopyThatIsBeingDeleted`
+failed, and passes now that such a copy does not count.
+
+Between sites no order of keepers, stale records and late deletions was found that loses a file. Two files of one output with the same hash are safe, since a site keeps a hash that either needs.
+
+**Left open,** from reading alone:
+- Removing a site counts copies at sites that have dropped the file before, and does not exclude a `Drop` that is on its way. To lose a file, both remaining copies must meet a late deletion, or both survivors be removed within the seconds of one write.
+- A confirmation or a deletion that hangs on a node which stays connected keeps its file busy, and a busy file is not repaired. Neither task can be cancelled.
