@@ -61,13 +61,19 @@ func (t *term) recorded(j ledger.Job, before bool) {
 	})
 }
 
-// takeUp starts this site's jobs, and claims those whose driver is gone.
-func (t *term) takeUp(ticked bool) {
+// heardSites lists the sites that are in touch, and notes the time if they are too few.
+func (t *term) heardSites() []piece.Site {
 	sites := t.atlas.Sites()
 	heard := slices.DeleteFunc(slices.Clone(sites), func(s piece.Site) bool { return t.atlas.Silent(s, t.now()) > 0 })
 	if 2*len(heard) < len(sites) {
 		t.outnumbered = t.now()
 	}
+	return heard
+}
+
+// takeUp starts this site's jobs, and claims those whose driver is gone.
+func (t *term) takeUp(ticked bool) {
+	heard := t.heardSites()
 	for _, e := range t.cases {
 		switch mine := e.record.Driver == t.self; {
 		case e.attempt != nil, e.claiming:

@@ -81,7 +81,7 @@ func (o *Office) Run(ctx context.Context) {
 	t.policy = followPolicy(ctx, o.Ledger, &t.work)
 	ticker := time.NewTicker(job.Tick)
 	defer ticker.Stop()
-	for {
+	for ticking := true; ; {
 		ticked := false
 		select {
 		case <-ctx.Done():
@@ -93,7 +93,15 @@ func (o *Office) Run(ctx context.Context) {
 			ticked = true
 		}
 		began := time.Now()
-		t.decide(ticked)
+		// Only jobs need ticks, and each comes with a kick. The last tick posts that there is no traffic.
+		switch idle := t.decide(ticked); {
+		case idle && ticked:
+			ticker.Stop()
+			ticking = false
+		case !idle && !ticking:
+			ticker.Reset(job.Tick)
+			ticking = true
+		}
 		// A large job's reports never stop, and deciding after each would take a whole core.
 		pause(ctx, min(4*time.Since(began), job.Tick/2))
 	}
@@ -104,6 +112,9 @@ func (t *term) now() time.Duration { return time.Since(t.began) }
 // with changes the term's state, and has the deciders look at it.
 func (t *term) with(change func()) {
 	t.mu.Lock()
+	if t.idle() {
+		t.heardSites() // no tick has noted for how long this site has been outnumbered
+	}
 	change()
 	t.mu.Unlock()
 	select {
@@ -112,7 +123,9 @@ func (t *term) with(change func()) {
 	}
 }
 
-func (t *term) decide(ticked bool) {
+func (t *term) idle() bool { return len(t.cases)+len(t.running) == 0 }
+
+func (t *term) decide(ticked bool) (idle bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.takeUp(ticked)
@@ -132,6 +145,7 @@ func (t *term) decide(ticked bool) {
 	if ticked {
 		t.Post(loads)
 	}
+	return t.idle()
 }
 
 func pause(ctx context.Context, d time.Duration) {

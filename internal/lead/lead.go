@@ -30,6 +30,9 @@ type Decisions struct {
 	Found replica.Findings
 	// Refusals says which of the scheduler's proposals were refused, and why. Each is a bug in it, and costs only time.
 	Refusals []string
+	// Idle says that there is no job, task, lookup or repair. The caller may then leave IdleTick in place of Tick before
+	// the next decision, but must decide once before it tells the lead anything, since news is dated by the last decision.
+	Idle bool
 }
 
 // A Report goes to the driver at a site.
@@ -109,6 +112,7 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 			l.out.Directives = append(l.out.Directives, d)
 		}
 	}
+	l.out.Idle = len(l.attempts)+len(l.runs)+len(l.lookups.waiting) == 0 && l.Replicas.Idle()
 	out := l.out
 	l.out = Decisions{}
 	return out

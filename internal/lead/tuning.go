@@ -9,6 +9,8 @@ import "time"
 const (
 	// Tick is the longest that a caller should leave between decisions. Chosen: a fraction of a wide-area round trip.
 	Tick = 50 * time.Millisecond
+	// IdleTick takes its place after a decision that is Idle, when only tidying waits for the clock. Chosen.
+	IdleTick = time.Second
 	// listEvery is the longest that a job's short list of work stands when nothing happens,
 	// and that a long one stands when something does. Chosen.
 	listEvery = time.Second

@@ -199,7 +199,9 @@ func (s *Stream[Out, In]) writeAll(compressed bool) {
 		if len(frames) > 0 && write(frames) != nil {
 			return
 		}
-		idle.Reset(s.beat)
+		// The next heartbeat is due within one beat, at the same moment as that of the process's other
+		// streams. A lead has one to each node, and waking costs it more than writing does.
+		idle.Reset(s.beat - uptime()%s.beat)
 	}
 	_ = s.conn.CloseWrite()
 }

@@ -241,6 +241,12 @@ func (m *Manager) Decide(now time.Duration) Findings {
 	return found
 }
 
+// Idle reports whether nothing is to be done until there is news, or the next routine walk is due.
+func (m *Manager) Idle() bool {
+	a := &m.audit
+	return m.heard && a.listing == nil && a.surveyed >= a.wanted && len(a.doubts)+len(m.backlog.files) == 0
+}
+
 func (m *Manager) find(name piece.Node) (int, bool) {
 	return slices.BinarySearchFunc(m.nodes, name, func(n *node, name piece.Node) int { return cmp.Compare(n.name, name) })
 }

@@ -57,6 +57,9 @@ type term struct {
 	bulletin order.Bulletin // as last posted
 	postedAt time.Time
 	stock    stock
+	// idle says that the last decision found nothing to do, and that there has been no news since.
+	idle      bool
+	decidedAt time.Time
 }
 
 // NewOffice offers the lead's services on the node's port.
@@ -105,9 +108,16 @@ func (o *Office) Lead(ctx context.Context) {
 	ticker := time.NewTicker(lead.Tick)
 	defer ticker.Stop()
 	changed := t.members()
-	for {
+	for pace := lead.Tick; ; {
+		t.mu.Lock()
+		took, next := t.decide(), t.pace()
+		t.mu.Unlock()
+		if next != pace {
+			pace = next
+			ticker.Reset(pace)
+		}
 		// At a large site news never stops, and deciding after each would take a whole core.
-		pause(ctx, min(restFactor*t.decide(), lead.Tick/2))
+		pause(ctx, min(restFactor*took, lead.Tick/2))
 		select {
 		case <-ctx.Done():
 			return
@@ -167,16 +177,28 @@ func (t *term) members() (changed <-chan struct{}) {
 // with tells the decider something.
 func (t *term) with(tell func(*lead.Lead)) {
 	t.mu.Lock()
+	if t.idle && time.Since(t.decidedAt) > lead.Tick {
+		t.decide() // brings its clock up to date
+	}
+	t.idle = false
 	tell(t.decider)
 	t.mu.Unlock()
 	wake(t.kick)
 }
 
+// pace is the longest to leave between decisions. A bulletin may be waiting for its turn. The caller holds mu.
+func (t *term) pace() time.Duration {
+	if t.idle && len(t.loads) == 0 && t.decidedAt.Sub(t.postedAt) >= postEvery {
+		return lead.IdleTick
+	}
+	return lead.Tick
+}
+
+// decide carries out one decision. The caller holds mu.
 func (t *term) decide() (took time.Duration) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
 	began := time.Now()
 	decisions := t.decider.Decide(time.Since(t.began))
+	t.idle, t.decidedAt = decisions.Idle, began
 	for _, d := range decisions.Directives {
 		if slices.ContainsFunc(d.Start, func(task lead.Task) bool { return task.Op == lead.Trim }) {
 			crash.SurplusConfirmed.Reach()
@@ -222,6 +244,9 @@ func (t *term) post() {
 func (o *Office) Post(loads []order.Load) {
 	if t := o.term.Load(); t != nil {
 		t.mu.Lock()
+		if len(t.loads) == 0 && len(loads) > 0 {
+			wake(t.kick)
+		}
 		t.loads = loads
 		t.mu.Unlock()
 	}

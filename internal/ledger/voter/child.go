@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"os/signal"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -76,7 +77,12 @@ func runChild(text string) error {
 	if err := calls.Register(control); err != nil {
 		return err
 	}
-	go calls.ServeConn(pipes{orphanReader{os.Stdin}, os.Stdout})
+	// After each read that blocks in the kernel, Go's monitor thread polls for 10 ms before it gives
+	// the reader's processor away. That was half of an idle member's CPU.
+	if err := syscall.SetNonblock(syscall.Stdin, true); err != nil {
+		return fmt.Errorf("make the pipe from the node non-blocking: %w", err)
+	}
+	go calls.ServeConn(pipes{orphanReader{os.NewFile(uintptr(syscall.Stdin), "the pipe from the node")}, os.Stdout})
 
 	wal.SegmentSizeBytes = 8 << 20 // etcd would set aside twice 64 MB
 	etcd, err := embed.StartEtcd(orders.config())
@@ -217,6 +223,22 @@ func (c *Control) Report(_ struct{}, r *Report) error {
 	}
 	r.Roll = newRoll(c.era, index, members)
 	return nil
+}
+
+// Await is Report, but holds its answer back for up to reportEvery while it would say nothing new.
+// Etcd announces only some of these changes, and looking for them here spares the parent a wake-up each time.
+func (c *Control) Await(last Report, r *Report) error {
+	for began := time.Now(); ; {
+		time.Sleep(hurry)
+		if err := c.Report(struct{}{}, r); err != nil || r.differs(last) || time.Since(began) >= reportEvery {
+			return err
+		}
+	}
+}
+
+// differs leaves out the roll's index, which every write raises.
+func (r Report) differs(o Report) bool {
+	return r.Ready != o.Ready || r.Led != o.Led || r.Leader != o.Leader || !slices.Equal(r.Roll.Members, o.Roll.Members)
 }
 
 // Change makes one change of membership.

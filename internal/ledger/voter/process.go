@@ -75,11 +75,16 @@ func relay(complaints io.Reader, log *slog.Logger) {
 	}
 }
 
+func (p *process) begin(method string, arg any) <-chan *rpc.Call {
+	return p.calls.Go("Control."+method, arg, new(Report), nil).Done
+}
+
+func reportOf(call *rpc.Call) (Report, error) { return *call.Reply.(*Report), call.Error }
+
 func (p *process) call(ctx context.Context, method string, arg any) (Report, error) {
-	report := new(Report)
 	select {
-	case call := <-p.calls.Go("Control."+method, arg, report, nil).Done:
-		return *report, call.Error
+	case call := <-p.begin(method, arg):
+		return reportOf(call)
 	case <-ctx.Done():
 		return Report{}, ctx.Err()
 	}

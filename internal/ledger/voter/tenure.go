@@ -22,6 +22,8 @@ const (
 	greetEvery   = 2 * time.Second
 	greetTimeout = 3 * time.Second
 	hurry        = 100 * time.Millisecond
+	// reportEvery is how often a child that has no news shows that it is still running.
+	reportEvery = time.Second
 	// ledFor outlasts an election, so that clients do not leave during one.
 	ledFor = 7 * time.Second
 	// After so many short runs in a row, a member asks to be replaced.
@@ -223,12 +225,21 @@ func (t *tenure) run(ctx context.Context) error {
 // follow keeps the phase, the roll and the routes up to date with the child.
 func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error {
 	var saved Roll
-	for ; ; sleep(ctx, hurry) {
-		report, err := child.call(ctx, "Report", struct{}{})
-		if err != nil {
-			return err
+	var report Report
+	for reported := child.begin("Report", struct{}{}); ; {
+		wasLed, fresh := report.Led, false
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-t.learned:
+		case call := <-reported:
+			var err error
+			if report, err = reportOf(call); err != nil {
+				return err
+			}
+			reported, fresh = child.begin("Await", report), true
 		}
-		if roll, _ := t.known(); report.Ready && !slices.Equal(report.Roll.Members, roll.Members) {
+		if roll, _ := t.known(); fresh && report.Ready && !slices.Equal(report.Roll.Members, roll.Members) {
 			t.learn(report.Roll)
 		}
 		roll, _ := t.known()
@@ -241,11 +252,15 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 			}
 			saved = roll
 		}
+		if !fresh {
+			continue
+		}
 		t.set(func() {
 			if t.leader = report.Ready && report.Leader; report.Ready {
 				t.phase, t.unfit = Serving, false
 			}
-			if report.Led {
+			// The loss of a leader is reported at once, so the member had one until now.
+			if report.Led || wasLed {
 				t.led = time.Now()
 			}
 		})

@@ -56,6 +56,8 @@ type Voter struct {
 	ctx    context.Context
 	cancel func()
 	tasks  sync.WaitGroup
+	// learned tells the tenure of a newer roll.
+	learned chan struct{}
 
 	seating sync.Mutex // held while one tenure gives way to the next
 
@@ -83,7 +85,7 @@ func Start(m *mesh.Mesh, config Config) (_ *Voter, err error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		config.Log.Warn("ledger: giving up this node's seat", "err", err)
 	}
-	v := &Voter{config: config, mesh: m, roll: roll}
+	v := &Voter{config: config, mesh: m, roll: roll, learned: make(chan struct{}, 1)}
 	v.ctx, v.cancel = context.WithCancel(context.Background())
 	v.finder = newFinder(v)
 	v.ledger = ledger.New(v.finder, m.Identity(), config.Files, func() int { return len(m.Sites()) })
@@ -129,6 +131,10 @@ func (v *Voter) learn(roll Roll) {
 	defer v.mu.Unlock()
 	if roll.edition() > v.roll.edition() {
 		v.roll = roll
+		select {
+		case v.learned <- struct{}{}:
+		default:
+		}
 	}
 }
 
