@@ -45,3 +45,18 @@ func TestHeirsComeOneAtATimeAndShareTheJobs(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOfficeWithoutJobsKnowsWhenItWasLastOutnumbered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		office := &term{self: "a", atlas: job.NewAtlas(), began: time.Now()}
+		for _, site := range []piece.Site{"a", "b", "c"} {
+			office.atlas.Add(site, 0)
+		}
+		office.atlas.Connected("a")
+		time.Sleep(time.Hour) // without a tick
+		office.with(func() { office.atlas.Connected("b") })
+		if office.isHeir(ledger.Job{ID: "1", Driver: "c"}, office.heardSites()) {
+			t.Error("a site that was cut off until this moment takes a job from one that it has yet to hear")
+		}
+	})
+}

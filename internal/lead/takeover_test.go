@@ -98,7 +98,7 @@ type takeOver struct {
 	heard, largest int // bytes: of all news, and of the most between two decisions
 	longest        time.Duration
 	maps, copies   int
-	walked         bool
+	walked, idle   bool
 }
 
 func (t *takeOver) timed(do func()) {
@@ -150,7 +150,7 @@ func newTakeOver(a archive, absent int) *takeOver {
 func (t *takeOver) step() {
 	var decisions lead.Decisions
 	t.timed(func() { decisions = t.lead.Decide(t.now) })
-	t.walked = t.walked || decisions.Found.WalkEnded
+	t.walked, t.idle = t.walked || decisions.Found.WalkEnded, decisions.Idle
 	before := t.heard
 	for _, d := range decisions.Directives {
 		var news lead.News
@@ -163,6 +163,9 @@ func (t *takeOver) step() {
 			} else if task.Op == lead.Copy && strings.HasPrefix(string(task.Owner), "load") {
 				t.copies++
 			}
+		}
+		for _, task := range d.Cancel {
+			news.Outcomes = append(news.Outcomes, lead.Outcome{Task: task, Fault: lead.Lost})
 		}
 		if !news.Empty() {
 			t.hear(number(string(d.Node[2:])), news)
@@ -226,6 +229,27 @@ func TestALeadsMemoryAndMessagesDoNotGrowWithFilesThatNoJobReads(t *testing.T) {
 	}
 	if copies := slices.Max([]int{young.copies, old.copies, costOfTakingOver(site(2), 1).copies}); copies > 0 {
 		t.Errorf("%d splits were copied, though at most one node was away, and only for seconds", copies)
+	}
+}
+
+func TestALeadIsIdleOnlyWithNoJobNoAuditAndNoShortFile(t *testing.T) {
+	for absent, wantIdle := range []bool{true, false} {
+		site := newTakeOver(archive{nodes: 5, nights: 2, loads: 1, splits: 3, jobs: 1, parts: 2}, absent)
+		for site.now < time.Minute {
+			if site.step(); site.idle {
+				t.Fatalf("with %d nodes absent and a job running, the lead is idle after %v", absent, site.now)
+			}
+		}
+		site.lead.Ended("tonight")
+		site.lead.Replicas.Recheck()
+		for site.walked = false; site.now < 2*time.Minute; {
+			if site.step(); site.idle && !site.walked {
+				t.Fatalf("with %d nodes absent, the lead is idle before its audit has ended", absent)
+			}
+		}
+		if site.idle != wantIdle {
+			t.Errorf("with %d nodes absent and no job, idle is %v", absent, site.idle)
+		}
 	}
 }
 
