@@ -276,9 +276,6 @@ func (w *Work) Usual() (_ time.Duration, known bool) {
 // ReadsBatches reports whether it is a map or a cut, whose input lies on few nodes.
 func (w *Work) ReadsBatches() bool { return w.key.op == Map || w.key.op == Cut }
 
-// IsProbe reports whether it maps one of the few batches that give the driver its first glimpse of the share.
-func (w *Work) IsProbe() bool { return w.key.op == Map && w.stage.batches[w.key.index].probe }
-
 // RunsProgram reports whether its stage runs a user's program, rather than SQL.
 func (w *Work) RunsProgram() bool { return w.stage.feed.Stage.Program != nil }
 

@@ -78,9 +78,6 @@ func (d *dispatcher) offer(to *turn, choose func(*work) *lead.Node) *task {
 	for wanted := to.Wanted(); to.next < wanted.Len() && !to.quota.spent(); {
 		w := workOf(wanted.At(to.next))
 		to.next++
-		if to.probesOnly && !w.isFirstProbe() && !w.isUnderWay() {
-			continue
-		}
 		if !w.offered {
 			w.offered, w.offeredAt = true, d.now
 		}
@@ -161,9 +158,6 @@ func (r *task) judge(fault lead.Fault, now time.Duration) {
 }
 
 func (w *work) isUnderWay() bool { return w.Runs().Len() > 0 }
-
-// isFirstProbe is not so of a second try, lest a probe that is lost again and again keep its place in front.
-func (w *work) isFirstProbe() bool { return w.IsProbe() && w.Started() == 0 }
 
 func (w *work) bytes() (size int64) {
 	for f := range w.Inputs().All() {

@@ -22,8 +22,6 @@ func (a *job) wantsLinks() bool { return a.Rank().Work >= piece.LongWork }
 type turn struct {
 	*job
 	quota *quota
-	// probesOnly says that it may begin no other work, though it may go on with any.
-	probesOnly bool
 
 	pass, next int // how far it has got: through the ways to choose a node, and through the wanted work
 	done       bool
@@ -122,16 +120,13 @@ func (p *pool) turns() (turns []turn) {
 	return turns
 }
 
-// turnsAmong orders jobs that are equally urgent. The links' quota goes to large jobs' probes,
-// and then to the largest job. Every lead sees the same ranks, so all work on the same one.
+// turnsAmong orders jobs that are equally urgent. The links' quota goes to the largest job.
+// Every lead sees the same ranks, so all work on the same one.
 func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
 	}
 	large := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.wantsLinks() || a.isStalled() })
-	for _, a := range large {
-		turns = append(turns, turn{job: a, quota: &p.forLinks, probesOnly: true})
-	}
 	slices.SortStableFunc(large, func(a, b *job) int { return b.Rank().Work - a.Rank().Work })
 	for _, a := range large {
 		turns = append(turns, turn{job: a, quota: &p.forLinks})

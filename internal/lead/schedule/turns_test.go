@@ -171,21 +171,16 @@ func TestTheLargestJobHasItsShareOfAnySite(t *testing.T) {
 		r.enter("medium", piece.Rank{Work: 25, Seq: 2}, lead.Tick)
 		r.enter("large", piece.Rank{Work: 28, Seq: 3}, time.Second)
 		r.enter("largest", piece.Rank{Work: 31, Seq: 4}, time.Second)
-		r.shares() // the probes
 		r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "largest": 2.0 / 3})
 	}
 }
 
-func TestProbesFromAllOverAShareGoBeforeALargerJob(t *testing.T) {
-	r := newRace(60)
-	r.enter("largest", piece.Rank{Work: 31, Seq: 1}, time.Hour)
-	r.enter("large", piece.Rank{Work: 28, Seq: 2}, time.Hour)
-	r.enter("small", piece.Rank{Work: 22, Seq: 3}, time.Hour)
+func TestAJobBeginsWithProbesFromAllOverItsShare(t *testing.T) {
+	r := newRace(14)
+	r.enter("large", piece.Rank{Work: 28, Seq: 1}, time.Hour)
 	var batches []int
 	for _, task := range r.Decide(time.Second).Directives[0].Start {
-		if task.Owner == "large" {
-			batches = append(batches, task.Outputs[0].Batch)
-		}
+		batches = append(batches, task.Outputs[0].Batch)
 	}
 	if len(batches) != 14 || batches[0] > 20 || batches[13] < 180 {
 		t.Errorf("the large job began with batches %v, want 14 from all over its 200", batches)
