@@ -51,9 +51,9 @@ type Watch struct {
 	began  time.Duration
 	sites  []*site
 	disks  diskWatch
-	// ran is the highest running time that a site has reported, and ranTold the one that sites are told, which moves in steps.
-	ran, ranTold time.Duration
-	stalled      bool // as of the last review
+	// ran is the running time that sites are told. It follows the highest that any has reported, in steps.
+	ran     time.Duration
+	stalled bool // as of the last review
 }
 
 // A site is what one has last reported of the job's use of it.
@@ -84,13 +84,13 @@ func (w *Watch) Hear(number int, r order.Report) {
 	if len(r.Holdings) > 0 {
 		w.disks.movedAt = w.view.Now()
 	}
-	if w.ran = max(w.ran, r.Ran); w.ran >= w.ranTold+order.RanStep {
-		w.ranTold = w.ran
+	if r.Ran >= w.ran+order.RanStep {
+		w.ran = r.Ran
 	}
 }
 
 // Ran is the job's running time, as sites should be told it.
-func (w *Watch) Ran() time.Duration { return w.ranTold }
+func (w *Watch) Ran() time.Duration { return w.ran }
 
 // Usage is the disk space that the job takes at a site.
 func (w *Watch) Usage(site int) order.Usage { return w.sites[site].usage }
