@@ -68,7 +68,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A piece carries its run](runs-in-labels.md): rule 4 without an exception, so that any driver can go on with an exchange while a site is dark
 - [Parting a job's router from its rules](router-boundary.md): facts first, then proposals; traces did not change, and a random router found a missing check
 - [Parting a site's scheduler from its rules](scheduler-boundary.md): a view, checked proposals and a verifier of every task; traces did not change, and a random scheduler gives right answers
-- [Fewer statements in the deciders](fewer-statements.md): 184 went, and 246 more than before remain; what else was switched off, and why it stays
+- [Fewer statements in the deciders](fewer-statements.md): 240 more than before remain; what else was switched off, and where each earns its place
 
 ## Users and operators
 

@@ -1,8 +1,9 @@
 # Fewer statements in the deciders
 
-**Conclusion. The aim is missed.** The deciders were to end with fewer statements than the 5,216 that they had at `709535c`. This pass took them from 5,646 to 5,462, which
-is 246 more than that. With the new package `replica`, which took over repair at rest from `lead`, they have 5,997, or 781 more. What else could go is either
-a check, or needed by a test, or has a measured use.
+**Conclusion. The aim is missed.** The deciders were to end with fewer statements than the 5,216 that they had at `709535c`. Two passes took them from 5,646 to 5,456
+(`b65e7ea`), which is 240 more than that. Work on other things added 191 of those, so the commits that parted the rules from the tuning, and deleted tuning, **added 49**.
+The new package `replica`, which took over repair at rest from `lead`, is not in these counts; it had 535 after the first pass. What else could go is either
+a check, or needed by a test, or has a measured use: the [second pass](#a-second-pass-each-where-it-should-matter) tried seven doubtful mechanisms one by one, and six of them earned their place.
 
 ## Problem
 
@@ -33,7 +34,7 @@ I hashed the simulator's trace for 100 seeds of each of its six kinds of world, 
 | The solver shares its loops for the least and for grouping; a route's copy is one site, not a path; the gauge is a map | `ff855c1` | 0 of 600 |
 | The scheduler reads a job's ration, in place of three flags that mirrored it | `35e62f1` | 22 of 600, all in worlds that are short of disk |
 | A group bids what a way costs it, not a linear estimate of that; seats are a sorted list; rounding searches no site afresh | `4cc12d4` | meant to differ |
-| Large jobs' groups have no turn before the largest job; their probes still do | `84a6f37` | meant to differ |
+| Large jobs' groups have no turn before the largest job | `84a6f37` | meant to differ |
 
 The third has one difference that I know of: an evicted job is no longer given the same ration again, which had its work listed again. I did not trace the 22 to that.
 The fourth leaves the solver's time for 600 groups about as it was. For 100,000 it takes 0.3 to 0.8 s, not 0.15 to 0.2 s (rough timings), but a driver never matches more than 2,048.
@@ -51,10 +52,8 @@ All figures are **simulated**, at `c06bebd`: the time without a mechanism over t
 | what the last two commits above delete | 1.01 ± 0.02 (12) | 1.01 ± 0.01 | 1.00 ± 0.01 | deleted |
 | drivers' reckoning with each other's loads | 0.99 ± 0.02 (6) | 1.07 ± 0.03, and 7% more bytes | 1.00 | kept |
 | finer groups on slow links, and small first bands | 1.02 ± 0.03 (6) | 1.01 ± 0.02 | 1.02 ± 0.01 | kept, though they cost 8% of CPU: [an earlier trial](strangers.md) lost 1 to 3% too |
-| the probes' turn as well | **0.96 ± 0.02** (12) | 1.00 ± 0.02 | 1.00 ± 0.01 | kept: the predictor plays no glimpse, and a real hot key was [found 9 s sooner](strangers.md) |
+| the probes' turn as well | **0.96 ± 0.02** (12) | 1.00 ± 0.02 | 1.00 ± 0.01 | deleted in the second pass |
 | eight small ones together (below) | 1.01 ± 0.03 (6) | 1.02 ± 0.02 | 1.00 ± 0.01 | one deleted |
-
-The probes' turn is worth another look when the night's order is redesigned: `backlog` was quicker without it on ten seeds of twelve.
 
 The eight are `relieve`, `chores`, going ahead of a live site that is behind, packing against pieces that went early, `crowded`, the growing horizon, learning how well parts
 pack, and the search afresh when rounding. Only the last went. Most of the others are for what these runs lack: scattered keys, where `chores`
@@ -62,6 +61,37 @@ pack, and the search afresh when rounding. Only the last went. Most of the other
 
 The tests of `place` fail without regrafting, without the repairs after rounding, without relays for a lone group, and with a simpler order of groups. Those stay.
 
+## A second pass: each where it should matter
+
+That a mechanism gains nothing in those runs says little, if they lack what it is for. So each was switched off alone, in a scenario made to need it. A mechanism stays
+if its gain there would grow with the data, and goes if it saves a fixed few seconds. All figures are **simulated**, at `12ca750`, and are the time without over the time with, for each seed.
+The rollup is `common-keys` at scale 2.5, seeds 1 to 3, with the edit in the table made to its `scenario.yaml` or `profile.json`. `backlog` is as above, seeds 1 to 6.
+
+| Without | Scenario | Time | Verdict |
+|---|---|---|---|
+| the probes' turn | `backlog` | 0.94, 0.96, 0.97, 0.97, 0.94, 0.98 | **deleted** (`c877278`); `50f03cf` is the last commit that had it |
+| | the rollup | 1.00, 1.00, 1.00 | |
+| `relieve` | the rollup, with reduces that cost 40 times as much a byte | 1.10, 1.11, 1.00 | kept |
+| | the same, and Mumbai loses two of its three nodes at 70 s | 1.20, 1.52, 1.06 | |
+| going ahead of a live site that is behind | the rollup, with one node at Chicago and not seven | 1.10, 1.04, 1.15 | kept, though it sends 5 to 12% more bytes |
+| packing against pieces that went early | the rollup, with Chicago dark from 1 s for 150 s | 1.03, 1.00, 1.04, and 3 to 7% more bytes | kept |
+| the growing horizon | the rollup, on links a quarter as fast | 1.08, 1.03, 1.08 | kept |
+| learning how well parts pack | the rollup | 1.00, 1.01, 1.22 | kept |
+| `crowded` | `backlog` | 1.02, 1.08, 1.00, 0.98, 1.00, 1.07, and 2% more bytes | kept |
+
+**The probes' turn** let every large job map its probes before the largest job got the links' quota. The probes and the glimpse stay: a job still maps its probes first, so a hot key is still
+found after the square root of its batches, and not after all of them. That is the saving that grows with the input. The turn only brought the moment forward, and it held up the job that ends the night.
+**Wrong guess:** the first pass kept it because a real hot key was [found 9 s sooner](strangers.md), but that run measured the glimpse and the turn together.
+
+**`relieve`** nearly went too. It changed no figure in twelve runs: three of `backlog`, and nine rollups with a slow site, fast links or lost nodes. It acts only where reduces are
+the bottleneck. There the links commit groups faster than sites can reduce them, so a site can hold minutes of work that nothing else would move.
+
+The evidence for the last two is thin: one seed of three, and a gain inside `backlog`'s noise. They stay because what they guard against grows with a stage. Without the first, every copy is planned at a guessed
+size, and [real parts pack to between 0.3 and 0.9](packed-parts.md) of theirs. Without the second, a job whose links are mostly full of other jobs' bytes gains under 1% by any move, and so stops following the links' rates.
+
+In `job/rules`, `job/route`, `job/watch` and `job/explain` I found one field that could be derived (`b65e7ea`). The short methods there are the read-only views that make the boundary.
+
 ## Not measured
 
 No real run was timed. The predictor has no recording of scattered or regional keys, where a changed bid would matter most; there only the tests of `place` against the exact optimum speak for it.
+The predictor plays no glimpse, so it cannot show what a job with a hot key loses by learning of it later, among larger jobs.

@@ -1,7 +1,7 @@
 # Who gets the slots during the night
 
 This is the order among one user's equally urgent jobs. Users' shares and [pausing tasks](preemption.md) came later.
-Groups that are under way [no longer have a turn of their own](fewer-statements.md).
+Groups that are under way, and large jobs' probes, [no longer have a turn of their own](fewer-statements.md).
 
 **Problem.** Slots and links both went by priority, deadline, and then least work left. `bench/timeline.py` on `night`
 (scale 1, seed 1) showed the links nearly idle for the first 18 s, and then the processors nearly idle for the last 12:

@@ -90,7 +90,7 @@ Statements are counted with `go/ast`, without blocks and without tests.
 Of the 2,322, about 270 are the view, the checks of proposals and the verifying, so what moved is as long as it was. I deleted no mechanism to make up for them: nearly all of the scheduler is preemption
 and admission by bytes, whose parts each answer a failure in [preemption.md](preemption.md) or [scratch.md](scratch.md).
 At `565e42c`, which also has the split of `job` and the lookups of files, the three have 2,469. With `job`, `place`, `gauge` and `sample` that makes 5,640, against 5,216 at `709535c`,
-and the new package `replica` has 525 more. **The aim of fewer statements is missed,** and still was after [a further pass](fewer-statements.md), which ended at 5,462.
+and the new package `replica` has 525 more. **The aim of fewer statements is missed,** and still was after [two further passes](fewer-statements.md), which ended at 5,456.
 
 Most of the scheduler's numbers are shares of the site's slots or disks, or multiples of a task's measured time. Those that are still fixed are in each package's `tuning.go`, and most say
 "chosen", because nobody has measured another value. I changed none.
