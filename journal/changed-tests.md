@@ -92,7 +92,7 @@ Twelve doctored histories and a sound one were given to the judge of `36a4672` a
 
 With the three strict forms, a copy of the judge fails all twelve histories and passes the sound one and its own 68 tests. Its rules for names and request ids find nothing in the kept runs 1441, 1461 and 1492.
 
-## A seventh review, of the changes from `9bfd543` to `0f2f354`, by someone who made none of them
+## A seventh review, of the changes from `9bfd543` to `e1d177c`, by someone who made none of them
 
 It covers every changed or removed line in tests, transcripts, `internal/sim`, `internal/lab` and `check/`, whether or not its author listed it.
 Three changes were weaker and are restored. Reading the deletion of surplus copies found one way to lose data, which is fixed. Verdicts are by reading, unless they give a figure.
@@ -112,6 +112,7 @@ Three changes were weaker and are restored. Reading the deletion of surplus copi
 | A failed `get` may leave a hidden folder (`e9bd799`) | Accepted, since it now resumes. No `.parquet` may be left, and nothing at all once the output is dropped |
 | `keep.TestRepairs`, `lead/repair_test.go`, `FuzzBlobs`, the Postgres scripts | Moved or replaced. The ten cases of the first are all kept, and lists of splits are fuzzed in `splitlist` |
 | The tests of uplinks, of sites' speeds and of later stages are gone (not listed) | So are their mechanisms. `place`'s random problems draw two numbers fewer for each site, so its seeds give other problems; its limits are the same |
+| The tests of turns lose the probes' own turn (`c877278`), and an idle lead stops ticking (`0c23c57`) | As strict, and one no longer skips its first minute. But the simulator's leads still tick when idle, so only real clusters meet faults while a lead sleeps |
 | The ledger's tests of large manifests and of tidying, and `membership`'s counts of files | As strict. A load has one blob fewer and one file more |
 | `check/` gains surplus copies, lists, retention and resumed downloads (`672987e` to `240c8dd`) | Stricter. The new faults do not count towards the 21. Its excuse for a copy that no manifest names is in a new rule only, but would also pass a copy that was dropped during the storm and never deleted |
 
