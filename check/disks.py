@@ -44,7 +44,7 @@ def surplus(census):
 
 
 def safety(census, last):
-    """The counts that no deletion may lower. A site that is giving up an output, as the `last` census shows, has none."""
+    """The counts that no deletion may lower. A site that gives up an output by the `last` census has none."""
     counts, staying = Counter(), copies(last)
     for file, sites in copies(census).items():
         is_input = file.startswith("load")

@@ -1,7 +1,7 @@
 """Makes braid copy files and then find the copies surplus, while the check watches the disks.
 
-A node, and then a site, stays away until its files have been copied elsewhere. Just before it returns, half of its copies
-rot, so that a deletion which trusts a file's name leaves too few sound ones.
+A node, and then a site, stays away until its files have been copied elsewhere. Just before it returns, half of its
+copies rot, so that a deletion which trusts a file's name leaves too few sound ones.
 """
 
 import contextlib

@@ -317,3 +317,53 @@ A run that uses up its patience stops before the loss of a site, so only four ru
 It knew a refused submission only from the last listing, which a run that gives up never makes. In seed 1492 a job failed for an attached file that the history
 showed unchanged: the checker was hard-linking the run's folder by hand, which changes a file's time, so braid was right. Two trial runs (1411, 1412) ended when a Python
 process of the check died, for no reason that was found, and are not counted.
+
+## The fifth round: surplus copies, list files and retention
+
+**Conclusion.** Ten runs compared 1,689 outputs with DuckDB under 479 faults. None was wrong, and no confirmed data was lost. In seven of them 674 files had a surplus copy
+and 412 copies were made to rot, and no deletion left too few sound ones. **One run found a real fault: a site could lose its copy of an output and never say so.** It is fixed.
+One run missed the 90 s on starved cores, and two failed on leftover files that cost only space. The four runs after the fix passed, which is too few to say much about rare faults.
+`only_surplus_goes` has failed doctored histories, but has not been tried against a braid that was made to delete wrongly.
+
+**Problem.** Braid had begun to delete copies, and to keep lists and manifests in files. The check's loads had two files and its manifests were nearly all small, so neither
+became a file. Its sites seldom had the four nodes that a surplus copy of input needs, and its outages were mostly shorter than the wait for repair. A fifth checker, who
+had written none of braid, wrote the additions from the documents, and then read product code to trace what they found.
+
+| Added | Judged by |
+|---|---|
+| A node of a site of four, and then a site, stays away for 25 s. Half of its copies rot just before it returns, and the check hashes the files until the surplus is gone | `only_surplus_goes` |
+| Loads of 48 files, offered again at other sites, and healed after their site is wiped | the old judges of loads |
+| Outputs whose manifest is a file, and downloads of them that are killed and resumed | `two_sites_at_success`, `whole_downloads` |
+| A table that keeps two days, and gains a day under each job | `only_old_rows_expire` |
+| Another user asks for a dropped name, and for a priority above their cap | `roles_hold` |
+
+There are 72 tests of sound and doctored histories. No limit or draw has changed. The load is the mean load average of a shared machine of 32 cores during the run, and each seed had four of them.
+
+| Seed | Code | Check | Load | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|---|
+| 1600, 1601 | `64d4a1a` | as before | 218 | 92 | 349 | Passed |
+| 1602, `--heal` | `df69b56` | wider | 155 | 50 | 207 | Failed: a copy that no manifest names |
+| 1603 | `df69b56` | wider | 148 | 47 | 173 | **Failed: an output stayed at one site.** Also the check's own mistake about dates |
+| 1604 | `1978fac` | wider | 201 | 43 | 161 | Failed: a slow siege |
+| 1605, `--heal` | `1978fac` | wider | 169 | 51 | 133 | Failed: a copy that no manifest names, and a failed load's files |
+| 1606, `--heal` | `84a6f37` with the fix | wider, corrected | 104 | 48 | 158 | Passed |
+| 1607 | `ab49bb1` | the same | 93 | 50 | 172 | Passed |
+| 1608, `--heal` | `f1d1541` | the same | 102 | 48 | 136 | Passed |
+| 1609, `--long-cut` | `f1d1541` | the same | 109 | 50 | 200 | Passed |
+
+**Seed 1603: a lost copy that nobody replaced.** Both of bern's copies of a part had rotted, and its nodes dropped them 0.5 s apart. The first drop put the file into the lead's backlog for repair.
+A change to a file in the backlog was applied there and went no further, so the second drop never reached the count of each output's files, which is all that the keeper watches.
+The manifest went on naming bern. When another of the part's sites was lost, the part stayed at one site for the 90 s that the check waits, and would have stayed until a node of bern came or went, or for a day.
+Nothing was deleted for it: the survivors could not both be read, so the third copy stayed, as rule 6 says. `96bb6f4` has the owner listed again when a file's last copy goes.
+`TestTheLossOfALastCopyIsCountedWheneverItComes` tries every gap up to 10 s between the two drops, and failed at 600 ms before the fix.
+
+**Seed 1604: a siege that took 102 s.** The job waited 50 s for its map at a site of two slots, and then for slots there again. That site was not stalled: in those 50 s it ended 88 tasks of 30 other jobs
+of the same user, many of them of higher priority, and it had two more users. A map of 0.013 s of CPU took 0.45 s. The checker had also started this seed while two others were still ending on the same eight cores.
+So the record shows a queue on starved cores, and the run counts as failed. In the same run a drain took 160 s under the faults, and waited last for a job of priority -1 whose one map ended after two minutes.
+
+**Copies that no manifest names** (1602, 1605). Three parts had been synced at a third site by the time that their job succeeded, or soon after, and the manifest named two. Nothing deletes such a copy until the output is dropped.
+It costs space and nothing else, and no document had promised otherwise, so the check's new rule was too wide. It now excuses those copies alone, and [the documents](../docs/ledger.md#keeping-outputs-at-two-sites) say that they stay. **Not fixed.**
+
+**Where else the check was wrong.** The expiring table first had the same dates as the late one, so a judge took a load of one for a load of the other. A column name of 7,000 equal letters did not make the manifest a file, since it is compressed;
+the judge now demands the file. Seed 1605 ran on code that keeps a failed load's splits for 12 hours, before the check shortened that time. By their owner's id, the files that stayed were those of the loser of two
+loaders that offered the same rows at once. So dropping a table does not free such files.
