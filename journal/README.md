@@ -39,6 +39,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 - [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
 - [Stored files](stored-files.md): the lead knows only the files in use, and audits the rest a page at a time; absence and loss; a connection fences the deleting of surplus copies
+- [What an idle node spends](idle.md): wake-ups, not work; leads and members of the ledger now wait for news, and still miss the target of 1%
 - [Sharing the disks](scratch.md): reserve by estimate, but let the first job evict the others; fail a job only on what was measured; rank by cost
 - [Taking slots back, and sharing between users](preemption.md): pausing a task beats ending it, which is kept for when memory is short; one job beside 2,000
 - [Ending a runaway](limits.md): stop a task at half of its node's room, and count running time as a clock that all sites share; the bad night

@@ -25,7 +25,7 @@ the keeper's rounds decoded all jobs. And every load swapped the table's one hea
 | The lead's memory, with a night's jobs just after that one | 602 MB | 1,723 MB |
 
 The target of 2 s is not shown: 18 nodes with their planners shared those four cores. These runs had 4 jobs a night, not 200. A lead or a voter idles at about 4% of a core,
-on the first night as on the last; profiles show it spread over timers and heartbeats.
+on the first night as on the last; profiles show it spread over timers and heartbeats. [idle.md](idle.md) has what was done about that.
 
 ## Finding what has changed
 
