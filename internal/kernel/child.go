@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"time"
 
 	"braid/internal/crash"
@@ -83,6 +84,15 @@ func (c *child) start(memory int64) error {
 	c.cmd.ExtraFiles = []*os.File{theirRequests, theirReplies}
 	c.cmd.Stderr = &c.stderr
 	c.cmd.SysProcAttr = proctree.ContinueIfOrphaned()
+	c.cmd.Cancel = func() error {
+		if c.cmd.Process.Signal(syscall.SIGSTOP) == nil {
+			proctree.KillChildren(c.cmd.Process.Pid)
+		}
+		return c.cmd.Process.Kill()
+	}
+	// A command that is being born has the child's pipes. If one were missed above, or the child
+	// died by itself, waiting for those to close would hold up the task, and so its whole node.
+	c.cmd.WaitDelay = time.Second
 	return c.cmd.Start()
 }
 

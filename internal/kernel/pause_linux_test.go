@@ -200,3 +200,34 @@ func TestOnlyBackgroundTasksHaveTheLowestCPUPriority(t *testing.T) {
 		}
 	}
 }
+
+// A command that is being born still has its parent's pipes, and has yet to ask to die with that parent.
+func TestATaskThatIsPausedAsItsCommandStartsCanBeEnded(t *testing.T) {
+	r := newRig(t, Config{Programs: true})
+	stage := r.withMapper("sleep 1000", time.Hour)
+	for range 50 { // the moment lasts about a millisecond
+		c, err := r.pool.take(false)
+		if err != nil {
+			t.Fatal(err)
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		task := Task{Op: Map, Stage: stage, Inputs: []string{r.split("SELECT 1 AS x")}, Dir: r.folder()}
+		ended := make(chan error, 1)
+		go func() {
+			_, err := c.call(ctx, request{Task: &task}, nil)
+			ended <- err
+		}()
+		var commands []int
+		for len(commands) == 0 && len(ended) == 0 {
+			commands = proctree.Children(c.cmd.Process.Pid)
+		}
+		for _, command := range commands {
+			proctree.Stop(command)
+		}
+		proctree.Stop(c.cmd.Process.Pid)
+		cancel()
+		eventually(r, "the task ends, and its command", func() bool {
+			return len(ended) > 0 && (len(commands) == 0 || states(commands[0]) == "")
+		})
+	}
+}

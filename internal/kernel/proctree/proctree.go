@@ -34,6 +34,14 @@ func Continue(pid int) {
 	_ = syscall.Kill(pid, syscall.SIGCONT) // it fails only for a process that has ended
 }
 
+// KillChildren kills the children of a process that has been stopped, and so reaps none meanwhile.
+// A user's command dies with its parent, but only once it has asked to, and it may have been stopped before that.
+func KillChildren(pid int) {
+	for _, child := range Children(pid) {
+		_ = syscall.Kill(child, syscall.SIGKILL) // a command is the first of its namespace, and takes all with it
+	}
+}
+
 // Yield gives a process the lowest CPU priority, for good: only root could raise it again.
 // Threads and processes that it starts later inherit that.
 func Yield(pid int) {
