@@ -38,7 +38,8 @@ def offer_again(client, load):
     """Only the load's list of source files can tell any site that these rows are in the table already."""
     for flags in ([], ["--skip-loaded"]):
         folder = copy_of(client, client.world.folder / load["sent"][2], load["partition"])
-        site = client.draw.choice([site for site in client.world.homes() if site in client.shift.sites])
+        homes = [site for site in client.world.homes() if site in client.shift.sites]
+        site = client.draw.choice(homes or [load["site"]])  # The only site with input may be the one that was healed.
         client.ask("load", "crates", folder, *flags, site=site, what="copy", lot=load["lot"])
 
 

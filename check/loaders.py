@@ -164,7 +164,7 @@ def load_or_seal(client, site, partition, has_rows=True):
 
 def heal(client, site, job, blow):
     """Loads a wiped site's files again from a restored copy: first too few of them, and then all, under a fault."""
-    origins = [site, *(retiree for retiree, heir in client.world.heirs.items() if heir == site)]
+    origins = [site, *(at for at, heir in client.world.heirs.items() if heir == site and at in client.world.trips)]
     loads = [("trips", copy_of(client, client.world.folder / "data" / at / "trips", "trips")) for at in origins]
     for version in client.lab.history().versions(site)[-1:]:
         loads.append(("books", copy_of(client, client.world.folder / "lots" / "books" / str(version.lot), "books")))
