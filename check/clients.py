@@ -55,7 +55,7 @@ class Client:
 
     def at_once(self, *calls, site=None):
         with ThreadPoolExecutor() as pool:
-            list(pool.map(lambda args: self.lab.call(site or self.site(), *args[:-1], **args[-1]), calls))
+            return list(pool.map(lambda args: self.lab.call(site or self.site(), *args[:-1], **args[-1]), calls))
 
     def salted(self, query):
         # A salt of 1 comes often, so that some outputs have the same bytes.
@@ -67,14 +67,17 @@ class Client:
         args = ["submit", *job_of(ask), "--request-id", request, "--name", name or request, "--placement", placement]
         args += ["--priority", self.draw.choice([0, 0, 0, 5])]
         notes = {"ask": ask, "request": request, "user": ask.get("user")}
+        twins = []
         if self.draw.random() < 0.15:
-            self.at_once([*args, *flags, notes], [*args, *flags, notes])
+            twins = self.at_once([*args, *flags, notes], [*args, *flags, notes])
         reply = self.insist(
             lambda: self.lab.call(site or self.site(), *args, *flags, **notes),
             lambda reply: (
                 reply["exit"] in (0, 3) or OUTDATED in reply["error"] or (site and site not in self.world.sites)
             ),
         )
+        if OUTDATED in reply["error"]:  # Only the repeat is refused. A job that was seen to start must still end.
+            reply = next((twin for twin in twins if twin["exit"] == 0), reply)
         return reply["got"][0] if reply["exit"] == 0 else None
 
     def wait(self, job):
