@@ -75,6 +75,9 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 		a.held = a.Slotted().Len()
 		a.pool.jobs, a.pool.held = append(a.pool.jobs, a), a.pool.held+a.held
 		a.advance(elapsed)
+		if a.passedOver += elapsed; a.held > 0 || !a.wantsSlots() {
+			a.passedOver = 0
+		}
 	}
 	users := map[int]int{} // by priority
 	for _, p := range s.pools {
@@ -100,10 +103,14 @@ type tenancy struct {
 	longestSlice time.Duration
 	// fedAt is when it arrived, or last had a slot from the starving jobs' quota.
 	fedAt time.Duration
+	// passedOver is how long it has wanted a slot and held none.
+	passedOver time.Duration
 }
 
 // count notes that the job has taken a slot, or with -1 that it has left one.
-func (a *job) count(slots int) { a.held, a.pool.held = a.held+slots, a.pool.held+slots }
+func (a *job) count(slots int) {
+	a.held, a.pool.held, a.passedOver = a.held+slots, a.pool.held+slots, 0
+}
 
 // isStalled reports whether the job holds slots without finishing tasks, as a cross
 // join does, or a mapper that loops or sleeps. An honest job with very long tasks looks

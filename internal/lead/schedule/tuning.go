@@ -25,6 +25,9 @@ const (
 	// demoteAfter is how long a job may hold slots without finishing a task, beyond slowFactor
 	// times what its tasks are known to need. It is about when a task is first raced.
 	demoteAfter = 10 * time.Second
+	// overdueAfter is how long a short job waits for a slot before it goes ahead of shorter ones. Chosen:
+	// a job takes about seven steps at a site, so a busy site delays it by well under a minute.
+	overdueAfter = 3 * time.Second
 	// timeSlice is how long a task runs before it may be paused. Most tasks that hold up an
 	// urgent job end within it by themselves, and it leaves most of the promised five seconds
 	// for orders to arrive and the urgent task to start.

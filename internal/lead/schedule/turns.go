@@ -18,6 +18,13 @@ func (a *job) isSmall() bool { return a.Rank().Work <= piece.SmallWork }
 // wantsLinks reports whether the job can keep links busy.
 func (a *job) wantsLinks() bool { return a.Rank().Work >= piece.LongWork }
 
+// isOverdue reports whether a short job has been passed over for too long. At a site whose slots are
+// always full, a stream of still shorter jobs would otherwise hold it up until it was the oldest of all.
+// Letting it go first costs them little. Long jobs have the links' quota instead.
+func (a *job) isOverdue() bool {
+	return a.passedOver >= overdueAfter && !a.wantsLinks() && !a.isStalled()
+}
+
 // A turn is one job's chance at the slots. It lasts until its user sets done.
 type turn struct {
 	*job
@@ -121,7 +128,7 @@ func (p *pool) turns() (turns []turn) {
 }
 
 // turnsAmong orders jobs that are equally urgent. The links' quota goes to the largest job.
-// Every lead sees the same ranks, so all work on the same one.
+// Every lead sees the same ranks, so all work on the same one. Overdue jobs follow, the oldest first, and then the rest by rank.
 func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
@@ -131,7 +138,9 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	for _, a := range large {
 		turns = append(turns, turn{job: a, quota: &p.forLinks})
 	}
-	for _, a := range peers {
+	overdue := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.isOverdue() })
+	slices.SortStableFunc(overdue, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
+	for _, a := range append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...) {
 		turns = append(turns, turn{job: a})
 	}
 	return turns

@@ -231,3 +231,15 @@ func TestTheQueueCountsWhatMustFollowAMap(t *testing.T) {
 		t.Errorf("200 maps of a second on 2 slots make a queue of %v, want about thrice their own 100 s", queue)
 	}
 }
+
+// The quota for starving jobs does not help here: it serves only the oldest, and on two slots seldom.
+func TestAShortJobIsNotPassedOverForEverByShorterOnes(t *testing.T) {
+	r := newRace(2)
+	r.enter("oldest", piece.Rank{Priority: -1, Work: 23, Seq: 1}, time.Second)
+	r.enter("short", piece.Rank{Work: 23, Seq: 2}, time.Second/2)
+	r.enter("shorter", piece.Rank{Work: 20, Seq: 3}, time.Second/2)
+	r.run(time.Minute)
+	if short, shorter := r.finished["short"], r.finished["shorter"]; short < 12 || shorter < 4*short {
+		t.Errorf("the short job finished %d tasks and the shorter %d, want a dozen or more, and most for the shorter", short, shorter)
+	}
+}
