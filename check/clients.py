@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from answers import HEAVY, PROGRAMS, STEADY, job_of
-from history import OUTDATED
+from history import FOUND_PARTIAL, OUTDATED
 from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
@@ -70,8 +70,16 @@ class Client:
         twins = []
         if self.draw.random() < 0.15:
             twins = self.at_once([*args, *flags, notes], [*args, *flags, notes])
+
+        def call():
+            reply = self.lab.call(site or self.site(), *args, *flags, **notes)
+            if "source" in ask and FOUND_PARTIAL in reply["error"]:
+                # An earlier try's job has finished, with its input's mark. Only the flag makes braid give that job.
+                reply = self.lab.call(site or self.site(), *args, *flags, "--allow-partial", **notes)
+            return reply
+
         reply = self.insist(
-            lambda: self.lab.call(site or self.site(), *args, *flags, **notes),
+            call,
             lambda reply: (
                 reply["exit"] in (0, 3) or OUTDATED in reply["error"] or (site and site not in self.world.sites)
             ),

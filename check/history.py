@@ -10,7 +10,8 @@ from dataclasses import dataclass, field
 
 UNFOLLOWED = "/* psql */ "
 OUTDATED = "have been replaced since"  # What braid says of a job whose input was corrected after it had read it.
-EXPIRED = "have expired"  # And of one whose filters reach rows that a retention policy has dropped.
+FOUND_PARTIAL = "which is partial"  # Of a repeated request whose job has finished as partial.
+EXPIRED = "have expired"  # And of a job whose filters reach rows that a retention policy has dropped.
 KEPT_DAYS = 2  # The policy of the table `aging`.
 
 

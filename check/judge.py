@@ -13,7 +13,7 @@ from pathlib import Path
 
 import disks
 from answers import BAD, CHANGING, DATED, Oracle
-from history import EXPIRED, KEPT_DAYS, OUTDATED, History, earliest, settled
+from history import EXPIRED, FOUND_PARTIAL, KEPT_DAYS, OUTDATED, History, earliest, settled
 
 LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
@@ -183,6 +183,10 @@ def partial_marks(history, _):
     for get, job in downloads(history):
         if not all(site in get["error"] and "partial" in get["error"] for site in marked(job)):
             yield f"the download at {get['began']} did not warn that job {job.id} is partial"
+    partial = {job.sightings[0]["request_id"] for job in history.finished() if marked(job)}
+    for submit in history.all("submit", exit=1):
+        if FOUND_PARTIAL in submit["error"] and submit["request"] not in partial:
+            yield f"request {submit['request']} is said to have finished as partial: {submit['error']}"
 
 
 def cancelling_many(history, _):

@@ -9,7 +9,7 @@ from pathlib import Path
 import duckdb
 
 from answers import BAD, HEAVY, STEADY, Oracle, job_of, sql_of
-from history import EXPIRED, OUTDATED, History
+from history import EXPIRED, FOUND_PARTIAL, OUTDATED, History
 from judge import judge
 from lab import POLICY, sha256
 from reach import reached
@@ -641,6 +641,14 @@ class Doctored(unittest.TestCase):
         self.expect("partial_marks")
         self.entries[-1]["got"][0]["job"]["partial"] = []
         self.expect("partial_marks", "late_sites")
+
+    def test_repeated_request_is_said_to_be_partial(self):
+        self.start_a_day()
+        self.read_the_day([3], partial=True, mark=["b"])
+        self.call("submit", exit=1, error=FOUND_PARTIAL, ask={"query": "date"}, request="j")
+        self.expect()
+        self.entries[-1]["request"] = "k"
+        self.expect("partial_marks")
 
     def test_bad_job_ends_for_its_own_reason_and_no_good_job_does(self):
         for ask, reason, *checks in [
