@@ -37,16 +37,8 @@ class Watch:
         # All of these owners' files: a manifest or a list has a name that no client is told.
         self.owners = {load["id"] for table in TABLES for load in client.ask("loads", table)["got"]}
         self.owners.add(attempts[self.archive["id"]])
-        self.unnamed = self.unnamed_copies(history)
+        self.unnamed = disks.never_named(history, self.look()[0])
         return True
-
-    def unnamed_copies(self, history):
-        """A job may have synced a part at a site that its manifest never named. Such a copy stays until the drop."""
-        named = {}
-        for reply in (get["got"][0] for get in history.all("get", exit=0)):
-            named |= {f"{reply['job']['attempt']}/{part['file']['hash']}": part["sites"] for part in reply["parts"]}
-        found = disks.copies(self.look()[0])
-        return {(file, site) for file in named.keys() & found.keys() for site in found[file] if site not in named[file]}
 
     def without_unnamed(self, census):
         return {
