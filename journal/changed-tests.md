@@ -130,3 +130,15 @@ Between sites no order of keepers, stale records and late deletions was found th
 **Left open,** from reading alone:
 - Removing a site counts copies at sites that have dropped the file before, and does not exclude a `Drop` that is on its way. To lose a file, both remaining copies must meet a late deletion, or both survivors be removed within the seconds of one write.
 - A confirmation or a deletion that hangs on a node which stays connected keeps its file busy, and a busy file is not repaired. Neither task can be cancelled.
+
+## An eighth review, of the changes from `e1d177c` to `7e4b16b`, by someone who made none of them
+
+| Change | Verdict |
+|---|---|
+| `TestATaskThatIsPausedAsItsCommandStartsCanBeEnded` (`7e4b16b`) | Stricter: it is new, and no old test changed. It passes, and without the fix it was still hanging after 70 s |
+| `check/disks.py` and `check/surplus.py` | As strict. Only two docstrings changed |
+| The check's excuse for a copy that no manifest names | **Too wide,** as the seventh review said: it read only each output's last download. Now no site that any download named is excused, and a test says so. In the kept runs 1704 and 1711 that takes the excuse from 11 and 5 dropped copies, all of which had been deleted by the end of the phase. A copy that is made and dropped between two downloads is still excused |
+
+The reviewer also mended two crashes of the check itself (`6b8971f`), and cannot review that or the narrower excuse. If the healed site is the only one with input (seed 1704),
+its files are offered again there. A retired site that never had input (seed 1711) has no files to heal with. Both edits reach only runs that crashed. They were tried
+on those seeds' worlds with a mock client; neither they nor the narrower excuse have been played on a cluster.
