@@ -323,6 +323,19 @@ func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
 			t.Errorf("has several answers: %v, want %v, for %s", varies, open, query)
 		}
 	}
+	for query, promised := range map[string]bool{
+		"SELECT id FROM t1, range(2)":                    false,
+		"SELECT DISTINCT ON (b) * FROM t1":               false,
+		"SELECT DISTINCT ON (b) * FROM t1 ORDER BY b, k": true,
+		"FROM (FROM t1 ORDER BY id) WHERE b":             true,
+		"WITH w AS (FROM t1 ORDER BY id) FROM w":         true,
+		"(FROM t1 LIMIT 9) ORDER BY id":                  true,
+		"FROM t1 UNION ALL FROM t2 ORDER BY id":          true,
+	} {
+		if got := promisesOrder(o.ask, must(syntax.Parse(o.ask, query))); got != promised {
+			t.Errorf("has an order: %v, want %v, for %s", got, promised, query)
+		}
+	}
 	badCast := errors.New("Conversion Error: Could not convert string 'a' to INT32 when casting from source column s_6")
 	for query, allowed := range map[string]bool{
 		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id + 5000) FROM t1":      true,

@@ -174,6 +174,10 @@ func (o oracle) otherAnswers(query string) func(yield func([][]string, error) bo
 			}
 		}
 		texts := []string{query}
+		// The rewritten queries below may not bind, or may fail on a row that a filter had spared. This one varies the output's order even then.
+		if !promisesOrder(o.ask, must(syntax.Parse(o.ask, query))) {
+			texts[0] = "FROM (" + query + "\n) ORDER BY random()"
+		}
 		for _, clustered := range []bool{true, false} {
 			for _, deep := range []bool{true, false} {
 				shuffled, _ := syntax.Print(o.ask, shuffle(o.ask, must(syntax.Parse(o.ask, query)), deep, clustered))
@@ -182,10 +186,6 @@ func (o oracle) otherAnswers(query string) func(yield func([][]string, error) bo
 					break
 				}
 			}
-		}
-		// A set operation without an ORDER BY has no order, even if its branches could not be rewritten.
-		if tree := must(syntax.Parse(o.ask, query)); tree["type"] == "SET_OPERATION_NODE" && len(tree.List("modifiers")) == 0 {
-			texts = append(texts, "FROM ("+query+"\n) ORDER BY random()")
 		}
 		o.exec("SELECT setseed(0)")
 		defer o.exec("RESET disabled_optimizers; RESET perfect_ht_threshold")

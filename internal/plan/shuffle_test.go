@@ -21,12 +21,25 @@ import (
 // Braid's groups give rows with equal keys one after the other, which an even shuffle
 // hardly ever does. If clustered is set, a LIMIT or OFFSET without an order sees them so.
 func shuffle(ask syntax.Ask, query syntax.Node, deep, clustered bool) syntax.Node {
-	s := shuffler{ask: ask, deep: deep, clustered: clustered, term: must(syntax.Parse(ask, "SELECT 1 ORDER BY random()")).Children("modifiers")[0].List("orders")[0]}
+	s := newShuffler(ask, deep, clustered)
 	syntax.DropSchemas(query, tableNames) // a shuffled table is in no schema
 	if s.query(query, nil) != inOrder {
 		s.shuffleRows(query)
 	}
 	return query
+}
+
+// promisesOrder reports whether docs/sql.md promises any order of a query's output. It spoils the tree.
+func promisesOrder(ask syntax.Ask, query syntax.Node) bool {
+	return hasOrderBy(query) || newShuffler(ask, false, false).query(query, nil) == inOrder
+}
+
+func hasOrderBy(query syntax.Node) bool {
+	return slices.ContainsFunc(query.Children("modifiers"), func(m syntax.Node) bool { return m["type"] == "ORDER_MODIFIER" })
+}
+
+func newShuffler(ask syntax.Ask, deep, clustered bool) shuffler {
+	return shuffler{ask: ask, deep: deep, clustered: clustered, term: must(syntax.Parse(ask, "SELECT 1 ORDER BY random()")).Children("modifiers")[0].List("orders")[0]}
 }
 
 type shuffler struct {
@@ -83,8 +96,10 @@ func (s shuffler) query(n syntax.Node, entries map[string]promise) promise {
 			rows = promised
 		}
 	}
-	if isSelect(n) {
-		rows = s.block(n, nodes, rows)
+	if sorted := hasOrderBy(n); isSelect(n) {
+		if rows = s.block(n, nodes, rows); !sorted && hasOrderBy(n) { // by random(), for a DISTINCT ON
+			return noOrder
+		}
 	}
 	return s.modifiers(n, rows)
 }
