@@ -165,14 +165,18 @@ func (f *fuzzer) check(number uint64) {
 var (
 	namesFields = regexp.MustCompile(`(?i)struct_(pack|insert|update)|union_value`)
 	twoUnions   = regexp.MustCompile(`(?s)UNION\(.*UNION\(`)
+
+	aliasAndSubquery = regexp.MustCompile(`(?is)alias"?\(.*\(SELECT |\(SELECT .*alias"?\(`)
 )
 
-// earnsRefusal reports whether a refusal is one of the two in docs/sql.md that a mutation
+// earnsRefusal reports whether a refusal is one of those in docs/sql.md that a mutation
 // can earn, and the query has what it speaks of. Any other is a fault.
 func earnsRefusal(o oracle, query, reason string) bool {
 	switch {
 	case strings.HasPrefix(reason, "a struct's field needs a name"):
 		return namesFields.MatchString(query) && strings.Contains(strings.ToUpper(query), "GROUP BY")
+	case strings.HasPrefix(reason, "a column with both alias() and a subquery"):
+		return aliasAndSubquery.MatchString(query)
 	case strings.HasPrefix(reason, "an output cannot hold a UNION within a UNION"):
 		return slices.ContainsFunc(must(o.columns(query)), func(c piece.Column) bool { return twoUnions.MatchString(c.Type) })
 	}

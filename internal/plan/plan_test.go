@@ -45,6 +45,7 @@ func TestRefusals(t *testing.T) {
 		"FROM logs ORDER BY Random()":                                          "random() is volatile",
 		"SELECT to_json(struct_pack(hour % 2)) FROM logs GROUP BY hour % 2":    "write struct_pack(name := value)",
 		"SELECT struct_pack(GROUPING(hour)) FROM logs GROUP BY hour":           "write struct_pack(name := value)",
+		"SELECT alias((SELECT max(hour) FROM logs) + 1)":                       "give it one with AS",
 		"(SELECT DISTINCT day FROM logs LIMIT 5) ORDER BY code":                "may name only that query's columns",
 		"SELECT union_value(a := {b: [union_value(c := day)]}) AS u FROM logs": `cast column "u" to VARCHAR or JSON`,
 		"SELECT $1":                             "no parameters",

@@ -2,6 +2,7 @@ package syntax
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 )
 
@@ -50,10 +51,19 @@ func objection(n Node) string {
 		return "a job is one SELECT, and may not change anything"
 	case n.Text("class") == "PARAMETER":
 		return "a job takes no parameters: write the value into the SQL"
+	case slices.ContainsFunc(n.Children("select_list"), showsKeptName):
+		return "a column with both alias() and a subquery needs a name: give it one with AS"
 	case volatile[function]:
 		return fmt.Sprintf("%s() is volatile, so a rerun would differ. For a repeatable draw use hash() of a key", function)
 	case inward[function], strings.HasPrefix(function, "braid_"), strings.HasPrefix(function, "__internal"):
 		return fmt.Sprintf("a job may not call %s(): it reads the state of a node", function)
 	}
 	return ""
+}
+
+// showsKeptName reports whether an item of a select list could return the name that KeepNames
+// gives it. alias(x) is the name of its own column, if that has one, and only otherwise that of x.
+func showsKeptName(item Node) bool {
+	return item.Text("alias") == "" && item.Any(namesTable) &&
+		item.Any(func(n Node) bool { return Fold(n.Text("function_name")) == "alias" })
 }

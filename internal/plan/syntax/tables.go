@@ -50,7 +50,6 @@ func Redirect(ref Node, table string) {
 // KeepNames comes before Redirect. DuckDB names a column after its SQL, so one
 // whose SQL names a table is given that name as an alias.
 func KeepNames(ask Ask, query Node) (err error) {
-	namesTable := func(n Node) bool { return n.Text("type") == "BASE_TABLE" }
 	isMany := func(n Node) bool { return n.Flag("columns") || len(n.List("replace_list")) > 0 }
 	query.Any(func(n Node) bool {
 		for _, item := range n.Children("select_list") {
@@ -62,6 +61,8 @@ func KeepNames(ask Ask, query Node) (err error) {
 	})
 	return err
 }
+
+func namesTable(n Node) bool { return n.Text("type") == "BASE_TABLE" }
 
 func printExpression(ask Ask, e Node) (string, error) {
 	query, err := Parse(ask, "SELECT 1")

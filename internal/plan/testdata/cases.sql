@@ -333,6 +333,8 @@ SELECT id FROM (SELECT id, 'k' AS x FROM t1 ANTI JOIN t1 b USING (id)) WHERE x =
 SELECT id, x, row_number(ORDER BY x, id) OVER (PARTITION BY b) FROM (SELECT id, b, unnest([3, 1, 2]) AS x FROM t1);
 SELECT to_json(q) FROM (SELECT * FROM (SELECT id FROM t1) RIGHT JOIN (SELECT id AS "ID" FROM t2) USING (id) FULL JOIN (SELECT id FROM t3) USING (id)) q;
 SELECT to_json(q) FROM (SELECT ID FROM t1 FULL JOIN t2 USING (id)) q;
+-- alias() beside a subquery, in a column that has a name.
+SELECT alias(k), alias((SELECT max(m) FROM t1) + 1) AS x FROM t1; -- whole
 -- A term after the brackets that is not a column of the output, and the remedy for a field without a name.
 (SELECT id, k FROM t1 ORDER BY id LIMIT 9) ORDER BY -k, j + id DESC, 1; -- ordered
 (SELECT -id AS k FROM t1 ORDER BY id LIMIT 9) ORDER BY k + 0, t1.k, id; -- ordered
