@@ -297,6 +297,12 @@ func loosened(o oracle, query string) (queries []string) {
 			queries = append(queries, must(syntax.Print(o.ask, tree)))
 		}
 		block["where_clause"] = where
+		// A WHERE may run after its join. So the join is tried alone, for no column, which excuses nothing in the select list.
+		if block.Child("from_table")["type"] == "JOIN" {
+			join := must(syntax.Parse(o.ask, "SELECT count(*) FROM t"))
+			join["from_table"], join["cte_map"] = block["from_table"], tree["cte_map"]
+			queries = append(queries, must(syntax.Print(o.ask, join)))
+		}
 	}
 	return queries
 }
@@ -342,11 +348,13 @@ func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
 	}
 	badCast := errors.New("Conversion Error: Could not convert string 'a' to INT32 when casting from source column s_6")
 	for query, allowed := range map[string]bool{
-		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id + 5000) FROM t1":      true,
-		"SELECT id FROM t1 WHERE id IN (SELECT 5000 + id FROM t2) AND s::INT + k > j": true,
-		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id AND s = '9') FROM t1": false,
-		"SELECT max(s::INT) FROM t1 WHERE s = '9'":                                    false,
-		"SELECT s::INT FROM t1 WHERE s = '9' AND k > 0":                               false,
+		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id + 5000) FROM t1":        true,
+		"SELECT id FROM t1 WHERE id IN (SELECT 5000 + id FROM t2) AND s::INT + k > j":   true,
+		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id AND s = '9') FROM t1":   false,
+		"SELECT n FROM t1, (SELECT count(*) n FROM t2 WHERE k = t1.s::INT) WHERE k - k": true,
+		"SELECT t1.s::INT FROM t1 JOIN t2 USING (id) WHERE t1.s = '9'":                  false,
+		"SELECT max(s::INT) FROM t1 WHERE s = '9'":                                      false,
+		"SELECT s::INT FROM t1 WHERE s = '9' AND k > 0":                                 false,
 	} {
 		if got := failsAlike(o, query, badCast); got != allowed {
 			t.Errorf("may fail: %v, want %v, for %s", got, allowed, query)
