@@ -49,6 +49,22 @@ func TestUnsplitFilterKeepsOrder(t *testing.T) {
 	}
 }
 
+// DuckDB keeps -0.0 within a scalar subquery's list only if the subquery is an aggregate without keys.
+func TestScalarSubqueryKeepsNestedNegativeZero(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, "CREATE TABLE t AS SELECT range AS id, -(0e0 * range) AS f FROM range(4)")
+	w.spread(t, "t", "id % 2", 1)
+	for _, subquery := range []string{
+		"SELECT list(f ORDER BY id) FROM t",
+		"SELECT list(#2 ORDER BY id) FROM (FROM t ORDER BY id)", // which is not split
+		"SELECT [f] FROM t WHERE id = 1",
+	} {
+		if !w.newRun(t, 1, 1).verify(t, "SELECT id, ("+subquery+") FROM t", false) {
+			t.Error("plain DuckDB has no answer")
+		}
+	}
+}
+
 // DuckDB fails on this query with an internal error if it may eliminate joins but not order them.
 func TestUnsplitCorrelatedJoins(t *testing.T) {
 	t.Parallel()

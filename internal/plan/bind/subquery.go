@@ -194,6 +194,10 @@ func (k *block) rows(n syntax.Node) inner {
 func (k *block) scalar(n syntax.Node) *rel.Expr {
 	sub, s := k.open(n)
 	if sub == nil {
+		// Whether DuckDB keeps the sign of a nested zero depends on the subquery's form, which an Opaque hides.
+		if endsOpaque(s.node) && slices.ContainsFunc(rel.Uses(s.values[0]), func(c *rel.Column) bool { return rel.NestsFloat(c.Type) }) {
+			giveUp("a subquery that cannot be split and gives a list or struct of floats")
+		}
 		k.joinInner(rel.Scalar, s, nil)
 		return s.values[0]
 	}
@@ -205,6 +209,14 @@ func (k *block) scalar(n syntax.Node) *rel.Expr {
 		giveUp("a correlated subquery of a constant")
 	}
 	return value
+}
+
+// endsOpaque reports whether a node's rows are an Opaque's, but for the steps that keep their order.
+func endsOpaque(n *rel.Node) bool {
+	for n.Op == rel.Project || n.Op == rel.Sort {
+		n = n.Inputs[0]
+	}
+	return n.Op == rel.Opaque
 }
 
 // joinAggregates aggregates a correlated block once for all of k's rows, and

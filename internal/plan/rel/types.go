@@ -35,6 +35,9 @@ func HoldsFloat(typ string) bool {
 	return strings.Contains(typ, "DOUBLE") || strings.Contains(typ, "FLOAT")
 }
 
+// NestsFloat reports whether a type is a nested one that may have a float inside.
+func NestsFloat(typ string) bool { return HoldsFloat(typ) && !IsFloat(typ) }
+
 // HashesAlike reports whether equal values of a type have equal hashes. Two VARIANTs need not.
 func HashesAlike(typ string) bool { return !strings.Contains(typ, "VARIANT") }
 

@@ -69,6 +69,10 @@ func (j join) sql(left, right string, also ...*rel.Expr) string {
 			switch {
 			case c == j.Mark:
 				return rel.Form("", fmt.Sprintf("EXISTS (FROM %s WHERE %s)", right, on))
+			case slices.Contains(j.in[1].columns, c) && rel.NestsFloat(c.Type) && isTotal(j.Inputs[1]):
+				// DuckDB passes a subquery's value through first(), which turns -0.0 within a list or
+				// a struct into 0.0. It spares an aggregate without keys, so this must remain one.
+				return rel.Form("", fmt.Sprintf("(SELECT list(%s)[1] FROM %s)", c, right))
 			case slices.Contains(j.in[1].columns, c):
 				return rel.Form("", fmt.Sprintf("(SELECT %s FROM %s)", c, right))
 			}
@@ -76,6 +80,14 @@ func (j join) sql(left, right string, also ...*rel.Expr) string {
 		}) + " FROM " + left
 	}
 	return fmt.Sprintf("SELECT %s FROM %s %s JOIN %s ON %s", list(j.Out), left, j.Kind, right, on)
+}
+
+// isTotal reports whether a node gives the one row of an aggregate without keys.
+func isTotal(n *rel.Node) bool {
+	for n.Op == rel.Project {
+		n = n.Inputs[0]
+	}
+	return n.Op == rel.Group && len(n.Keys) == 0 && len(n.Sets) == 0
 }
 
 var existsLimit = &rule.Rule{
