@@ -70,6 +70,26 @@ Hamburg is dark for the true half hour. The three clusters ran side by side on a
 
 This is the one loss beyond the spread. It is gone in the third run, which differs from the second above all in going on without the dark site.
 
+## The whole change
+
+`backlog` is no slower after the deletions and the parting of rules from tuning, as far as three seeds can tell. "Before" is `709535c`, and "after" is `6ccd376`,
+which also has everything else that landed between them. The two took turns on a machine of 32 cores that ran nothing else. These are all the runs, in order.
+
+    bench/run backlog --seed N --scale 2
+
+| Seed | Commit | Seconds | Ratio | MB | CPU seconds | Median wait, s | `bad` | Processors' wait for the host, s |
+|---|---|---|---|---|---|---|---|---|
+| 71700 | before | 144.7 | | 1,794 | 1,990 | 16.0 | 0 | 434 |
+| | after | 131.5 | 0.91 | 1,757 | 1,671 | 16.9 | 0 | 127 |
+| 71701 | before | 227.3 | | 1,818 | 2,043 | 18.1 | 0 | 142 |
+| | after | 223.8 | 0.98 | 1,823 | 1,745 | 13.9 | 0 | 9 |
+| 71702 | before | 273.7 | | 1,726 | 1,897 | 13.6 | 0 | 21 |
+| | after | 278.9 | **1.02** | 1,769 | 1,840 | 14.3 | 0 | 52 |
+
+The ratios' geometric mean is 0.97, but do not read that, or the CPU seconds, as a gain. "Before" always ran first, and in each pair the slower run is the one
+whose virtual processors waited longer for the host. (That wait also covers making the data and judging the answers.) The quietest pair is 2% slower after.
+No seed was played twice on one commit, so a change of a few percent either way would not show.
+
 ## What stays, and why
 
 **The gauge and the second solve.** `TestAFlappingLinkMovesNoGroups` fails without either. Without the gauge, a flapping link moved 26 and 46 of 300 groups
