@@ -86,3 +86,26 @@ Expiry is an ordinary drop, so pins protect running jobs with no new rule. What 
 
 It timed jobs by their status, and saw 12 to 25 s on the first night with idle cores. A site tells of a job's tasks only when the first has finished, so that was the wait for a slot.
 Its small form first allowed the lead 1.5 times the first night's allocation, which is within the noise of cancelled tasks. With more splits in the history, not skipping loads gives 3.8 times, and the limit is 2.5.
+
+## At full size
+
+`TMPDIR=/dev/shm bench/run ninetieth` at `19e8598`, one run of 24 minutes on 32 cores: 90 nights, 5.2 million splits and 18,000 jobs. The test suite shared the machine during the ageing, and
+other tests during both measurements, so the times are rough. The other two columns are single runs on quiet machines of 8 cores, at about `f1d1541`.
+
+| | 90 nights | `--jobs 20 --outage 0` | `--split-mb 8 --nights 7 --jobs 4 --outage 0` | Target |
+|---|---|---|---|---|
+| Slowest of 20 jobs until its tasks are ready, three rounds, first night | 1.85, 1.15, 1.14 s | 5.7, 3.1, 2.7 s | 35, 29, 28 s | |
+| The same on the last night | **3.26**, 1.71, 1.40 s | **4.5, 2.9**, 2.0 s | **31, 31, 26 s** | 2 s |
+| Last over first, at the median | **1.49** | 0.93 | 1.07 | 1.2 |
+| A job over all nights | 5.2 s | 10 s | **43 s** | 30 s |
+| The ledger, a night | 0.83 MB | 0.23 MB | 0.22 MB | 5 MB |
+| A wiped voter | 20 s | 18 s | 21 s | 300 s |
+| The lead's memory | **2,273 MB** | 1,863 MB | 1,620 MB | 2 GB |
+| A new lead, of 8 nodes | 2.0 s, no copy | 2.3 s, none | 5.6 s, none | 10 s, for 400 |
+| Idle: a plain node, the lead, a voter | 0.9, **2.2, 4.7%** | **1.1, 5.9, 8.0%** | 1.0, **5.0, 6.2%** | 1% |
+| Outputs' files copied for an outage of two minutes | 0 | | | 0 |
+
+`bench/run outage --seed 71601 --scale 0.25 --speed 0.5 --earlier-nights 1` at `88c52ed` copied none of 200 earlier outputs in the full half hour.
+
+**Still to do.** The lead's memory has not been profiled. It was 879 MB with 20 nights of 200 jobs, so it follows the job over all nights that runs just before, or the history. The first round of jobs is always
+the slowest. `--nodes 400` filled a machine of 32 GiB before it had measured anything, so a take-over of 400 nodes is known only from [the lead's own benchmark](stored-files.md).
