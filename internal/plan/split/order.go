@@ -55,7 +55,9 @@ func (s *splitter) sort(n *rel.Node, f flow) flow {
 	if n.Limit != rel.NoLimit {
 		step, tail = fmt.Sprintf("take the first %d", n.Limit), fmt.Sprintf("%s LIMIT %d", order, n.Limit)
 	}
-	if n.Offset > 0 {
+	// DuckDB 2.0 drops a LIMIT if its statistics say that the input has no more rows than that, and they say
+	// too few for grouping sets and some joins. It keeps a LIMIT that has an OFFSET, even one of 0.
+	if n.Cuts() {
 		tail += fmt.Sprint(" OFFSET ", n.Offset)
 	}
 	together, ok := s.regroup(f, nil)
