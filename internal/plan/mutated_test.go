@@ -241,7 +241,7 @@ func failsAlike(o oracle, query string, err error) bool {
 		}
 	}
 	// These queries are not the user's, so more must agree: the whole message, but for the value and its column.
-	for _, looser := range loosened(o, query) {
+	for _, looser := range append(loosened(o, query), beforeSemiJoins(o, query)...) {
 		for _, other := range []error{o.store(looser), full.store(looser)} {
 			if other != nil && gist(other) == gist(err) {
 				return true
@@ -307,6 +307,41 @@ func loosened(o oracle, query string) (queries []string) {
 	return queries
 }
 
+// beforeSemiJoins lists queries that try a WHERE, and no select list, on the rows that a SEMI
+// or ANTI join below it would drop. A filter may be tried before a join.
+func beforeSemiJoins(o oracle, query string) (queries []string) {
+	tree := must(syntax.Parse(o.ask, query))
+	for _, block := range findAll(tree, func(n syntax.Node) bool { return isSelect(n) && n["where_clause"] != nil }) {
+		for i := range semiJoins(block.Child("from_table")) {
+			alone, copied := must(syntax.Parse(o.ask, "SELECT 1 FROM t")), block.Clone()
+			join := semiJoins(copied.Child("from_table"))[i]
+			overwrite(join, join.Child("left"))
+			alone["from_table"], alone["where_clause"], alone["cte_map"] = copied["from_table"], copied["where_clause"], tree["cte_map"]
+			queries = append(queries, must(syntax.Print(o.ask, alone)))
+		}
+	}
+	return queries
+}
+
+// semiJoins lists the SEMI and ANTI joins of a FROM that have only joins and plain select lists above them.
+func semiJoins(from syntax.Node) []syntax.Node {
+	switch {
+	case from["join_type"] == "SEMI", from["join_type"] == "ANTI":
+		return append(semiJoins(from.Child("left")), from)
+	case from["type"] == "JOIN":
+		return append(semiJoins(from.Child("left")), semiJoins(from.Child("right"))...)
+	case from["type"] == "SUBQUERY":
+		inner := from.Child("subquery").Child("node")
+		computes := slices.ContainsFunc(inner.Children("select_list"), func(item syntax.Node) bool {
+			return item["class"] != "COLUMN_REF" && item["class"] != "CONSTANT"
+		})
+		if isSelect(inner) && !computes && len(inner.List("modifiers"))+len(inner.List("group_sets")) == 0 && inner["qualify"] == nil {
+			return semiJoins(inner.Child("from_table"))
+		}
+	}
+	return nil
+}
+
 func always(o oracle) any { return must(syntax.Parse(o.ask, "SELECT true")).List("select_list")[0] }
 
 // The oracle must excuse what a query leaves open, and nothing else.
@@ -353,6 +388,8 @@ func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
 		"SELECT (SELECT max(s::INT) FROM t2 WHERE t2.id = t1.id AND s = '9') FROM t1":   false,
 		"SELECT n FROM t1, (SELECT count(*) n FROM t2 WHERE k = t1.s::INT) WHERE k - k": true,
 		"SELECT t1.s::INT FROM t1 JOIN t2 USING (id) WHERE t1.s = '9'":                  false,
+		"SELECT s::INT FROM t1 ANTI JOIN t1 b USING (id) WHERE k > 0":                   false,
+		"FROM (SELECT id, s FROM t1 ANTI JOIN t1 b USING (id)) WHERE s::INT > random()": true,
 		"SELECT max(s::INT) FROM t1 WHERE s = '9'":                                      false,
 		"SELECT s::INT FROM t1 WHERE s = '9' AND k > 0":                                 false,
 	} {

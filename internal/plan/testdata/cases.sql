@@ -345,3 +345,5 @@ SELECT list(s) FROM ((SELECT s FROM t1 ORDER BY id LIMIT 9) ORDER BY (SELECT max
 SELECT to_json(struct_pack(odd := j % 2, level := GROUPING(j % 2))), count(*) FROM t1 GROUP BY j % 2;
 SELECT to_json(struct_pack(j % 2)) FROM t1 x GROUP BY j % 2; -- whole
 SELECT union_value(a := {b: union_value(c := id)})::VARCHAR, to_json(union_value(a := union_value(c := k))), {x: union_value(a := id), y: union_value(b := s)} FROM t1;
+-- The first rows of each partition keep the sign of their zeros.
+SELECT id, f::VARCHAR, signbit(f) FROM (FROM t1 QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) <= 5);
