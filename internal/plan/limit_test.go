@@ -11,6 +11,9 @@ func TestLimitHoldsAboveFewPartialResults(t *testing.T) {
 	for _, query := range []string{
 		"SELECT j, j + 1 FROM t GROUP BY GROUPING SETS ((), (j), (j, j + 1), (j + 1)) LIMIT 3",
 		"WITH w AS (SELECT j, id FROM t OFFSET 2) FROM w WHERE j = (SELECT max(j) FROM w) LIMIT 3",
+		// RENAME leaves these two to DuckDB whole.
+		"WITH w AS (SELECT DISTINCT j FROM t) SELECT * RENAME (id AS n) FROM t WHERE j = (SELECT max(j) FROM w) LIMIT 3",
+		"SELECT * RENAME (id AS n) FROM t, (SELECT max(j) AS m FROM t) WHERE j = m LIMIT 3",
 	} {
 		r := w.newRun(t, 1, 1)
 		rows, err := r.answer(query)

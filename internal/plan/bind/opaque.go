@@ -171,7 +171,9 @@ func (o *opaque) cutRest() {
 // finish has DuckDB print the query and type its columns.
 func (o *opaque) finish(reason string) (r relation) {
 	o.cutRest()
-	sql, err := syntax.Print(o.Ask, o.tree)
+	tree, err := syntax.WithOffsets(o.Ask, o.tree)
+	must(err)
+	sql, err := syntax.Print(o.Ask, tree)
 	must(err)
 	o.node.SQL, o.node.Reason = sql, reason
 	if o.tree.Any(isJoinWithoutKey) {

@@ -51,6 +51,27 @@ func NestModifiers(ask Ask, query Node) (err error) {
 	return err
 }
 
+// WithOffsets copies a query, and gives OFFSET 0 to each LIMIT that has none. DuckDB 2.0 drops a bare LIMIT
+// if its statistics say that the input has no more rows than that, and they sometimes say too few.
+func WithOffsets(ask Ask, query Node) (Node, error) {
+	isBare := func(n Node) bool { return n.Text("type") == "LIMIT_MODIFIER" && n["offset"] == nil }
+	if !query.Any(isBare) {
+		return query, nil
+	}
+	zero, err := Parse(ask, "SELECT 0")
+	if err != nil {
+		return nil, err
+	}
+	query = query.Clone()
+	query.Walk(func(n Node) bool {
+		if isBare(n) {
+			n["offset"] = zero.List("select_list")[0]
+		}
+		return true
+	})
+	return query, nil
+}
+
 // takesMoreColumns reports whether one more item in a query's select list would leave its rows
 // as they are. A star that changes its columns might also give a term's names another meaning.
 func takesMoreColumns(query Node) bool {
