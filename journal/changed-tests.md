@@ -142,3 +142,17 @@ Between sites no order of keepers, stale records and late deletions was found th
 The reviewer also mended two crashes of the check itself (`6b8971f`), and cannot review that or the narrower excuse. If the healed site is the only one with input (seed 1704),
 its files are offered again there. A retired site that never had input (seed 1711) has no files to heal with. Both edits reach only runs that crashed. They were tried
 on those seeds' worlds with a mock client; neither they nor the narrower excuse have been played on a cluster.
+
+## A ninth review, of the check's last changes and of the SQL fuzzer's oracle from `a61cf4b` to `ef6cca0`, by someone who made none of them
+
+Verdicts are by reading. The check's three new unit tests pass; no cluster was played, and the fuzzer was not run.
+
+| Change | Verdict |
+|---|---|
+| The check's two crashes (`6b8971f`) | As strict. Both edits reach only runs that crashed. Where the healed site alone has input, the run does not show that *another* site refuses its files |
+| The narrower excuse for unnamed copies (`5f649ba`) | Stricter. The excused copies are a subset of the old ones |
+| A client follows a job whose repeated request was refused (`dc92229`) | Stricter. That job must now end, and its output is judged |
+| A client repeats a partial reader's request with `--allow-partial` (`d7363da`) | As strict. Only that refusal is followed by the flag, the mark must still equal its input's, and a new rule checks the refusal. None of these four changes a limit, timing, workload or seed, though a client's later draws differ once it takes a new branch |
+| The oracle varies an unordered output (`dd58d44`) | Sound. The rule that says which outputs have an order is the old one, but for a DISTINCT ON without ORDER BY, which promises none |
+| It tries a join before its WHERE, and a WHERE before a semi join (`e8fd4c4`, `eea2d17`) | Sound. docs/sql.md already allowed both. They excuse only a failure that DuckDB repeats with the same message, and never a wrong answer |
+| It excuses a new refusal, of `alias()` with a subquery (`37ce96b`) | **Wider** than docs/sql.md. The two may be anywhere in the query, and need not share a column without a name. A planner that gave this refusal too often would pass. No wrong answer is excused. Left open |
