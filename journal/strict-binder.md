@@ -3,7 +3,8 @@
 **Conclusion.** The binder compares each query block with a list of the shapes of DuckDB's tree that it knows (`bind/shapes.go`), and leaves any
 other block to DuckDB whole. An order that no ORDER BY could restate is written into the rows as a number (`bind/order.go`). A fuzzer mutates
 hand-written queries, and excuses a difference only if DuckDB itself differs in the same respect. No TPC or benchmark query goes through one reducer,
-and a test says so. At 2c7250b, 20,477 mutated queries gave no wrong answer ([below](#twenty-thousand)).
+and a test says so. Of 22,465 mutated queries on fresh seeds, 20,978 equalled DuckDB and [six showed wrong answers](#a-second-twenty-thousand),
+which are fixed. Each long run has found something, so expect rare ones to remain.
 
 ## The problem
 
@@ -82,6 +83,20 @@ The oracle never excuses a difference by its kind. In each case it now gets Duck
 
 `(SELECT ... LIMIT n) ORDER BY expr` now works for any expression, unless one more column would change the bracketed query, as under DISTINCT.
 A fresh run may still report about one query in 7,000 that the oracle cannot decide.
+
+## A second twenty thousand
+
+`go test ./internal/plan -run Mutated -seed 9000 -worlds 240 -timeout 0 -v` at `19e8598`: of 22,465 queries, 20,978 were equal, 1,403 had several right answers, 58 failed as DuckDB can,
+16 were refused as documented, and 10 were reported. The first twenty thousand had suggested that only the oracle's gaps were left. That was wrong.
+
+| Seeds | Whose fault | Cause | Fix |
+|---|---|---|---|
+| 9068, 9216 | braid's, by way of DuckDB | DuckDB drops a bare LIMIT when its statistics say, wrongly, that the input is no longer. A reducer's few rows bring that about | `OFFSET 0` after each, in split steps (`861f3d3`) and the others (`ef6cca0`) |
+| 9000, 9021 | braid's | -0.0 became 0.0 inside a list from a scalar subquery | `e9aa25a` |
+| 9172 | braid's, by way of DuckDB | The same through a filter on `row_number` | That optimizer is off where floats pass, which makes the operator about five times slower (`eea2d17`). A step that is not split does as DuckDB does |
+| 9016 | braid's | `alias()` showed the name that the planner gives to an unnamed column | Refused, with a remedy (`37ce96b`) |
+| 9028, 9043 | the oracle's | It could not vary an order that nothing promises | `dd58d44` |
+| 9010, 9099 | the oracle's | A cast that fails in DuckDB too, once rows reach it | `e8fd4c4`, `eea2d17` |
 
 ## What else was found
 
