@@ -367,3 +367,24 @@ It costs space and nothing else, and no document had promised otherwise, so the 
 **Where else the check was wrong.** The expiring table first had the same dates as the late one, so a judge took a load of one for a load of the other. A column name of 7,000 equal letters did not make the manifest a file, since it is compressed;
 the judge now demands the file. Seed 1605 ran on code that keeps a failed load's splits for 12 hours, before the check shortened that time. By their owner's id, the files that stayed were those of the loser of two
 loaders that offered the same rows at once. So dropping a table does not free such files.
+
+### On separate, quiet machines
+
+Each seed had a machine of four cores to itself. No answer was wrong, and no confirmed data was lost. The six seeds that failed first were played once more, after their fixes.
+
+| Code | Passed | Failed |
+|---|---|---|
+| `19e8598` | 1706, 1709, 1710, 1713, 1714, 1715 | **1705, 1708, 1712**; and 1704, 1707 and 1711 by the check's own mistakes |
+| `a61cf4b`, with the fixes | those six, and 1729, 1730, 1733, 1734, 1735 | **1726** |
+| `ef6cca0` | 1749, 1750, 1751, 1753, 1754 | |
+
+**Seeds 1705 and 1708: a node that never came back to its lead.** After its lead died, a node ran no task until it was restarted. It still accepted parcels, which nobody announced, so they were sent again every four seconds.
+A worker waits for all its tasks before it serves a new lead, and one never ended. A user's command that is paused between its birth and its `exec` still has the kernel's pipes, and has not yet asked to die with its parent.
+A test that stops a command at that moment hangs in the same way; there is no goroutine dump from the runs themselves. `7e4b16b` kills such a command, and no longer waits for the pipes.
+
+**Seed 1712: a short job starved.** At a site of two slots, a map of 0.13 s waited 97 s behind 310 tasks of still shorter jobs. A short job that has waited three seconds now goes first (`52e7178`).
+Seed 1604 above may have been the same. What the rule costs `backlog` has not been timed.
+
+**Seed 1726 is open: a job on an attached table failed, as every copy of a converted split was gone.** At a site that also had a newly added node, the copy at `bern/0` was corrupted at 151 s, and that node was then wiped and rewound.
+`bern/2` was wiped at 173 s, and `bern/1` corrupted at 184 s. A retry listed the files again, so nothing was lost. Two things are wrong or may be. I did not establish why repair kept no copy alive through those 33 s.
+And the message says to load the files again, where an attached file needs only a retry, which braid could make by itself.
