@@ -15,23 +15,23 @@ import (
 	"braid/internal/lab/labtest"
 )
 
-// A heldLoad is a `braid load` that has begun, and waits for its node to say so.
+// A heldLoad is a `braid load` that waits for an answer from its node.
 type heldLoad struct {
 	*exec.Cmd
 	said *bytes.Buffer
 	node int // the stopped process
 }
 
-// holdLoad starts a load at c, and stops the node just after it has recorded the load.
-func (o operator) holdLoad(traps, table, folder string) heldLoad {
-	trap, err := crash.LoadBegun.Arm(traps, syscall.SIGSTOP)
+// holdLoad starts a load at c, and stops the node at a point of it.
+func (o operator) holdLoad(traps string, at crash.Point, table, folder string) heldLoad {
+	trap, err := at.Arm(traps, syscall.SIGSTOP)
 	o.Must(err)
 	load := heldLoad{Cmd: o.Command(o.Context(), "c", "load", table, o.dir+"/"+folder), said: new(bytes.Buffer)}
 	load.Stdout, load.Stderr = load.said, load.said
 	o.Must(o.Within("c", load.Start))
 	labtest.Eventually(o.t, func() error {
 		if trap.Armed() {
-			return errors.New("the load has not begun")
+			return fmt.Errorf("the load has not reached %s", at)
 		}
 		return nil
 	})
@@ -61,7 +61,7 @@ func TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays(t *testing.T) {
 	o.says("load t ./first", "^loaded 1 row")
 
 	// An export is still writing one of the files.
-	load := o.holdLoad(traps, "t", "growing")
+	load := o.holdLoad(traps, crash.LoadBegun, "t", "growing")
 	o.write("growing/half.csv", "n\n20\n300\n")
 	o.Must(syscall.Kill(load.node, syscall.SIGCONT))
 	load.failsWith(t, "half.csv changed while it was loaded; load it again once it is complete")
@@ -73,7 +73,7 @@ func TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays(t *testing.T) {
 	o.write("slow/day=2024-03-01/y.csv", "n\n1000\n2000\n")
 	o.write("before/day=2024-03-01/x.csv", "n\n5\n")
 	o.says("load dated ./before", "^loaded 1 row")
-	load = o.holdLoad(traps, "dated", "slow")
+	load = o.holdLoad(traps, crash.LoadBegun, "dated", "slow")
 	o.Must(errors.Join(load.Process.Signal(syscall.SIGSTOP), syscall.Kill(load.node, syscall.SIGCONT)))
 	job := o.Submit("a", "SELECT count(*), sum(n) FROM dated")
 	o.awaitStatus(job.Id, "is still loading")
@@ -85,6 +85,47 @@ func TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays(t *testing.T) {
 	o.says("load dated ./slow", "^loaded 2 rows")
 	o.says("wait "+job.Id, "finished")
 	o.says("get "+job.Id+" -", "\n3,3005\n")
+
+	// Every split is stored, and the table is dropped just before the commit. That gives the load up, and the loader begins again by itself.
+	load = o.holdLoad(traps, crash.LoadConfirmed, "t", "slow/day=2024-03-01")
+	o.Do("a", "drop", "--table", "t")
+	o.Must(syscall.Kill(load.node, syscall.SIGCONT))
+	if err := load.Wait(); err != nil {
+		t.Fatalf("the load ended with %v, and said:\n%s", err, load.said)
+	}
+	o.answer(total, "2,3000")
+}
+
+// Each file is refused, with an error that spells out a --type. That very flag must load it.
+func TestTheTypeThatAnErrorAdvisesLoadsTheFile(t *testing.T) {
+	t.Parallel()
+	o := operator{labtest.Start(t, labtest.Sites(3, 1)), t, t.TempDir()}
+	foreign := func(name string) string { // written by pyarrow
+		content, err := os.ReadFile("../../internal/load/testdata/" + name + ".parquet")
+		o.Must(err)
+		return string(content)
+	}
+	for table, c := range map[string]struct{ before, flags, name, content, refusal, want string }{
+		"digits": {
+			"x\n2027-01-04 23:30:00.5\n", "--type x=TIMESTAMP_MS", "a.csv", "x\n2027-01-04 23:30:01.1234567891\n",
+			"digits after the second would be lost", "2027-01-04 23:30:00.5 2027-01-04 23:30:01.123",
+		},
+		"zeros":    {"x\n12\n", "", "a.csv", "x\n007\n", "its leading zero or plus sign would be lost", "12 7"},
+		"rounded":  {"x\n1.5\n", "--type x=DOUBLE", "a.csv", "x\n9007199254740993\n", "it would be rounded", "1.5 9007199254740992.0"},
+		"int96":    {"", "", "a.parquet", foreign("int96"), "has nanoseconds in the old INT96 form", "2027-01-04 23:30:00.123456 2027-01-04 23:30:00.123456"},
+		"duration": {"", "", "a.parquet", foreign("duration"), "is a duration in us", "1000000"},
+		"wide":     {"", "", "a.parquet", foreign("decimal76"), "has decimals of 76 digits", "{'x': 1.2345678901234568e+16}"},
+	} {
+		if c.before != "" {
+			o.write(table+"-before/a.csv", c.before)
+			o.says(fmt.Sprintf("load %s ./%[1]s-before %s", table, c.flags), "^loaded 1 row")
+		}
+		o.write(table+"/"+c.name, c.content)
+		advice := o.says(fmt.Sprintf("load %s ./%[1]s", table), c.refusal+"[^\n]*? --type '([^']*)'")
+		o.Do("c", "load", table, o.dir+"/"+table, "--type", advice)
+		column, _, _ := strings.Cut(advice, "=")
+		o.answer(fmt.Sprintf("SELECT %s::VARCHAR AS text FROM %s ORDER BY 1", column, table), c.want)
+	}
 }
 
 func (o operator) awaitStatus(job, want string) {
