@@ -99,7 +99,8 @@ A fresh run may still report about one query in 7,000 that the oracle cannot dec
 | 9010, 9099 | the oracle's | A cast that fails in DuckDB too, once rows reach it | `e8fd4c4`, `eea2d17` |
 
 After those fixes, 6,010 more at `ef6cca0` (16 worlds from each of the seeds 9300, 9320, 9360 and 9380) gave three reports. Seeds 9313 and 9366 have ties in a window's order and a `first` without one,
-and equal DuckDB once the order is given. Seed 9303 fails on a cast below an anti join, which by reading is the case of 9099. The oracle does not yet decide these three.
+and equal DuckDB once the order is given. Seed 9303 fails on a cast below an anti join, which by reading is the case of 9099. The oracle decides all three now: it varies
+ties in a window function's own ORDER BY and for `nth_value`, and tries an uncorrelated subquery by itself, which was the true cause of 9303.
 
 ## What else was found
 

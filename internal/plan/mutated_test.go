@@ -165,8 +165,6 @@ func (f *fuzzer) check(number uint64) {
 var (
 	namesFields = regexp.MustCompile(`(?i)struct_(pack|insert|update)|union_value`)
 	twoUnions   = regexp.MustCompile(`(?s)UNION\(.*UNION\(`)
-
-	aliasAndSubquery = regexp.MustCompile(`(?is)alias"?\(.*\(SELECT |\(SELECT .*alias"?\(`)
 )
 
 // earnsRefusal reports whether a refusal is one of those in docs/sql.md that a mutation
@@ -176,7 +174,12 @@ func earnsRefusal(o oracle, query, reason string) bool {
 	case strings.HasPrefix(reason, "a struct's field needs a name"):
 		return namesFields.MatchString(query) && strings.Contains(strings.ToUpper(query), "GROUP BY")
 	case strings.HasPrefix(reason, "a column with both alias() and a subquery"):
-		return aliasAndSubquery.MatchString(query)
+		return must(syntax.Parse(o.ask, query)).Any(func(n syntax.Node) bool {
+			return slices.ContainsFunc(n.Children("select_list"), func(item syntax.Node) bool {
+				callsAlias := item.Any(func(part syntax.Node) bool { return strings.EqualFold(part.Text("function_name"), "alias") })
+				return item.Text("alias") == "" && callsAlias && item.Any(isTable)
+			})
+		})
 	case strings.HasPrefix(reason, "an output cannot hold a UNION within a UNION"):
 		return slices.ContainsFunc(must(o.columns(query)), func(c piece.Column) bool { return twoUnions.MatchString(c.Type) })
 	}
@@ -241,7 +244,7 @@ func failsAlike(o oracle, query string, err error) bool {
 		}
 	}
 	// These queries are not the user's, so more must agree: the whole message, but for the value and its column.
-	for _, looser := range append(loosened(o, query), beforeSemiJoins(o, query)...) {
+	for _, looser := range slices.Concat(loosened(o, query), beforeSemiJoins(o, query), subqueriesAlone(o, query)) {
 		for _, other := range []error{o.store(looser), full.store(looser)} {
 			if other != nil && gist(other) == gist(err) {
 				return true
@@ -323,6 +326,18 @@ func beforeSemiJoins(o oracle, query string) (queries []string) {
 	return queries
 }
 
+// subqueriesAlone lists a query for each subquery in an expression, since braid computes one that reads
+// no outer column even if the outer query has no rows. The others do not bind, which excuses nothing.
+func subqueriesAlone(o oracle, query string) (queries []string) {
+	tree := must(syntax.Parse(o.ask, query))
+	for _, subquery := range findAll(tree, func(n syntax.Node) bool { return n["class"] == "SUBQUERY" }) {
+		alone := fill(o.ask, "SELECT x", map[string]syntax.Node{"x": subquery})
+		alone["cte_map"] = tree["cte_map"]
+		queries = append(queries, must(syntax.Print(o.ask, alone)))
+	}
+	return queries
+}
+
 // semiJoins lists the SEMI and ANTI joins of a FROM that have only joins and plain select lists above them.
 func semiJoins(from syntax.Node) []syntax.Node {
 	switch {
@@ -353,10 +368,12 @@ func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
 		"SELECT id, ntile(3) OVER (PARTITION BY b ORDER BY j), rank() OVER (ORDER BY id) FROM t1": true,
 		`SELECT id, ntile(3) OVER w, row_number() OVER w, lag(k) OVER w, lead(k, 2, 7) OVER w, rank() OVER (ORDER BY j)
 			FROM t1 WINDOW w AS (PARTITION BY b ORDER BY j DESC NULLS FIRST, id)`: false,
-		"SELECT id, sum(k) OVER (ORDER BY b ROWS 1 PRECEDING) FROM t1":                            true,
-		"SELECT id, sum(k) OVER (ORDER BY id ROWS 1 PRECEDING), sum(k) OVER (ORDER BY b) FROM t1": false,
-		"SELECT count(DISTINCT j) FROM (SELECT j FROM t1 LIMIT 3)":                                true,
-		"SELECT sum(id) FROM (SELECT j, id FROM (FROM t1 ORDER BY id) LIMIT 3)":                   false,
+		"SELECT id, sum(k) OVER (ORDER BY b ROWS 1 PRECEDING) FROM t1":                                      true,
+		"SELECT id, sum(k) OVER (ORDER BY id ROWS 1 PRECEDING), sum(k) OVER (ORDER BY b) FROM t1":           false,
+		"SELECT id, lead(k ORDER BY b) OVER (ORDER BY id) FROM t1":                                          true,
+		"SELECT id, lead(k ORDER BY id DESC) OVER (ORDER BY b), nth_value(k, 2) OVER (ORDER BY id) FROM t1": false,
+		"SELECT count(DISTINCT j) FROM (SELECT j FROM t1 LIMIT 3)":                                          true,
+		"SELECT sum(id) FROM (SELECT j, id FROM (FROM t1 ORDER BY id) LIMIT 3)":                             false,
 	} {
 		want, columns, varies := must(o.rows(query)), must(o.columns(query)), false
 		for other, err := range o.otherAnswers(query) {
@@ -390,6 +407,8 @@ func TestOracleExcusesOnlyWhatIsOpen(t *testing.T) {
 		"SELECT t1.s::INT FROM t1 JOIN t2 USING (id) WHERE t1.s = '9'":                  false,
 		"SELECT s::INT FROM t1 ANTI JOIN t1 b USING (id) WHERE k > 0":                   false,
 		"FROM (SELECT id, s FROM t1 ANTI JOIN t1 b USING (id)) WHERE s::INT > random()": true,
+		"SELECT 'a' IN (SELECT k::INT FROM t2) FROM t1 ANTI JOIN t1 b USING (id)":       true,
+		"SELECT s::INT IN (SELECT k FROM t2) FROM t1 ANTI JOIN t1 b USING (id)":         false,
 		"SELECT max(s::INT) FROM t1 WHERE s = '9'":                                      false,
 		"SELECT s::INT FROM t1 WHERE s = '9' AND k > 0":                                 false,
 	} {

@@ -136,6 +136,7 @@ func (s shuffler) block(n syntax.Node, nodes []syntax.Node, from promise) promis
 			followed = true
 		case rel.Orderly[name] && !part.Flag("distinct") && name != "mode":
 			s.breakTies(part.Child("order_bys"))
+		case part.Any(func(n syntax.Node) bool { return n["class"] == "SUBQUERY" }): // DuckDB would not know it again in an ORDER BY
 		case rel.Orderly[name] && len(part.Child("order_bys").List("orders")) == 0: // DISTINCT can be ordered only by its argument
 			part["order_bys"] = s.orderBy("x", part.Children("arguments")[0])
 		}
@@ -174,14 +175,14 @@ func (s shuffler) window(n syntax.Node) {
 	}
 }
 
-var countingRows = syntax.Set("row_number ntile lag lead")
-
 // breakWindowTies makes a function that counts rows see those that tie in its window's ORDER BY in random
 // order. Shuffling its input is not enough, as DuckDB may sort that for another window first.
 func (s shuffler) breakWindowTies(n syntax.Node) {
-	if countingRows[n.Text("function_name")] && len(n.List("arg_orders")) == 0 && !n.Flag("ignore_nulls") {
+	if positional[n.Text("function_name")] && len(n.List("arg_orders")) == 0 && !n.Flag("ignore_nulls") {
 		n["arg_orders"] = n.Clone().List("orders")
 		s.window(n)
+	} else if positional[n.Text("function_name")] && len(n.List("arg_orders")) > 0 { // an order of its own, which may have ties too
+		n["arg_orders"] = slices.Concat(n.List("arg_orders"), []any{s.term})
 	}
 	// A frame of ROWS counts rows too. One more term would change only who is whose peer.
 	byRows := strings.HasSuffix(n.Text("start"), "ROWS") || strings.HasSuffix(n.Text("end"), "ROWS")
