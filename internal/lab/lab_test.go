@@ -185,6 +185,9 @@ events:
 	if ab := report.Links[0]; ab.To != "b" || ab.Bytes == 0 || ab.MbpsBySecond[len(ab.MbpsBySecond)-1] != 5 {
 		t.Errorf("the link from a to b is reported as %+v", ab)
 	}
+	if b := report.Bytes; b.Input == 0 || b.Tasks["scan"]["input"] == 0 || b.Store["written"] == 0 {
+		t.Errorf("the bytes inside the sites are reported as %+v", b)
+	}
 }
 
 func TestASiteThatLacksADateIsNotLateInAScenario(t *testing.T) {

@@ -60,6 +60,15 @@ func (n *night) play(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	input, err := n.inputBytes(ctx)
+	if err != nil {
+		return err
+	}
+	totals, err := startTotaller(n.cluster.Nodes(""))
+	if err != nil {
+		return err
+	}
+	defer totals.end()
 	meter, err := startMeter(n.cluster)
 	if err != nil {
 		return err
@@ -74,6 +83,8 @@ func (n *night) play(ctx context.Context) (err error) {
 	n.followJobs(running)
 	end()
 	err = errors.Join(meter.stop(n.report), faults.wait(), ctx.Err())
+	n.report.Bytes = totals.stop()
+	n.report.Bytes.Input = input
 	if e := n.report.Earlier; e != nil {
 		e.CopiedAgain = countCopied()
 		n.report.WANBytesBeforeStart -= e.WANBytes

@@ -26,6 +26,7 @@ type Report struct {
 	WANBytesBeforeStart int64          `json:"wan_bytes_before_start"`
 	SiteKilled          piece.Site     `json:"site_killed"`
 	CPUS                float64        `json:"cpu_s"`
+	Bytes               BytesReport    `json:"bytes"`
 	Jobs                []JobReport    `json:"jobs"`
 	Links               []LinkReport   `json:"links"`
 	Nodes               []NodeReport   `json:"nodes"`

@@ -22,7 +22,7 @@ func (w *Worker) send(ctx context.Context, t lead.Task, borrower piece.Owner) er
 	if w.carrier.Stats()[t.To].Down { // and so not worth a fetch
 		return fmt.Errorf("%w to %s: %w", errThere, t.To, wan.ErrDown)
 	}
-	if _, err := w.gather(ctx, borrower, t.Inputs); err != nil {
+	if _, err := w.gather(ctx, &t, borrower, t.Inputs); err != nil {
 		return err
 	}
 	parcel := wan.Parcel{Hold: store.Hold{Owner: t.Owner, File: t.Inputs[0].File, Durable: t.Durable}, To: t.To, Rank: t.Rank, Seq: t.Seq, Again: t.Again}

@@ -31,6 +31,7 @@ func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead
 	began := time.Now()
 	borrower := piece.Owner(fmt.Sprint(borrowers, s.borrowed.Add(1)))
 	defer s.giveBack(borrower)
+	s.tally.add(&t, Cost{Tasks: 1})
 	var err error
 	switch t.Op {
 	case lead.Send:
@@ -94,11 +95,12 @@ func (w *Worker) giveBack(borrower piece.Owner) {
 }
 
 // gather borrows inputs from the store, and fetches those that are not there.
-func (w *Worker) gather(ctx context.Context, owner piece.Owner, inputs []lead.Input) ([]store.Loan, error) {
+func (w *Worker) gather(ctx context.Context, t *lead.Task, owner piece.Owner, inputs []lead.Input) ([]store.Loan, error) {
 	loans := make([]store.Loan, len(inputs))
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(fetches)
 	for i, in := range inputs {
+		w.tally.add(t, Cost{Input: in.File.Size})
 		var here bool
 		if loans[i], here = w.store.BorrowFor(owner, in.File.Hash); here {
 			continue
@@ -107,6 +109,7 @@ func (w *Worker) gather(ctx context.Context, owner piece.Owner, inputs []lead.In
 			if err := w.store.Fetch(ctx, w.mesh, store.Hold{Owner: owner, File: in.File}, in.From); err != nil {
 				return err
 			}
+			w.tally.add(t, Cost{Fetched: in.File.Size})
 			if loans[i], here = w.store.Borrow(in.File.Hash); !here {
 				return fmt.Errorf("fetch %v: %w", in.File.Hash, store.ErrMissing)
 			}
@@ -128,13 +131,13 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
 		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Keyed: t.Keyed, Publish: t.Durable,
 	}
-	read, err := w.gather(ctx, borrower, t.Inputs)
+	read, err := w.gather(ctx, &t, borrower, t.Inputs)
 	if err != nil {
 		return err
 	}
 	task.Inputs, task.Hidden = paths(read), t.Hidden
 	for _, whole := range t.Wholes {
-		parts, err := w.gather(ctx, t.Owner, whole.Parts) // the job's next task here reads them too
+		parts, err := w.gather(ctx, &t, t.Owner, whole.Parts) // the job's next task here reads them too
 		if err != nil {
 			return err
 		}
@@ -158,12 +161,14 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		pool = pool.Aside()
 	}
 	result, err := pool.RunWith(ctx, task, pause)
+	w.tally.add(&t, Cost{CPU: result.CPU})
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
 	// Checking after the read leaves no moment at which a file can go bad unseen.
 	// It comes before the kernel's error, which a bad file may have caused.
 	for _, loan := range read {
+		w.tally.add(&t, Cost{Checked: loan.Size()})
 		if err := loan.Check(); err != nil {
 			return fmt.Errorf("check an input: %w", err)
 		}
@@ -185,6 +190,7 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 		if err != nil {
 			return err
 		}
+		w.tally.add(&t, Cost{Output: file.Size})
 		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Tight: result.Tight, Sample: result.Sample}
 	}
 	switch p := &products[0]; t.Op {

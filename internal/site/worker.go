@@ -41,6 +41,7 @@ type Worker struct {
 	inventory *inventory
 	cache     cache
 	spill     *spillGuard
+	tally     tally
 	borrowed  atomic.Uint64 // tasks so far
 }
 

@@ -59,7 +59,11 @@ func (s *Store) fetchFrom(ctx context.Context, m *mesh.Mesh, h Hold, from piece.
 		return err
 	}
 	defer d.Close()
-	return s.Put(h, d)
+	return s.Put(h, readerFunc(func(p []byte) (int, error) {
+		n, err := d.Read(p)
+		s.count.fetched.Add(int64(n))
+		return n, err
+	}))
 }
 
 // fetches is what concurrent and successive fetches share.

@@ -30,6 +30,9 @@ func (s *Store) BorrowFor(owner piece.Owner, hash piece.Hash) (Loan, bool) {
 	return loan, here
 }
 
+// Size is the file's.
+func (l Loan) Size() int64 { return l.entry.Size }
+
 // Check proves that whatever was read from Path since Borrow was the file. It is
 // not enough that the file is good now: a bad copy may have been read, found by
 // someone else, and replaced.

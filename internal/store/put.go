@@ -49,6 +49,8 @@ func (s *Store) Draft(want piece.File) (*Draft, error) {
 func (d *Draft) Write(p []byte) (int, error) {
 	n, err := d.file.Write(p)
 	_, _ = d.sum.Write(p[:n]) // hashes never fail
+	d.store.count.written.Add(int64(n))
+	d.store.count.hashed.Add(int64(n))
 	return n, classify(err)
 }
 
@@ -84,6 +86,8 @@ func (s *Store) Adopt(owner piece.Owner, durable bool, path string) (piece.File,
 	if err := readInto(sum, path); err != nil {
 		return piece.File{}, fmt.Errorf("adopt a file: %w", err)
 	}
+	s.count.written.Add(sum.size)
+	s.count.hashed.Add(sum.size)
 	h := Hold{Owner: owner, File: sum.file(), Durable: durable}
 	if err := h.Check(); err != nil {
 		return piece.File{}, err

@@ -63,6 +63,7 @@ type Store struct {
 	free    func() int64
 	suspect chan struct{} // tells Scrub that a bad file was found
 	fetches fetches
+	count   counters
 
 	// A file's lock orders all changes to it, syncs included. It is taken before mu.
 	fileLocks [1024]sync.Mutex

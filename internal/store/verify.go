@@ -125,10 +125,12 @@ func (s *Store) compare(e *entry) (matches bool, err error) {
 	known := e.digest
 	s.mu.Unlock()
 	if known != nil {
+		s.count.checked.Add(e.Size)
 		fast := xxh3.New()
 		err := readInto(fast, s.path(e.Hash))
 		return digest(fast.Sum128()) == *known, err
 	}
+	s.count.hashed.Add(e.Size)
 	sum := newSummer()
 	if err := readInto(sum, s.path(e.Hash)); err != nil || sum.file() != e.File {
 		return false, err

@@ -37,6 +37,8 @@ type Vitals struct {
 	Free, Size int64 // of its disk
 	Expires    time.Time
 	Links      map[piece.Site]wan.LinkStats
+	// Totals are for its own metrics, and are not sent to other nodes.
+	Totals site.Totals `cbor:"-"`
 	// Mismatched are the nodes that it has lately found to speak another wire version.
 	Mismatched []piece.Node
 
@@ -46,7 +48,7 @@ type Vitals struct {
 
 // Vitals asks nobody.
 func (s *Surveyor) Vitals() Vitals {
-	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links(), Mismatched: s.Mesh.Mismatched()}
+	v := Vitals{Node: s.Mesh.Self(), Expires: s.Mesh.Identity().Certificate().Leaf.NotAfter, Links: s.Links(), Totals: s.Totals(), Mismatched: s.Mesh.Mismatched()}
 	var disk unix.Statfs_t
 	if unix.Statfs(s.Data, &disk) == nil {
 		v.Free, v.Size = int64(disk.Bavail)*int64(disk.Bsize), int64(disk.Blocks)*int64(disk.Bsize)

@@ -44,6 +44,7 @@ type Config struct {
 	// Data is a folder on the disk that the node fills.
 	Data   string
 	Links  func() map[piece.Site]wan.LinkStats
+	Totals func() site.Totals
 	Docket func() map[ledger.JobID]driver.Brief
 	Seats  func(context.Context) []voter.Standing
 	// Stock counts each owner's files at the site, if this node leads.

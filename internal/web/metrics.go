@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"braid/internal/ledger"
+	"braid/internal/site"
 	"braid/internal/survey"
 )
 
@@ -52,7 +53,25 @@ func nodeMetrics(source Source) http.HandlerFunc {
 		for to, link := range v.Links {
 			s.add("node_sent_bytes_total", "Job data and probes that this node has carried to a site.", float64(link.Delivered), "to", string(to))
 		}
+		s.addTotals(v.Totals)
 		serve(w, r, s, collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	}
+}
+
+func (s *sheet) addTotals(t site.Totals) {
+	s.add("store_held_bytes", "The size of the node's files: splits, outputs and scratch.", float64(t.Store.Held))
+	s.add("store_fetched_bytes_total", "What the node has fetched from other nodes of its site.", float64(t.Store.Fetched))
+	s.add("store_written_bytes_total", "What it has written into files, without what tasks spill.", float64(t.Store.Written))
+	s.add("store_hashed_bytes_total", "What it has put through SHA-256.", float64(t.Store.Hashed))
+	s.add("store_checked_bytes_total", "What it has read again to compare with a fast checksum.", float64(t.Store.Checked))
+	for kind, c := range t.Tasks {
+		add := func(name, help string, value float64) { s.add("task_"+name+"_total", help, value, "kind", kind) }
+		add("runs", "Tasks that have begun. A scan is a map of a table's splits.", float64(c.Tasks))
+		add("cpu_seconds", "The processor time of their kernels.", c.CPU.Seconds())
+		add("input_bytes", "The size of their input files.", float64(c.Input))
+		add("fetched_bytes", "What of that came from other nodes.", float64(c.Fetched))
+		add("checked_bytes", "What of it was checked after it was read.", float64(c.Checked))
+		add("output_bytes", "The size of the files that they made.", float64(c.Output))
 	}
 }
 

@@ -3,18 +3,14 @@ package ninetieth
 import (
 	"bufio"
 	"context"
-	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"math"
-	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -22,10 +18,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"braid/api"
-	"braid/client"
 	"braid/internal/lab/cluster"
 	"braid/internal/piece"
-	"braid/internal/pki"
 )
 
 const lookEvery = 20 * time.Millisecond
@@ -146,30 +140,17 @@ func (r *run) await(ctx context.Context, site piece.Site, duty string) (node *cl
 
 // metric reads one of a node's metrics from the given page.
 func (r *run) metric(ctx context.Context, node *cluster.Node, page, name string) (float64, error) {
-	profile, err := client.ReadProfile(r.Profile(node.Name.Site()))
+	scraper, err := node.NewScraper()
 	if err != nil {
 		return 0, err
 	}
-	roots := x509.NewCertPool()
-	roots.AppendCertsFromPEM([]byte(profile.Authority))
-	transport := &http.Transport{DialContext: r.Dialer(node.Name.Site()), TLSClientConfig: &tls.Config{RootCAs: roots, ServerName: pki.ServerName}}
-	defer transport.CloseIdleConnections()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+node.Addr+page, nil)
-	if err != nil {
-		return 0, err
+	defer scraper.Close()
+	values, err := scraper.Read(ctx, page)
+	value, found := values[name]
+	if err == nil && !found {
+		err = fmt.Errorf("%s of %s has no %s", page, node.Name, name)
 	}
-	request.Header.Set("Authorization", "Bearer "+profile.Token)
-	response, err := transport.RoundTrip(request)
-	if err != nil {
-		return 0, fmt.Errorf("read the metrics of %s: %w", node.Name, err)
-	}
-	defer response.Body.Close()
-	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
-		if value, found := strings.CutPrefix(lines.Text(), name+" "); found {
-			return strconv.ParseFloat(value, 64)
-		}
-	}
-	return 0, fmt.Errorf("%s of %s (%s) has no %s", page, node.Name, response.Status, name)
+	return value, err
 }
 
 // allocated counts the bytes that a node allocates during a step. Unlike a time, it is the same on a busy machine.
