@@ -70,6 +70,10 @@ million deletions. On the way there:
 - With the fence taken out, 20,000 seeds lost no copy, because two leads seldom race so closely. So the simulator now checks the fence itself, and
   `TestAVictimThatHasBeenAwayIsNotToldToDelete` plays that race by hand.
 
+**A disk that hangs** leaves its node connected, and unable even to cancel a task. A file had one task at a time, so a hung confirmation, deletion or copy blocked its repair for good, down to the last copy
+(found by reading; `TestANodeWhoseDiskHangsBlocksNoRepair` failed in all three ways). Now no copy waits for a trim, an overdue task counts as failed, and its node gets no other until it answers.
+Only the next trim waits for a deletion, as the proof needs, and the copy that is being deleted does not count meanwhile.
+
 ## The idle node
 
 The sweep now follows the ledger, and asks only about owners that change. A new lead asks once about each owner, and reads its list only if the site has

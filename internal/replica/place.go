@@ -30,7 +30,9 @@ func (m *Manager) Receiver(f piece.File, holders []piece.Node) (to piece.Node, f
 // busy the file waits, since a copy stays where it is put.
 func (m *Manager) receiver(f *file, isFree func(*node) bool) *node {
 	// A node that refuses a file gets no task for a while, so one that seems to lack room is tried only while no job runs.
-	candidates := slices.DeleteFunc(m.candidates(f.File(), f.holders, f.failures), func(c candidate) bool { return c.free < f.size && m.site.Busy() })
+	candidates := slices.DeleteFunc(m.candidates(f.File(), f.holders, f.failures), func(c candidate) bool {
+		return c.free < f.size && m.site.Busy() || c.overdue > 0 || slices.Contains(f.doomed, c.node)
+	})
 	if len(candidates) == 0 {
 		return nil
 	}

@@ -17,6 +17,10 @@ import (
 //
 // The backlog's holders are kept exact. Nodes tell of every change, and one that joins is asked
 // which of these files it has. Each file is judged again at the moment when its turn comes.
+//
+// A node whose disk hangs stays connected, and can neither end a task nor cancel it. So no copy waits
+// for a trim, and nothing waits for a task that is overdue. Only the next trim of a file waits for
+// its deletions however long they take, since trim.go's argument needs that.
 
 const (
 	// mostBacklog bounds the files in the backlog, which take about 250 bytes each. That is a dozen nodes' worth
@@ -48,12 +52,12 @@ type file struct {
 	holders []*node
 	// suspects are the absent nodes that may have the copies which it lacks. The slice is shared.
 	suspects []*node
-	// doomed are the holders that have been told to delete their copy, and have not all answered.
+	// doomed are the holders that have been told to delete their copy, and have not answered.
 	doomed    []*node
 	notBefore time.Duration
 	failures  uint8 // changes the lots, so that the next try is likely to be on another node
-	// busy says that a copy or a trim is under way. The file then stays in the backlog, so no second one can begin.
-	busy bool
+	// While a copy or a trim is under way the file stays in the backlog, so that no second of its kind can begin.
+	copying, trimming bool
 	// unneeded says that the ledger has given it up.
 	unneeded bool
 }
@@ -158,9 +162,10 @@ func (m *Manager) needOf(f *file, most int) need {
 		}
 	}
 	f.holders = slices.DeleteFunc(f.holders, func(n *node) bool { return n.gone })
-	have, expected := staying(f.holders), 0
+	lasting := f.lasting()
+	have, expected := staying(lasting), 0
 	for _, n := range f.suspects {
-		if expected < f.copies-len(f.holders) && m.isExpected(n) {
+		if expected < f.copies-len(lasting) && m.isExpected(n) {
 			expected++
 			m.backlog.wakeBy(n.since + m.grace)
 		}
@@ -170,7 +175,7 @@ func (m *Manager) needOf(f *file, most int) need {
 		return nothing
 	case have > f.copies:
 		return surplusCopy
-	case have < most && len(f.holders) == 1:
+	case have < most && len(lasting) <= 1:
 		return lastCopy
 	case have < most && have+expected < f.copies:
 		return lostCopy
@@ -188,7 +193,7 @@ func (m *Manager) sortBacklog() {
 	b.due, b.unsorted, b.sortedAt, b.wake, b.idleUntil = [waiting][]*file{}, false, m.now, 0, 0
 	b.order = slices.DeleteFunc(b.order, func(f *file) bool {
 		switch need := m.needOf(f, most); {
-		case f.busy, need == waiting:
+		case f.copying, f.trimming && need >= surplusCopy, need == waiting:
 		case need == nothing:
 			delete(b.files, f.key)
 			return true
@@ -245,7 +250,7 @@ func (m *Manager) begin(f *file, need need) bool {
 	}
 	sources := slices.Clone(f.holders)
 	slices.SortStableFunc(sources, func(a, b *node) int {
-		return cmp.Or(cmp.Compare(a.tasks, b.tasks), cmp.Compare(a.restUntil, b.restUntil))
+		return cmp.Or(cmp.Compare(a.overdue, b.overdue), cmp.Compare(a.tasks, b.tasks), cmp.Compare(a.restUntil, b.restUntil))
 	})
 	if !isFree(sources[0]) {
 		return false
@@ -258,55 +263,80 @@ func (m *Manager) begin(f *file, need need) bool {
 	for _, n := range sources {
 		task.From = append(task.From, n.name)
 	}
-	m.start(to, f, task, m.occupy(f, sources[0], to))
+	if f.copying {
+		panic("two copies at once of file " + f.hash.String() + " of " + string(f.owner))
+	}
+	f.copying = true
+	vacate := m.occupy(f, sources[0], to)
+	m.start(to, f, task, func(ok bool) {
+		vacate()
+		f.copying = false
+		m.tried(f, ok)
+	})
 	return true
 }
 
-// occupy makes a file and some nodes busy with each other, until the function that it returns is called.
-func (m *Manager) occupy(f *file, nodes ...*node) (ended func(ok bool)) {
-	if f.busy {
-		panic("two tasks at once for file " + f.hash.String() + " of " + string(f.owner))
-	}
-	f.busy = true
+// occupy makes some nodes busy with a file, until the function that it returns is called.
+func (m *Manager) occupy(f *file, nodes ...*node) (vacate func()) {
 	for _, n := range nodes {
 		n.tasks++
 		n.restUntil = m.now + f.takes(throttledRate)
 	}
-	return func(ok bool) {
+	return func() {
 		for _, n := range nodes {
 			n.tasks--
 		}
-		if f.busy, m.backlog.unsorted, m.backlog.idleUntil = false, true, 0; !ok {
-			f.notBefore, f.failures = m.now+retryAfter, f.failures+1
-		}
+		m.backlog.idleUntil = 0
+	}
+}
+
+// tried has a file judged again after a copy or a trim.
+func (m *Manager) tried(f *file, ok bool) {
+	if m.backlog.unsorted = true; !ok {
+		f.notBefore, f.failures = m.now+retryAfter, f.failures+1
 	}
 }
 
 // A task is one that a node has been given.
 type task struct {
 	overdue time.Duration
-	cancel  func() // nil once it has ended
+	giveUp  func() // nil once it has ended
 }
 
+// start calls ended once. A task that is overdue counts as failed at once, unless it is a deletion:
+// a copy that arrives after all is only surplus, and a late confirmation is not heeded.
 func (m *Manager) start(n *node, f *file, t Task, ended func(ok bool)) {
 	t.Owner, t.File = f.owner, f.File()
-	started := &task{overdue: m.now + overdueAfter + f.takes(overdueRate)}
-	started.cancel = m.site.Start(n.name, t, func(ok bool) {
-		started.cancel = nil
-		ended(ok)
+	started, givenUp := &task{overdue: m.now + overdueAfter + f.takes(overdueRate)}, false
+	cancel := m.site.Start(n.name, t, func(ok bool) {
+		if started.giveUp = nil; givenUp {
+			n.overdue--
+		}
+		if !givenUp || t.Op == Trim {
+			ended(ok)
+		}
 	})
+	started.giveUp = func() {
+		givenUp, n.overdue = true, n.overdue+1
+		if cancel(); t.Op != Trim {
+			ended(false)
+		}
+	}
 	m.tasks = append(m.tasks, started)
 }
 
-// cancelOverdue only asks. The file stays busy until the node has answered or left.
-func (m *Manager) cancelOverdue() {
+func (m *Manager) giveUpOverdue() {
+	var overdue []*task
 	m.tasks = slices.DeleteFunc(m.tasks, func(t *task) bool {
-		if t.cancel != nil && m.now >= t.overdue {
-			t.cancel()
+		if t.giveUp != nil && m.now >= t.overdue {
+			overdue = append(overdue, t)
 			return true
 		}
-		return t.cancel == nil
+		return t.giveUp == nil
 	})
+	for _, t := range overdue {
+		t.giveUp()
+	}
 }
 
 func (f *file) takes(bytesPerSecond float64) time.Duration {

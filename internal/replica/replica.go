@@ -108,6 +108,7 @@ type node struct {
 	unprobed bool
 
 	tasks     int           // that it takes part in
+	overdue   int           // its tasks that have been cancelled for that, and have not ended; it gets no other meanwhile
 	restUntil time.Duration // it takes part in no throttled task before this
 }
 
@@ -233,7 +234,7 @@ func (m *Manager) Changed(name piece.Node, owner piece.Owner, hash piece.Hash, h
 func (m *Manager) Decide(now time.Duration) Findings {
 	m.now = now
 	m.heard = m.heard || len(m.absent) == 0 && len(m.nodes) > 0 || now >= min(m.lastJoin+hearingGap, hearingLimit)
-	m.cancelOverdue()
+	m.giveUpOverdue()
 	found := m.advanceAudit()
 	if m.heard {
 		m.workOffBacklog()

@@ -30,6 +30,9 @@ type fakeSite struct {
 	// mute nodes are connected, and do nothing. A spoilt node finds every file that it reads to be corrupt.
 	// A sick one ends a task only when it is cancelled.
 	mute, spoilt, sick map[piece.Node]bool
+	// A hung node's disk does not return, so its tasks cannot even be cancelled. They wait in stuck.
+	hung  map[piece.Node]bool
+	stuck map[piece.Node][]func(obey bool)
 
 	inbox     map[piece.Node][]func(obey bool)
 	done      map[Op]int
@@ -44,7 +47,7 @@ func newFakeSite(t *testing.T, nodes int) *fakeSite {
 	s := &fakeSite{
 		t: t, disks: map[piece.Node]*Inventory{}, up: map[piece.Node]bool{}, free: map[piece.Node]int64{},
 		mute: map[piece.Node]bool{}, spoilt: map[piece.Node]bool{}, sick: map[piece.Node]bool{}, inbox: map[piece.Node][]func(bool){}, done: map[Op]int{},
-		stock: map[piece.Owner]int{},
+		stock: map[piece.Owner]int{}, hung: map[piece.Node]bool{}, stuck: map[piece.Node][]func(bool){},
 	}
 	for i := range nodes {
 		s.disks[name(i)], s.free[name(i)] = &Inventory{}, 1<<40
@@ -172,7 +175,7 @@ func (s *fakeSite) Start(n piece.Node, t Task, ended func(bool)) (cancel func())
 	if s.sick[n] {
 		return func() { s.post(n, func(bool) { ended(false) }) }
 	}
-	s.post(n, func(obey bool) {
+	do := func(obey bool) {
 		k := key{t.Owner, t.File.Hash}
 		switch {
 		case !obey:
@@ -189,8 +192,19 @@ func (s *fakeSite) Start(n piece.Node, t Task, ended func(bool)) (cancel func())
 			s.done[t.Op]++
 		}
 		ended(obey)
-	})
+	}
+	if s.hung[n] {
+		s.stuck[n] = append(s.stuck[n], do)
+	} else {
+		s.post(n, do)
+	}
 	return func() {}
+}
+
+// thaw lets a hung node carry out all that it was told.
+func (s *fakeSite) thaw(i int) {
+	n := name(i)
+	s.inbox[n], s.stuck[n], s.hung[n] = append(s.inbox[n], s.stuck[n]...), nil, false
 }
 
 func TestAnAbsentNodeHasItsGraceButALastCopyDoesNot(t *testing.T) {
@@ -349,6 +363,46 @@ func TestACopyThatHangsIsMadeElsewhere(t *testing.T) {
 	s.expect("later", part, 2)
 }
 
+func TestANodeWhoseDiskHangsBlocksNoRepair(t *testing.T) {
+	const overdue = 2 * time.Minute
+	for step, hung := range map[string]int{"a survivor's confirmation": 0, "the victim's deletion": 3} {
+		s := newFakeSite(t, 7)
+		split := s.store("load", 0, 0, 1, 2, 3)
+		s.free[name(3)], s.hung[name(hung)] = 1<<30, true
+		s.start()
+		s.drop(name(1), split)
+		s.drop(name(2), split)
+		s.wait(soon)
+		if sound := slices.DeleteFunc(s.holders(split), func(n piece.Node) bool { return s.hung[n] }); len(sound) < 2 {
+			t.Errorf("while %s hangs, a file that has lost two copies stays on %v", step, sound)
+		}
+		s.wait(10 * overdue)
+		if given := len(s.stuck[name(hung)]); given != 1 {
+			t.Errorf("while %s hangs, its node has been given %d tasks", step, given)
+		}
+		// A deletion may come at any time, so the file must have all its copies without that one.
+		s.thaw(hung)
+		s.wait(1)
+		s.expect("as soon as "+step+" has ended", split, 3)
+		s.wait(soon)
+		s.expect("in the end", split, 3)
+	}
+
+	s := newFakeSite(t, 6)
+	part := s.store("job", 0, 0)
+	for i := range 6 {
+		s.join(i)
+		s.hung[name(i)] = i > 0 && i < 5
+	}
+	s.wait(5 * overdue)
+	s.expect("though copies to four nodes hang", part, 2)
+	for i := range 6 {
+		s.thaw(i)
+	}
+	s.wait(soon)
+	s.expect("once those have arrived too", part, 2)
+}
+
 // Found by the simulator. The copy ends, and its file leaves the backlog, between the answers to one listing.
 func TestACopyThatASlowNewcomerMakesSurplusIsDeleted(t *testing.T) {
 	s := newFakeSite(t, 4)
@@ -395,7 +449,7 @@ func TestAVictimThatHasBeenAwayIsNotToldToDelete(t *testing.T) {
 	for i := range 4 {
 		s.join(i)
 	}
-	for f := s.backlog.files[split]; f == nil || !f.busy; f = s.backlog.files[split] {
+	for f := s.backlog.files[split]; f == nil || !f.trimming; f = s.backlog.files[split] {
 		s.wait(1)
 	}
 	s.mute[name(2)] = true

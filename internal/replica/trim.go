@@ -21,7 +21,7 @@ import (
 // The session is the fence. A node has one session at a time, and has ended all tasks of one before it
 // begins the next. A restart, with whatever disk, is a new session. So from step 1 until a victim deletes,
 // it has listened to this lead alone. And a lead has one round at a time for a file: the next begins only
-// when every victim has answered, or has lost its session.
+// when every victim has answered, or has lost its session. A round that is given up before step 3 deletes nothing.
 //
 // Why no file falls below its copies: of all rounds that ever delete a copy of it, by any lead, take the
 // one whose step 1 is the last, in real time. Each of its survivors had the file at its step 2. Could an
@@ -37,29 +37,34 @@ func (m *Manager) trim(f *file, isFree func(*node) bool) bool {
 	if len(survivors) != f.copies || f.copies < 1 || len(victims) == 0 {
 		panic(fmt.Sprintf("file %v of %s should have %d copies, and would keep %d and lose %d", f.hash, f.owner, f.copies, len(survivors), len(victims)))
 	}
-	if slices.ContainsFunc(survivors, func(n *node) bool { return !isFree(n) }) {
+	if f.trimming {
+		panic(fmt.Sprintf("two rounds at once for file %v of %s", f.hash, f.owner))
+	}
+	if slices.ContainsFunc(survivors, func(n *node) bool { return !isFree(n) }) || slices.ContainsFunc(f.holders, func(n *node) bool { return n.overdue > 0 }) {
 		return false
 	}
-	ended := m.occupy(f, survivors...)
+	f.trimming = true
+	vacate, ended := m.occupy(f, survivors...), func(ok bool) {
+		f.trimming = false
+		m.tried(f, ok)
+	}
 	m.startOnAll(survivors, Confirm, f, func(confirmed bool) {
+		vacate()
 		// The argument does not need the survivors to be well still, but the file does.
 		lostOne := staying(survivors) < f.copies || slices.ContainsFunc(survivors, func(n *node) bool { return !slices.Contains(f.holders, n) })
 		if !confirmed || lostOne || slices.ContainsFunc(victims, func(n *node) bool { return n.gone }) {
 			ended(false)
 			return
 		}
-		f.doomed = victims
-		m.startOnAll(victims, Trim, f, func(ok bool) {
-			f.doomed = nil
-			ended(ok)
-		})
+		f.doomed = slices.Clone(victims)
+		m.startOnAll(victims, Trim, f, ended)
 	})
 	return true
 }
 
 // lasting lists the holders that have not been told to delete their copy.
 func (f *file) lasting() []*node {
-	if f.doomed == nil {
+	if len(f.doomed) == 0 {
 		return f.holders
 	}
 	return slices.DeleteFunc(slices.Clone(f.holders), func(n *node) bool { return slices.Contains(f.doomed, n) })
@@ -70,6 +75,7 @@ func (m *Manager) startOnAll(nodes []*node, op Op, f *file, ended func(ok bool))
 	running, allOK := len(nodes), true
 	for _, n := range nodes {
 		m.start(n, f, Task{Op: op, Session: n.session}, func(ok bool) {
+			f.doomed = slices.DeleteFunc(f.doomed, func(victim *node) bool { return victim == n })
 			if running, allOK = running-1, allOK && ok; running == 0 {
 				ended(allOK)
 			}
