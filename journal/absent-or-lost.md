@@ -38,8 +38,20 @@ An order to delete cannot be called back: a paused node may carry it out at any 
 | Each node checks the ledger under a lock that confirming also takes | Safe, but a second way to delete, and a read of the leader for each |
 | **A site that was dropped may hold the file again, but never counts as a survivor** | No order to delete has ever existed for a survivor. It needs only a list in the manifest, and the ordinary sweep deletes |
 
-What this leaves: a late deletion can take a copy that was made again, as a failed disk could, and it is then repaired. If fewer than two holders have never been dropped, a third copy stays.
+What this leaves: if fewer than two holders have never been dropped, a third copy stays.
 So does a copy whose sender died before naming it, which is at most a batch of 256 files for each output under way. Both go with the output.
+
+**That was not enough for a drain.** At first a late deletion could take a copy that had been made again, "as a failed disk could". But a drain counted such copies, so a site could be removed on the strength of two
+that were both about to go. It also ignored a drop that was on its way to the ledger, with the leaving site as one survivor. Both were found by reading, and never seen in a run.
+
+| Remedy | Verdict |
+|---|---|
+| A drain counts only copies that were never dropped | Safe, but in a cluster of three sites it could never end |
+| A pledge at the node, which refuses older orders | It must outlive a restart, and pass to each copy that repair makes |
+| **Mark, read the ledger, and delete what is still marked** | Making or confirming a copy clears its mark, and so does a restart. It needs nothing on disk, and one read of the leader for each output (`store/surplus.go`) |
+
+A drain now has such copies confirmed, and a drop guards the record that says whether its survivors are draining. A removal is refused if the drain was undone while it counted, and two drains at once
+learn of each other from the ledger. The count used to read all manifests within one request's 15 s, which ninety nights would never fit. It now goes on in the background.
 
 **Found while writing the test:** a first holder that returned with a corrupt copy, beside a second that may survive and a third that may not, was neither repaired (there were two copies) nor dropped
 (there was one survivor). It now gets the file back.

@@ -227,6 +227,18 @@ type confirmation struct {
 	Files []piece.File
 }
 
+// Confirm has a site read some of an output's files from its disks, and lists those that are sound.
+func Confirm(ctx context.Context, m *mesh.Mesh, site piece.Site, attempt piece.Owner, files []piece.File) (sound []piece.Hash, err error) {
+	for batch := range slices.Chunk(files, batchFiles) {
+		hashes, err := mesh.CallLead[confirmation, []piece.Hash](ctx, m, site, confirmMethod, confirmation{attempt, batch})
+		if err != nil {
+			return sound, err
+		}
+		sound = append(sound, hashes...)
+	}
+	return sound, nil
+}
+
 func (t *term) confirmAll(ctx context.Context, owner piece.Owner, asked map[piece.Site][]piece.File) (map[piece.Site][]piece.Hash, error) {
 	ctx, cancel := context.WithTimeout(ctx, confirmWithin)
 	defer cancel()
@@ -235,7 +247,7 @@ func (t *term) confirmAll(ctx context.Context, owner piece.Owner, asked map[piec
 	asking, ctx := errgroup.WithContext(ctx)
 	for site, files := range asked {
 		asking.Go(func() error {
-			hashes, err := mesh.CallLead[confirmation, []piece.Hash](ctx, t.Mesh, site, confirmMethod, confirmation{owner, files})
+			hashes, err := Confirm(ctx, t.Mesh, site, owner, files)
 			if err != nil {
 				return fmt.Errorf("have site %s read its copies: %w", site, err)
 			}

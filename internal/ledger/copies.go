@@ -8,12 +8,15 @@ package ledger
 // whose copy has never been dropped. The write is a compare-and-swap, so of two keepers that
 // each drop the other's survivor, the second is refused.
 //
-// "Never dropped" matters because a deletion cannot be called back. A lead that read an old
-// record, or a node that was paused with the order in hand, may carry it out at any later time.
 // A site that is Unwanted can be asked to hold the file again, since a small cluster has no other
-// to ask. But a late deletion may then take that new copy, as a failed disk might, and so no
-// other copy is ever given up on the strength of it. For a survivor, no order to delete has ever
-// existed.
+// to ask. An order to delete cannot be called back, and a paused lead or node may carry it out at any
+// later time. So the deletion is fenced at each node (store/surplus.go): it never takes a copy that has
+// been made or confirmed since the site was asked again. Whoever relies on such a copy must first read
+// the manifest and then have it confirmed, as a drain does. Drop does not rely on one at all, since
+// the site could be dropped and named again between its confirmation and the write.
+//
+// Drop also refuses a survivor that is leaving the cluster, and guards the record that would say so. A
+// drain writes that record before it counts copies, so it sees every Drop that relies on its site.
 
 import (
 	"context"
@@ -109,7 +112,7 @@ func (l *Ledger) Copies() Copies { return Copies{l} }
 
 // Expect comes before a file is sent to a site where it is Unwanted, which would delete it on arrival.
 func (c Copies) Expect(ctx context.Context, id JobID, copies []Copy) error {
-	return c.amend(ctx, id, false, func(files []Holders) {
+	return c.amend(ctx, id, nil, func(files []Holders) {
 		for _, copy := range copies {
 			files[copy.File].Unwanted = withoutSite(files[copy.File].Unwanted, copy.Site)
 		}
@@ -118,7 +121,7 @@ func (c Copies) Expect(ctx context.Context, id JobID, copies []Copy) error {
 
 // Add records that sites have synced some files. It passes over a site that is Unwanted by now.
 func (c Copies) Add(ctx context.Context, id JobID, copies []Copy) error {
-	return c.amend(ctx, id, false, func(files []Holders) {
+	return c.amend(ctx, id, nil, func(files []Holders) {
 		for _, copy := range copies {
 			if h := &files[copy.File]; !slices.Contains(h.Unwanted, copy.Site) {
 				h.Sites = withSite(h.Sites, copy.Site)
@@ -128,10 +131,14 @@ func (c Copies) Add(ctx context.Context, id JobID, copies []Copy) error {
 }
 
 // Drop gives up surplus copies, and their sites then delete them. It passes over one whose
-// survivors no longer qualify. It gives ErrRead while a job reads the output, since that job
-// has fixed the site at which it reads each part.
+// survivors no longer qualify, and gives ErrInvalid if any survivor is leaving. It gives ErrRead
+// while a job reads the output, since that job has fixed the site at which it reads each part.
 func (c Copies) Drop(ctx context.Context, id JobID, surplus []Surplus) error {
-	return c.amend(ctx, id, true, func(files []Holders) {
+	var survivors []piece.Site
+	for _, s := range surplus {
+		survivors = withSite(withSite(survivors, s.Survivors[0]), s.Survivors[1])
+	}
+	return c.amend(ctx, id, survivors, func(files []Holders) {
 		for _, s := range surplus {
 			h, a, b := &files[s.File], s.Survivors[0], s.Survivors[1]
 			if a != b && s.Site != a && s.Site != b && h.MaySurvive(a) && h.MaySurvive(b) {
@@ -141,14 +148,27 @@ func (c Copies) Drop(ctx context.Context, id JobID, surplus []Surplus) error {
 	})
 }
 
+// Surplus lists the files of an output that this node's site must not hold, by a read that goes through
+// the ledger's leader. It is the second step of store.DeleteSurplus, which is the only way to delete them.
+func (c Copies) Surplus(ctx context.Context, id JobID) ([]piece.Hash, error) {
+	current := *c.l
+	current.local = false
+	j, err := view(ctx, &current, func(t *txn) (Job, error) { return t.job(id) })
+	if err != nil {
+		return nil, err
+	}
+	all, err := c.Contents(ctx, j)
+	return all.surplusAt(c.l.self.Node().Site()), err
+}
+
 // CheckUnread gives ErrRead if Drop would, so that no disks are read in vain.
 func (c Copies) CheckUnread(ctx context.Context, id JobID) error {
 	_, err := view(ctx, c.l.Local(), func(t *txn) (struct{}, error) { return struct{}{}, t.checkUnread(id) })
 	return err
 }
 
-// amend replaces an output's catalog by one with other holders.
-func (c Copies) amend(ctx context.Context, id JobID, takesAway bool, change func([]Holders)) error {
+// amend replaces an output's catalog by one with other holders. A change that takes a copy away names its survivors.
+func (c Copies) amend(ctx context.Context, id JobID, survivors []piece.Site, change func([]Holders)) error {
 	for {
 		read, err := c.l.Job(ctx, id)
 		if err != nil {
@@ -172,7 +192,10 @@ func (c Copies) amend(ctx context.Context, id JobID, takesAway bool, change func
 			if j.Output.Manifest != read.Output.Manifest || j.Output.Dropped != "" {
 				return j, ErrChanged
 			}
-			if err := t.retireCatalog(j, takesAway); err != nil {
+			if err := t.checkStaying(survivors); err != nil {
+				return j, err
+			}
+			if err := t.retireCatalog(j, len(survivors) > 0); err != nil {
 				return j, err
 			}
 			t.writes = append(t.writes, last)
@@ -184,6 +207,23 @@ func (c Copies) amend(ctx context.Context, id JobID, takesAway bool, change func
 			return err
 		}
 	}
+}
+
+// DecreeShelf is the kind of the shelf on which package membership records who is leaving, by name.
+const DecreeShelf = "decree"
+
+// checkStaying refuses a site that is draining or removed, and guards against one becoming so.
+func (t *txn) checkStaying(sites []piece.Site) error {
+	for _, site := range sites {
+		var decree struct{ Standing uint8 } // as in mesh.Decree, where 0 is in service
+		if _, err := t.get(shelfPrefix+DecreeShelf+"/"+string(site), &decree); err != nil {
+			return err
+		}
+		if decree.Standing != 0 {
+			return fmt.Errorf("%w: site %s is leaving, so no copy is given up for its own", ErrInvalid, site)
+		}
+	}
+	return nil
 }
 
 // retireCatalog deletes the catalog that is being replaced, unless a job has pinned it. Reading the

@@ -1,10 +1,12 @@
 package ledger_test
 
 import (
+	"slices"
 	"sync"
 	"testing"
 
 	"braid/internal/ledger"
+	"braid/internal/mesh"
 	"braid/internal/piece"
 )
 
@@ -22,7 +24,10 @@ func (f fixture) thrice(request string) ledger.Job {
 // whereIs gives the sites that the manifest names, and those that may not delete the part.
 func (f fixture) whereIs(j ledger.Job) (named, kept []piece.Site) {
 	for _, site := range []piece.Site{"a", "b", "c"} {
-		if ok(f.at(site).Fate(f.ctx, j.Attempt)).Keeps(hash("part0")) {
+		fate := ok(f.at(site).Fate(f.ctx, j.Attempt))
+		// A release may be obeyed at any later time, so it must never cover a file that the site may hold again.
+		f.same([]any{fate.Keeps(hash("part0")), fate.Surplus}, []any{true, ok(f.at(site).Copies().Surplus(f.ctx, j.ID))})
+		if !slices.Contains(fate.Surplus, hash("part0")) {
 			kept = append(kept, site)
 		}
 	}
@@ -78,4 +83,19 @@ func TestNoCopyIsDroppedUnderAJobThatReadsIt(t *testing.T) {
 	ok(f.Cancel(f.ctx, first.Attempt, "by ada"))
 	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), nil)
 	f.is(errOf(f.Pin(f.ctx, second.Attempt, second.Epoch, []ledger.Table{atC})), ledger.ErrChanged)
+}
+
+// The drain has counted on the copies at b and c by the time that the keeper's write arrives.
+func TestNoCopyIsDroppedForOneAtASiteThatHasBegunToDrain(t *testing.T) {
+	f := setUp(t)
+	j, decrees := f.thrice("1"), ledger.NewShelf[mesh.Decree](f.near().Ledger, ledger.DecreeShelf)
+	f.kv.overtake.Store(new(sync.OnceFunc(func() { ok(0, decrees.Put(f.ctx, "a", mesh.Decree{Name: "a", Standing: mesh.Draining})) })))
+	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), ledger.ErrInvalid)
+	named, kept := f.whereIs(j)
+	f.same([]any{named, kept}, "[[a b c] [a b c]]")
+
+	f.is(decrees.Put(f.ctx, "a", mesh.Decree{Name: "a", Standing: mesh.Serving}), nil)
+	f.is(f.Copies().Drop(f.ctx, j.ID, surplus("c", "a", "b")), nil)
+	named, _ = f.whereIs(j)
+	f.same(named, "[a b]")
 }

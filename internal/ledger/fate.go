@@ -25,6 +25,9 @@ const (
 type Fate struct {
 	Life  Life
 	Files map[piece.Hash]bool // of a kept owner, at the site that asks
+	// Surplus are those of an output's Files that the site has been told to give up. It may be asked to hold
+	// them again, so they must not simply be deleted: Copies.Surplus says how.
+	Surplus []piece.Hash
 	// Pinned says that some of them are kept only for a running job. That ends without a
 	// change to the owner's record, so FollowFates does not tell of it: ask again.
 	Pinned bool
@@ -33,7 +36,7 @@ type Fate struct {
 }
 
 // Keeps reports whether a file must stay at this node's site. Once it has been false, the file may
-// be deleted there at any later time; copies.go says why that holds for a surplus copy too.
+// be deleted there at any later time.
 func (f Fate) Keeps(file piece.Hash) bool {
 	return f.Life == Unknown || f.Life == Alive || f.Tallied || f.Files[file]
 }
@@ -79,7 +82,11 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner,
 	if err != nil {
 		return Fate{}, err
 	}
-	return Fate{Life: Kept, Files: contents.keptAt(l.self.Node().Site())}, nil
+	fate := Fate{Life: Kept, Files: map[piece.Hash]bool{}, Surplus: contents.surplusAt(l.self.Node().Site())}
+	for _, file := range contents.Files {
+		fate.Files[file.Hash] = true
+	}
+	return fate, nil
 }
 
 func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, stock int) (Fate, error) {

@@ -224,14 +224,16 @@ func (l *Ledger) Manifest(ctx context.Context, j Job) (piece.Manifest, error) {
 	return all.Manifest, err
 }
 
-// keptAt lists the files that a site must not delete. A site that is not named for a file keeps
+// surplusAt lists the files that a site should delete. A site that is not named for a file keeps
 // it all the same, as it may be a new copy that is about to be. Equal parts are one file.
-func (c Contents) keptAt(site piece.Site) map[piece.Hash]bool {
+func (c Contents) surplusAt(site piece.Site) (surplus []piece.Hash) {
 	kept := map[piece.Hash]bool{}
 	for i, file := range c.Files {
-		if !slices.Contains(c.Holders[i].Unwanted, site) {
+		if slices.Contains(c.Holders[i].Unwanted, site) {
+			surplus = append(surplus, file.Hash)
+		} else {
 			kept[file.Hash] = true
 		}
 	}
-	return kept
+	return slices.DeleteFunc(surplus, func(hash piece.Hash) bool { return kept[hash] })
 }

@@ -58,6 +58,7 @@ type Desk struct {
 	authority *pki.Authority // nil unless this node is a signer
 	strangers *rate.Limiter
 	writes    *semaphore.Weighted // turns to begin or commit a load's move
+	searches  sync.Map            // by the site that is leaving, those that outlasted a request
 	signers   ledger.Shelf[pki.Warrant]
 	joined    ledger.Shelf[joined]
 	decrees   ledger.Shelf[decree]
@@ -74,7 +75,7 @@ func Open(config Config) (*Desk, error) {
 		writes:  semaphore.NewWeighted(writesAtOnce),
 		signers: ledger.NewShelf[pki.Warrant](config.Ledger.Local(), "signer"),
 		joined:  ledger.NewShelf[joined](config.Ledger, "joined"),
-		decrees: ledger.NewShelf[decree](config.Ledger, "decree"),
+		decrees: ledger.NewShelf[decree](config.Ledger, ledger.DecreeShelf),
 	}
 	d.Mesh.HandlePublic("POST "+joinPath, d.joinHandler())
 	mesh.Serve(d.Mesh, peersMethod, func(context.Context, *struct{}) (*[]mesh.Member, error) { return new(d.Mesh.Peers()), nil })

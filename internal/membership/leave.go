@@ -52,7 +52,7 @@ func (d *Desk) Drain(ctx context.Context, name Name, heir piece.Site) (obstacles
 		if err := d.checkDrain(ctx, name); err != nil {
 			return nil, err
 		}
-		if err := d.decree(ctx, name, mesh.Draining, heir); err != nil {
+		if err := d.decree(ctx, name, mesh.Draining, heir, anyDecree); err != nil {
 			return nil, err
 		}
 	}
@@ -69,22 +69,27 @@ func (d *Desk) Undrain(ctx context.Context, name Name) error {
 	if _, err := d.decrees.Get(ctx, string(name)); errors.Is(err, ledger.ErrNotFound) {
 		return refuse("%s has not been drained", name)
 	}
-	return d.decree(ctx, name, mesh.Serving, "")
+	return d.decree(ctx, name, mesh.Serving, "", anyDecree)
 }
 
 // Remove locks a drained node or site out for good. With force it need not
 // have been drained, and whatever only it holds is lost.
 func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
-	standing := d.Mesh.Standing(piece.Node(name))
+	drained, err := d.decrees.Get(ctx, string(name))
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
+		return err
+	}
+	standing, since := d.Mesh.Standing(piece.Node(name)), anyDecree
 	switch {
 	case standing == mesh.Removed:
 	case force:
 		if err := d.checkForce(ctx, name); err != nil {
 			return err
 		}
-	case standing == mesh.Serving:
+	case standing == mesh.Serving, name.isSite() && drained.Standing == mesh.Serving:
 		return refuse("%s is not drained: run `braid drain %s` first", name, name)
 	default:
+		since = drained.Count // it may be relied on again if it is put back in service meanwhile
 		obstacles, err := d.obstacles(ctx, name)
 		if err != nil {
 			return err
@@ -98,7 +103,7 @@ func (d *Desk) Remove(ctx context.Context, name Name, force bool) error {
 			return err
 		}
 	}
-	return d.decree(ctx, name, mesh.Removed, "")
+	return d.decree(ctx, name, mesh.Removed, "", since)
 }
 
 // checkDrain refuses a name that is unknown, or the last of its kind.
@@ -163,8 +168,11 @@ func (d *Desk) checkForce(ctx context.Context, name Name) error {
 	return nil
 }
 
-// decree records a standing, and then spreads it.
-func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site) (err error) {
+// anyDecree stands for whichever was the last.
+const anyDecree = uint64(0)
+
+// decree records a standing, and then spreads it. It is refused unless it follows the decree with the given Count.
+func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, heir piece.Site, follows uint64) (err error) {
 	next := decree{Decree: mesh.Decree{Name: string(name), Standing: standing}, Heir: heir}
 	if heir != "" {
 		if next.Warrant, err = d.Warrant(ctx, isHeir(name.site(), heir)); err != nil {
@@ -191,6 +199,8 @@ func (d *Desk) decree(ctx context.Context, name Name, standing mesh.Standing, he
 		now.Count = known + 1
 		if old != nil && old.Standing == mesh.Removed {
 			now = *old
+		} else if old != nil && follows != anyDecree && old.Count != follows {
+			return nil, refuse("the drain of %s was changed meanwhile: run `braid drain %[1]s` again", name)
 		} else if old != nil {
 			now.Count = max(known, old.Count) + 1
 		}

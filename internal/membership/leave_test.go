@@ -1,8 +1,10 @@
 package membership_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -258,4 +260,49 @@ func TestADrainMovesOrGivesUpOnlyItsOwnSitesRows(t *testing.T) {
 	if got := c.Do("a", "sql", "SELECT sum(n) AS n FROM moved"); got != "n\n110\n" {
 		t.Errorf("the answer is %q", got)
 	}
+}
+
+// A copy that stays was made after its site had given one up, and so could be taken by a late deletion. The
+// drain must have it read, which fences that out. Here it is spoilt, to show whether it was.
+func TestADrainReadsTheCopyOfASiteThatOnceGaveItUp(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.MayCrash = true
+	c.Load("a", "t", rows)
+	job := c.Submit("a", rollup)
+	c.Check(job)
+	var part *api.Part
+	awaitHolders := func(count int) {
+		labtest.Eventually(t, func() error {
+			output, err := c.At("a").Output(c.Context(), job.Id)
+			if c.Must(err); len(output.Parts[0].Sites) != count {
+				return fmt.Errorf("the part is at %v", output.Parts[0].Sites)
+			}
+			part = output.Parts[0]
+			return nil
+		})
+	}
+	named := func() (holder, other string) {
+		if awaitHolders(2); slices.Contains(part.Sites, "b") {
+			return "b", "c"
+		}
+		return "c", "b"
+	}
+	first, _ := named()
+	c.Do("a", "drain", first)
+	c.Do("a", "drain", first, "--undo")
+	leaving, former := named() // either may have given up the third copy
+	c.Do("a", "drain", leaving)
+
+	path := filepath.Join(c.Nodes(former)[0].Data, "store", "kept", job.Attempt, fmt.Sprintf("%x", part.File.Hash))
+	spoilt, err := os.OpenFile(path, os.O_WRONLY, 0)
+	c.Must(err)
+	_, err = spoilt.WriteString("spoilt")
+	c.Must(errors.Join(err, spoilt.Close()))
+	if err := c.At("a").Remove(c.Context(), leaving, false); err == nil || !strings.Contains(err.Error(), "outputs still to be copied: 1") {
+		t.Fatalf("removing %s: got %v", leaving, err)
+	}
+	c.Do("a", "drain", leaving)
+	c.Do("a", "remove", leaving)
+	c.Check(job)
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 
 	"braid/internal/lead/explain"
 	"braid/internal/ledger"
@@ -39,10 +38,13 @@ func (d *Desk) obstacles(ctx context.Context, name Name) ([]string, error) {
 	if !name.isSite() {
 		return append(found, d.nodeObstacles(ctx, piece.Node(name))...), nil
 	}
-	drained, err := d.decrees.Get(ctx, string(name))
+	// The mesh may not have heard of another drain. Each is in the ledger before it counts copies, so of two at once one sees the other.
+	decrees, err := d.decrees.All(ctx)
 	if err != nil {
 		return nil, err
 	}
+	drained := decrees[string(name)]
+	staying := slices.DeleteFunc(d.otherSites(name.site()), func(s piece.Site) bool { return decrees[string(s)].Standing != mesh.Serving })
 	tables, err := d.Ledger.Tables(ctx)
 	if err != nil {
 		return nil, err
@@ -59,7 +61,7 @@ func (d *Desk) obstacles(ctx context.Context, name Name) ([]string, error) {
 	found.addIf(slices.ContainsFunc(tables, func(t ledger.Table) bool {
 		return slices.ContainsFunc(t.Loading, func(l ledger.Load) bool { return l.Site == name.site() })
 	}), "a load there has not ended")
-	jobs, err := d.jobObstacles(ctx, name.site(), drained.LastJob)
+	jobs, err := d.jobObstacles(ctx, name.site(), staying, drained.LastJob)
 	return append(found, jobs...), err
 }
 
@@ -101,7 +103,7 @@ func tablesAt(at piece.Site, tables []ledger.Table) (names []string) {
 	return names
 }
 
-func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (found notes, err error) {
+func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, staying []piece.Site, lastJob int64) (found notes, err error) {
 	open, err := d.Ledger.OpenJobs(ctx)
 	if err != nil {
 		return nil, err
@@ -122,81 +124,9 @@ func (d *Desk) jobObstacles(ctx context.Context, at piece.Site, lastJob int64) (
 			outputs = append(outputs, j)
 		}
 	}
-	short := d.shortOutputs(ctx, at, outputs)
+	short, unchecked := d.shortOutputs(ctx, departure{at, staying}, outputs)
 	found.addIf(running > 0, "jobs that may still use it: %d", running)
 	found.addIf(short > 0, "outputs still to be copied: %d", short)
+	found.addIf(unchecked > 0, "outputs whose other copies are still to be looked for: %d", unchecked)
 	return found, nil
-}
-
-// shortOutputs counts the outputs that keep a site from leaving. A drain asks again and again, perhaps
-// for days, so it reads no manifest for as long as the records alone show that some do.
-func (d *Desk) shortOutputs(ctx context.Context, leaving piece.Site, outputs []ledger.Job) (short int) {
-	staying := d.otherSites(leaving)
-	for _, j := range outputs {
-		if slices.ContainsFunc(j.Output.Spread, func(s ledger.Spread) bool {
-			others := slices.DeleteFunc(slices.Clone(s.Sites), func(site piece.Site) bool { return !slices.Contains(staying, site) })
-			return slices.Contains(s.Sites, leaving) && len(others) < min(2, len(staying))
-		}) {
-			short++
-		}
-	}
-	if short > 0 {
-		return short
-	}
-	there := map[piece.Owner][]piece.Part{} // each output's files at the site
-	for _, j := range outputs {
-		all, err := d.Ledger.Copies().Contents(ctx, j)
-		if err != nil {
-			short++
-			continue
-		}
-		for file, h := range all.Holders {
-			if slices.Contains(h.Sites, leaving) {
-				there[j.Attempt] = append(there[j.Attempt], piece.Part{File: all.Files[file], Sites: h.Sites})
-			}
-		}
-	}
-	return short + d.shortWithout(ctx, leaving, there)
-}
-
-// shortWithout counts the outputs that would lack a copy if a site left now. A manifest
-// goes on naming a site that has lost its copy, so each that stays is asked what it has.
-func (d *Desk) shortWithout(ctx context.Context, leaving piece.Site, outputs map[piece.Owner][]piece.Part) (short int) {
-	staying := d.otherSites(leaving)
-	copies := d.countCopies(ctx, staying, outputs)
-	for _, parts := range outputs {
-		if slices.ContainsFunc(parts, func(p piece.Part) bool { return copies[p.Hash] < min(2, len(staying)) }) {
-			short++
-		}
-	}
-	return short
-}
-
-// countCopies says how many of the sites are named for each part, and have it on a live node.
-func (d *Desk) countCopies(ctx context.Context, sites []piece.Site, outputs map[piece.Owner][]piece.Part) map[piece.Hash]int {
-	ctx, cancel := context.WithTimeout(ctx, askLimit)
-	defer cancel()
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	copies := map[piece.Hash]int{}
-	for _, at := range sites {
-		named := map[piece.Owner][]piece.Hash{}
-		for attempt, parts := range outputs {
-			for _, part := range parts {
-				if slices.Contains(part.Sites, at) {
-					named[attempt] = append(named[attempt], part.Hash)
-				}
-			}
-		}
-		asking.Go(func() {
-			holders, _ := site.LocateOwned(ctx, d.Mesh, at, named) // a silent site counts for nothing
-			mu.Lock()
-			defer mu.Unlock()
-			for hash, nodes := range holders {
-				copies[hash] += min(1, len(nodes))
-			}
-		})
-	}
-	asking.Wait()
-	return copies
 }

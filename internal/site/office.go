@@ -98,6 +98,7 @@ func (o *Office) Lead(ctx context.Context) {
 	defer janitor.Wait()
 	janitor.Go(t.sweep)
 	janitor.Go(t.review)
+	janitor.Go(t.deleteSurplus)
 	janitor.Go(func() {
 		o.ledger.FollowFates(ctx, t.sweeper.doubt, func() { t.with(func(l *lead.Lead) { l.Replicas.Recheck() }) })
 	})

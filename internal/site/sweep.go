@@ -31,17 +31,22 @@ const (
 
 // A sweeper has the owners that the ledger is to be asked about.
 type sweeper struct {
-	doubted, found chan struct{} // each says that its map has gained one
+	doubted, found, unwanted chan struct{} // each says that its map has gained one
 
 	mu sync.Mutex
 	// due has the few that should be asked about promptly, and when.
 	due map[piece.Owner]time.Time
 	// unjudged has those that the audit found, which after a take-over are all, with the number of their files.
 	unjudged map[piece.Owner]int
+	// surplus has the files of outputs that the site should no longer hold.
+	surplus map[piece.Owner][]piece.Hash
 }
 
 func newSweeper() *sweeper {
-	return &sweeper{doubted: make(chan struct{}, 1), found: make(chan struct{}, 1), due: map[piece.Owner]time.Time{}, unjudged: map[piece.Owner]int{}}
+	return &sweeper{
+		doubted: make(chan struct{}, 1), found: make(chan struct{}, 1), unwanted: make(chan struct{}, 1),
+		due: map[piece.Owner]time.Time{}, unjudged: map[piece.Owner]int{}, surplus: map[piece.Owner][]piece.Hash{},
+	}
 }
 
 // doubt has an owner asked about at once.
@@ -155,6 +160,9 @@ func (t *term) judge(owner piece.Owner, files int) error {
 	}
 	if fate.Tallied {
 		return nil
+	}
+	if len(fate.Surplus) > 0 {
+		t.sweeper.noteSurplus(owner, fate.Surplus)
 	}
 	crash.OwnerJudged.Reach()
 	t.with(func(l *lead.Lead) {

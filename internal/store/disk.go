@@ -40,6 +40,7 @@ func Open(dir string) (*Store, error) {
 		fetches:  fetches{running: map[piece.Hash]chan struct{}{}},
 		files:    map[piece.Hash]*entry{},
 		owned:    map[piece.Owner]map[piece.Hash]Hold{},
+		marks:    map[holdName]uint64{},
 		watchers: map[*watcher]bool{},
 	}
 	for _, step := range []func() error{s.checkFormat, s.clear, s.load} {

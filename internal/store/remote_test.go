@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -96,5 +97,28 @@ func TestOtherSitesMayReadButNotPush(t *testing.T) {
 	defer r.Close()
 	if raw, err := io.ReadAll(r); string(raw) != "rows" || err != nil {
 		t.Errorf("read %q, %v", raw, err)
+	}
+}
+
+func TestALateDeletionSparesACopyThatWasConfirmedSince(t *testing.T) {
+	c, stores := serveAll(t, "a/0", "a/1")
+	s, m := stores["a/1"], c.Mesh("a/0")
+	var holds []Hold
+	var hashes []piece.Hash
+	for _, content := range []string{"surplus", "wanted by the time of the read", "confirmed after it", "made again after it"} {
+		holds = append(holds, put(t, s, "job", content, true))
+		hashes = append(hashes, holds[len(holds)-1].Hash)
+	}
+	_, err := DeleteSurplus(t.Context(), m, "job", map[piece.Node][]piece.Hash{"a/1": hashes}, func(ctx context.Context) ([]piece.Hash, error) {
+		_, err := Vouch(ctx, m, "a/1", holds[2:3])
+		must(t, s.Drop("job", hashes[3]))
+		put(t, s, "job", "made again after it", true)
+		return []piece.Hash{hashes[0], hashes[2], hashes[3]}, err
+	})
+	must(t, err)
+	for i, hash := range hashes {
+		if held := s.isDurable("job", hash); held != (i > 0) {
+			t.Errorf("file %d is held: %v", i, held)
+		}
 	}
 }

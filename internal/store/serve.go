@@ -33,6 +33,7 @@ func Serve(m *mesh.Mesh, s *Store) {
 	}))
 	serveVouch(m, s)
 	serveSound(m, s)
+	serveSurplus(m, s)
 }
 
 type handler func(http.ResponseWriter, *http.Request) error

@@ -71,6 +71,7 @@ type Store struct {
 	mu       sync.Mutex
 	files    map[piece.Hash]*entry
 	owned    map[piece.Owner]map[piece.Hash]Hold
+	marks    map[holdName]uint64 // the tickets of holds that may be deleted as surplus (surplus.go)
 	watchers map[*watcher]bool
 	held     int64 // the bytes of files
 	size     int64 // the most that those and the free space have been
@@ -162,6 +163,7 @@ func (s *Store) isDurable(owner piece.Owner, hash piece.Hash) bool {
 // has the file's lock.
 func (s *Store) record(e *entry, h Hold) {
 	s.mu.Lock()
+	delete(s.marks, holdName{h.Owner, h.Hash})
 	if old, ok := s.owned[h.Owner][h.Hash]; ok && (old.Durable || !h.Durable) {
 		s.mu.Unlock()
 		return
@@ -192,6 +194,7 @@ func (s *Store) end(owner piece.Owner, hash piece.Hash) error {
 		delete(s.owned, owner)
 	}
 	delete(s.files[hash].owners, owner)
+	delete(s.marks, holdName{owner, hash})
 	last := len(s.files[hash].owners) == 0
 	if last {
 		s.held -= s.files[hash].Size
