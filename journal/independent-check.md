@@ -385,6 +385,10 @@ A test that stops a command at that moment hangs in the same way; there is no go
 **Seed 1712: a short job starved.** At a site of two slots, a map of 0.13 s waited 97 s behind 310 tasks of still shorter jobs. A short job that has waited three seconds now goes first (`52e7178`).
 Seed 1604 above may have been the same. What the rule costs `backlog` has not been timed.
 
-**Seed 1726 is open: a job on an attached table failed, as every copy of a converted split was gone.** At a site that also had a newly added node, the copy at `bern/0` was corrupted at 151 s, and that node was then wiped and rewound.
-`bern/2` was wiped at 173 s, and `bern/1` corrupted at 184 s. A retry listed the files again, so nothing was lost. Two things are wrong or may be. I did not establish why repair kept no copy alive through those 33 s.
-And the message says to load the files again, where an attached file needs only a retry, which braid could make by itself.
+**Seed 1726: a job on an attached table failed, as every copy of a converted split was gone.** At a site that also had a newly added node, the copy at `bern/0` was corrupted at 151 s, and that node was then wiped and rewound.
+`bern/2` was wiped at 173 s, and `bern/1` corrupted at 184 s. A retry listed the files again, so nothing was lost. But the job failed, and its message said to load the files again.
+Now such a job starts again by itself, on a new listing.
+
+The run's logs were not kept, and the seed passed when it was played again on the same code, so the cause of the loss is inferred. Each listing that changes a partition hands its splits to a new load,
+with only the copies that they then have, and repair leaves a new load alone for four seconds. So a split of a table that changes often could pass from load to load with one copy. A copy that repair made for an earlier load
+went with that load, though the check, which goes by hashes, had counted on it. A listing now tops up what it carries over. `TestConvertedTextOutlivesItsCopies` failed in both ways before the fix.

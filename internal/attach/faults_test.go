@@ -1,7 +1,9 @@
 package attach_test
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -116,4 +118,56 @@ func TestNodesDieWhileFilesAreRead(t *testing.T) {
 	w.waits(job, "site a cannot be asked to list table scans")
 	restart()
 	w.Check(job)
+}
+
+// converted lists the copies at site a of the splits that were made from text, by owner and hash.
+func (w *world) converted() map[string][]string {
+	copies := map[string][]string{}
+	for _, n := range w.Nodes("a") {
+		paths, _ := filepath.Glob(filepath.Join(n.Data, "store", "kept", "load-*", "*"))
+		for _, path := range paths {
+			if content, _ := os.ReadFile(path); bytes.HasPrefix(content, []byte("PAR1")) {
+				key := filepath.Join(filepath.Base(filepath.Dir(path)), filepath.Base(path))
+				copies[key] = append(copies[key], path)
+			}
+		}
+	}
+	return copies
+}
+
+func TestConvertedTextOutlivesItsCopies(t *testing.T) {
+	t.Parallel()
+	w := startAttached(t)
+	spare := func(left int) {
+		restart := w.Fault("kill: a")
+		for _, paths := range w.converted() {
+			for _, path := range paths[min(left, len(paths)):] {
+				w.Must(os.Remove(path))
+			}
+		}
+		restart()
+	}
+	// Each listing that changes a partition gives its splits a new owner, which repair leaves alone for some
+	// seconds. So a table that is listed often must not wait for repair to get its copies back.
+	before := w.converted()
+	w.put(quick, rows(4))
+	spare(1)
+	w.Do("a", "attach", "scans", "s3://logs/scans")
+	carried := w.converted()
+	maps.DeleteFunc(carried, func(key string, _ []string) bool { return before[key] != nil })
+	for key, paths := range carried {
+		if len(paths) < 2 {
+			t.Errorf("a listing has recorded %s with only the copies %v", key, paths)
+		}
+	}
+	if len(carried) != 1 {
+		t.Errorf("the listing carried over %v, want one split", carried)
+	}
+
+	// The job has pinned the splits that are lost, so it must list again.
+	job := w.during(func() { spare(0) })
+	w.Check(job)
+	if warnings := fmt.Sprint(w.Wait(job).Warnings); !strings.Contains(warnings, "started again") {
+		t.Errorf("the job does not say that it read a later listing: %s", warnings)
+	}
 }

@@ -21,8 +21,12 @@ import (
 	"braid/internal/store"
 )
 
-// hashesAtOnce keeps a question about files well within a message.
-const hashesAtOnce = 10_000
+const (
+	// hashesAtOnce keeps a question about files well within a message.
+	hashesAtOnce = 10_000
+	// topUpsAtOnce bounds the splits that pass through this node's disk together.
+	topUpsAtOnce = 4
+)
 
 // A lister makes one listing.
 type lister struct {
@@ -208,8 +212,26 @@ func (l *lister) record(ctx context.Context, table string, unread []file, check 
 	return at, nil
 }
 
-// carryOver has the holders of converted splits keep them for the new load too. No byte moves.
+// carryOver has the holders of converted splits keep them for the new load too. No byte moves unless a split
+// has too few. That cannot be left to repair, which spares a new load for some seconds: in a table that is
+// listed more often than that, a split would pass from load to load and never get a copy back.
 func (l *lister) carryOver(ctx context.Context) error {
+	if err := l.holdAgain(ctx); err != nil {
+		return err
+	}
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(topUpsAtOnce)
+	for _, split := range l.Splits {
+		if holders := l.holders[split.Hash]; len(holders) > 0 && len(holders) < deal.Copies {
+			all.Go(func() error {
+				return deal.TopUp(ctx, l.Mesh, l.Store, store.Hold{Owner: l.Load, File: split.File, Durable: true}, slices.Clone(holders))
+			})
+		}
+	}
+	return all.Wait()
+}
+
+func (l *lister) holdAgain(ctx context.Context) error {
 	holds := map[piece.Node][]store.Hold{}
 	for _, split := range l.Splits {
 		holders := l.holders[split.Hash]

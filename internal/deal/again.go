@@ -26,27 +26,36 @@ func Again(ctx context.Context, m *mesh.Mesh, own *store.Store, from piece.Owner
 			holders = append(holders, node)
 		}
 	}
-	if len(holders) == 0 || len(holders) >= enough(len(m.Live()), len(m.Roster())) {
-		return len(holders) > 0, ctx.Err()
+	if len(holders) == 0 {
+		return false, ctx.Err()
+	}
+	err = TopUp(ctx, m, own, hold, holders)
+	return err == nil, err
+}
+
+// TopUp copies a split from the first of its holders to other nodes, if it has fewer than Split would accept.
+func TopUp(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, holders []piece.Node) error {
+	if len(holders) >= enough(len(m.Live()), len(m.Roster())) {
+		return ctx.Err()
 	}
 	dir, err := own.TempDir()
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer os.RemoveAll(dir)
 	spool, err := os.Create(filepath.Join(dir, "split"))
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer spool.Close()
 	download, err := store.Read(ctx, m, holders[0], hold.File, 0)
 	if err != nil {
-		return false, err
+		return err
 	}
 	defer download.Close()
 	if _, err := io.Copy(spool, download); err != nil {
-		return false, err
+		return err
 	}
 	_, err = complete(ctx, m, own, hold, rand.Uint32(), spool, holders) // each receiver checks the hash
-	return err == nil, err
+	return err
 }

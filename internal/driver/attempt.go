@@ -164,7 +164,11 @@ func (a *attempt) decide() {
 	}
 	if decisions.Fail != "" {
 		a.driver, a.config, a.waiting = nil, nil, wait{why: decisions.Fail}
-		t.work.Go(func() { a.fail(decisions.Fail) })
+		end := a.fail
+		if decisions.Relist {
+			end = a.relist
+		}
+		t.work.Go(func() { end(decisions.Fail) })
 	} else if t.now()-a.checkedAt > checkEvery {
 		a.check()
 	}
@@ -245,6 +249,22 @@ func (a *attempt) fail(reason string) {
 	slog.Info("job failed", "job", a.record.ID, "reason", reason)
 	if _, err := a.term.Ledger.Fail(a.ctx, a.record.Attempt, a.record.Epoch, reason); err != nil && a.ctx.Err() == nil {
 		slog.Warn("record a job's failure", "job", a.record.ID, "err", err)
+	}
+}
+
+// relistTries ends a job at a site that loses its files as fast as they are converted.
+const relistTries = 4
+
+// relist begins a new attempt, which lists the attached files again and converts those whose splits are lost.
+func (a *attempt) relist(lost string) {
+	if a.record.Try() >= relistTries {
+		a.fail(lost + "; look at that site's disks with `braid doctor`, then `braid retry` the job, which converts the attached files again")
+		return
+	}
+	slog.Info("job starts again", "job", a.record.ID, "reason", lost)
+	warning := "job " + string(a.record.ID) + " started again, on a new listing of the attached files, since " + lost
+	if _, err := a.term.Ledger.StartOver(a.ctx, a.record.Attempt, a.record.Epoch, warning); err != nil && a.ctx.Err() == nil {
+		slog.Warn("start a job again", "job", a.record.ID, "err", err)
 	}
 }
 

@@ -81,6 +81,8 @@ type Decisions struct {
 	Publish *piece.Manifest
 	// Fail, if it is not empty, is why the job cannot finish.
 	Fail string
+	// Relist says that it lacks only what a new listing of an attached table would make again.
+	Relist bool
 	// Refused says why the rules did not take some of the router's proposals. It is worth logging.
 	Refused []error
 }
@@ -250,7 +252,9 @@ func (d *Driver) review() {
 		d.sites[number].purges++
 		d.startOver()
 	}
-	d.fail(d.watch.GiveUp(d.Allowance, tooLarge))
+	reason, relist := d.watch.GiveUp(d.Allowance, tooLarge)
+	d.out.Relist = relist && d.out.Fail == ""
+	d.fail(reason)
 	d.fail(d.forbidden())
 }
 

@@ -32,15 +32,16 @@ type batch struct {
 
 // A mapping is the site's share of a stage, and how far its map has come.
 type mapping struct {
-	resolved bool   // the share has been divided
-	refusal  string // why it never will be
-	listing  uint64 // the lookup after which the catalog has all holders of its splits
-	batches  []*batch
-	meets    []map[piece.Hash]uint64 // by side and split, as Split.Meets
-	stored   int64                   // the bytes of the splits
-	widest   int64                   // the largest output, as a piece
-	mode     Mode
-	all      sheaf // of every batch
+	resolved  bool   // the share has been divided
+	refusal   string // why it never will be
+	listing   uint64 // the lookup after which the catalog has all holders of its splits
+	batches   []*batch
+	meets     []map[piece.Hash]uint64 // by side and split, as Split.Meets
+	converted map[piece.Hash]bool     // the splits that were made from attached files
+	stored    int64                   // the bytes of the splits
+	widest    int64                   // the largest output, as a piece
+	mode      Mode
+	all       sheaf // of every batch
 	// unlisted is the file for want of which it cannot be divided, as far as is known until then.
 	unlisted      order.Missing
 	unlistedUntil time.Duration
@@ -91,6 +92,9 @@ func (st *Stage) batchSplits(side int, splits []piece.Split) {
 	for _, split := range splits {
 		rows += weight(split)
 	}
+	if st.converted == nil {
+		st.converted = map[piece.Hash]bool{}
+	}
 	batchFor := st.batcher(side, rows)
 	for i, split := range splits {
 		if i > 0 && !slices.Equal(split.Hidden, splits[i-1].Hidden) {
@@ -102,6 +106,9 @@ func (st *Stage) batchSplits(side int, splits []piece.Split) {
 		} else {
 			b := batchFor(weight(split))
 			b.splits, b.hidden, st.stored = append(b.splits, split.File), split.Hidden, st.stored+split.Size
+			if split.Origin != nil {
+				st.converted[split.Hash] = true
+			}
 		}
 	}
 }
@@ -236,7 +243,7 @@ func (p planner) planMap(i int) {
 	if b.present != p.catalog.era {
 		if at := slices.IndexFunc(b.splits, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }); at >= 0 {
 			if st.listing <= p.catalog.answered { // or else a node has yet to say whether it has it
-				st.progress.missing = &order.Missing{Table: side.Scan.Table, Split: b.splits[at].Hash}
+				st.progress.missing = &order.Missing{Table: side.Scan.Table, Split: b.splits[at].Hash, Attached: st.converted[b.splits[at].Hash]}
 			}
 			return
 		}

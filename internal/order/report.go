@@ -111,6 +111,8 @@ type Missing struct {
 	Split piece.Hash
 	// ListOf is set if that file is no split, but lists the splits of this load.
 	ListOf piece.Owner `cbor:",omitempty"`
+	// Attached says that the file was made from an attached table's, so that a new listing would make it again.
+	Attached bool `cbor:",omitempty"`
 	// Absent lists the site's nodes that are down, and so might bring it back.
 	Absent []piece.Node
 	// Unread, in place of Split, says why an attached file cannot be fetched just now.

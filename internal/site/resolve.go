@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"braid/internal/lead"
@@ -71,8 +72,9 @@ func (t *term) splits(r lead.Resolve) ([][]piece.Split, error) {
 		// A list that no live node has is reported as a split would be, so the job waits or fails in the same way.
 		bySide[s], err = t.ledger.Lists().Scan(t.ctx, loads, plan.NewPruner(t.pool, side.Scan), func(ctx context.Context, unread *ledger.ListError) bool {
 			if errors.Is(unread, ledger.ErrListLost) {
+				attached := slices.ContainsFunc(loads, func(load ledger.Load) bool { return load.ID == unread.Load && load.Attached != 0 })
 				t.with(func(l *lead.Lead) {
-					l.Unlisted(r, order.Missing{Table: side.Scan.Table, Split: unread.File.Hash, ListOf: unread.Load})
+					l.Unlisted(r, order.Missing{Table: side.Scan.Table, Split: unread.File.Hash, ListOf: unread.Load, Attached: attached})
 				})
 			}
 			return !errors.Is(unread, splitlist.ErrMalformed) && t.worthAnotherTry(ctx, r.Attempt, unread)

@@ -8,25 +8,29 @@ import (
 
 	"braid/internal/job/atlas"
 	"braid/internal/job/rules"
+	"braid/internal/order"
 	"braid/internal/piece"
 )
 
 // GiveUp says why the job should fail, if it waits for something that will not come, or not in time, or
 // if it or its output is too large. A job that is merely late goes on: a late answer is better than none.
-func (w *Watch) GiveUp(allowance piece.Allowance, tooLarge string) string {
-	why, hopeless := w.stall()
+// It reports too whether what is lost was made from an attached file, so that a new attempt may do better.
+func (w *Watch) GiveUp(allowance piece.Allowance, tooLarge string) (reason string, relist bool) {
+	why, lost := w.stall()
 	if w.stalled = why != ""; w.view.IsPublishing() {
-		return ""
+		return "", false
 	}
 	switch tooLarge = cmp.Or(w.OverOutput(allowance), tooLarge); {
 	case tooLarge != "" || why == "":
-		return tooLarge
-	case hopeless:
-		return why + "; load its files again at that site, from any folder, then `braid retry` the job (`braid loads TABLE --lost` lists what is lost)"
+		return tooLarge, false
+	case lost != nil && lost.Attached:
+		return why, true
+	case lost != nil:
+		return why + "; load its files again at that site, from any folder, then `braid retry` the job (`braid loads TABLE --lost` lists what is lost)", false
 	case w.config.Deadline != 0 && w.view.Now() >= max(w.config.Deadline, w.began+atlas.DarkAfter): // a new driver has yet to hear of the pieces
-		return "the deadline passed while " + why
+		return "the deadline passed while " + why, false
 	}
-	return ""
+	return "", false
 }
 
 // Waiting says in one sentence what holds the job up, if anything does.
@@ -42,49 +46,53 @@ func (w *Watch) Waiting() (why string) {
 func (w *Watch) Stalled() bool { return w.stalled }
 
 // stall says what that is. Waiting for other jobs' scratch is not, and fails no job at its deadline.
-func (w *Watch) stall() (why string, hopeless bool) {
-	why, hopeless = w.holdUp(w.view.Output())
-	return cmp.Or(why, w.blockedSite()), hopeless
+func (w *Watch) stall() (why string, lost *order.Missing) {
+	why, lost = w.holdUp(w.view.Output())
+	return cmp.Or(why, w.blockedSite()), lost
 }
 
 // holdUp says what a stage cannot go on without, if anything.
-func (w *Watch) holdUp(st *rules.Stage) (why string, hopeless bool) {
-	if why, hopeless := w.missingSplit(st); why != "" {
-		return why, hopeless
+func (w *Watch) holdUp(st *rules.Stage) (why string, lost *order.Missing) {
+	if why, lost := w.missingSplit(st); why != "" {
+		return why, lost
 	}
 	if why := cmp.Or(w.DarkSite(st), w.noSecondSite(st)); why != "" || st.IsFinal() {
-		return why, false
+		return why, nil
 	}
 	for _, earlier := range st.Sources() {
 		// A stage that lacks some pieces may have to read its input again.
 		if !st.IsCut() || slices.Contains(st.Spec().Wholes, earlier.Spec().ID) || w.lacking(st, st.Whole()) > 0 {
-			if why, hopeless := w.holdUp(earlier); why != "" {
-				return why, hopeless
+			if why, lost := w.holdUp(earlier); why != "" {
+				return why, lost
 			}
 		}
 	}
-	return "", false
+	return "", nil
 }
 
-func (w *Watch) missingSplit(st *rules.Stage) (why string, hopeless bool) {
+func (w *Watch) missingSplit(st *rules.Stage) (why string, lost *order.Missing) {
 	for _, sh := range st.Shares() {
 		m, s, since := sh.Missing, w.sites[sh.Site], w.view.Now()-sh.MissingSince
 		if m == nil || !w.isLive(sh.Site) || since <= missedAfter || st.IsFinal() {
 			continue
 		}
 		if m.Unread != "" {
-			return fmt.Sprintf("site %s cannot read table %s: %s", s.name, m.Table, m.Unread), false
+			return fmt.Sprintf("site %s cannot read table %s: %s", s.name, m.Table, m.Unread), nil
 		}
 		why = fmt.Sprintf("every copy of split %v of table %s at %s is gone", m.Split, m.Table, s.name)
 		if m.ListOf != "" {
 			why = fmt.Sprintf("every copy of the list of the splits of %s of table %s at %s is gone", m.ListOf, m.Table, s.name)
 		}
-		if len(m.Absent) == 0 {
-			return why, since > goneAfter
+		hopeless := since > goneAfter
+		if len(m.Absent) > 0 {
+			why, hopeless = fmt.Sprintf("%s, or on nodes that are down: %v", why, m.Absent), since > absentFor && (w.config.Deadline == 0 || m.Attached)
 		}
-		return fmt.Sprintf("%s, or on nodes that are down: %v", why, m.Absent), w.config.Deadline == 0 && since > absentFor
+		if hopeless {
+			return why, m
+		}
+		return why, nil
 	}
-	return "", false
+	return "", nil
 }
 
 func (w *Watch) noSecondSite(st *rules.Stage) (why string) {
