@@ -4790,7 +4790,9 @@ func (x *PutSplitRequest) GetData() []byte {
 type PutSplitResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that have it, synced.
-	Nodes         []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []string `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// For Split.home.
+	Home          uint32 `protobuf:"varint,2,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4830,6 +4832,13 @@ func (x *PutSplitResponse) GetNodes() []string {
 		return x.Nodes
 	}
 	return nil
+}
+
+func (x *PutSplitResponse) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
 }
 
 type ListSplitsRequest struct {
@@ -5604,11 +5613,13 @@ func (x *FileDescription) GetFindings() []byte {
 }
 
 type Split struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Rows          int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
-	Partition     string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	Stats         []*ColumnStats         `protobuf:"bytes,4,rep,name=stats,proto3" json:"stats,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	File      *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Rows      int64                  `protobuf:"varint,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	Partition string                 `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	Stats     []*ColumnStats         `protobuf:"bytes,4,rep,name=stats,proto3" json:"stats,omitempty"`
+	// As PutSplit answered. Without it, jobs fetch more of their input from other nodes.
+	Home          uint32 `protobuf:"varint,5,opt,name=home,proto3" json:"home,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5669,6 +5680,13 @@ func (x *Split) GetStats() []*ColumnStats {
 		return x.Stats
 	}
 	return nil
+}
+
+func (x *Split) GetHome() uint32 {
+	if x != nil {
+		return x.Home
+	}
+	return 0
 }
 
 type ColumnStats struct {
@@ -7334,9 +7352,10 @@ const file_braid_proto_rawDesc = "" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12\"\n" +
 	"\x04file\x18\x02 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x05R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"(\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"<\n" +
 	"\x10PutSplitResponse\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\tR\x05nodes\"\x8c\x01\n" +
+	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x12\n" +
+	"\x04home\x18\x02 \x01(\rR\x04home\"\x8c\x01\n" +
 	"\x11ListSplitsRequest\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12'\n" +
@@ -7394,12 +7413,13 @@ const file_braid_proto_rawDesc = "" +
 	"\x0fFileDescription\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x127\n" +
 	"\vfingerprint\x18\x02 \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x1a\n" +
-	"\bfindings\x18\x03 \x01(\fR\bfindings\"\x8a\x01\n" +
+	"\bfindings\x18\x03 \x01(\fR\bfindings\"\x9e\x01\n" +
 	"\x05Split\x12\"\n" +
 	"\x04file\x18\x01 \x01(\v2\x0e.braid.v1.FileR\x04file\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x1c\n" +
 	"\tpartition\x18\x03 \x01(\tR\tpartition\x12+\n" +
-	"\x05stats\x18\x04 \x03(\v2\x15.braid.v1.ColumnStatsR\x05stats\"\xa9\x01\n" +
+	"\x05stats\x18\x04 \x03(\v2\x15.braid.v1.ColumnStatsR\x05stats\x12\x12\n" +
+	"\x04home\x18\x05 \x01(\rR\x04home\"\xa9\x01\n" +
 	"\vColumnStats\x12\x16\n" +
 	"\x06column\x18\x01 \x01(\tR\x06column\x12\x10\n" +
 	"\x03min\x18\x02 \x01(\fR\x03min\x12\x10\n" +

@@ -91,27 +91,29 @@ func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Loa
 }
 
 // Put stores the load's index'th split, a Parquet file, on the site's nodes.
-func (l *Load) Put(ctx context.Context, index int, split io.ReadSeeker) (*api.File, error) {
+func (l *Load) Put(ctx context.Context, index int, split io.ReadSeeker) (*api.Split, error) {
 	sum := sha256.New()
 	size, err := io.Copy(sum, split)
 	if err != nil {
 		return nil, err
 	}
-	file := &api.File{Hash: sum.Sum(nil), Size: size}
-	return file, l.client.try(ctx, l.client.patience, func(node api.BraidClient) error {
+	stored := &api.Split{File: &api.File{Hash: sum.Sum(nil), Size: size}}
+	return stored, l.client.try(ctx, l.client.patience, func(node api.BraidClient) error {
 		if _, err := split.Seek(0, io.SeekStart); err != nil {
 			return err
 		}
-		return putSplit(ctx, node, &api.PutSplitRequest{Load: l.Load, File: file, Index: int32(index)}, split)
+		res, err := putSplit(ctx, node, &api.PutSplitRequest{Load: l.Load, File: stored.File, Index: int32(index)}, split)
+		stored.Home = res.GetHome()
+		return err
 	})
 }
 
-func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitRequest, split io.Reader) error {
+func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitRequest, split io.Reader) (*api.PutSplitResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stream, err := node.PutSplit(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	buffer := make([]byte, api.ChunkSize)
 	// When a send fails, it is the response that says why.
@@ -120,12 +122,11 @@ func putSplit(ctx context.Context, node api.BraidClient, head *api.PutSplitReque
 		if n == 0 && errors.Is(err, io.EOF) {
 			break
 		} else if n == 0 && err != nil {
-			return err
+			return nil, err
 		}
 		message = &api.PutSplitRequest{Data: buffer[:n]}
 	}
-	_, err = stream.CloseAndReceive()
-	return err
+	return stream.CloseAndReceive()
 }
 
 const (

@@ -257,11 +257,13 @@ func (r reader) convert(ctx context.Context, i int, chosen load.Choice) (splits 
 	conversion.SplitBytes = r.SplitBytes[i]
 	converted, err := r.Pool.Convert(ctx, conversion)
 	for n, c := range converted {
-		stored, err := load.Store(ctx, r.Mesh, r.Store, r.Load, r.First+i+n, c.Path)
+		stored, home, err := load.Store(ctx, r.Mesh, r.Store, r.Load, r.First+i+n, c.Path)
 		if err != nil {
 			return nil, fmt.Errorf("store a split of %s: %w", r.Files[i].Name, err)
 		}
-		splits = append(splits, r.split(i, stored, c))
+		split := r.split(i, stored, c)
+		split.Home = home
+		splits = append(splits, split)
 	}
 	return splits, err
 }

@@ -33,6 +33,15 @@ func Split(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold,
 	return complete(ctx, m, own, hold, index, file, nil)
 }
 
+// Home gives piece.Split.Home for a split that Split put on these nodes. Splits of one load that share their first node share the
+// others too, unless the site's nodes changed meanwhile. Where every node has a copy, it does not matter which are mapped together.
+func Home(m *mesh.Mesh, holders []piece.Node) uint32 {
+	if len(holders) == 0 || len(holders) >= len(m.Roster()) {
+		return 0
+	}
+	return crc32.ChecksumIEEE([]byte(holders[0]))
+}
+
 // complete deals a split to as many nodes as its holders fall short by.
 func complete(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, index uint32, file io.ReaderAt, holders []piece.Node) ([]piece.Node, error) {
 	holds := func(n mesh.Member) bool { return slices.Contains(holders, n.Node) }

@@ -373,16 +373,16 @@ func (l *loader) convert(ctx context.Context, b *batch) error {
 		}
 	}
 	for _, c := range converted {
-		file, err := l.put(ctx, c.Path)
+		stored, err := l.put(ctx, c.Path)
 		if err != nil {
 			return fmt.Errorf("store a split of %s: %w", b.sources[0].path, err)
 		}
-		b.splits = append(b.splits, splitOf(c, b.sources[0].partition, file))
+		b.splits = append(b.splits, splitOf(c, b.sources[0].partition, stored.File, stored.Home))
 	}
 	return nil
 }
 
-func (l *loader) put(ctx context.Context, path string) (*api.File, error) {
+func (l *loader) put(ctx context.Context, path string) (*api.Split, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -391,8 +391,8 @@ func (l *loader) put(ctx context.Context, path string) (*api.File, error) {
 	return l.open.Put(ctx, int(l.dealt.Add(1)), file)
 }
 
-func splitOf(c kernel.Converted, partition string, file *api.File) *api.Split {
-	split := &api.Split{File: file, Rows: c.Rows, Partition: partition}
+func splitOf(c kernel.Converted, partition string, file *api.File, home uint32) *api.Split {
+	split := &api.Split{File: file, Rows: c.Rows, Partition: partition, Home: home}
 	for _, s := range c.Stats {
 		split.Stats = append(split.Stats, &api.ColumnStats{Column: s.Column, Min: []byte(s.Min), Max: []byte(s.Max), Nulls: s.Nulls, Distinct: s.Distinct, Bytes: s.Bytes, Sketch: s.Sketch})
 	}

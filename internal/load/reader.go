@@ -143,30 +143,30 @@ func (r *Reader) convert(ctx context.Context, req *api.ReadFilesRequest, copies 
 		return nil, err
 	}
 	for n, each := range converted {
-		file, err := Store(ctx, r.mesh, r.store, piece.Owner(c.Load.GetId()), int(c.Index)+n, each.Path)
+		file, home, err := Store(ctx, r.mesh, r.store, piece.Owner(c.Load.GetId()), int(c.Index)+n, each.Path)
 		if err != nil {
 			return nil, fmt.Errorf("store a split of %s: %w", req.Files[0].Path, err)
 		}
-		splits = append(splits, splitOf(each, copies[0].Partition, &api.File{Hash: file.Hash[:], Size: file.Size}))
+		splits = append(splits, splitOf(each, copies[0].Partition, &api.File{Hash: file.Hash[:], Size: file.Size}, home))
 		crash.SplitStored.Reach()
 	}
 	slog.Debug("converted files for a load", "load", c.Load.GetId(), "files", len(copies), "splits", len(splits))
 	return splits, nil
 }
 
-// Store deals a local file to the site's nodes, as a load's index'th split.
-func Store(ctx context.Context, m *mesh.Mesh, own *store.Store, load piece.Owner, index int, local string) (piece.File, error) {
+// Store deals a local file to the site's nodes, as a load's index'th split. It returns the split's name and its home.
+func Store(ctx context.Context, m *mesh.Mesh, own *store.Store, load piece.Owner, index int, local string) (_ piece.File, home uint32, _ error) {
 	split, err := os.Open(local)
 	if err != nil {
-		return piece.File{}, err
+		return piece.File{}, 0, err
 	}
 	defer split.Close()
 	sum := sha256.New()
 	size, err := io.Copy(sum, split)
 	if err != nil {
-		return piece.File{}, err
+		return piece.File{}, 0, err
 	}
 	hold := store.Hold{Owner: load, File: piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: size}, Durable: true}
-	_, err = deal.Split(ctx, m, own, hold, uint32(index), split)
-	return hold.File, err
+	holders, err := deal.Split(ctx, m, own, hold, uint32(index), split)
+	return hold.File, deal.Home(m, holders), err
 }

@@ -41,7 +41,7 @@ func BenchmarkLargestLoad(b *testing.B) {
 		load := ok(c.At("a").BeginLoad(b.Context(), offer))
 		b.ReportMetric(time.Since(began).Seconds(), "begin-s")
 		go load.Hold(b.Context())
-		file, splits := ok(load.Put(b.Context(), 0, strings.NewReader(partition))), make([]*api.Split, files)
+		file, splits := ok(load.Put(b.Context(), 0, strings.NewReader(partition))).File, make([]*api.Split, files)
 		for i := range splits {
 			splits[i] = &api.Split{File: file, Rows: 500_000, Partition: partition, Stats: stats[i%len(stats)]}
 		}

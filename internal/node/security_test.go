@@ -101,11 +101,11 @@ func (s siege) poisonMap() {
 	liar, _ := s.user("liar", "load")
 	load, err := liar.BeginLoad(s.ctx(), &api.BeginLoadRequest{Table: "decoy", Sources: []*api.Source{{Id: make([]byte, len(piece.ID{}))}}})
 	s.must(err)
-	file, err := load.Put(s.ctx(), 0, split)
+	put, err := load.Put(s.ctx(), 0, split)
 	s.must(err)
 	lie := []*api.ColumnStats{{Column: "hour", Min: []byte("99"), Max: []byte("99"), Distinct: 1}}
 	columns := []*api.Column{{Name: "hour", Type: "BIGINT"}, {Name: "k", Type: "BIGINT"}}
-	s.must(load.Commit(s.ctx(), columns, []*api.Split{{File: file, Rows: 500, Stats: lie}}))
+	s.must(load.Commit(s.ctx(), columns, []*api.Split{{File: put.File, Rows: 500, Stats: lie}}))
 	if job := s.Wait(s.Submit("a", "SELECT k, count(*) AS n FROM decoy WHERE hour >= 99 GROUP BY k")); job.State != api.State_FINISHED {
 		s.Fatal(job.Reason)
 	}

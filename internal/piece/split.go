@@ -9,6 +9,9 @@ type Split struct {
 	Partition string  // such as "day=2027-01-04/region=eu", or empty
 	Stats     []Stats // for the columns that have them
 	Origin    *Origin `cbor:",omitempty"` // if it is from an attached file
+	// Home stands for the first node that it was dealt to, or is zero. Splits of one home are mapped together, so
+	// that one node has all of a task's input. It never changes, and says nothing of where the copies are now.
+	Home uint32 `cbor:",omitempty" json:",omitempty"`
 	// Owner holds it on its site's nodes: its load, or the attempt whose output it is a part of.
 	// Whoever gives a lead the split sets this, so that the lead can ask its nodes where it lies.
 	Owner Owner `cbor:"-" json:"-"`

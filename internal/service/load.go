@@ -237,7 +237,7 @@ func parseSplit(s *api.Split) (piece.Split, error) {
 	stats := each(s.Stats, func(c *api.ColumnStats) piece.Stats {
 		return piece.Stats{Column: c.Column, Min: string(c.Min), Max: string(c.Max), Nulls: c.Nulls, Distinct: c.Distinct, Bytes: c.Bytes, Sketch: c.Sketch}
 	})
-	split := piece.Split{File: file, Rows: s.Rows, Partition: s.Partition, Stats: stats}
+	split := piece.Split{File: file, Rows: s.Rows, Partition: s.Partition, Stats: stats, Home: s.Home}
 	return split, cmp.Or(err, checkSplit(split))
 }
 

@@ -48,7 +48,7 @@ func (s *Service) PutSplit(ctx context.Context, stream *connect.ClientStream[api
 	hold := store.Hold{Owner: piece.Owner(head.Load.Id), File: file, Durable: true}
 	nodes, err := deal.Split(ctx, s.Mesh, s.Store, hold, uint32(head.Index), spool)
 	crash.SplitStored.Reach()
-	return &api.PutSplitResponse{Nodes: each(nodes, text)}, err
+	return &api.PutSplitResponse{Nodes: each(nodes, text), Home: deal.Home(s.Mesh, nodes)}, err
 }
 
 // reusedAtOnce bounds a call of ReuseSplits.

@@ -22,6 +22,8 @@ type table struct {
 	In         []int
 	// Origins is empty unless some split is of an attached file.
 	Origins []*piece.Origin `cbor:",omitempty"`
+	// Homes is empty unless some split has one.
+	Homes []uint32 `cbor:",omitempty"`
 
 	places map[string]int // of Partitions, while it is built
 }
@@ -41,13 +43,16 @@ func (t *table) add(splits []piece.Split) {
 		if s.Origin != nil || len(t.Origins) > 0 {
 			t.Origins = append(append(t.Origins, make([]*piece.Origin, len(t.Sizes)-len(t.Origins))...), s.Origin)
 		}
+		if s.Home != 0 || len(t.Homes) > 0 {
+			t.Homes = append(append(t.Homes, make([]uint32, len(t.Sizes)-len(t.Homes))...), s.Home)
+		}
 		t.Hashes, t.Sizes, t.Rows, t.In = append(t.Hashes, s.Hash[:]...), append(t.Sizes, s.Size), append(t.Rows, s.Rows), append(t.In, place)
 	}
 }
 
 func (t *table) check() error {
 	n := len(t.Sizes)
-	if len(t.Hashes) != n*hashSize || len(t.Rows) != n || len(t.In) != n || len(t.Origins) != n && len(t.Origins) != 0 ||
+	if len(t.Hashes) != n*hashSize || len(t.Rows) != n || len(t.In) != n || len(t.Origins) != n && len(t.Origins) != 0 || len(t.Homes) != n && len(t.Homes) != 0 ||
 		slices.ContainsFunc(t.In, func(i int) bool { return i < 0 || i >= len(t.Partitions) }) {
 		return fmt.Errorf("%w: its fields do not each have %d entries", ErrMalformed, n)
 	}
@@ -60,6 +65,9 @@ func (t *table) splits(from, to int) []piece.Split {
 		s := piece.Split{File: piece.File{Hash: piece.Hash(t.Hashes[i*hashSize:]), Size: t.Sizes[i]}, Rows: t.Rows[i], Partition: t.Partitions[t.In[i]]}
 		if len(t.Origins) > 0 {
 			s.Origin = t.Origins[i]
+		}
+		if len(t.Homes) > 0 {
+			s.Home = t.Homes[i]
 		}
 		splits = append(splits, s)
 	}

@@ -128,7 +128,7 @@ func (r *run) load(ctx context.Context, at *client.Client, b batch) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go open.Hold(ctx)
-	files := make([]*api.File, b.files)
+	files := make([]*api.Split, b.files)
 	var puts errgroup.Group
 	puts.SetLimit(putsAtOnce)
 	for i := range files {
@@ -142,7 +142,8 @@ func (r *run) load(ctx context.Context, at *client.Client, b batch) error {
 	}
 	splits := make([]*api.Split, b.splits)
 	for i := range splits {
-		splits[i] = &api.Split{File: files[i%len(files)], Rows: b.rowsEach, Partition: partition, Stats: statsOf(b.table, b.day, i, len(splits), b.rowsEach)}
+		stored := files[i%len(files)]
+		splits[i] = &api.Split{File: stored.File, Home: stored.Home, Rows: b.rowsEach, Partition: partition, Stats: statsOf(b.table, b.day, i, len(splits), b.rowsEach)}
 	}
 	r.loaded.loads.Add(1)
 	r.loaded.splits.Add(int64(b.splits))
