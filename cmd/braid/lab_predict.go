@@ -17,6 +17,7 @@ import (
 func labPredictVerb() *cobra.Command {
 	var night sim.Night
 	var traced bool
+	var diskMB, portMbps float64
 	cmd := &cobra.Command{
 		Use:   "predict DIR",
 		Short: "Simulate a scenario's night, with the real deciders and no data",
@@ -28,13 +29,15 @@ bench/model.py writes them from the logs of a real run.`,
 			if traced {
 				night.Trace = cmd.ErrOrStderr()
 			}
+			night.Hardware = sim.Hardware{Disk: diskMB * 1e6, Port: portMbps * 1e6 / 8}
 			p, err := predict(cmd.Context(), args[0], night)
 			if err != nil {
 				return err
 			}
 			waits := slices.Sorted(maps.Values(p.Waits))
-			fmt.Printf("simulated: jobs=%d wan_mb=%.1f cpu_s=%.0f median_wait_s=%.2f makespan_s=%.2f\n",
-				len(waits), float64(p.WANBytes)/1e6, p.CPU.Seconds(), waits[len(waits)/2].Seconds(), p.Makespan.Seconds())
+			fmt.Printf("simulated: jobs=%d wan_mb=%.1f cpu_s=%.0f median_wait_s=%.2f makespan_s=%.2f scanned_mb=%d scan_fetched_mb=%d fetched_mb=%d written_mb=%d\n",
+				len(waits), float64(p.WANBytes)/1e6, p.CPU.Seconds(), waits[len(waits)/2].Seconds(), p.Makespan.Seconds(),
+				p.Inside.Scanned/1e6, p.Inside.ScanFetched/1e6, p.Inside.Fetched/1e6, p.Inside.Written/1e6)
 			return nil
 		},
 	}
@@ -42,6 +45,8 @@ bench/model.py writes them from the logs of a real run.`,
 	flags.StringVar(&night.Placement, "placement", "", "the rule for every job, as for submit")
 	flags.IntVar(&night.Machine.Cores, "cores", 0, "of each machine (default: one for each slot)")
 	flags.IntVar(&night.Machine.Nodes, "nodes-per-machine", 0, "that share those cores (default: all)")
+	flags.Float64Var(&diskMB, "disk-mb", 1500, "that each machine's disk reads or writes in a second; 0 for no limit")
+	flags.Float64Var(&portMbps, "port-mbps", 10_000, "of each machine inside its site; 0 for no limit")
 	flags.DurationVar(&night.Step, "step", 0, "the least time between decisions; a long one is quicker, and makes braid look slower")
 	flags.BoolVar(&traced, "trace", false, "print every order, report and task")
 	return cmd

@@ -6,10 +6,12 @@ import (
 	"time"
 )
 
-// A machine has cores that the tasks of several nodes share.
+// A machine has cores, a disk and a port that the tasks of several nodes share.
 type machine struct {
 	cores int
 	ends  []time.Duration // of its tasks
+
+	disk, in, out queue
 }
 
 func (w *world) shareMachines(nodes, cores int) {

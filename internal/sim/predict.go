@@ -23,6 +23,8 @@ type Night struct {
 	Placement string
 	// So many nodes, or all, share each machine. If Cores is 0, every slot has its own.
 	Machine struct{ Nodes, Cores int }
+	// Hardware is each machine's.
+	Hardware Hardware
 	// Step is the least time between a decider's decisions. A long one is
 	// quicker to simulate, and makes braid look slower than it is.
 	Step  time.Duration
@@ -34,6 +36,7 @@ type Prediction struct {
 	Makespan time.Duration
 	Waits    map[string]time.Duration // by job
 	WANBytes int64
+	Inside   Inside
 	CPU      time.Duration // of all tasks
 }
 
@@ -63,7 +66,7 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	if violation != "" {
 		return Prediction{}, errors.New("simulate the night: " + violation)
 	}
-	p := Prediction{Waits: map[string]time.Duration{}, WANBytes: w.carried()}
+	p := Prediction{Waits: map[string]time.Duration{}, WANBytes: w.carried(), Inside: w.inside}
 	for _, q := range w.queries {
 		if q.State == ledger.Failed {
 			slog.Warn("a job failed in the simulation", "job", q.Name, "reason", q.Reason)
@@ -116,6 +119,7 @@ func (w *world) build(s Night, zero time.Duration) {
 		}
 	}
 	w.shareMachines(s.Machine.Nodes, s.Machine.Cores)
+	w.hardware = s.Hardware
 	k.load()
 	for i, j := range s.Jobs {
 		w.after(zero+j.At, func() {

@@ -29,8 +29,14 @@ func (k profiled) load() {
 		t := &table{name: name, version: 1}
 		k.tables[name] = t
 		for _, at := range k.sites {
-			for _, s := range k.Splits(name, at.name) {
-				k.world.load(t, at, s.File, s.Rows)
+			splits, loads := k.Splits(name, at.name), max(k.Loads, 1)
+			for l := range loads {
+				// As in package deal, each load goes round the nodes in an order of its own.
+				circle := slices.Clone(at.nodes)
+				k.rng.Shuffle(len(circle), func(i, j int) { circle[i], circle[j] = circle[j], circle[i] })
+				for i, s := range splits[l*len(splits)/loads : (l+1)*len(splits)/loads] {
+					t.add(circle, i*splitCopies, s.File, s.Rows)
+				}
 			}
 		}
 	}
@@ -51,7 +57,7 @@ func (k profiled) prune(stage *piece.Stage, side int, at *site, all []piece.Spli
 func (k profiled) duration(r *run) time.Duration {
 	work := seconds(k.CPU(&r.Task) * (0.8 + 0.4*k.rng.Float64()))
 	r.worked += work
-	return r.machine.take(k.now, work)
+	return r.machine.take(k.now, work+seconds(r.overhead))
 }
 
 func (k profiled) run(r *run) lead.Fault {
@@ -63,6 +69,7 @@ func (k profiled) run(r *run) lead.Fault {
 	if !r.hasRoom(all) {
 		return lead.Full
 	}
+	r.write(all.Size)
 	for _, product := range products {
 		r.hold(r.Owner, product.File, r.Durable)
 		r.announce(product)

@@ -45,6 +45,9 @@ type world struct {
 	nodes  map[piece.Node]*node
 	ends   []*end
 
+	hardware Hardware
+	inside   Inside
+
 	tables  map[string]*table
 	queries []*query
 	byID    map[ledger.JobID]*query

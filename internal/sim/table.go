@@ -18,6 +18,7 @@ type split struct {
 	site  *site
 	since int64 // the version that added it
 	rows  int64 // that it stands for
+	home  uint32
 }
 
 // pinned lists a version's splits at one site, or at all if that is nil.
@@ -28,12 +29,22 @@ func (t *table) pinned(version int64, at *site) []*split {
 // loads is the owner of every split.
 const loads = piece.Owner("load")
 
-// load adds a split, on three nodes if the site has so many. Those that are
-// down find it on their disks.
+// splitCopies is how many nodes hold a split, if its site has so many.
+const splitCopies = 3
+
+// load adds a split anywhere at a site.
 func (w *world) load(t *table, at *site, file piece.File, rows int64) {
-	t.splits = append(t.splits, &split{file, at, t.version, rows})
-	first := w.rng.IntN(len(at.nodes))
-	for i := range min(3, len(at.nodes)) {
-		at.nodes[(first+i)%len(at.nodes)].hold(loads, file, true)
+	t.add(at.nodes, w.rng.IntN(len(at.nodes)), file, rows)
+}
+
+// add puts a split on neighbours in a circle of a site's nodes. Those that are down find it on their disks.
+func (t *table) add(circle []*node, first int, file piece.File, rows int64) {
+	home := circle[first%len(circle)]
+	s := &split{File: file, site: home.site, since: t.version, rows: rows}
+	if t.splits = append(t.splits, s); len(circle) > splitCopies {
+		s.home = uint32(home.number + 1)
+	}
+	for i := range min(splitCopies, len(circle)) {
+		circle[(first+i)%len(circle)].hold(loads, file, true)
 	}
 }

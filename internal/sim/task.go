@@ -20,6 +20,8 @@ type run struct {
 	lead.Task
 	over    bool
 	fetched map[piece.Hash]bool // inputs that the node has for this task alone
+	// overhead is the processor seconds that fetching and checking them takes.
+	overhead float64
 
 	// next is what it does when due comes. While it is suspended, due is the time left until then.
 	next      func()
@@ -145,21 +147,24 @@ func (r *run) allInputs() []lead.Input {
 func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 	wait = nearDelay
 	for i, in := range r.allInputs() {
+		isSplit := r.Op == lead.Map && i < len(r.Inputs) && r.Stage.Sides[r.Side].Scan != nil
 		if r.disk[in.File.Hash] != nil && (r.Op != lead.Copy || r.verify(in.File.Hash)) {
+			wait = max(wait, r.read(r.node, in.File.Size, isSplit))
 			continue
 		}
-		found := slices.ContainsFunc(in.From, func(name piece.Node) bool {
+		from := slices.IndexFunc(in.From, func(name piece.Node) bool {
 			holder := r.nodes[name]
 			if holder.process != nil && (!holder.running() || !joined(holder, r.node)) {
-				wait = fetchPatience
+				wait = max(wait, fetchPatience)
 			}
 			return holder.running() && joined(holder, r.node) && holder.verify(in.File.Hash)
 		})
-		if !found {
+		if from < 0 {
 			return wait, lead.Lost
 		} else if !r.hasRoom(in.File) {
 			return wait, lead.Full
 		}
+		wait = max(wait, r.read(r.nodes[in.From[from]], in.File.Size, isSplit))
 		if i >= len(r.Inputs) {
 			r.hold(r.Owner, in.File, false)
 		} else {

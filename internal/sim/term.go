@@ -195,7 +195,7 @@ func (t *term) resolve(r lead.Resolve) {
 	for i, side := range r.Feed.Stage.Sides {
 		if side.Scan != nil {
 			for _, s := range t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site) {
-				splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows, Owner: loads})
+				splits[i] = append(splits[i], piece.Split{File: s.File, Rows: s.rows, Home: s.home, Owner: loads})
 			}
 			splits[i] = t.kernel.prune(r.Feed.Stage, i, t.site, splits[i])
 		}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"braid/internal/mesh/meshtest"
@@ -121,4 +122,22 @@ func TestALateDeletionSparesACopyThatWasConfirmedSince(t *testing.T) {
 			t.Errorf("file %d is held: %v", i, held)
 		}
 	}
+}
+
+// BenchmarkFetch gives the processor time of a fetch, at both ends together, which the simulator charges.
+func BenchmarkFetch(b *testing.B) {
+	c, from, to := meshtest.Start(b, "a/0", "a/1"), open(b, b.TempDir()), open(b, b.TempDir())
+	Serve(c.Mesh("a/0"), from)
+	h := put(b, from, "job", strings.Repeat("rows", 2<<20), false)
+	cpu := func() float64 {
+		var used syscall.Rusage
+		must(b, syscall.Getrusage(syscall.RUSAGE_SELF, &used))
+		return float64(used.Utime.Nano() + used.Stime.Nano())
+	}
+	before := cpu()
+	for b.Loop() {
+		must(b, to.Fetch(b.Context(), c.Mesh("a/1"), h, []piece.Node{"a/0"}))
+		must(b, to.Release(h.Owner, nil))
+	}
+	b.ReportMetric((cpu()-before)/float64(b.N)/float64(h.Size), "cpu-ns/B")
 }

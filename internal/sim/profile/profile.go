@@ -9,6 +9,7 @@
 package profile
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -27,6 +28,9 @@ type Profile struct {
 	Tables map[string][]Amount
 	Stages []*Stage
 	Jobs   map[string][]Plan
+	// SplitRows is the size of a split, and Loads how many bring a table to a site. Zero is as in the benchmark.
+	SplitRows float64
+	Loads     int
 
 	byID map[piece.ID]*Stage
 }
@@ -115,8 +119,8 @@ func (p *Profile) Prepare() error {
 			}
 			for site := 0; spec.Scan != nil && site < len(p.Sites); site++ {
 				all := p.Tables[spec.Scan.Table][site]
-				from, before := st.window(s, all)
-				side.read = append(side.read, all.Bytes*float64(before-from)/max(1, splits(all)))
+				from, before := st.window(s, p.splits(all))
+				side.read = append(side.read, all.Bytes*float64(before-from)/max(1, p.splits(all)))
 			}
 			side.keys = newKeys(st, s)
 		}
@@ -158,7 +162,7 @@ func (p *Profile) Reads(job string) (tables []string) {
 // Splits makes up a site's splits of a table.
 func (p *Profile) Splits(table string, at piece.Site) []piece.Split {
 	all := p.Tables[table][slices.Index(p.Sites, at)]
-	n := splits(all)
+	n := p.splits(all)
 	list, name := make([]piece.Split, int(n)), idOf(piece.Name(table, at))
 	for i := range list {
 		list[i] = piece.Split{File: source(mix(name, uint64(i)), all.Bytes/n), Rows: int64(all.Rows / n)}
@@ -169,13 +173,13 @@ func (p *Profile) Splits(table string, at piece.Site) []piece.Split {
 // Window stands for plan.Prune: of a site's splits, a scan reads these.
 func (p *Profile) Window(stage piece.ID, side int, at piece.Site) (from, before int) {
 	st := p.byID[stage]
-	return st.window(side, p.Tables[st.Spec.Sides[side].Scan.Table][slices.Index(p.Sites, at)])
+	return st.window(side, p.splits(p.Tables[st.Spec.Sides[side].Scan.Table][slices.Index(p.Sites, at)]))
 }
 
-func (st *Stage) window(side int, all Amount) (from, before int) {
+func (st *Stage) window(side int, splits float64) (from, before int) {
 	width := st.Sides[side].Window
 	start := (1 - width) * fraction(mix(idOf(st.Spec.ID), uint64(side)))
-	return int(start * splits(all)), int(math.Ceil(min(1, start+width) * splits(all)))
+	return int(start * splits), int(math.Ceil(min(1, start+width) * splits))
 }
 
-func splits(a Amount) float64 { return math.Ceil(a.Rows / splitRows) }
+func (p *Profile) splits(a Amount) float64 { return math.Ceil(a.Rows / cmp.Or(p.SplitRows, splitRows)) }
