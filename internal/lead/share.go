@@ -87,24 +87,34 @@ func (a *Job) divide(st *Stage, splits [][]piece.Split) {
 	st.resolved, st.all = true, sheaf{unmapped: len(st.batches)}
 }
 
+// batchSplits puts together splits that have one home, so that a node has all the input of a task. Every
+// lead divides the share alike, however the copies have moved since, because a split's home is in its load's list.
 func (st *Stage) batchSplits(side int, splits []piece.Split) {
 	var rows int64
+	byHome := map[uint32]int64{}
 	for _, split := range splits {
-		rows += weight(split)
+		rows, byHome[split.Home] = rows+weight(split), byHome[split.Home]+weight(split)
 	}
 	if st.converted == nil {
 		st.converted = map[piece.Hash]bool{}
 	}
-	batchFor := st.batcher(side, rows)
+	batchers := map[uint32]func(rows int64) *batch{}
 	for i, split := range splits {
 		if i > 0 && !slices.Equal(split.Hidden, splits[i-1].Hidden) {
-			batchFor = st.batcher(side, rows) // begins a new batch
+			clear(batchers) // begins new batches
+		}
+		home := split.Home
+		if byHome[home] < homeRows {
+			home = 0
+		}
+		if batchers[home] == nil {
+			batchers[home] = st.batcher(side, rows)
 		}
 		if split.InPlace() {
-			b := batchFor(weight(split) + inPlaceRows)
+			b := batchers[home](weight(split) + inPlaceRows)
 			b.inPlace = append(b.inPlace, piece.Split{File: split.File, Origin: split.Origin})
 		} else {
-			b := batchFor(weight(split))
+			b := batchers[home](weight(split))
 			b.splits, b.hidden, st.stored = append(b.splits, split.File), split.Hidden, st.stored+split.Size
 			if split.Origin != nil {
 				st.converted[split.Hash] = true
@@ -127,13 +137,15 @@ func (st *Stage) batchParts(side int, source *order.Source) {
 // Batches grow with the side's total, so that their number hardly does.
 func (st *Stage) batcher(side int, total int64) func(rows int64) *batch {
 	enough := min(max(batchRows, total/int64(st.feed.Limited().Batches)), mostBatchRows)
+	var open *batch
 	filled := enough
 	return func(rows int64) *batch {
 		if filled >= enough {
-			st.batches, filled = append(st.batches, &batch{side: side}), 0
+			open, filled = &batch{side: side}, 0
+			st.batches = append(st.batches, open)
 		}
 		filled += rows
-		return st.batches[len(st.batches)-1]
+		return open
 	}
 }
 

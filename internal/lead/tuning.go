@@ -56,6 +56,9 @@ const (
 	// batchRows is the least work worth a task of its own, and mostBatchRows the most that should
 	// keep a slot from other jobs. Between them a batch grows with its share. Chosen.
 	batchRows, mostBatchRows = 300_000, 16_000_000
+	// homeRows is the least that one node must have of a share to get batches of its own. Fetching
+	// fewer, which take about a megabyte, costs no more than another task would (journal/locality.md).
+	homeRows = batchRows / 4
 	// inPlaceRows is the cost of a request to a store, so that many small files make several tasks. Chosen.
 	inPlaceRows = batchRows / 64
 	// wideRow is the stored bytes for which a row counts once. Chosen.

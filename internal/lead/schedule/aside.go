@@ -51,12 +51,11 @@ func (d *dispatcher) startAside(a *job, open []*lead.Node) []*lead.Node {
 	return open
 }
 
-// beside picks one of the nodes, which must have the task's largest input unless that is little.
+// beside picks one of the nodes, which must have the task's input unless that is little.
 func (d *dispatcher) beside(w *work, nodes []*lead.Node) int {
-	largest := w.largest()
-	holders := d.Holders(largest.Hash)
-	at := slices.IndexFunc(nodes, func(n *lead.Node) bool { return slices.Contains(holders, n) })
-	if largest.Size <= littleInput {
+	near := d.nearest(w, d.Holders(w.largest().Hash))
+	at := slices.IndexFunc(nodes, func(n *lead.Node) bool { return slices.Contains(near, n) })
+	if w.bytes() <= littleInput || !w.ReadsBatches() && w.largest().Size <= littleInput {
 		return max(at, 0)
 	}
 	return at

@@ -176,12 +176,36 @@ func (w *work) largest() (largest piece.File) {
 	return largest
 }
 
-// localNode picks a free node that holds the task's largest input.
+// localNode picks a free node that holds the task's input.
 func (d *dispatcher) localNode(w *work, _ []*lead.Node) *lead.Node {
 	if w.isUnderWay() || !w.ReadsBatches() {
 		return nil
 	}
-	return d.idlest(d.Holders(w.largest().Hash), w.failedOn)
+	holders := d.Holders(w.largest().Hash)
+	if !slices.ContainsFunc(holders, d.isFree) { // as for most work, at most decisions
+		return nil
+	}
+	return d.idlest(d.nearest(w, holders), w.failedOn)
+}
+
+// nearest keeps those of the nodes that hold about as much of the work's input as any of them does. The home of a
+// batch has all of it. So do the other holders of its splits if those are of one load, until a repair scatters them.
+func (s *site) nearest(w *work, nodes []*lead.Node) (near []*lead.Node) {
+	held, most := make([]int64, len(nodes)), int64(0)
+	for f := range w.Inputs().All() {
+		for _, holder := range s.Holders(f.Hash) {
+			if i := slices.Index(nodes, holder); i >= 0 {
+				held[i] += f.Size
+				most = max(most, held[i])
+			}
+		}
+	}
+	for i, n := range nodes {
+		if most-held[i] <= max(littleInput, most/nearParts) {
+			near = append(near, n)
+		}
+	}
+	return near
 }
 
 // anyNode picks any free node, once the task has waited long enough for a local one.
@@ -192,13 +216,13 @@ func (d *dispatcher) anyNode(w *work, free []*lead.Node) *lead.Node {
 	return d.idlest(free, w.shunned(d.now))
 }
 
-// patience is how long a map or a cut waits for a node that has its largest input. That is as long as
-// fetching the file would take, so it loses at most twice what it would if it knew when a slot will be free.
+// patience is how long a map or a cut waits for a node that has its input. That is as long as
+// fetching it would take, so it loses at most twice what it would if it knew when a slot will be free.
 func (w *work) patience() time.Duration {
 	if w.bytes() <= littleInput {
 		return 0
 	}
-	return min(max(leastPatience, time.Duration(w.largest().Size)*fetchPace), mostPatience)
+	return min(max(leastPatience, time.Duration(w.bytes())*fetchPace), mostPatience)
 }
 
 // shunned is the node that the work last failed on. It goes back there only if no other comes free for a while.

@@ -157,7 +157,7 @@ func (c claim) victimFor(w *work, first *task) (victim *task) {
 	if first.Node() == shunned {
 		return nil
 	}
-	for _, n := range c.Holders(w.largest().Hash) {
+	for _, n := range c.nearest(w, c.Holders(w.largest().Hash)) {
 		for run := range n.Slotted().All() {
 			if r := taskOf(run); r.job() == first.job() && n != shunned && c.yields(r) && w.hasWaitedFor(r, c.now) {
 				victim = r

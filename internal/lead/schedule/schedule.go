@@ -28,8 +28,8 @@
 //
 // What the rule must remember goes in a job, a work or a task (below), and is updated in Hear. Its numbers go
 // in tuning.go. Show it at work in a file in testdata/slots, whose commands preempt_test.go lists. Then run
-// the tests of package sim, which fail if the lead refuses a proposal or if a job never ends. They cannot
-// show what locality is worth, since the simulator charges nothing for a site's own network.
+// the tests of package sim, which fail if the lead refuses a proposal or if a job never ends. Its
+// BenchmarkLocality shows what a rule does to the bytes that maps fetch.
 package schedule
 
 import (

@@ -49,6 +49,8 @@ const (
 	mostPatience = timeSlice
 	// littleInput, in bytes, is fetched without waiting. Chosen: 10 ms on a network of 1 Gbps.
 	littleInput = 1 << 20
+	// A node is as good as the one with most of a task's input if it lacks only one of nearParts of that. Chosen.
+	nearParts = 8
 	// retryAfter is how long work rests after a task of it has ended, and shunFor how long it
 	// then waits for another node than the one that it failed on. Chosen.
 	retryAfter, shunFor = 300 * time.Millisecond, time.Second
