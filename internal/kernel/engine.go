@@ -21,6 +21,7 @@ type engine struct {
 	db     *duck.DB
 	jail   string
 	jailed []string
+	reads  readLog
 	keys   map[piece.ID]string
 	memory int64
 	hidden []string // from programs
@@ -35,12 +36,16 @@ func (w *worker) openEngine() (*engine, error) {
 	if err := os.MkdirAll(jail, 0o700); err != nil {
 		return nil, err
 	}
-	db, err := duck.Open(w.settings(filepath.Join(w.dir, "spill")) +
-		"SET allowed_directories = " + sqltext.List([]string{jail}) + ";" + lockDown)
+	db, err := duck.Open(w.settings(filepath.Join(w.dir, "spill")) + "SET allowed_directories = " + sqltext.List([]string{jail}) + "; SET parquet_metadata_cache = false")
 	if err != nil {
 		return nil, errorf(Crash, "%v", err)
 	}
-	return &engine{db: db, jail: jail, memory: w.memory, keys: map[piece.ID]string{}}, nil
+	e := &engine{db: db, jail: jail, memory: w.memory, keys: map[piece.ID]string{}}
+	if err := errors.Join(db.WatchFiles(e.reads.note), db.Exec(lockDown)); err != nil {
+		db.Close()
+		return nil, errorf(Crash, "set up DuckDB: %v", err)
+	}
+	return e, nil
 }
 
 // engineLife is how many tasks an engine runs. It bounds what it gathers from them: types and keys.
@@ -77,7 +82,9 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 	switch {
 	case t.Stage == nil:
 	case t.Op == Map && t.Side >= 0 && t.Side < len(t.Stage.Sides):
-		return e.mapSide(t)
+		result, err := e.mapSide(t)
+		result.Read = e.reads.end()
+		return result, err
 	case t.Op == Combine:
 		return e.combine(t)
 	case t.Op == Reduce:

@@ -71,6 +71,7 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	e.reads.begin(splits)
 	var reads, alike []string
 	if len(splits) > 0 || len(t.Plain) == 0 {
 		reads = append(reads, e.readFields(splits, columns, nulls))

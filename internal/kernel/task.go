@@ -73,6 +73,9 @@ type Result struct {
 	Sample []piece.Mark
 	// Tight, from Map, estimates the size of its rows as a piece.
 	Tight int64
+	// Read, from a Map that scans a table, has the bytes of each of its Inputs that it read, in no order. No other
+	// byte bears on its rows. If it is empty, or has nothing for an input, that says nothing of what was read.
+	Read [][]piece.ByteRange
 	// CPU is the processor time that the child spent on it.
 	CPU time.Duration
 }

@@ -21,6 +21,9 @@ type Split struct {
 	Meets uint64 `cbor:"-" json:"-"`
 }
 
+// A ByteRange is a stretch of a file.
+type ByteRange struct{ From, Before int64 }
+
 // An Origin is one version of a file in a site's own store or shared folder.
 type Origin struct {
 	Name, Version string

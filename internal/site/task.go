@@ -167,16 +167,28 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	}
 	// Checking after the read leaves no moment at which a file can go bad unseen.
 	// It comes before the kernel's error, which a bad file may have caused.
-	for _, loan := range read {
-		w.tally.add(&t, Cost{Checked: loan.Size()})
-		if err := loan.Check(); err != nil {
-			return fmt.Errorf("check an input: %w", err)
-		}
+	if err := w.check(&t, read, result.Read); err != nil {
+		return err
 	}
 	if err != nil {
 		return err
 	}
 	return w.keep(t, result)
+}
+
+// check takes the ranges that were read of the first few files. The rest are checked whole, as all are if the task failed.
+func (w *Worker) check(t *lead.Task, loans []store.Loan, ranges [][]piece.ByteRange) error {
+	for i, loan := range loans {
+		var read []piece.ByteRange
+		if i < len(ranges) {
+			read = ranges[i]
+		}
+		checked, err := loan.CheckRanges(read)
+		if w.tally.add(t, Cost{Checked: checked}); err != nil {
+			return fmt.Errorf("check an input: %w", err)
+		}
+	}
+	return nil
 }
 
 // keep stores a task's outputs under the labels that the lead gave them.

@@ -42,6 +42,7 @@ func Open(dir string) (*Store, error) {
 		owned:    map[piece.Owner]map[piece.Hash]Hold{},
 		marks:    map[holdName]uint64{},
 		watchers: map[*watcher]bool{},
+		sums:     newSumCache(),
 	}
 	for _, step := range []func() error{s.checkFormat, s.clear, s.load} {
 		if err := step(); err != nil {

@@ -30,18 +30,34 @@ func (s *Store) BorrowFor(owner piece.Owner, hash piece.Hash) (Loan, bool) {
 	return loan, here
 }
 
-// Size is the file's.
-func (l Loan) Size() int64 { return l.entry.Size }
-
 // Check proves that whatever was read from Path since Borrow was the file. It is
 // not enough that the file is good now: a bad copy may have been read, found by
 // someone else, and replaced.
 func (l Loan) Check() error {
-	if err := l.store.Verify(l.entry.Hash); err != nil {
-		return err
+	_, err := l.CheckRanges(nil)
+	return err
+}
+
+// CheckRanges is Check for a reader that has read no other bytes than these, or any if there are
+// none. It says how many it checked. Damage elsewhere in the file is left for the scrub to find.
+func (l Loan) CheckRanges(read []piece.ByteRange) (checked int64, err error) {
+	s, e := l.store, l.entry
+	blocks, inside := touched(e.Size, read)
+	if sums := s.sumsOf(e); sums != nil && inside && len(read) > 0 {
+		var matches bool
+		checked, matches, err = sums.compare(l.Path, e.Size, blocks)
+		s.count.checked.Add(checked)
+		err = verdict(e, matches, err)
+	} else if sums, err = s.examine(e); err == nil {
+		if checked = e.Size; len(read) > 0 {
+			s.rememberSums(e, sums)
+		}
 	}
-	if l.store.find(l.entry.Hash) != l.entry {
-		return fmt.Errorf("verify %v: the copy that was read has been replaced: %w", l.entry.Hash, ErrMissing)
+	if err := s.dropIfBad(e, err); err != nil {
+		return checked, err
 	}
-	return nil
+	if s.find(e.Hash) != e {
+		return checked, fmt.Errorf("verify %v: the copy that was read has been replaced: %w", e.Hash, ErrMissing)
+	}
+	return checked, nil
 }

@@ -69,7 +69,7 @@ func (d *Draft) Commit(owner piece.Owner, durable bool) error {
 	if d.sum.file() != h.File {
 		return fmt.Errorf("store %v: %w", h.Hash, ErrCorrupt)
 	}
-	return d.store.admit(h, d.file.Name(), d.sum.digest())
+	return d.store.admit(h, d.file.Name(), d.sum.fast.finish())
 }
 
 // Discard removes whatever has not been committed.
@@ -95,16 +95,16 @@ func (s *Store) Adopt(owner piece.Owner, durable bool, path string) (piece.File,
 	if s.Free() == 0 {
 		return piece.File{}, fmt.Errorf("store %v (%d bytes): %w", h.Hash, h.Size, ErrFull)
 	}
-	return h.File, s.admit(h, path, sum.digest())
+	return h.File, s.admit(h, path, sum.fast.finish())
 }
 
 // admit holds a checked file. A sound copy that is here already is preferred,
 // because other owners' names lead to it.
-func (s *Store) admit(h Hold, path string, d *digest) error {
+func (s *Store) admit(h Hold, path string, sums blockSums) error {
 	defer s.lock(h.Hash)()
 	e, err := s.sound(h.Hash)
 	if err == nil && e == nil {
-		e = newEntry(h.File, d)
+		e = newEntry(h.File, sums.digest())
 		err = os.Rename(path, s.path(h.Hash))
 	}
 	if err == nil {
@@ -115,6 +115,9 @@ func (s *Store) admit(h Hold, path string, d *digest) error {
 			_ = os.Remove(s.path(h.Hash))
 		}
 		return fmt.Errorf("store %v: %w", h.Hash, classify(err))
+	}
+	if h.Durable { // as a split is
+		s.rememberSums(e, sums)
 	}
 	return nil
 }

@@ -73,6 +73,7 @@ type Store struct {
 	owned    map[piece.Owner]map[piece.Hash]Hold
 	marks    map[holdName]uint64 // the tickets of holds that may be deleted as surplus (surplus.go)
 	watchers map[*watcher]bool
+	sums     *sumCache
 	held     int64 // the bytes of files
 	size     int64 // the most that those and the free space have been
 }
@@ -198,6 +199,7 @@ func (s *Store) end(owner piece.Owner, hash piece.Hash) error {
 	last := len(s.files[hash].owners) == 0
 	if last {
 		s.held -= s.files[hash].Size
+		s.sums.Remove(s.files[hash])
 		delete(s.files, hash)
 	}
 	watchers := slices.Collect(maps.Keys(s.watchers))

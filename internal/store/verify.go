@@ -23,14 +23,14 @@ import (
 // guards against failing disks, not against forgery.
 type digest xxh3.Uint128
 
-// A summer takes a file's hash and its digest in one pass.
+// A summer takes a file's hash and its blocks' sums in one pass.
 type summer struct {
 	slow hash.Hash
-	fast *xxh3.Hasher
+	fast *blockSummer
 	size int64
 }
 
-func newSummer() *summer { return &summer{slow: sha256.New(), fast: xxh3.New()} }
+func newSummer() *summer { return &summer{slow: sha256.New(), fast: new(blockSummer)} }
 
 func (s *summer) Write(p []byte) (int, error) {
 	s.size += int64(len(p))
@@ -41,12 +41,12 @@ func (s *summer) file() piece.File {
 	return piece.File{Hash: piece.Hash(s.slow.Sum(nil)), Size: s.size}
 }
 
-func (s *summer) digest() *digest { return new(digest(s.fast.Sum128())) }
+const bufferSize = 4 * blockSize
 
-var buffers = sync.Pool{New: func() any { return new([128 << 10]byte) }}
+var buffers = sync.Pool{New: func() any { return new([bufferSize]byte) }}
 
 func copyBytes(w io.Writer, r io.Reader) (int64, error) {
-	buffer := buffers.Get().(*[128 << 10]byte)
+	buffer := buffers.Get().(*[bufferSize]byte)
 	defer buffers.Put(buffer)
 	// The wrappers hide ReadFrom and WriteTo, which would allocate buffers of their own.
 	return io.CopyBuffer(struct{ io.Writer }{w}, struct{ io.Reader }{r}, buffer[:])
@@ -69,9 +69,14 @@ func (s *Store) Verify(hash piece.Hash) error {
 	if e == nil {
 		return fmt.Errorf("verify %v: %w", hash, ErrMissing)
 	}
-	err := s.examine(e)
+	_, err := s.examine(e)
+	return s.dropIfBad(e, err)
+}
+
+// dropIfBad passes on the outcome of a check.
+func (s *Store) dropIfBad(e *entry, err error) error {
 	if isBad(err) {
-		defer s.lock(hash)()
+		defer s.lock(e.Hash)()
 		s.condemn(e, err)
 	}
 	return err
@@ -95,7 +100,7 @@ func (s *Store) sound(hash piece.Hash) (*entry, error) {
 	if e == nil {
 		return nil, nil
 	}
-	if err := s.examine(e); isBad(err) {
+	if _, err := s.examine(e); isBad(err) {
 		s.condemn(e, err)
 		return nil, nil
 	} else if err != nil {
@@ -107,8 +112,13 @@ func (s *Store) sound(hash piece.Hash) (*entry, error) {
 // isBad tells the file's faults from the node's, such as having too many files open.
 func isBad(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, ErrMissing) }
 
-func (s *Store) examine(e *entry) error {
-	matches, err := s.compare(e)
+// examine reads a whole file, and gives the sums of its blocks if it is sound.
+func (s *Store) examine(e *entry) (blockSums, error) {
+	sums, matches, err := s.compare(e)
+	return sums, verdict(e, matches, err)
+}
+
+func verdict(e *entry, matches bool, err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = ErrMissing
@@ -120,25 +130,27 @@ func (s *Store) examine(e *entry) error {
 	return fmt.Errorf("verify %v: %w", e.Hash, err)
 }
 
-func (s *Store) compare(e *entry) (matches bool, err error) {
+func (s *Store) compare(e *entry) (_ blockSums, matches bool, err error) {
 	s.mu.Lock()
 	known := e.digest
 	s.mu.Unlock()
 	if known != nil {
 		s.count.checked.Add(e.Size)
-		fast := xxh3.New()
+		fast := new(blockSummer)
 		err := readInto(fast, s.path(e.Hash))
-		return digest(fast.Sum128()) == *known, err
+		return fast.finish(), *fast.finish().digest() == *known, err
 	}
 	s.count.hashed.Add(e.Size)
 	sum := newSummer()
 	if err := readInto(sum, s.path(e.Hash)); err != nil || sum.file() != e.File {
-		return false, err
+		return nil, false, err
 	}
+	sums := sum.fast.finish()
+	known = sums.digest()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	e.digest = sum.digest()
-	return true, nil
+	e.digest = known
+	return sums, true, nil
 }
 
 // condemn drops a bad copy, unless it has been released or replaced meanwhile.
