@@ -90,7 +90,8 @@ func (c *Client) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*Loa
 	return &Load{res, c}, nil
 }
 
-// Put stores the load's index'th split, a Parquet file, on the site's nodes.
+// Put stores the load's index'th split, a Parquet file, on the site's nodes. The caller
+// adds its rows, partition and statistics to the result, for Commit.
 func (l *Load) Put(ctx context.Context, index int, split io.ReadSeeker) (*api.Split, error) {
 	sum := sha256.New()
 	size, err := io.Copy(sum, split)

@@ -140,7 +140,8 @@ func (st *Stage) batcher(side int, total int64) func(rows int64) *batch {
 	var open *batch
 	filled := enough
 	return func(rows int64) *batch {
-		if filled >= enough {
+		// Two of the largest splits would make a task twice as long as any should be.
+		if filled >= enough || filled+rows > mostBatchRows*3/2 {
 			open, filled = &batch{side: side}, 0
 			st.batches = append(st.batches, open)
 		}
