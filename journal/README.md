@@ -77,6 +77,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Loading](loading.md): the first identity of a file, its path and its bytes; tiny files cost a guess each, so they go in parallel lots
 - [Loading again](reloading.md): refuse a file that resembles a loaded one; heal and replace by swapping loads; compare with a bounded part of history
 - [Lists of splits](split-lists.md): files, pruned by load, page and split; a load's source files are listed at every site, since a digest cannot heal
+- [Maps where their splits lie](locality.md): batches by home node, and checks of only the blocks that were read
 - [How large a split is](split-size.md): it grows with its load, to 256 MB, once there is one for every slot; the reference night has 58,000
 - [Spreading and resuming a load](spread-loads.md): nodes read what they can prove is the loader's file, and the loader does the rest; a rerun is a new load that takes over stored splits
 - [Reading text strictly](strict-reading.md): Go parses and DuckDB only casts, at 1.2 times the CPU for CSV; two parsers would have been faster, but must agree for ever

@@ -32,8 +32,9 @@ for any seed and scale, and `sim/profile` plays the planner and the kernel from 
 - **Samples** are made up so that the real `sample` package finds the recorded sizes and overlaps in them.
 - **A task** costs its stage's measured time for each task and byte. What nodes use besides was 23 to 29 ms a task in five real runs of different sizes, and is
   charged so. Tasks slow down when more run than a machine has cores.
+- **Disks and the network inside a site** are queues, with a cost in processor time for each byte ([locality.md](locality.md#the-simulator)). The comparisons below were made before that.
 
-It leaves out: the deciders' own time; disks, memory and the network inside a site; probes and control traffic; how long a link takes to find its rate again; and
+It leaves out: the deciders' own time; memory; probes and control traffic; how long a link takes to find its rate again; and
 that a batch of 16 million rows may cost more for each row than one of half a million.
 
 ## Is it right?

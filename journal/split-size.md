@@ -34,6 +34,8 @@ maps 16 million rows with 256 MB for the slot (three runs each, on four cores of
 
 ## What it costs, and what the next redesign should know
 
+The first two points have since been dealt with ([locality.md](locality.md)).
+
 - The table leaves out fetching and checking. A map still fetches and hashes a whole split, so a filter that needs one row group of a large split now moves
   256 MB where it moved 8. Running the map where its split lies, with checks by row group, is what removes that.
 - That is why the limit is 256 MB: at the benchmark's 16 bytes a row it is the 16 million rows that the lead allows a task (`mostBatchRows`). So one task can be one split,
