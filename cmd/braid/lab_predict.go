@@ -16,7 +16,7 @@ import (
 
 func labPredictVerb() *cobra.Command {
 	var night sim.Night
-	var traced bool
+	var traced, each bool
 	var diskMB, portMbps float64
 	cmd := &cobra.Command{
 		Use:   "predict DIR",
@@ -34,6 +34,11 @@ bench/model.py writes them from the logs of a real run.`,
 			if err != nil {
 				return err
 			}
+			if each {
+				for _, job := range slices.Sorted(maps.Keys(p.Waits)) {
+					fmt.Printf("%s wait_s=%.2f\n", job, p.Waits[job].Seconds())
+				}
+			}
 			waits := slices.Sorted(maps.Values(p.Waits))
 			fmt.Printf("simulated: jobs=%d wan_mb=%.1f cpu_s=%.0f median_wait_s=%.2f makespan_s=%.2f scanned_mb=%d scan_fetched_mb=%d fetched_mb=%d written_mb=%d\n",
 				len(waits), float64(p.WANBytes)/1e6, p.CPU.Seconds(), waits[len(waits)/2].Seconds(), p.Makespan.Seconds(),
@@ -42,6 +47,7 @@ bench/model.py writes them from the logs of a real run.`,
 		},
 	}
 	flags := cmd.Flags()
+	flags.BoolVar(&each, "waits", false, "also print how long each job took")
 	flags.StringVar(&night.Placement, "placement", "", "the rule for every job, as for submit")
 	flags.IntVar(&night.Machine.Cores, "cores", 0, "of each machine (default: one for each slot)")
 	flags.IntVar(&night.Machine.Nodes, "nodes-per-machine", 0, "that share those cores (default: all)")

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/duck"
 	"braid/internal/piece"
 	"braid/internal/sqltext"
@@ -18,14 +19,15 @@ import (
 // as opening one costs more than a small task. SQL reaches only the jail, a
 // folder that holds the present task's splits and is emptied after it.
 type engine struct {
-	db     *duck.DB
-	jail   string
-	jailed []string
-	reads  readLog
-	keys   map[piece.ID]string
-	memory int64
-	hidden []string // from programs
-	tasks  int
+	db      *duck.DB
+	jail    string
+	jailed  []string
+	reads   readLog
+	filters []*bloom.Filter // of the present task
+	keys    map[piece.ID]string
+	memory  int64
+	hidden  []string // from programs
+	tasks   int
 	// disabled lists those of DuckDB's optimizers that are off.
 	disabled string
 	zone     string // empty for UTC
@@ -63,7 +65,7 @@ func (w *worker) withEngine(use func(*engine) error) (err error) {
 	}
 	w.engine.tasks++
 	err = use(w.engine)
-	if problem := w.engine.emptyJail(); problem != nil {
+	if problem := errors.Join(w.engine.emptyJail(), w.engine.closeFilters()); problem != nil {
 		return errorf(Disk, "clean up after a task: %v", problem)
 	}
 	return w.engine.explain(err)

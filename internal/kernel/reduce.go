@@ -22,7 +22,7 @@ func (e *engine) reduce(t *Task) (Result, error) {
 	}
 	label, _ := json.Marshal(columns) // strings and booleans cannot fail
 	file, coding := lane.NewWriter(t.output(0), label), lane.Tight
-	if t.Publish {
+	if t.Publish || t.Stage.Filter != nil { // the file is only read back
 		coding = lane.Quick
 	}
 	block, counts := lane.NewBlock(duck.Kinds(types...)), counted(columns, types)
@@ -34,6 +34,9 @@ func (e *engine) reduce(t *Task) (Result, error) {
 	})
 	if err == nil {
 		err = file.Close()
+	}
+	if err == nil && t.Stage.Filter != nil {
+		err = replaceWithFilter(file.Path, t.Stage.Filter)
 	}
 	out := Output{file.Path, file.Rows, piece.Fingerprint(sum)}
 	if err == nil && t.Publish {

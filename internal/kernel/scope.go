@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/kernel/bloom"
 	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
 	"braid/internal/piece"
@@ -48,7 +49,11 @@ func (s *scope) defineParts(name string, paths []string) error {
 
 func (s *scope) defineWholes(stages []piece.ID, paths map[piece.ID][]string) error {
 	for _, stage := range stages {
-		if err := s.defineParts(piece.WholeView(stage), paths[stage]); err != nil {
+		define, parts := s.defineParts, paths[stage]
+		if len(parts) > 0 && bloom.IsPart(parts[0]) {
+			define = s.engine.openFilter
+		}
+		if err := define(piece.WholeView(stage), parts); err != nil {
 			return err
 		}
 	}

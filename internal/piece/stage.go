@@ -24,6 +24,8 @@ type Stage struct {
 	Columns []Column // of Reduce
 	// Program, if set, runs between the stage's rows and its SQL.
 	Program *Program `json:",omitempty"`
+	// Filter, if set, makes the parts a Bloom filter of Reduce's rows.
+	Filter *Filter `json:",omitempty"`
 	// TimeZone names the zone in which all of the stage's SQL computes. Empty is UTC.
 	TimeZone string `json:",omitempty"`
 	// Single keeps all rows in one group, whatever their size.
@@ -54,7 +56,10 @@ type Side struct {
 
 // IsTagged reports whether the side's SQL may ask where its rows lie, by
 // braid_share() or braid_batch().
-func (s Side) IsTagged() bool { return strings.Contains(fmt.Sprint(s.Map, s.Key), "braid_") }
+func (s Side) IsTagged() bool {
+	sql := fmt.Sprint(s.Map, s.Key)
+	return strings.Count(sql, "braid_") > strings.Count(sql, InFilter)
+}
 
 // A Scan reads a table's pinned splits.
 type Scan struct {

@@ -30,25 +30,38 @@ func (r *run) checkSplit(t *testing.T) {
 	}
 }
 
-func TestBenchmarkJobsAreSplit(t *testing.T) {
-	t.Parallel()
+// A benchmark is the tables and jobs of one of bench's scenarios, with benchmarkShrink times fewer rows than at scale 1.
+type benchmark struct {
+	Name, Script string
+	Jobs         map[string]string
+}
+
+const benchmarkShrink = 1e4
+
+func benchmarks(t *testing.T) (all []benchmark) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		t.Skip("the benchmarks are written in Python, which is not installed")
 	}
-	var scenarios []struct {
-		Name, Script string
-		Jobs         map[string]string
+	check(t, json.Unmarshal(must(exec.Command("python3", "testdata/bench_jobs.py").Output()), &all))
+	return all
+}
+
+func (b benchmark) world(t *testing.T) *world {
+	w := newWorld(t, 3, b.Script)
+	for _, name := range must(w.rows("SELECT table_name FROM duckdb_tables() ORDER BY ALL")) {
+		w.spread(t, name[0], "hash(rowid) % 3", 1)
 	}
-	check(t, json.Unmarshal(must(exec.Command("python3", "testdata/bench_jobs.py").Output()), &scenarios))
-	for _, scenario := range scenarios {
-		w := newWorld(t, 3, scenario.Script)
-		for _, name := range must(w.rows("SELECT table_name FROM duckdb_tables() ORDER BY ALL")) {
-			w.spread(t, name[0], "hash(rowid) % 3", 1)
-		}
+	return w
+}
+
+func TestBenchmarkJobsAreSplit(t *testing.T) {
+	t.Parallel()
+	for _, scenario := range benchmarks(t) {
+		w := scenario.world(t)
 		for name, query := range scenario.Jobs {
 			t.Run(scenario.Name+"/"+name, func(t *testing.T) {
 				t.Parallel()
-				r := w.newRun(t, 1, 1e4)
+				r := w.newRun(t, 1, benchmarkShrink)
 				r.verify(t, query, false)
 				r.checkSplit(t)
 			})

@@ -58,6 +58,7 @@ type located struct {
 }
 
 type mapped struct {
+	stage   *piece.Stage
 	files   [][]string // by site
 	keys    []piece.Key
 	bytes   int64
@@ -195,7 +196,7 @@ func (r *run) inputs(side piece.Side, site int) (files []string) {
 }
 
 func (r *run) mapStage(stage *piece.Stage) {
-	m, seen := &mapped{files: make([][]string, r.sites), samples: make([]sample.Share, r.sites)}, piece.Observed{}
+	m, seen := &mapped{stage: stage, files: make([][]string, r.sites), samples: make([]sample.Share, r.sites)}, piece.Observed{}
 	for i, side := range stage.Sides {
 		sum, weights := piece.ObservedSide{}, map[string]int64{}
 		for site := range r.sites {

@@ -60,8 +60,8 @@ func TestSavingsAtAnySize(t *testing.T) {
 		{"copy", "SELECT max(note), max(receipt) FROM orders o LEFT JOIN (FROM bills WHERE id < 300) b USING (id)", "join on id at each site", 100},
 		{"sieve", "SELECT max(note), count(*) FROM orders o RIGHT JOIN (FROM bills WHERE batch = 3) b ON o.id = b.id AND note < receipt", "sift at each site", 200},
 		{"sieve below a group", `SELECT name, last FROM customers c LEFT JOIN (SELECT agent, max(note) AS last FROM orders GROUP BY ALL) ON agent = c.customer
-			WHERE credit < 100`, "sift at each site", 100},
-		{"wide columns last", "SELECT id, note, amount FROM orders JOIN bills USING (id) WHERE amount <> price", "at each site", 200},
+			WHERE credit < 5000`, "sift at each site", 200},
+		{"wide columns last", "SELECT id, note, amount FROM orders JOIN bills USING (id) WHERE amount <> price", "the keys of rows", 200},
 		{"having", "SELECT shelf, max(note) FROM orders GROUP BY ALL HAVING count(*) >= 50", "could qualify at each site", 100},
 	} {
 		t.Run(c.name, func(t *testing.T) { c.try(t, w, 1e6, 100) })

@@ -21,6 +21,9 @@ func (e Error) Error() string { return string(e) }
 
 // A DB is an instance of DuckDB in memory, with one thread and one connection.
 type DB struct {
+	// Filters are those that SQL can name to piece.InFilter.
+	Filters map[string]Filter
+
 	db      c.Database
 	conn    c.Connection
 	types   map[string]*Type
@@ -42,12 +45,13 @@ func Open(script string) (*DB, error) {
 			return nil, fmt.Errorf("open DuckDB: it has no setting %s", name)
 		}
 	}
-	db, message := &DB{types: map[string]*Type{}}, ""
+	db, message := &DB{Filters: map[string]Filter{}, types: map[string]*Type{}}, ""
 	if c.OpenExt("", &db.db, config, &message) == c.StateError {
 		return nil, fmt.Errorf("open DuckDB: %s", message)
 	}
 	c.Connect(db.db, &db.conn)
 	db.registerScan()
+	db.registerFilter()
 	if err := db.Exec(script); err != nil {
 		db.Close()
 		return nil, fmt.Errorf("set up DuckDB: %w", err)

@@ -55,9 +55,11 @@ const (
 
 // Semi-join filters.
 const (
-	// A filter has between so many hash values for each key. One row in that many passes wrongly, and
-	// each key costs about two bits more than the logarithm of it: from 6 to 14 bits.
-	leastHashesPerKey, mostHashesPerKey = 16, 4096
+	// A filter is planned to let between one row in coarsestFilter and one in finestFilter pass wrongly.
+	coarsestFilter, finestFilter = 16, 4096
+	// maxFilterBytes is what a node can keep in its page cache, once for all its slots. A filter of more
+	// than 480 million keys gets coarser to fit, and one of over 2 billion is partitioned (journal/cliffs.md).
+	maxFilterBytes = 1 << 30
 	// maxPassing is the greatest share of rows that a filter may be expected to pass. Counts
 	// of distinct values are too rough to believe in a smaller gain.
 	maxPassing = 0.6

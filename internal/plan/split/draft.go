@@ -20,6 +20,7 @@ type draft struct {
 	key     []term // empty if there is one group
 	steps   []string
 	warning string
+	filter  *piece.Filter // if its output is one
 }
 
 // A term is one column of a draft's key.
@@ -242,7 +243,7 @@ func (s *splitter) settled(f flow) flow {
 func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	d, b := f.draft, f.branches[0]
 	c := closed{sides: d.sides, output: f.likelyBytes(), warning: d.warning}
-	c.Stage = piece.Stage{Reduce: sqltext.Query(b.rows), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0, TimeZone: s.TimeZone}
+	c.Stage = piece.Stage{Reduce: sqltext.Query(b.rows), Wholes: b.wholes, Columns: columns, Single: len(d.key) == 0, Filter: d.filter, TimeZone: s.TimeZone}
 	read := 1.0
 	for i, side := range d.sides {
 		c.Sides, read = append(c.Sides, d.finish(side)), read+side.likely

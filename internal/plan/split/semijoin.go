@@ -8,12 +8,13 @@ import (
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
+	"braid/internal/sqltext"
 )
 
 var semiJoinFilter = &rule.Rule{
 	Name: "semi-join-filter",
-	Why: "Short hashes of one input's keys are broadcast, and the other input drops the rows whose hash is not among them " +
-		"before it is shuffled. A row that passes wrongly only finds no partner in the join.",
+	Why: "A Bloom filter of one input's keys is broadcast, and the other input drops the rows that fail it before it is " +
+		"shuffled. A row that passes wrongly only finds no partner in the join. So a filter of very many keys can be coarse.",
 	Before: `SELECT max(note), count(*) FROM orders o RIGHT JOIN (FROM bills WHERE batch = 3) b ON o.id = b.id AND note < receipt`,
 	After: `SELECT max(note), count(*) FROM (FROM orders WHERE hash(id) % 65536 IN (SELECT hash(id) % 65536 FROM bills WHERE batch = 3)) o
 		RIGHT JOIN (FROM bills WHERE batch = 3) b ON o.id = b.id AND note < receipt`,
@@ -74,34 +75,58 @@ func (s *splitter) filterBySemiJoin(j join, below bool) (filtered join, cost flo
 
 func hashesAlike(p rel.Pair) bool { return rel.HashesAlike(p.Left.Type) }
 
-// A keyFilter is the set of hash(key) % size of one input's rows. It is sorted and its gaps are
-// coded, which takes fewer bytes than a Bloom filter that passes as many rows wrongly.
+// A keyFilter holds hash(key) % Hashes of one input's rows. It is a Bloom filter, unless it is
+// large: then its rows are the hashes themselves, which are read by ranges.
 type keyFilter struct {
 	broadcast
-	size   uint64
+	piece.Filter
 	passes rel.Size // the share of rows
 }
 
 func (v keyFilter) hash(key []*rel.Column) *rel.Expr {
-	return rel.Cast(rel.SQL(fmt.Sprint("? % ", v.size), rel.Call("hash", rel.Refs(key)...)), "BIGINT")
+	return rel.Cast(rel.SQL(fmt.Sprint("? % ", v.Hashes), rel.Call("hash", rel.Refs(key)...)), "BIGINT")
 }
 
 // newKeyFilter collects the hashes of an input's keys, to filter so many bytes of the other.
 func (s *splitter) newKeyFilter(j join, input int, pairs []rel.Pair, bytes float64) (v keyFilter) {
 	f, key := s.close(j.in[input]), keys(pairs, input)
 	count := rel.Groups(f.size, key)
-	// With so many hash values a key, one row in that many passes wrongly. Twice
-	// as many halve those rows, and cost each key one more bit at every site.
-	hashesPerKey := min(max(s.moved(bytes)*math.Ln2/s.broadcastCost(max(count.Rows, 1)/8), leastHashesPerKey), mostHashesPerKey)
-	v.size = 1 << int(math.Round(math.Log2(min(max(count.Rows, manyKeys)*hashesPerKey, 1<<60))))
+	// It is best that one row in so many passes wrongly: to halve those rows would cost each key about one more bit at every site.
+	oneIn := min(max(s.moved(bytes)*math.Ln2/s.broadcastCost(max(count.Rows, 1)/8), coarsestFilter), finestFilter)
+	v.Hashes = piece.FilterHashes << int(math.Round(math.Log2(min(max(count.Rows, manyKeys)*oneIn, 1<<60))))
+	v.MostBytes = maxFilterBytes
 	hash := &rel.Column{Name: "sieve", Type: "BIGINT", Def: v.hash(key)}
-	hash.Distinct, hash.Width = count.Rows, (math.Log2(hashesPerKey)+2)/8
+	hash.Distinct, hash.Width = count.Rows, (math.Log2(oneIn*piece.FilterHashes)+2)/8
 	hashes := f.query([]*rel.Column{hash}, computing([]*rel.Column{hash}, []*rel.Column{hash}), "")
 	hashes.size = count
-	v.broadcast = s.collect(&hashes, "the keys of "+source(f), hashes.columns, true)
+	what := "the keys of " + source(f)
+	v.broadcast = s.collectFilter(&hashes, what, v.Filter)
+	wrongly := v.FalsePositives(hashes.size.Rows)
+	if v.large {
+		v.broadcast = s.collect(&hashes, what, hashes.columns, true)
+		v.large, wrongly = true, hashes.size.Rows/float64(v.Hashes)
+	}
 	possible := max(1, values(key), values(keys(pairs, 1-input)))
-	v.passes = hashes.size.Times(rel.Exactly(1 / possible)).Plus(rel.Exactly(1 / hashesPerKey)).AtMost(1)
+	v.passes = hashes.size.Times(rel.Exactly(1 / possible)).Plus(rel.Exactly(wrongly)).AtMost(1)
 	return v
+}
+
+// collectFilter is collect for hashes that are to be a Bloom filter. Only keys that have been
+// counted make that large, since a guess is often far too high and the other way is far dearer.
+func (s *splitter) collectFilter(hashes *flow, what string, filter piece.Filter) (g broadcast) {
+	rows, combine := s.aggregatePartially(*hashes, hashes.columns, nil)
+	f := s.exchange(rows, "gather "+what, hashes.columns, combine).query(hashes.columns, "DISTINCT "+list(hashes.columns), "")
+	id := s.closeAs(f.edit(func(d *draft) { d.filter = &filter }), declare(f.columns))
+	if sides := s.Observed[id].Sides; len(sides) > 0 { // and it stays that, so that no choice changes later
+		hashes.size = rel.Exactly(0)
+		for _, side := range sides {
+			hashes.size = hashes.size.Plus(rel.Exactly(float64(side.Rows)))
+		}
+		g.large = hashes.size.Rows*piece.LeastFilterBits/8 > maxFilterBytes
+	}
+	g.whole = branch{rows: piece.WholeView(id), wholes: []piece.ID{id}}
+	g.bytes = hashes.size.Rows * filter.BitsPerKey(hashes.size.Rows) / 8
+	return g
 }
 
 // values guesses how many values a key has before any filter.
@@ -138,14 +163,15 @@ func (s *splitter) through(v keyFilter, f flow, key []*rel.Column, below bool, a
 // passing keeps those rows of a stored flow whose keys are in the filter.
 func (s *splitter) passing(v keyFilter, f flow, key []*rel.Column, applied *rule.Trace) (flow, bool) {
 	out, hash := f.columns, v.hash(key)
-	if v.large {
-		hashed := &rel.Column{Name: "mesh", Type: "BIGINT", Def: hash}
-		key, hash = []*rel.Column{hashed}, rel.Ref(hashed)
-		f = f.query(slices.Concat(out, key), computing(slices.Concat(out, key), key), "")
+	if !v.large {
+		return f.needing(v.whole.wholes).where(rel.Call(piece.InFilter, rel.SQL(sqltext.Quote(v.whole.rows)), hash)), true
 	}
+	hashed := &rel.Column{Name: "mesh", Type: "BIGINT", Def: hash}
+	key = []*rel.Column{hashed}
+	f = f.query(slices.Concat(out, key), computing(slices.Concat(out, key), key), "")
 	f, ok := s.meet(f, v.broadcast, meeting{"sift", key, v.parts.columns, out,
 		func(rows, copied string, _ ...*rel.Expr) string { // any site's copy of a hash will do
-			return fmt.Sprintf("SELECT %s FROM %s WHERE %s IN (SELECT sieve FROM %s)", list(out), rows, hash, copied)
+			return fmt.Sprintf("SELECT %s FROM %s WHERE %s IN (SELECT sieve FROM %s)", list(out), rows, hashed, copied)
 		}}, applied)
 	return s.close(f), ok
 }

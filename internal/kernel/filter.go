@@ -1,0 +1,71 @@
+package kernel
+
+import (
+	"errors"
+	"math"
+	"os"
+
+	"braid/internal/kernel/bloom"
+	"braid/internal/kernel/lane"
+	"braid/internal/piece"
+)
+
+// fewKeys are too few for their range to tell how many the other parts of a filter have.
+const fewKeys = 100
+
+// replaceWithFilter turns a file of distinct hashes into its part of a Bloom filter. The part
+// depends on those hashes alone, so the rows' fingerprint is the filter's too.
+func replaceWithFilter(path string, spec *piece.Filter) error {
+	var keys int64
+	least, greatest := uint64(math.MaxUint64), uint64(0)
+	err := eachHash(path, func(hash uint64) { keys, least, greatest = keys+1, min(least, hash), max(greatest, hash) })
+	if err != nil {
+		return err
+	}
+	all := float64(keys)
+	if keys > fewKeys { // hashes are spread evenly
+		all *= float64(spec.Hashes) / float64(greatest-least)
+	}
+	part := bloom.NewPart(keys, least, greatest, spec.BitsPerKey(all))
+	if err := eachHash(path, part.Add); err != nil {
+		return err
+	}
+	return os.WriteFile(path, part.Bytes(), 0o600)
+}
+
+func eachHash(path string, use func(uint64)) error {
+	file, err := lane.Open(path)
+	if err != nil {
+		return err
+	}
+	var reader lane.Reader
+	for _, extent := range file.Blocks {
+		block, err := reader.Read(extent)
+		if err != nil {
+			return err
+		}
+		for _, hash := range block.Lanes[1].Ints[:block.Rows] { // the first lane marks NULLs
+			use(uint64(hash))
+		}
+	}
+	return nil
+}
+
+// openFilter lets the present task's SQL test hashes against a filter.
+func (e *engine) openFilter(name string, paths []string) error {
+	filter, err := bloom.Open(paths)
+	if err != nil {
+		return errorf(Input, "%v", err)
+	}
+	e.db.Filters[name], e.filters = filter, append(e.filters, filter)
+	return nil
+}
+
+func (e *engine) closeFilters() (err error) {
+	for _, filter := range e.filters {
+		err = errors.Join(err, filter.Close())
+	}
+	clear(e.db.Filters)
+	e.filters = nil
+	return err
+}
