@@ -65,6 +65,7 @@ var ruleTests = map[string]ruleTest{
 	"having-threshold":     {nearMiss: "SELECT shelf, max(note) FROM orders GROUP BY shelf HAVING count(*) <= 50"},
 	"grouping-sets-rollup": {nearMiss: "SELECT shelf, item, sum(price) FROM orders GROUP BY shelf, ROLLUP (item)"},
 	"two-level-distinct":   {nearMiss: "SELECT price, count(DISTINCT note) FROM orders GROUP BY price"},
+	"quantile-by-sorting":  {nearMiss: "SELECT shelf, median(DISTINCT price) FROM orders GROUP BY shelf"},
 	"quantile-bracketing":  {nearMiss: "SELECT median(DISTINCT price) FROM orders"},
 
 	"rank-limit-pushdown": {nearMiss: "SELECT item, id FROM orders QUALIFY row_number(ORDER BY note) OVER (PARTITION BY item ORDER BY id DESC ROWS 5 PRECEDING) <= 2"},

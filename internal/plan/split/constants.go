@@ -78,6 +78,10 @@ const (
 	// tiles is how many equal runs a batch's values of one key are summed up as, to bracket a
 	// quantile. About two runs' worth of the values must then be sent.
 	tiles = 128
+	// maxHeldValues of one key take 32 MB, which is half of what DuckDB has in the smallest slot.
+	maxHeldValues = 4e6
+	// maxFractionLength keeps the product of a quantile's fraction and a count of rows within a DECIMAL.
+	maxFractionLength = 16
 	// maxTerms of a scan's filter are settled by statistics. That is more than most filters have, and keeps a stage small.
 	maxTerms = 8
 	// maxListed constants of an IN are compared with statistics. A longer list would triple the size of a stage.

@@ -17,11 +17,10 @@ type bundle struct {
 	operands   []*rel.Column
 	distinct   bool
 	summed     bool // its rows are states
-	quantile   bool
+	quantile   bool // its rows are values, each with a weight
 
 	flow
 	combine string
-	unpack  func(rows string) string // if the rows are not sent as they are
 }
 
 // bundles divides a Group's aggregates. If apart is set, each quantile is alone.
@@ -62,7 +61,13 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 	if f, ok := s.regroup(f, n.CommonKeys()); ok && f.holds(statesOf(n.Aggregates)) {
 		return grouped(n, f, (*rel.Aggregate).Merged)
 	} else if ok {
-		return grouped(n, f, (*rel.Aggregate).Call)
+		var sorted []sortedQuantile
+		for _, a := range n.Aggregates {
+			if q, ok := bySorting(a, a.Filter); ok && len(n.Sets) == 0 && s.mayNotFit(f, f.size) {
+				sorted = append(sorted, q)
+			}
+		}
+		return s.groupedBySorting(n, f, sorted, (*rel.Aggregate).Call)
 	}
 	all := bundles(n, false)
 	if slices.ContainsFunc(all, func(b bundle) bool { return b.summed || b.distinct }) {
@@ -254,29 +259,34 @@ func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 		return s.rollUp(n, all)
 	}
 	values := map[*rel.Aggregate]*rel.Expr{}
+	var sorted []sortedQuantile
 	for i, b := range all {
-		own := rel.SQL(fmt.Sprint("bundle = ", i))
-		if b.unpack != nil {
-			rows[i] = b.unpack(rows[i])
+		for _, a := range b.aggregates {
+			filter := a.Filter
+			if own := rel.SQL(fmt.Sprint("bundle = ", i)); len(all) > 1 && filter == nil {
+				filter = own
+			} else if len(all) > 1 {
+				filter = rel.And(own, filter)
+			}
+			switch q, sortable := bySorting(a, filter); {
+			case b.summed:
+				values[a] = a.Merged()
+			case sortable && (b.quantile || len(n.Sets) == 0 && s.mayNotFit(f, b.size)):
+				q.weighted = b.quantile
+				sorted = append(sorted, q)
+			case b.quantile:
+				rows[i] = fmt.Sprintf("(SELECT * EXCLUDE (weight), unnest(range(weight)) AS copy FROM %s)", rows[i])
+				fallthrough
+			default:
+				values[a] = a.CallWhere(filter)
+			}
 		}
 		if len(all) > 1 {
 			rows[i] = fmt.Sprintf("(SELECT *, %d AS bundle FROM %s)", i, rows[i])
-		}
-		for _, a := range b.aggregates {
-			switch {
-			case b.summed:
-				values[a] = a.Merged()
-			case len(all) == 1:
-				values[a] = a.Call()
-			case a.Filter == nil:
-				values[a] = a.CallWhere(own)
-			default:
-				values[a] = a.CallWhere(rel.And(own, a.Filter))
-			}
 		}
 	}
 	if len(key) == 0 && !s.fits(f) && !rel.All(all, func(b bundle) bool { return b.summed || b.quantile }) {
 		f = f.edit(func(d *draft) { d.warning = "an aggregate that needs all values, with no key to divide them by" })
 	}
-	return grouped(n, f.reading(nil, unionOf(rows)), func(a *rel.Aggregate) *rel.Expr { return values[a] })
+	return s.groupedBySorting(n, f.reading(nil, unionOf(rows)), sorted, func(a *rel.Aggregate) *rel.Expr { return values[a] })
 }

@@ -9,22 +9,25 @@ import (
 	"braid/internal/plan/rule"
 )
 
-// fraction gives the place, from 0 to 1, of the value that an exact quantile picks.
+// picksByRank reports whether an aggregate is an exact quantile of a column, or a list of them.
+func picksByRank(a *rel.Aggregate) bool {
+	if a.Distinct || len(a.Order) > 0 || len(a.Args) == 0 || a.Args[0].Column == nil {
+		return false
+	}
+	typ := a.Args[0].Column.Type
+	return (rel.IsPlain(typ) || rel.IsFloat(typ)) && slices.Contains([]string{"median", "quantile", "quantile_cont", "quantile_disc"}, a.Function)
+}
+
+// fraction gives the place, from 0 to 1, of the value that an exact quantile picks, if it can be bracketed.
 func fraction(a *rel.Aggregate) (float64, bool) {
-	if a.Distinct || a.Filter != nil || len(a.Order) > 0 || len(a.Args) == 0 || a.Args[0].Column == nil {
+	if !picksByRank(a) || a.Filter != nil {
 		return 0, false
 	}
-	if typ := a.Args[0].Column.Type; !rel.IsPlain(typ) && !rel.IsFloat(typ) {
-		return 0, false
-	}
-	switch a.Function {
-	case "median":
+	if a.Function == "median" {
 		return 0.5, true
-	case "quantile", "quantile_cont", "quantile_disc":
-		place, err := strconv.ParseFloat(a.Args[len(a.Args)-1].Value, 64)
-		return place, err == nil && place >= 0
 	}
-	return 0, false
+	place, err := strconv.ParseFloat(a.Args[len(a.Args)-1].Value, 64)
+	return place, err == nil && place >= 0
 }
 
 // The brackets. Each tile of a batch has a least value, a greatest and a count.
@@ -39,12 +42,6 @@ FROM (SELECT %[1]s%[2]s, ntile(%[3]d) OVER (%[4]s ORDER BY %[2]s) AS tile FROM %
 min(high) FILTER (WHERE by_high >= least(total, total * %[2]g + 3)) AS high
 FROM (SELECT *, sum(weight) OVER (%[3]s) AS total, sum(weight) OVER (%[3]s ORDER BY low) AS by_low,
 sum(weight) OVER (%[3]s ORDER BY high) AS by_high FROM %[4]s) GROUP BY ALL`
-
-	// Taking away one least and one greatest value leaves a median as it was.
-	trimSQL = `(SELECT * REPLACE (CASE WHEN %[1]s IS NULL OR low = high THEN 1 WHEN %[1]s IN (low, high) THEN weight + 1 -
-min(weight) FILTER (WHERE %[1]s IN (low, high)) OVER (%[2]s) ELSE weight END AS weight)
-FROM (SELECT *, min(%[1]s) OVER (%[2]s) AS low, max(%[1]s) OVER (%[2]s) AS high
-FROM (SELECT * EXCLUDE (weight), CAST(sum(weight) AS BIGINT) AS weight FROM %[3]s GROUP BY ALL)))`
 )
 
 var quantileBracketing = &rule.Rule{
@@ -59,10 +56,7 @@ var quantileBracketing = &rule.Rule{
 // clamp fills the bundle of one quantile. Large picks the rows of the keys that get brackets.
 func (s *splitter) clamp(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle {
 	s.applied.Add(quantileBracketing)
-	value, partition := b.aggregates[0].Args[0].Column, ""
-	if len(n.Keys) > 0 {
-		partition = "PARTITION BY " + rel.List(n.Keys)
-	}
+	value, partition := b.aggregates[0].Args[0].Column, partitionBy(n.Keys)
 	brackets := s.brackets(n.Keys, b.aggregates[0], f.where(large), partition)
 	columns := slices.Concat(n.Keys, b.operands)
 	f = f.needing(brackets.wholes).then(columns, func(rows string) string {
@@ -75,12 +69,6 @@ func (s *splitter) clamp(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle 
 	})
 	weight := &rel.Column{Name: "weight", Type: "BIGINT", Def: rel.Call("count_star")}
 	b.flow, b.combine = s.aggregatePartially(f, columns, []rel.State{{Column: weight, Merge: rel.SQL("CAST(sum(weight) AS BIGINT)")}})
-	b.unpack = func(rows string) string {
-		if b.aggregates[0].Function == "median" {
-			rows = fmt.Sprintf(trimSQL, value, partition, rows)
-		}
-		return fmt.Sprintf("(SELECT %s, unnest(range(weight)) AS copy FROM %s)", rel.List(columns), rows)
-	}
 	return b
 }
 

@@ -20,7 +20,7 @@ var Rules = []*rule.Rule{
 	existsLimit, inlineJoin, semiJoinFilterBelowAggregation, broadcastJoin, semiJoinFilter,
 	eagerAggregation, eagerDistinct, lateMaterialization, partitionedBroadcast, skewJoin,
 	// Aggregation: see group.
-	partialAggregation, topKThreshold, havingThreshold, groupingSetsRollup, twoLevelDistinct, quantileBracketing,
+	partialAggregation, topKThreshold, havingThreshold, groupingSetsRollup, twoLevelDistinct, quantileBracketing, quantileBySorting,
 	// Windows and sorts.
 	rankLimitPushdown, limitPushdown,
 }
