@@ -38,6 +38,9 @@ type Range struct {
 	From, Before Key
 }
 
+// A file has at most MostHeavy marks that are Heavy, each of at least LeastHeavy rows.
+const MostHeavy, LeastHeavy = 16, 8
+
 // A Mark is one key of a sample.
 //
 // Every node draws the same lot for a key, so samples agree on which keys they
@@ -47,4 +50,7 @@ type Mark struct {
 	Side int
 	Lot  uint32 // a uniform hash of the key
 	Rows int64  // how many rows of the sampled file have this key
+	// Heavy says that the key's lot left it out of the sample, and that it is marked only because it is among the file's
+	// MostHeavy commonest. Else a key with a thousandth of the rows, which may be gigabytes, would mostly go unseen.
+	Heavy bool `cbor:",omitempty"`
 }

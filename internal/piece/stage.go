@@ -119,13 +119,24 @@ type ObservedSide struct {
 	Hot []Mark
 }
 
-// HotShare of a side's rows on one key is worth mapping again for, by another plan.
-const HotShare = 0.05
+// A key is worth mapping again for, by another plan, if it has HotShare of a side's rows, or HotBytes. So
+// many bytes take one slot a minute and a half to reduce, and the slowest link over three minutes to carry.
+const HotShare, HotBytes = 0.05, 1 << 30
 
-// Skewed reports whether some key has that share.
-func (s ObservedSide) Skewed() bool {
-	return len(s.Hot) > 0 && float64(s.Hot[0].Rows) >= HotShare*float64(s.Rows)
+// Weigh gives a key's share of the side's rows, and its bytes.
+func (s ObservedSide) Weigh(key Mark) (share, bytes float64) {
+	share = float64(key.Rows) / float64(max(1, s.Rows))
+	return share, share * float64(s.Bytes)
 }
+
+// Warrants reports whether a key is worth another plan.
+func (s ObservedSide) Warrants(key Mark) bool {
+	share, bytes := s.Weigh(key)
+	return share >= HotShare || bytes >= HotBytes
+}
+
+// Skewed reports whether some key is.
+func (s ObservedSide) Skewed() bool { return len(s.Hot) > 0 && s.Warrants(s.Hot[0]) }
 
 // A Demand is a guess, from statistics alone, at what a stage must move.
 type Demand struct {

@@ -163,6 +163,7 @@ func Observe(sides int, shares []Share) []piece.ObservedSide {
 			}
 		}
 		slices.SortFunc(o.Hot, func(a, b piece.Mark) int { return cmp.Or(cmp.Compare(b.Rows, a.Rows), bytes.Compare(a.Key, b.Key)) })
+		o.Hot = o.Hot[:min(len(o.Hot), mostHot)]
 	}
 	return observed
 }

@@ -38,7 +38,7 @@ type Mark struct {
 	Key   piece.Key
 	Lot   uint32
 	Rows  int64 // its own, once combined
-	Bytes int64 // that it stands for
+	Bytes int64 // that it stands for; 0 if it was marked only for being heavy
 }
 
 // tally gathers one key's marks from several files.
@@ -55,6 +55,17 @@ func priority(rows int64, lot uint32) float64 {
 // Merge sums up a side's files. If the side combines, a key that has one row in
 // each file will have one row in all.
 func Merge(files []File, combines bool) Side {
+	side := merge(files, combines)
+	side.Marks = slices.DeleteFunc(side.Marks, func(m Mark) bool { return m.Bytes == 0 && m.Rows > 1 && !side.isHeavy(m) })
+	return side
+}
+
+// isHeavy reports whether a key could be this share's part of piece.HotBytes.
+func (s Side) isHeavy(m Mark) bool {
+	return m.Rows > 1 && float64(m.Rows)*float64(s.Bytes) >= heavyBytes*float64(s.Rows)
+}
+
+func merge(files []File, combines bool) Side {
 	var side Side
 	var mappedRows int64
 	for _, f := range files {
@@ -64,7 +75,7 @@ func Merge(files []File, combines bool) Side {
 	if mappedRows == 0 {
 		return side
 	}
-	keys, floor := gather(files)
+	keys, unlucky, floor := gather(files)
 	own := func(t tally) int64 {
 		if combines && t.Rows == 1 {
 			return 1
@@ -84,7 +95,7 @@ func Merge(files []File, combines bool) Side {
 	side.Bytes = int64(float64(side.Mapped) * float64(side.Rows) / float64(mappedRows))
 
 	if n := marksFor(side.Bytes, keys); len(keys) > n {
-		keys, floor = keys[:n], priority(keys[n].Rows, keys[n].Lot)
+		keys, unlucky, floor = keys[:n], append(unlucky, keys[n:]...), priority(keys[n].Rows, keys[n].Lot)
 	}
 	var total float64
 	for _, t := range keys {
@@ -93,20 +104,31 @@ func Merge(files []File, combines bool) Side {
 	side.Floor = floor
 	for _, t := range keys {
 		share := standsFor(t, floor) / total
-		side.Marks = append(side.Marks, Mark{Key: t.Key, Lot: t.Lot, Rows: own(t), Bytes: int64(share * float64(side.Bytes))})
+		side.Marks = append(side.Marks, Mark{Key: t.Key, Lot: t.Lot, Rows: own(t), Bytes: max(1, int64(share*float64(side.Bytes)))})
+	}
+	unlucky = slices.DeleteFunc(unlucky, func(t tally) bool { return t.Rows < piece.LeastHeavy })
+	slices.SortStableFunc(unlucky, func(a, b tally) int { return cmp.Compare(b.sum, a.sum) })
+	for _, t := range unlucky[:min(len(unlucky), piece.MostHeavy)] {
+		side.Marks = append(side.Marks, Mark{Key: t.Key, Lot: t.Lot, Rows: t.sum})
 	}
 	return side
 }
 
-// Thin keeps the best n of one file's marks, which are still a sample of it.
+// Thin keeps the best n of one file's marks, which are still a sample of it, and the heaviest of the rest.
 func Thin(marks []piece.Mark, n int) []piece.Mark {
 	if len(marks) <= n {
 		return marks
 	}
-	best := slices.SortedStableFunc(slices.Values(marks), func(a, b piece.Mark) int {
+	marks = slices.SortedStableFunc(slices.Values(marks), func(a, b piece.Mark) int {
 		return cmp.Compare(priority(b.Rows, b.Lot), priority(a.Rows, a.Lot))
 	})
-	return slices.Clone(best[:n])
+	rest := slices.DeleteFunc(marks[n:], func(m piece.Mark) bool { return m.Rows < piece.LeastHeavy })
+	slices.SortStableFunc(rest, func(a, b piece.Mark) int { return cmp.Compare(b.Rows, a.Rows) })
+	rest = rest[:min(len(rest), piece.MostHeavy)]
+	for i := range rest {
+		rest[i].Heavy = true
+	}
+	return slices.Concat(marks[:n], rest)
 }
 
 // marksFor is how many of these keys, from the first, should describe so many bytes.
@@ -119,12 +141,14 @@ func marksFor(size int64, keys []tally) (n int) {
 }
 
 // gather lists, best first, the keys that every file holding them must have
-// marked, and returns the priority that this took.
-func gather(files []File) (keys []tally, floor float64) {
+// marked, and returns the priority that this took. The other marked keys are unlucky.
+func gather(files []File) (keys, unlucky []tally, floor float64) {
 	for _, f := range files {
 		lowest, rows := math.Inf(1), int64(0)
 		for _, m := range f.Marks {
-			lowest, rows = min(lowest, priority(m.Rows, m.Lot)), rows+m.Rows
+			if !m.Heavy {
+				lowest, rows = min(lowest, priority(m.Rows, m.Lot)), rows+m.Rows
+			}
 		}
 		if 0 < rows && rows < f.Rows {
 			floor = max(floor, lowest)
@@ -143,12 +167,17 @@ func gather(files []File) (keys []tally, floor float64) {
 			}
 		}
 	}
-	keys = slices.DeleteFunc(keys, func(t tally) bool { return t.priority < floor })
+	keys = slices.DeleteFunc(keys, func(t tally) bool {
+		if t.priority < floor && t.Rows > 1 {
+			unlucky = append(unlucky, t)
+		}
+		return t.priority < floor
+	})
 	slices.SortFunc(keys, func(a, b tally) int {
 		if a.priority != b.priority {
 			return cmp.Compare(b.priority, a.priority)
 		}
 		return bytes.Compare(a.Key, b.Key)
 	})
-	return keys, floor
+	return keys, unlucky, floor
 }

@@ -126,6 +126,33 @@ func TestAGlimpseShowsOnlyAKeyThatIsHotThroughout(t *testing.T) {
 	}
 }
 
+// A key with a thousandth of 2 TB has drawn the worst lot, and the lead keeps few marks of each file.
+func TestAKeyIsHotByItsBytesWhateverItsLot(t *testing.T) {
+	observe := func(bytes int64, heavyRows int64) (whole, glimpsed piece.ObservedSide) {
+		var files []sample.File
+		for i := range uint64(20) {
+			f := span(i*1e6, i*1e6+20_000)
+			f.Marks = append(f.Marks, piece.Mark{Key: key(1 << 50), Lot: math.MaxUint32, Rows: heavyRows})
+			f.Bytes, f.Marks = bytes/20, sample.Thin(f.Marks, 32)
+			files = append(files, f)
+		}
+		side := sample.Merge(files, false)
+		var total int64
+		for _, m := range side.Marks {
+			total += m.Bytes
+		}
+		near(t, "the bytes that the marks stand for", total, bytes, 0.001)
+		glimpse, _ := sample.Glimpse(files[:4], len(files), false)
+		return sample.Observe(1, []sample.Share{{side}})[0], sample.Observe(1, []sample.Share{{glimpse}})[0]
+	}
+	if whole, glimpsed := observe(2e12, 20); !whole.Skewed() || !glimpsed.Skewed() || !slices.Equal(whole.Hot[0].Key, key(1<<50)) {
+		t.Errorf("with 2 GB, hot keys are %+v, and in a glimpse %+v", whole.Hot, glimpsed.Hot)
+	}
+	if whole, glimpsed := observe(2e11, 20); whole.Skewed() || glimpsed.Skewed() {
+		t.Errorf("with 200 MB, hot keys are %+v, and in a glimpse %+v", whole.Hot, glimpsed.Hot)
+	}
+}
+
 func TestLongKeysInTerabytesStillFitInAMessage(t *testing.T) {
 	const keys, keyBytes = 300_000, 250
 	file := sample.File{Rows: keys, Bytes: 2e12}

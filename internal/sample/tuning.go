@@ -1,5 +1,7 @@
 package sample
 
+import "braid/internal/piece"
+
 // These are all of the package's constants. "By hand" means that no measurement chose the value.
 
 // How many groups.
@@ -28,6 +30,10 @@ const (
 const (
 	// A key is worth a new plan if it has the bytes of hotGroups groups, and at least leastHot bytes.
 	hotGroups, leastHot = 4, 2 << 20
-	// A glimpse keeps the keys that have one row in rarest, and lightest bytes.
+	// mostHot keys are named to the planner, which writes them into SQL. A plan must stay under 16 MiB, even with keys of 1 KiB.
+	mostHot = 256
+	// heavyBytes at a site keep a key in its sample whatever its lot. Sixteen sites with less could not make it hot.
+	heavyBytes = piece.HotBytes / 16
+	// A glimpse keeps the keys that have one row in rarest and lightest bytes, or else heavyBytes.
 	rarest, lightest = 512, 64 << 10
 )

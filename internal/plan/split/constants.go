@@ -37,6 +37,9 @@ const (
 	manyKeys = 1000
 	// fewGroups of an aggregation cannot be shared out evenly among the sites.
 	fewGroups = 64
+	// reshuffleShare of a side on one hot key is worth one more shuffle of all its rows. The cluster's
+	// links together carry some hundred times what one slot reduces.
+	reshuffleShare = 0.01
 	// maxBranches is how many Maps a shared tree may cost each reader. A larger one is stored once.
 	maxBranches = 4
 )

@@ -87,7 +87,7 @@ func (s *splitter) group(n *rel.Node, f flow) flow {
 		return direct
 	}
 	large := rel.True
-	if hot, _ := s.hotKeys(direct); n.SizeFrom(f.size).Rows >= fewGroups {
+	if hot := s.hotKeys(direct).keys; n.SizeFrom(f.size).Rows >= fewGroups {
 		if len(hot) == 0 {
 			return direct
 		}

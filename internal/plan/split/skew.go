@@ -9,27 +9,34 @@ import (
 	"braid/internal/plan/rule"
 )
 
-// isSkewed reports whether the flow's stage has been seen to have a hot key.
+// isSkewed reports whether the flow's stage has been seen to have a key so hot that it
+// is better to shuffle all rows once more, by another key.
 func (s *splitter) isSkewed(f flow) bool {
-	keys, _ := s.hotKeys(f)
-	return len(keys) > 0
+	return s.hotKeys(f).share >= reshuffleShare
 }
 
-// hotKeys lists the keys that would send much of a side to one reducer, and
-// gives the bytes that they have.
-func (s *splitter) hotKeys(f flow) (keys []piece.Key, bytes float64) {
-	worst := 0.0
+// A hotSet is the keys that would send much of a side to one reducer.
+type hotSet struct {
+	keys  []piece.Key
+	bytes float64 // of all
+	share float64 // of its side, that the heaviest has
+}
+
+// hotKeys is empty unless one of them is worth another plan.
+func (s *splitter) hotKeys(f flow) (hot hotSet) {
+	skewed := false
 	for _, side := range f.draft.sides {
 		seen := s.seen[side.name()]
 		for _, mark := range s.hot[piece.Name(f.draft.finish(side))] {
-			share := float64(mark.Rows) / float64(max(1, seen.Rows))
-			keys, bytes, worst = append(keys, mark.Key), bytes+share*float64(seen.Bytes), max(worst, share)
+			share, bytes := seen.Weigh(mark)
+			hot = hotSet{append(hot.keys, mark.Key), hot.bytes + bytes, max(hot.share, share)}
+			skewed = skewed || seen.Warrants(mark)
 		}
 	}
-	if worst < piece.HotShare || bytes < stageBytes {
-		return nil, 0
+	if !skewed || hot.bytes < stageBytes {
+		return hotSet{}
 	}
-	return keys, bytes
+	return hot
 }
 
 // hasKey gives the condition that a row of the flow's first side has one of the keys.
@@ -55,19 +62,19 @@ func (s *splitter) aroundHotKeys(j join, in [2]flow, kept [2]bool) (flow, bool) 
 		return flow{}, false
 	}
 	for x := range in {
-		hot, bytes := s.hotKeys(in[x])
-		if j.cold || len(hot) == 0 || kept[x] || kept[1-x] || !j.canBroadcast(1-x) && !j.canRecall(1-x) {
+		hot := s.hotKeys(in[x])
+		if j.cold || len(hot.keys) == 0 || kept[x] || kept[1-x] || !j.canBroadcast(1-x) && !j.canRecall(1-x) {
 			continue
 		}
 		cold, warm := j, j
 		cold.cold = true
 		for i, f := range j.in {
-			f, isHot := s.stored(f), s.hasKey(in[i], hot)
+			f, isHot := s.stored(f), s.hasKey(in[i], hot.keys)
 			cold.in[i], warm.in[i] = f.where(rel.Not(isHot)), f.where(isHot)
 		}
-		warm.in[1-x].size = rel.Exactly(float64(len(hot)))
+		warm.in[1-x].size = rel.Exactly(float64(len(hot.keys)))
 		partners := s.collect(&warm.in[1-x], "the partners of hot keys", nil, j.ignoresDuplicates(1-x))
-		if s.wholeCost(partners) > bytes {
+		if s.wholeCost(partners) > hot.bytes {
 			continue // both inputs are hot, and the join's output dwarfs either
 		}
 		s.applied.Add(skewJoin)
