@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -35,6 +36,8 @@ var shapes = []shape{
 		"*", "", "k"},
 }
 
+var folds = map[string]piece.Fold{"sum": piece.Sum, "min": piece.Min, "max": piece.Max, "bool_or": piece.Max}
+
 // stage makes the shape's stage, and splits of so many rows.
 func (s shape) stage(r *rig, splits, rows int) (stage *piece.Stage, inputs []string) {
 	table := func(n int) string {
@@ -45,6 +48,10 @@ func (s shape) stage(r *rig, splits, rows int) (stage *piece.Stage, inputs []str
 	if s.combine != "" {
 		side.Map += " GROUP BY " + s.key
 		side.Combine = "SELECT " + s.combine + " FROM input GROUP BY " + s.key
+		for term := range strings.SplitSeq(s.combine, ", ") {
+			function, _, _ := strings.Cut(term, "(")
+			side.Folds = append(side.Folds, cmp.Or(folds[function], piece.GroupBy))
+		}
 		stage.Reduce = "SELECT " + s.combine + " FROM side0 GROUP BY " + s.key
 	}
 	for term := range strings.SplitSeq(s.key, ",") {

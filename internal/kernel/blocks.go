@@ -23,11 +23,12 @@ func counted(columns []piece.Column, types []*duck.Type) (counts []bool) {
 }
 
 func openAll(paths []string) (files []*lane.File, err error) {
-	files = make([]*lane.File, len(paths))
-	for i, path := range paths {
-		if files[i], err = lane.Open(path); err != nil {
+	for _, path := range paths {
+		joined, err := lane.OpenJoined(path)
+		if err != nil {
 			return nil, errorf(Input, "%v", err)
 		}
+		files = append(files, joined...)
 	}
 	return files, nil
 }
@@ -41,6 +42,16 @@ func blocksOf(files []*lane.File, side int) (blocks []lane.Extent) {
 		}
 	}
 	return blocks
+}
+
+// runsOf lists the blocks of a side in each file that has any.
+func runsOf(files []*lane.File, side int) (runs [][]lane.Extent) {
+	for i := range files {
+		if blocks := blocksOf(files[i:i+1], side); len(blocks) > 0 {
+			runs = append(runs, blocks)
+		}
+	}
+	return runs
 }
 
 func newFiles(t *Task) []*lane.Writer {

@@ -1,10 +1,13 @@
 package kernel
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"sort"
 
 	"braid/internal/kernel/lane"
+	"braid/internal/piece"
 )
 
 func (e *engine) combine(t *Task) (Result, error) {
@@ -13,10 +16,9 @@ func (e *engine) combine(t *Task) (Result, error) {
 		return Result{}, err
 	}
 	files := newFiles(t)
-	for i := range t.Stage.Sides {
-		if blocks := blocksOf(inputs, i); len(blocks) > 0 {
-			out := &pieceWriter{side: i, files: files, finder: newFinder(t.Bounds)}
-			if err := e.combineSide(t, blocks, out); err != nil {
+	for side := range t.Stage.Sides {
+		if runs := runsOf(inputs, side); len(runs) > 0 {
+			if err := e.combineSide(t, side, runs, files); err != nil {
 				return Result{}, err
 			}
 		}
@@ -24,61 +26,109 @@ func (e *engine) combine(t *Task) (Result, error) {
 	return closeAll(files)
 }
 
-func (e *engine) combineSide(t *Task, blocks []lane.Extent, out *pieceWriter) error {
-	side := &t.Stage.Sides[out.side]
-	k, err := e.newKeyed(side)
+func (e *engine) combineSide(t *Task, side int, runs [][]lane.Extent, files []*lane.Writer) error {
+	f, err := e.formOf(&t.Stage.Sides[side])
 	if err != nil {
 		return err
 	}
-	s, rows := &scope{engine: e}, "input"
-	if err := s.defineRows("input", side.Columns, blocks); err != nil {
-		return err
+	out := &pieceWriter{quick: t.Op == Cut, side: side, files: files, bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
+	sorted := e.newSorter(t, f)
+	defer sorted.removeSpills()
+	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil && t.Op != Cut
+	if f.merges {
+		err = sorted.merge(runs, out.add)
+	} else if err = e.combineBySQL(t, &t.Stage.Sides[side], f, slices.Concat(runs...), sorted.add); err == nil {
+		err = sorted.finish(out.add)
 	}
-	if program := t.Stage.Program; program != nil && program.Combiner != "" {
-		if s, err = s.throughCombiner(t, blocks); err != nil {
-			return err
-		}
-	}
-	if side.Combine != "" {
-		rows = "(" + shaped(side.Columns, side.Combine) + ")"
-	}
-	out.pending = withoutKeys(k.block)
-	sorted := &sorter{rows: k.block, expected: int(s.sources[0].Rows), runBytes: runBytes(e.memory), path: out.files[0].Path + ".runs"}
-	if err := s.stream(fmt.Sprintf("SELECT *, %s FROM %s", k.key, rows), k.types, k.block, sorted.spillIfFull); err != nil {
-		return err
-	}
-	if err := sorted.finish(out.add); err != nil {
+	if err != nil {
 		return err
 	}
 	return out.flush()
 }
 
-// A pieceWriter takes one side's rows in key order, and writes each to its group's piece.
+// combineBySQL is for the sides that cannot be merged. It gives keyed rows, in any order.
+func (e *engine) combineBySQL(t *Task, side *piece.Side, f form, blocks []lane.Extent, each func(*lane.Block) error) error {
+	within, err := e.withinSQL(side, t.Keys)
+	if err != nil {
+		return err
+	}
+	defineInput := func(s *scope, name string) error {
+		err := s.defineRows("all_"+name, side.Columns, blocks)
+		s.define(name, "FROM all_"+name+" WHERE "+within)
+		return err
+	}
+	s, rows := &scope{engine: e}, "FROM input"
+	if err := defineInput(s, "input"); err != nil {
+		return err
+	}
+	if program := t.Stage.Program; program != nil && program.Combiner != "" {
+		if s, err = s.throughCombiner(t, defineInput); err != nil {
+			return err
+		}
+	}
+	if side.Combine != "" {
+		rows = shaped(side.Columns, side.Combine)
+	}
+	return s.streamKeyed(side, f, rows, each)
+}
+
+// withinSQL is the condition that a row's key lies in a range.
+func (e *engine) withinSQL(side *piece.Side, keys piece.Range) (string, error) {
+	if len(keys.From)+len(keys.Before) == 0 {
+		return "true", nil
+	}
+	key, err := e.keySQL(side)
+	within := fmt.Sprintf("%s >= from_hex('%x')", key, keys.From)
+	if len(keys.Before) > 0 {
+		within += fmt.Sprintf(" AND %s < from_hex('%x')", key, keys.Before)
+	}
+	return within, err
+}
+
+// A pieceWriter takes one side's rows in key order, folds them, and writes each to its group's piece.
 type pieceWriter struct {
 	side    int
 	files   []*lane.Writer
-	finder  *finder
+	bounds  piece.Bounds
+	folder  lane.Folder
 	group   int
+	quick   bool
 	pending *lane.Block
 }
 
-func (w *pieceWriter) add(b *lane.Block) error {
-	keys := keysOf(b)
-	for lo, hi := 0, 0; lo < b.Rows; lo = hi {
-		g := w.finder.group(keys.At(lo))
-		hi = lo + sort.Search(b.Rows-lo, func(i int) bool { return w.finder.group(keys.At(lo+i)) > g })
-		if g != w.group || isFull(w.pending) {
+func (w *pieceWriter) add(rows lane.Sorted) error {
+	few := min(windowRows, 1+blockBytes/4*rows.Block.Rows/(rows.Block.Size()+1))
+	for len(rows.Order) > 0 {
+		if g := w.bounds.Group(rows.Key(0)); g != w.group || isFull(w.pending) || w.quick && w.pending.Rows >= sortedRows {
 			if err := w.flush(); err != nil {
 				return err
 			}
+			w.group = g
 		}
-		w.group = g
-		w.pending.Append(b, lo, hi)
+		if w.quick {
+			few = min(few, sortedRows)
+		}
+		n := min(few, len(rows.Order))
+		for w.folder.Folds != nil && n < min(len(rows.Order), lane.MaxRows-blockRows) && rows.Tied[n] {
+			n++ // so that the key becomes one row
+		}
+		if w.group < len(w.bounds) {
+			n = sort.Search(n, func(i int) bool { return bytes.Compare(rows.Key(i), w.bounds[w.group]) >= 0 })
+		}
+		var some lane.Sorted
+		if some, rows = rows.Split(n); w.folder.Folds != nil {
+			w.folder.Fold(w.pending, some)
+		} else {
+			w.pending.Gather(some.Block, some.Order)
+		}
 	}
 	return nil
 }
 
 func (w *pieceWriter) flush() error {
 	defer w.pending.Reset()
+	if w.quick {
+		return w.files[w.group].Write(w.side, w.pending, lane.Quick)
+	}
 	return w.files[w.group].Write(w.side, w.pending, lane.Tight)
 }

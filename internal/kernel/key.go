@@ -2,10 +2,8 @@ package kernel
 
 import (
 	"fmt"
-	"slices"
 
 	"braid/internal/kernel/duck"
-	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 )
 
@@ -51,24 +49,3 @@ func (e *engine) keySQL(side *piece.Side) (sql string, err error) {
 	}
 	return sql, err
 }
-
-// keyed is a side's columns and then its key, which takes two lanes: a flag
-// that is never set, and the bytes.
-type keyed struct {
-	key   string // SQL
-	types []*duck.Type
-	block *lane.Block
-}
-
-func (e *engine) newKeyed(side *piece.Side) (k keyed, err error) {
-	if k.key, err = e.keySQL(side); err != nil {
-		return k, err
-	}
-	k.types, err = typesOf(e.db, append(slices.Clip(side.Columns), piece.Column{Type: "BLOB"}))
-	k.block = lane.NewBlock(duck.Kinds(k.types...))
-	return k, err
-}
-
-func keysOf(b *lane.Block) *lane.Lane { return &b.Lanes[len(b.Lanes)-1] }
-
-func withoutKeys(b *lane.Block) *lane.Block { return lane.NewBlock(b.Kinds()[:len(b.Lanes)-2]) }

@@ -9,29 +9,36 @@ import (
 
 func (e *engine) mapSide(t *Task) (Result, error) {
 	side := &t.Stage.Sides[t.Side]
-	k, err := e.newKeyed(side)
+	f, err := e.formOf(side)
 	if err != nil {
 		return Result{}, err
 	}
-	file, counts, sample := lane.NewWriter(t.output(0), nil), counted(side.Columns, k.types), newSampler(t.Side)
+	sorted, counts, sample := e.newSorter(t, f), counted(side.Columns, f.types), newSampler(t.Side, f)
+	defer sorted.removeSpills()
 	var sum uint64
-	flush := func() error {
-		defer k.block.Reset()
-		sum += k.block.Sum(counts)
-		sample.add(k.block)
-		return file.Write(t.Side, k.block, lane.Quick)
-	}
 	if side.Scan != nil || len(t.Inputs) > 0 {
-		if err := e.mapRows(t, side, k, flush); err != nil {
-			return Result{}, err
-		}
+		err = e.mapRows(t, side, f, func(b *lane.Block) error {
+			sum += b.Sum(counts)
+			sample.try(b)
+			return sorted.add(b)
+		})
 	}
-	result := Result{Outputs: []Output{{file.Path, file.Rows, piece.Fingerprint(sum)}}}
+	if err != nil {
+		return Result{}, err
+	}
+	out := &sortedWriter{file: lane.NewWriter(t.output(0), nil), tag: t.Side, pending: f.newKeyedBlock(), see: sample.add}
+	if err := sorted.finish(out.add); err != nil {
+		return Result{}, err
+	}
+	if err := out.close(); err != nil {
+		return Result{}, err
+	}
+	result := Result{Outputs: []Output{{out.file.Path, out.file.Rows, piece.Fingerprint(sum)}}}
 	result.Sample, result.Tight = sample.finish()
-	return result, file.Close()
+	return result, nil
 }
 
-func (e *engine) mapRows(t *Task, side *piece.Side, k keyed, flush func() error) error {
+func (e *engine) mapRows(t *Task, side *piece.Side, f form, each func(*lane.Block) error) error {
 	s, err := e.mapScope(t, side)
 	rows := shaped(side.Columns, side.Map)
 	if program := t.Stage.Program; program != nil && err == nil {
@@ -41,7 +48,7 @@ func (e *engine) mapRows(t *Task, side *piece.Side, k keyed, flush func() error)
 	if err != nil {
 		return err
 	}
-	return s.fill("SELECT *, "+k.key+" FROM ("+rows+")", k.types, k.block, flush)
+	return s.streamKeyed(side, f, rows, each)
 }
 
 func (e *engine) mapScope(t *Task, side *piece.Side) (*scope, error) {

@@ -27,6 +27,9 @@ func duckMemory(slot int64) int64 { return max(slot/2, slot-400<<20, 64<<20) }
 // runBytes is how much a sorter holds before it spills.
 func runBytes(slot int64) int { return int(min(max(slot/16, 8<<20), 128<<20)) }
 
+// mergeBytes is how much a merge holds of all its runs. It is enough for the pieces of seven sites.
+func mergeBytes(slot int64) int { return int(min(max(slot/8, 64<<20), 256<<20)) }
+
 // tuneCollector returns memory that must be kept alive. Untouched, it takes no
 // pages, but it makes Go keep one task's pages for the next.
 func tuneCollector(slot int64) []byte {

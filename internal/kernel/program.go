@@ -127,13 +127,13 @@ func readLines(lines io.Reader, file *lane.Writer) error {
 }
 
 // throughCombiner refuses new keys, which might belong to another group.
-func (s *scope) throughCombiner(t *Task, before []lane.Extent) (*scope, error) {
+func (s *scope) throughCombiner(t *Task, defineInput func(*scope, string) error) (*scope, error) {
 	command := t.Stage.Program.Combiner
 	after, err := s.through(t, step{"combiner", command, fmt.Sprintf(sortedLines, "input"), "input"})
 	if err != nil {
 		return nil, err
 	}
-	if err := after.defineRows("original", ProgramColumns(), before); err != nil {
+	if err := defineInput(after, "original"); err != nil {
 		return nil, err
 	}
 	types, err := typesOf(s.engine.db, ProgramColumns()[:1])

@@ -107,6 +107,7 @@ func (r *rig) rollup(table string) *piece.Stage {
 		Scan:    &piece.Scan{Columns: r.columns(table)},
 		Map:     "SELECT k, count(*) AS n, sum(v) AS total, max(tag) AS tag FROM input GROUP BY k",
 		Combine: sums + "input GROUP BY k",
+		Folds:   []piece.Fold{piece.GroupBy, piece.Sum, piece.Sum, piece.Max},
 		Key:     []piece.KeyTerm{{Expr: "k"}},
 	}
 	side.Columns = r.columns("WITH input AS (" + table + ") " + side.Map)
@@ -144,31 +145,6 @@ func TestRollupEqualsOneRun(t *testing.T) {
 	}
 	equal(t, r.rows("FROM read_parquet(%s)", sqltext.List(parts)),
 		r.rows("SELECT k, count(*), sum(v), max(tag) FROM (%s) GROUP BY k ORDER BY k", all))
-}
-
-func TestTwoRoundsOfCutsGiveThePiecesOfNone(t *testing.T) {
-	r := newRig(t, Config{})
-	stage := r.literal(fmt.Sprintf(readings, 0, 150000), piece.KeyTerm{Expr: "k"})
-	other := r.literal("SELECT 'row ' || range AS note, range * 10 AS k FROM range(9000)", piece.KeyTerm{Expr: "k"})
-	stage.Sides = append(stage.Sides, other.Sides...)
-	first := r.run(Task{Op: Map, Stage: stage})
-	mapped := paths(first, r.run(Task{Op: Map, Stage: stage, Side: 1}), first)
-	bounds := boundsOf(first.Sample, len(first.Sample)/4)[:3]
-	want := paths(r.run(Task{Op: Combine, Stage: stage, Inputs: mapped, Bounds: bounds}))
-	for i, half := range paths(r.run(Task{Op: Cut, Stage: stage, Inputs: mapped, Bounds: bounds[1:2], Keyed: true})) {
-		for j, slice := range paths(r.run(Task{Op: Cut, Stage: stage, Inputs: []string{half}, Bounds: bounds[2*i : 2*i+1]})) {
-			got := paths(r.run(Task{Op: Combine, Stage: stage, Inputs: []string{slice}}))[0]
-			for side := range stage.Sides {
-				read := *stage
-				read.Reduce, read.Columns = fmt.Sprint("FROM side", side), stage.Sides[side].Columns
-				a := r.run(Task{Op: Reduce, Stage: &read, Inputs: []string{got}}).Outputs[0]
-				b := r.run(Task{Op: Reduce, Stage: &read, Inputs: want[2*i+j:][:1]}).Outputs[0]
-				if a.Rows == 0 || a.Rows != b.Rows || a.Sum != b.Sum {
-					t.Errorf("group %d, side %d: got %+v, want %+v", 2*i+j, side, a, b)
-				}
-			}
-		}
-	}
 }
 
 func TestEveryTypeSurvivesBetweenStages(t *testing.T) {

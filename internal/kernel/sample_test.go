@@ -3,6 +3,7 @@ package kernel
 import (
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"testing"
 
@@ -11,23 +12,28 @@ import (
 )
 
 func TestSampleHasTheKeysOfGreatestPriority(t *testing.T) {
-	s, counts := newSampler(3), map[string]int64{}
-	b := lane.NewBlock([]lane.Kind{lane.Flag, lane.Bytes})
+	s, counts := newSampler(3, form{}), map[string]int64{}
+	b := form{}.newKeyedBlock()
 	for i := range uint32(3 * blockRows) {
-		key := binary.BigEndian.AppendUint32(nil, i%(1+i%7*9000))
-		counts[string(key)]++
-		keysOf(b).Add(key)
-		if b.Rows++; b.Rows == blockRows {
-			s.add(b)
-			b.Reset()
+		counts[string(binary.BigEndian.AppendUint32(nil, i%(1+i%7*9000)))]++
+	}
+	for _, key := range slices.Sorted(maps.Keys(counts)) {
+		for range counts[key] {
+			keysOf(b).Add([]byte(key))
+			if b.Rows++; b.Rows == sortedRows {
+				s.add(b)
+				b.Reset()
+			}
 		}
 	}
+	s.count(s.last, s.lastRows)
+	s.trim(maxMarks)
 	var want []piece.Mark
 	for key, rows := range counts {
 		want = append(want, piece.Mark{Key: piece.Key(key), Side: 3, Lot: lotOf(lane.Hash([]byte(key))), Rows: rows})
 	}
 	slices.SortFunc(want, func(a, b piece.Mark) int { return cmp.Compare(priority(b), priority(a)) })
-	equal(t, s.trim(maxMarks), want[:maxMarks])
+	equal(t, s.kept, want[:maxMarks])
 }
 
 func TestFingerprintsAddUpAndSeeEveryChange(t *testing.T) {

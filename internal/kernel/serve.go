@@ -125,8 +125,6 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		err = w.execute(req.Statement, rep)
 	case req.Call != nil:
 		err = w.call(req.Call, rep)
-	case req.Task != nil && req.Task.Op == Cut:
-		rep.Result, err = cut(req.Task)
 	case req.Task != nil:
 		return w.withEngine(func(e *engine) error { rep.Result, err = e.run(req.Task, req.Hidden); return err })
 	case req.Read != nil:

@@ -1,132 +1,118 @@
 package kernel
 
 import (
-	"bytes"
 	"os"
-	"slices"
-	"sort"
 
-	"braid/internal/kernel/duck"
 	"braid/internal/kernel/lane"
-)
-
-const (
-	// A merge holds a stretch of each run.
-	stretchRows, stretchBytes = 4096, 256 << 10
 )
 
 // A sorter orders keyed rows, in runs on disk if they are many.
 type sorter struct {
-	rows     *lane.Block // the caller appends here
-	expected int         // rows, at most
-	runBytes int         // are sorted at once
-	order    lane.Sorter
-	path     string
-	file     *lane.Writer
-	runs     int
+	merger
+	rows     *lane.Block
+	runBytes int // are sorted at once
+	spilled  [][]lane.Extent
 }
 
-// spillIfFull is called after each append.
-func (s *sorter) spillIfFull() error {
-	const perRow = 36 // in lane.Sorter
-	size := s.rows.Size() + perRow*s.rows.Rows
-	if s.expected > 0 && s.rows.Rows >= duck.ChunkRows { // a result of less than a chunk is whole
-		s.rows.Expect(min(s.expected, s.runBytes/(size/s.rows.Rows)+duck.ChunkRows))
-		s.expected = 0
-	}
-	if size < s.runBytes {
+func (e *engine) newSorter(t *Task, f form) *sorter {
+	return &sorter{merger: e.newMerger(t, f), rows: f.newKeyedBlock(), runBytes: runBytes(e.memory)}
+}
+
+func (s *sorter) add(b *lane.Block) error {
+	const perRow = 37 // in lane.Sorter
+	if s.rows.Append(b, 0, b.Rows); s.rows.Size()+perRow*s.rows.Rows < s.runBytes {
 		return nil
 	}
-	return s.spill()
+	return s.spillRows()
 }
 
-func (s *sorter) spill() error {
-	if s.file == nil {
-		s.file = lane.NewWriter(s.path, nil)
-	}
-	s.runs++
-	return s.drain(func(b *lane.Block) error { return s.file.Write(s.runs-1, b, lane.Quick) })
-}
-
-func (s *sorter) drain(each func(*lane.Block) error) error {
+func (s *sorter) spillRows() error {
 	defer s.rows.Reset()
-	stretch := lane.NewBlock(s.rows.Kinds())
-	rows := min(stretchRows, stretchBytes*s.rows.Rows/(s.rows.Size()+1)+1)
-	for some := range slices.Chunk(s.order.Sort(s.rows), rows) {
-		stretch.Reset()
-		stretch.Gather(s.rows, some)
-		if err := each(stretch); err != nil {
-			return err
+	run, err := s.spill(func(each func(lane.Sorted) error) error { return each(s.order.Sort(s.rows)) })
+	s.spilled = append(s.spilled, run)
+	return err
+}
+
+// finish gives all rows in order, some at a time.
+func (s *sorter) finish(each func(lane.Sorted) error) error {
+	if s.spilled == nil {
+		return each(s.order.Sort(s.rows))
+	}
+	if err := s.spillRows(); err != nil {
+		return err
+	}
+	s.rows = nil
+	return s.merge(s.spilled, each)
+}
+
+// A sortedWriter takes rows in key order, and writes them in small blocks. A combine reads
+// whole blocks, and a merge holds one of each run, so these sizes bound what the one wastes and the other needs.
+type sortedWriter struct {
+	file    *lane.Writer
+	tag     int
+	pending *lane.Block
+	// withKeys stores each row's key beside it.
+	withKeys bool
+	// see, if it is set, is shown each block, with its keys.
+	see func(*lane.Block)
+}
+
+const sortedRows, sortedBytes = 1024, 128 << 10
+
+func (w *sortedWriter) add(rows lane.Sorted) error {
+	// Rows may be of any width, so the bytes are counted after every few.
+	few := min(sortedRows, 1+sortedBytes/2*rows.Block.Rows/(rows.Block.Size()+1))
+	for len(rows.Order) > 0 {
+		var some lane.Sorted
+		some, rows = rows.Split(min(len(rows.Order), few, sortedRows-w.pending.Rows))
+		if w.pending.Gather(some.Block, some.Order); w.pending.Rows == sortedRows || w.pending.Size() >= sortedBytes {
+			if err := w.flush(); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
 }
 
-// finish gives all rows in order, a stretch at a time.
-func (s *sorter) finish(each func(*lane.Block) error) error {
-	if s.file == nil {
-		return s.drain(each)
+func (w *sortedWriter) flush() error {
+	b, keys := w.pending, keysOf(w.pending)
+	if b.Rows == 0 {
+		return nil
 	}
-	defer os.Remove(s.path)
-	if err := s.spill(); err != nil {
-		return err
+	defer b.Reset()
+	if w.see != nil {
+		w.see(b)
 	}
-	if err := s.file.Close(); err != nil {
-		return err
+	if !w.withKeys {
+		b = withoutKeys(b)
 	}
-	files, err := openAll([]string{s.path})
-	if err != nil {
-		return err
-	}
-	runs := make([]*run, s.runs)
-	for i := range runs {
-		runs[i] = &run{rest: blocksOf(files, i), block: new(lane.Block)}
-	}
-	return s.merge(runs, each)
+	return w.file.WriteSorted(w.tag, b, keys.At(0), keys.At(b.Rows-1))
 }
 
-// merge goes in rounds. No row still on disk comes before the least of the
-// runs' last keys in memory, so all rows up to that key can be sorted and given.
-func (s *sorter) merge(runs []*run, each func(*lane.Block) error) error {
-	for {
-		var limit []byte
-		for _, r := range runs {
-			if err := r.refill(); err != nil {
-				return err
-			}
-			if r.row < r.block.Rows && (limit == nil || bytes.Compare(r.key(r.block.Rows-1), limit) < 0) {
-				limit = r.key(r.block.Rows - 1)
-			}
-		}
-		if limit == nil {
-			return nil
-		}
-		for _, r := range runs {
-			if n := sort.Search(r.block.Rows-r.row, func(i int) bool { return bytes.Compare(r.key(r.row+i), limit) > 0 }); n > 0 {
-				s.rows.Append(r.block, r.row, r.row+n)
-				r.row += n
-			}
-		}
-		if err := s.drain(each); err != nil {
-			return err
-		}
+func (w *sortedWriter) close() error {
+	if err := w.flush(); err != nil {
+		return err
 	}
+	return w.file.Close()
 }
 
-// A run is sorted rows, and a place in them.
-type run struct {
-	reader lane.Reader
-	rest   []lane.Extent
-	block  *lane.Block
-	row    int
+// spill writes what a function gives as a run, which lasts until removeSpills.
+func (m *merger) spill(give func(each func(lane.Sorted) error) error) ([]lane.Extent, error) {
+	path := m.spillPath()
+	m.spills = append(m.spills, path)
+	w := &sortedWriter{file: lane.NewWriter(path, nil), pending: m.newKeyedBlock(), withKeys: m.key == nil}
+	if err := give(w.add); err != nil {
+		return nil, err
+	}
+	if err := w.close(); err != nil {
+		return nil, err
+	}
+	files, err := openAll([]string{path})
+	return blocksOf(files, 0), err
 }
 
-func (r *run) key(row int) []byte { return keysOf(r.block).At(row) }
-
-func (r *run) refill() (err error) {
-	if r.row == r.block.Rows && len(r.rest) > 0 {
-		r.block, err = r.reader.Read(r.rest[0])
-		r.rest, r.row = r.rest[1:], 0
+func (m *merger) removeSpills() {
+	for _, path := range m.spills {
+		_ = os.Remove(path) // the task's folder goes in the end
 	}
-	return err
 }

@@ -19,15 +19,15 @@ func TestGroupLargerThanMemorySpills(t *testing.T) {
 	table := fmt.Sprintf("SELECT hash(range // 2 * 7) AS k, range AS v, repeat(hex(hash(range)), 26) AS tag FROM range(%d)", *spillRows)
 	stage := r.rollup(table)
 	stage.Sides[0].Map = "WITH input AS (" + table + ") " + stage.Sides[0].Map
+	if size := number(r.rows("SELECT sum(strlen(tag)) FROM (%s)", stage.Sides[0].Map)[0][0]); int64(size) < duckMemory(*spillMemory<<20) {
+		t.Fatalf("%d bytes fit in memory", size)
+	}
 	result := Result{}
 	for _, op := range []Op{Map, Cut, Combine, Reduce} {
 		result = r.run(Task{Op: op, Stage: stage, Inputs: paths(result), Publish: true})
 		_, size := totals(result)
 		status := r.read(fmt.Sprintf("/proc/%d/status", r.pool.idle[0].cmd.Process.Pid))
 		t.Logf("op %d wrote %.0f MB; peak %s", op, size/1e6, regexp.MustCompile(`VmHWM:\s*(.*)`).FindSubmatch(status)[1])
-		if op == Map && size < float64(duckMemory(*spillMemory<<20)) {
-			t.Fatalf("%.0f bytes fit in memory", size)
-		}
 	}
 	equal(t, r.rows("SELECT count(*), sum(n), sum(total), sum(hash(k, tag)) FROM '%s'", paths(result)[0]),
 		r.rows("SELECT count(*), sum(n), sum(total), sum(hash(k, tag)) FROM (%s)", stage.Sides[0].Map))

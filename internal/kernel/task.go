@@ -14,11 +14,11 @@ type Op int
 
 const (
 	// Map runs one side's Map over splits, or over parts of the stage before.
-	// It writes one file, made to be cheap to write, and samples its keys.
+	// It writes one file, sorted by key and cheap to write, and samples its keys.
 	Map Op = iota + 1
-	// Cut deals files that Map, or a keyed Cut, wrote into one file for each range of Bounds.
+	// Cut is a Combine that writes small blocks, quickly.
 	Cut
-	// Combine gathers files that Map, Cut or Combine wrote, of any sides, and
+	// Combine merges what Map or Combine wrote, of any sides, and
 	// writes one piece for each range of Bounds, made to be small on a link.
 	Combine
 	// Reduce gathers pieces of one group and writes its part.
@@ -36,7 +36,8 @@ const (
 type Task struct {
 	Op    Op
 	Stage *piece.Stage
-	// Inputs are paths. There may be none, which is the same as no rows.
+	// Inputs are paths. There may be none, which is the same as no rows. One of
+	// Combine's may hold excerpts of several files, one after another.
 	Inputs []string
 	// Plain are more inputs, for a Map that scans a table.
 	Plain []Plain
@@ -56,10 +57,10 @@ type Task struct {
 	// Side, Share and Batch tell Map which rows it has. Its SQL may call
 	// braid_share() and braid_batch(), to tag a key with where its rows lie.
 	Side, Share, Batch int
-	// Bounds are for Cut and Combine. Every range gets a file, rows or not.
+	// Keys has Combine pass over all rows with other keys.
+	Keys piece.Range
+	// Bounds are for Combine, and lie within Keys. Every range gets a file, rows or not.
 	Bounds piece.Bounds
-	// Keyed makes Cut keep each row's key beside it, for another Cut.
-	Keyed bool
 	// Publish makes Reduce write plain Parquet for users, in the order of its
 	// SQL. Otherwise its part is only for later stages, and keeps every type.
 	Publish bool

@@ -50,9 +50,25 @@ type Side struct {
 	// wrote, and gives the same columns in fewer rows. It may run any number of
 	// times. If empty, rows are only gathered.
 	Combine string
+	// Folds, if set, says column by column what Combine does, so that sorted rows can be combined without SQL.
+	Folds   []Fold `json:",omitempty"`
 	Key     []KeyTerm
 	Columns []Column // of Map
 }
+
+// A Fold is what a Combine of the form SELECT ... GROUP BY does with one column. Every aggregate passes over NULLs.
+type Fold string
+
+const (
+	GroupBy  Fold = "group by"
+	Sum      Fold = "sum"
+	Min      Fold = "min"
+	Max      Fold = "max"
+	AnyValue Fold = "any_value"
+	// ArgMin and ArgMax pick a struct by its last member.
+	ArgMin Fold = "arg_min"
+	ArgMax Fold = "arg_max"
+)
 
 // IsTagged reports whether the side's SQL may ask where its rows lie, by
 // braid_share() or braid_batch().

@@ -129,7 +129,7 @@ func paths(loans []store.Loan) (paths []string) {
 func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner, pause *kernel.Switch) (err error) {
 	task := kernel.Task{
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
-		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Keyed: t.Keyed, Publish: t.Durable,
+		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable,
 	}
 	read, err := w.gather(ctx, &t, borrower, t.Inputs)
 	if err != nil {

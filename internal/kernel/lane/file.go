@@ -2,7 +2,6 @@ package lane
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -19,8 +18,8 @@ const (
 	MaxRows  = 1 << 18
 	maxBytes = 1 << 30
 	maxLanes = 1 << 15
-	// flushBytes is small because a task may write thousands of files at once.
-	flushBytes = 16 << 10
+	// flushBytes makes one write of many small blocks.
+	flushBytes = 256 << 10
 )
 
 // ErrTooWide means that a block's values are too long for a file.
@@ -34,6 +33,8 @@ const (
 	Quick Coding = iota + 1
 	// Tight is for files that cross a link.
 	Tight
+	// sortedQuick is Quick, after the block's first and last key (index.go).
+	sortedQuick
 )
 
 // Encode appends a block's lanes to out.
@@ -54,6 +55,9 @@ func Encode(out []byte, b *Block, coding Coding) []byte {
 // decode reads what Encode wrote. Lanes that are not wanted may stay empty.
 func decode(data []byte, rows int, coding Coding, wanted []bool, b *Block) error {
 	c := &cursor{rest: data}
+	if coding == sortedQuick {
+		_, _ = c.sized(), c.sized()
+	}
 	lanes := c.count(maxLanes)
 	kinds := c.bytes((lanes + 3) / 4)
 	if c.bad || wanted != nil && len(wanted) > lanes {
@@ -96,13 +100,15 @@ func NewWriter(path string, label []byte) *Writer {
 var scratch = sync.Pool{New: func() any { return new([]byte) }}
 
 // Write adds a block of at most MaxRows. Its tag says which rows they are.
-func (w *Writer) Write(tag int, b *Block, coding Coding) error {
+func (w *Writer) Write(tag int, b *Block, coding Coding) error { return w.write(tag, b, coding, nil) }
+
+func (w *Writer) write(tag int, b *Block, coding Coding, keys []byte) error {
 	if b.Rows == 0 {
 		return nil
 	}
 	room := scratch.Get().(*[]byte)
 	defer scratch.Put(room)
-	body := Encode((*room)[:0], b, coding)
+	body := Encode(append((*room)[:0], keys...), b, coding)
 	if *room = body; b.Size() > maxBytes || len(body) > maxBytes {
 		return ErrTooWide
 	}
@@ -118,6 +124,7 @@ func (w *Writer) Write(tag int, b *Block, coding Coding) error {
 // Close ends the file. It does not sync it.
 func (w *Writer) Close() error {
 	w.pending = append(w.pending, 0)
+	defer func() { w.pending = nil }()
 	return w.flush(nil)
 }
 
@@ -133,7 +140,7 @@ func (w *Writer) flush(more []byte) error {
 	return errors.Join(err, f.Close())
 }
 
-// A File is the index of a file.
+// A File is where a file's blocks lie.
 type File struct {
 	Label  []byte
 	Blocks []Extent
@@ -149,8 +156,19 @@ type Extent struct {
 	size   int
 }
 
-// Open reads a file's index.
+// Open finds the blocks of a file.
 func Open(path string) (*File, error) {
+	files, err := OpenJoined(path)
+	if err != nil {
+		return nil, err
+	} else if len(files) > 1 {
+		return nil, fmt.Errorf("read %s: %w", path, ErrCorrupt)
+	}
+	return files[0], nil
+}
+
+// OpenJoined is Open for one or more files that were written one after another.
+func OpenJoined(path string) (files []*File, err error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -160,39 +178,49 @@ func Open(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	file, err := index(f, size, path)
-	if err != nil {
-		return nil, fmt.Errorf("read %s: %w", path, err)
+	for at := int64(0); at < size || files == nil; {
+		var file *File
+		if file, at, err = findBlocks(f, at, size, path); err != nil {
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		}
+		files = append(files, file)
 	}
-	return file, nil
+	return files, nil
 }
 
-func index(r io.ReaderAt, size int64, path string) (*File, error) {
-	var head [4 * binary.MaxVarintLen32]byte
-	n, _ := r.ReadAt(head[:], 0) // too few bytes fail below
+// findBlocks reads the file that begins at an offset, and says where it ends.
+func findBlocks(r io.ReaderAt, at, size int64, path string) (_ *File, end int64, err error) {
+	var head [blockHead]byte
+	n, _ := r.ReadAt(head[:], at) // too few bytes fail below
 	c := cursor{rest: head[:n]}
 	if !bytes.Equal(c.bytes(len(magic)), []byte(magic)) {
-		return nil, fmt.Errorf("%w, or rows from another version of braid", ErrCorrupt)
+		return nil, 0, fmt.Errorf("%w, or rows from another version of braid", ErrCorrupt)
 	}
 	file := &File{Label: make([]byte, c.count(int(min(size, maxBytes))))}
-	at := int64(n - len(c.rest))
+	at += int64(n - len(c.rest))
 	if got, _ := r.ReadAt(file.Label, at); got < len(file.Label) {
 		c.fail()
 	}
 	for at += int64(len(file.Label)); !c.bad; {
 		n, _ = r.ReadAt(head[:], at)
-		if c.rest = head[:n]; n == 1 && head[0] == 0 {
-			return file, nil
+		if c.rest = head[:n]; n > 0 && head[0] == 0 {
+			return file, at + 1, nil
 		}
-		e := Extent{path: path, coding: Coding(c.byte()), Tag: c.count(maxLanes), Rows: c.count(MaxRows), size: c.count(maxBytes)}
-		if e.coding != Quick && e.coding != Tight {
-			c.fail()
-		}
-		e.offset = at + int64(n-len(c.rest))
+		e := readExtent(&c)
+		e.path, e.offset = path, at+int64(n-len(c.rest))
 		at = e.offset + int64(e.size)
 		file.Blocks = append(file.Blocks, e)
 	}
-	return nil, ErrCorrupt
+	return nil, 0, ErrCorrupt
+}
+
+// readExtent reads the head of a block.
+func readExtent(c *cursor) Extent {
+	e := Extent{coding: Coding(c.byte()), Tag: c.count(maxLanes), Rows: c.count(MaxRows), size: c.count(maxBytes)}
+	if e.coding < Quick || e.coding > sortedQuick {
+		c.fail()
+	}
+	return e
 }
 
 // A Reader reads blocks into memory that it reuses.
@@ -212,7 +240,7 @@ func (r *Reader) Read(e Extent) (*Block, error) {
 	}
 	defer f.Close()
 	if cap(r.raw) < e.size {
-		r.raw = make([]byte, e.size+e.size/4)
+		r.raw = make([]byte, e.size+e.size/4+8)
 	}
 	if _, err = f.ReadAt(r.raw[:e.size], e.offset); err == nil {
 		err = decode(r.raw[:e.size], e.Rows, e.coding, r.Wanted, &r.block)

@@ -32,6 +32,14 @@ func decimalsOf(sample []int64) int {
 	return noDecimals
 }
 
+// toDecimal gives 0 for what is too large, or not a number.
+func toDecimal(bits int64, unit float64) int64 {
+	if scaled := math.Float64frombits(uint64(bits)) * unit; math.Abs(scaled) < 1<<53 {
+		return int64(math.RoundToEven(scaled))
+	}
+	return 0
+}
+
 func fromDecimal(whole int64, unit float64) int64 {
 	return int64(math.Float64bits(float64(whole) / unit))
 }
@@ -69,9 +77,7 @@ func (m *model) putFloats(floats []int64) {
 	}
 	unit := math.Pow10(decimals)
 	for i, bits := range floats {
-		if scaled := math.Float64frombits(uint64(bits)) * unit; math.Abs(scaled) < 1<<53 {
-			high[i] = int64(math.RoundToEven(scaled))
-		}
+		high[i] = toDecimal(bits, unit)
 	}
 	m.putInts(high)
 	first, again := low[:0], []int64(nil)

@@ -137,8 +137,10 @@ func (b *Block) Append(src *Block, lo, hi int) {
 			to.Reserve(hi-lo, int(from.Start(hi)-from.Start(lo)))
 			shift := uint32(len(to.Data)) - from.Start(lo)
 			to.Data = append(to.Data, from.Data[from.Start(lo):from.Start(hi)]...)
-			for _, end := range from.Ends[lo:hi] {
-				to.Ends = append(to.Ends, end+shift)
+			to.Ends = to.Ends[:len(to.Ends)+hi-lo]
+			ends := to.Ends[len(to.Ends)-(hi-lo):]
+			for j, end := range from.Ends[lo:hi] {
+				ends[j] = end + shift
 			}
 		case len(from.Ints) > 0:
 			to.Pad(b.Rows)

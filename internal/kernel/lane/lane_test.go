@@ -131,7 +131,7 @@ func TestShortenedFileIsRefused(t *testing.T) {
 	path := writeFile(t, makeBlock(rand.New(rand.NewPCG(1, 2)), 3, columns[:3]...), makeBlock(rand.New(rand.NewPCG(1, 2)), 2, columns[0]))
 	data, _ := os.ReadFile(path)
 	for n := range len(data) + 1 {
-		_, err := index(bytes.NewReader(data[:n]), int64(n), path)
+		_, _, err := findBlocks(bytes.NewReader(data[:n]), 0, int64(n), path)
 		if errors.Is(err, ErrCorrupt) != (n < len(data)) {
 			t.Errorf("%d of %d bytes: %v", n, len(data), err)
 		}
@@ -142,7 +142,7 @@ func FuzzIndex(f *testing.F) {
 	data, _ := os.ReadFile(writeFile(f, randomBlock(1), randomBlock(2)))
 	f.Add(data[:min(len(data), 300)])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if file, err := index(bytes.NewReader(data), int64(len(data)), ""); err == nil {
+		if file, _, err := findBlocks(bytes.NewReader(data), 0, int64(len(data)), ""); err == nil {
 			for _, e := range file.Blocks {
 				if e.offset+int64(e.size) >= int64(len(data)) {
 					t.Errorf("a block lies outside the file")

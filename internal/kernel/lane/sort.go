@@ -3,7 +3,6 @@ package lane
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 const (
@@ -18,36 +17,57 @@ const (
 type item struct {
 	word uint64
 	row  int32
+	tied bool
 }
 
-// A Sorter orders rows. It keeps its buffers for the next block.
+// A Sorter orders rows by their keys, which are their block's last lane. No key may be the start
+// of another, and all must end in the same byte. It keeps its buffers for the next block.
 type Sorter struct {
+	// BreakTies orders the rows of one key by some other lanes, which makes them cheaper to code
+	// tightly. Otherwise they keep their order.
+	BreakTies bool
+
 	items, spare []item
 	order        []int32
+	tied         []bool
 	keys         *Lane
 	ties         []*Lane
 }
 
-// Sort lists the block's rows in the order of their keys, which are its last
-// lane and all end in the same byte. Rows of one key are ordered by some other lanes, which makes them
-// cheaper to code. The list is good until the next call.
-func (s *Sorter) Sort(b *Block) []int32 {
-	s.items, s.spare = slices.Grow(s.items[:0], b.Rows)[:b.Rows], slices.Grow(s.spare[:0], b.Rows)[:b.Rows]
-	for i := range s.items {
-		s.items[i].row = int32(i)
+// Sorted is rows of a block in the order of their keys.
+type Sorted struct {
+	Block *Block
+	Order []int32
+	// Tied says for each whether it has the key of the one before.
+	Tied []bool
+}
+
+// Key is that of the i'th row in the order.
+func (s Sorted) Key(i int) []byte { return s.Block.Lanes[len(s.Block.Lanes)-1].At(int(s.Order[i])) }
+
+// Split returns the first n rows, and the rest.
+func (s Sorted) Split(n int) (first, rest Sorted) {
+	return Sorted{s.Block, s.Order[:n], s.Tied[:n]}, Sorted{s.Block, s.Order[n:], s.Tied[n:]}
+}
+
+// Sort gives an order that is good until the next call.
+func (s *Sorter) Sort(b *Block) Sorted {
+	resize(&s.spare, b.Rows)
+	for i := range resize(&s.items, b.Rows) {
+		s.items[i] = item{row: int32(i)}
 	}
 	s.keys, s.ties = &b.Lanes[len(b.Lanes)-1], s.ties[:0]
 	for i := range b.Lanes[:len(b.Lanes)-1] {
-		if l := &b.Lanes[i]; len(l.Ints)+len(l.Ends) > 0 {
+		if l := &b.Lanes[i]; s.BreakTies && len(l.Ints)+len(l.Ends) > 0 {
 			s.ties = append(s.ties, l)
 		}
 	}
 	s.byKey(s.items, s.keys.commonPrefix())
-	s.order = s.order[:0]
-	for _, it := range s.items {
-		s.order = append(s.order, it.row)
+	order, tied := resize(&s.order, b.Rows), resize(&s.tied, b.Rows)
+	for i, it := range s.items {
+		order[i], tied[i] = it.row, it.tied
 	}
-	return s.order
+	return Sorted{b, order, tied}
 }
 
 func (l *Lane) commonPrefix() int {
@@ -93,8 +113,11 @@ func (s *Sorter) byKey(items []item, offset int) {
 		eachRun(items, func(run []item) {
 			if more {
 				s.byKey(run, offset+8)
-			} else {
-				s.byTies(run, s.ties, maxTieLanes)
+				return
+			}
+			s.byTies(run, s.ties, maxTieLanes)
+			for i := range run[1:] {
+				run[1+i].tied = true
 			}
 		})
 		return

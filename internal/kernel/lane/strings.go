@@ -2,6 +2,8 @@ package lane
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math/bits"
 	"slices"
 	"sync"
 	"unsafe"
@@ -78,10 +80,17 @@ func (m *model) suitsPattern(l *Lane) bool {
 }
 
 func sharedPrefix(a, b []byte) (n int) {
-	for n < len(a) && n < len(b) && a[n] == b[n] {
+	most := min(len(a), len(b))
+	// A word may reach beyond the strings, into the rest of their lane.
+	for a, b = a[:cap(a)], b[:cap(b)]; n < most && n+8 <= min(len(a), len(b)); n += 8 {
+		if differing := binary.LittleEndian.Uint64(a[n:]) ^ binary.LittleEndian.Uint64(b[n:]); differing != 0 {
+			return min(n+bits.TrailingZeros64(differing)/8, most)
+		}
+	}
+	for n < most && a[n] == b[n] {
 		n++
 	}
-	return n
+	return min(n, most)
 }
 
 // putText leaves out of sorted strings what each shares with the one before, and

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/piece"
 	"braid/internal/plan/syntax"
 )
 
@@ -29,7 +30,18 @@ type Aggregate struct {
 type State struct {
 	*Column
 	Merge *Expr
+	// Fold names Merge, if that is of a simple kind.
+	Fold piece.Fold
 }
+
+// folds are the merges that a task can do on sorted rows, without DuckDB. A count's coalesce
+// may be left out there, since every state is merged once more in the end.
+var folds = map[string]piece.Fold{
+	"sum(?)": piece.Sum, mergeCounts: piece.Sum, "min(?)": piece.Min, "max(?)": piece.Max, "bool_and(?)": piece.Min, "bool_or(?)": piece.Max,
+	"any_value(?)": piece.AnyValue, "arg_min(?, (?).k)": piece.ArgMin, "arg_max(?, (?).k)": piece.ArgMax,
+}
+
+const mergeCounts = "CAST(coalesce(sum(?), 0) AS BIGINT)"
 
 // Call is the aggregate as the query has it.
 func (a *Aggregate) Call() *Expr { return a.CallWhere(a.Filter) }
@@ -139,12 +151,12 @@ func (d decomposer) call(function string, args ...*Expr) *Expr {
 // state adds a state, and returns a reference to it.
 func (d decomposer) state(partial *Expr, merge string) *Expr {
 	c := d.Column(d.Function, partial)
-	d.States = append(d.States, State{c, SQL(merge, slices.Repeat([]*Expr{Ref(c)}, strings.Count(merge, "?"))...)})
+	d.States = append(d.States, State{c, SQL(merge, slices.Repeat([]*Expr{Ref(c)}, strings.Count(merge, "?"))...), folds[merge]})
 	return Ref(c)
 }
 
 func (d decomposer) count(function string, args ...*Expr) *Expr {
-	return d.state(Cast(d.call(function, args...), "BIGINT"), "CAST(coalesce(sum(?), 0) AS BIGINT)")
+	return d.state(Cast(d.call(function, args...), "BIGINT"), mergeCounts)
 }
 
 var extremes = map[string]string{

@@ -43,7 +43,7 @@ func (s *splitter) collect(f *flow, what string, key []*rel.Column, distinct boo
 		rows, combine := s.aggregatePartially(*f, f.columns, nil)
 		g.parts = alike(s.exchange(rows, "gather "+what, rel.Merge(key), combine).query(f.columns, "DISTINCT "+list(f.columns), ""), key)
 	case fresh:
-		g.parts = alike(s.exchange(*f, "gather "+what, rel.Merge(key), ""), key)
+		g.parts = alike(s.exchange(*f, "gather "+what, rel.Merge(key), combiner{}), key)
 	}
 	rows := g.parts.size.Rows
 	g.parts, g.bytes = s.close(g.parts), rows*rel.Width(f.columns)
@@ -137,8 +137,8 @@ func (s *splitter) meet(f flow, g broadcast, m meeting, applied *rule.Trace) (fl
 	copies := g.parts.query(tagged, list(tagged), fmt.Sprintf(", (SELECT CAST(range AS %s) AS %s FROM range(%d))", each.Type, each, s.sites))
 	copies.size = copies.size.Times(rel.Exactly(float64(s.sites)))
 	f, rows := merge(
-		s.exchange(f, m.step+" at each site", slices.Concat([]*rel.Column{site}, m.key), ""),
-		s.exchange(copies, m.step+" at each site", slices.Concat([]*rel.Column{each}, m.copyKey), ""))
+		s.exchange(f, m.step+" at each site", slices.Concat([]*rel.Column{site}, m.key), combiner{}),
+		s.exchange(copies, m.step+" at each site", slices.Concat([]*rel.Column{each}, m.copyKey), combiner{}))
 	f = f.reading(m.out, "("+m.sql(rows[0], rows[1], rel.Infix("=", rel.Ref(site), rel.Ref(each)))+")")
 	if s.isSkewed(f) {
 		return f, false

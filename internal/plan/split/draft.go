@@ -32,15 +32,30 @@ type term struct {
 type side struct {
 	branch
 	columns []*rel.Column
-	combine string
+	combine combiner
 	key     []*rel.Column // one for each of the draft's terms
 	view    string        // stands for the side in SQL until its number is known
 	bytes   float64       // to choose by
 	likely  float64       // to show to people
 }
 
+// A combiner is a side's Combine and Folds. The zero one only gathers rows.
+type combiner struct {
+	sql   string
+	folds []piece.Fold
+}
+
+// mergingBy combines rows of keys and then states.
+func mergingBy(keys []*rel.Column, states []rel.State) combiner {
+	c := combiner{sql: "SELECT " + merging(keys, states) + " FROM input" + groupBy(keys, nil)}
+	if rel.All(states, func(s rel.State) bool { return s.Fold != "" }) {
+		c.folds = append(slices.Repeat([]piece.Fold{piece.GroupBy}, len(keys)), rel.Each(states, func(s rel.State) piece.Fold { return s.Fold })...)
+	}
+	return c
+}
+
 // name is the same for sides with the same rows, whatever their key or stage.
-func (s side) name() piece.ID { return piece.Name(s.scan, s.from, s.rows, s.combine) }
+func (s side) name() piece.ID { return piece.Name(s.scan, s.from, s.rows, s.combine.sql) }
 
 func (d *draft) bytes() (bytes float64) {
 	if d != nil {
@@ -53,7 +68,7 @@ func (d *draft) bytes() (bytes float64) {
 
 // exchange begins a stage that brings rows with equal keys together. Combine,
 // if not empty, must already have been applied to the flow.
-func (s *splitter) exchange(f flow, step string, key []*rel.Column, combine string) flow {
+func (s *splitter) exchange(f flow, step string, key []*rel.Column, combine combiner) flow {
 	f = s.stored(f)
 	d := &draft{steps: []string{step}}
 	for _, c := range key {
@@ -104,7 +119,7 @@ func (s *splitter) together(step string, flows ...flow) (merged flow, rows []str
 		if f, ok := s.regrouped(s.settled(f), nil); ok {
 			return f
 		}
-		return s.exchange(f, step, nil, "")
+		return s.exchange(f, step, nil, combiner{})
 	})...)
 	return merged.doing(step), rows
 }
@@ -208,7 +223,7 @@ func (s *splitter) seenBytes(f flow) (bytes float64) {
 }
 
 func (d *draft) finish(s side) piece.Side {
-	done := piece.Side{Scan: s.scan, From: s.from, Map: sqltext.Query(s.rows), Wholes: s.wholes, Combine: s.combine, Columns: declare(s.columns)}
+	done := piece.Side{Scan: s.scan, From: s.from, Map: sqltext.Query(s.rows), Wholes: s.wholes, Combine: s.combine.sql, Folds: s.combine.folds, Columns: declare(s.columns)}
 	for i, t := range d.key {
 		done.Key = append(done.Key, piece.KeyTerm{Expr: s.key[i].Name, Descending: t.descending, NullsFirst: t.nullsFirst})
 	}

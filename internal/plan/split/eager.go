@@ -54,7 +54,7 @@ func (s *splitter) deduplicateEagerly(j *join) {
 	_, kept := s.align(*j)
 	for x, f := range j.in {
 		plain := rel.All(f.columns, func(c *rel.Column) bool { return rel.IsPlain(c.Type) })
-		if !s.allows(eagerDistinct) || !j.DuplicatesIgnored || !plain || kept[x] || j.combine[x] != "" || j.ignoresDuplicates(x) {
+		if !s.allows(eagerDistinct) || !j.DuplicatesIgnored || !plain || kept[x] || j.combine[x].sql != "" || j.ignoresDuplicates(x) {
 			continue
 		}
 		if distinct, combine := s.aggregatePartially(f, keyFirst(f.columns, keys(j.Pairs, x)), nil); distinct.bytes() < maxAggregatedShare*f.bytes() {

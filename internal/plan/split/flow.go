@@ -124,7 +124,7 @@ func (f flow) doing(step string) flow {
 // warn records why the stage's rows must all go to one reducer.
 func (f flow) warn(reason string) flow {
 	return f.edit(func(d *draft) {
-		if slices.ContainsFunc(d.sides, func(s side) bool { return s.combine == "" }) {
+		if slices.ContainsFunc(d.sides, func(s side) bool { return s.combine.sql == "" }) {
 			d.warning = reason
 		}
 	})

@@ -20,7 +20,7 @@ type bundle struct {
 	quantile   bool // its rows are values, each with a weight
 
 	flow
-	combine string
+	combine combiner
 }
 
 // bundles divides a Group's aggregates. If apart is set, each quantile is alone.
@@ -229,15 +229,15 @@ func merging(keys []*rel.Column, states []rel.State) string {
 }
 
 // aggregatePartially sums up rows by keys as far as that can be done where they lie. It
-// gives a stored flow, and the SQL that combines its rows further.
-func (s *splitter) aggregatePartially(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
+// gives a stored flow, and what combines its rows further.
+func (s *splitter) aggregatePartially(f flow, keys []*rel.Column, states []rel.State) (flow, combiner) {
 	columns := slices.Concat(keys, stateColumns(states))
 	f = f.query(columns, computing(columns, stateColumns(states)), groupBy(keys, nil))
 	return s.mergePartially(f, keys, states)
 }
 
 // mergePartially is aggregatePartially for rows that hold states already.
-func (s *splitter) mergePartially(f flow, keys []*rel.Column, states []rel.State) (flow, string) {
+func (s *splitter) mergePartially(f flow, keys []*rel.Column, states []rel.State) (flow, combiner) {
 	sites := float64(s.sites)
 	f.size = rel.Groups(f.size.Times(rel.Exactly(1/sites)), keys).Times(rel.Exactly(sites))
 	if len(keys) == 1 && keys[0].AtSites > 0 && f.branches[0].scan != nil {
@@ -248,7 +248,7 @@ func (s *splitter) mergePartially(f flow, keys []*rel.Column, states []rel.State
 		f = s.close(f).query(f.columns, merging(keys, states), groupBy(keys, nil))
 		f.size = f.size.AtMost(size.Rows)
 	}
-	return f, "SELECT " + merging(keys, states) + " FROM input" + groupBy(keys, nil)
+	return f, mergingBy(keys, states)
 }
 
 // finishGroup exchanges filled bundles, and computes the Group from them.

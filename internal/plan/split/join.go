@@ -12,9 +12,9 @@ import (
 type join struct {
 	*rel.Node
 	in      [2]flow
-	combine [2]string // for an input that has been partially aggregated
-	above   *rel.Node // the Group that reads the join, if one does
-	shrunk  bool      // see shrink
+	combine [2]combiner // for an input that has been partially aggregated
+	above   *rel.Node   // the Group that reads the join, if one does
+	shrunk  bool        // see shrink
 	// cold says that hot keys were taken out. Among the rest others may seem hot, and so on without end.
 	cold bool
 	// applied has the rules that made the inputs what they are. They count if this join is the one that runs.

@@ -21,7 +21,7 @@ var lateMaterialization = &rule.Rule{
 }
 
 func (s *splitter) materializeLate(j join) (flow, bool) {
-	if !s.allows(lateMaterialization) || j.Kind != rel.Inner || len(j.Conds) == len(j.Pairs) || j.combine != [2]string{} || j.in[0].draft != nil || j.in[1].draft != nil {
+	if !s.allows(lateMaterialization) || j.Kind != rel.Inner || len(j.Conds) == len(j.Pairs) || j.combine[0].sql+j.combine[1].sql != "" || j.in[0].draft != nil || j.in[1].draft != nil {
 		return flow{}, false
 	}
 	compared := rel.Uses(j.Conds...)
@@ -62,7 +62,7 @@ func (s *splitter) trial(j join) flow {
 		drawn := rel.SQL(fmt.Sprintf("? %% %d = 0", trialShare), rel.Call("hash", rel.Refs(keys(j.Pairs, i))...))
 		j.in[i] = f.where(drawn)
 		j.in[i].size = f.size.Times(rel.Exactly(1.0 / trialShare))
-		j.in[i] = s.exchange(j.in[i], "try the "+j.step()+" on a sample", keys(j.Pairs, i), "")
+		j.in[i] = s.exchange(j.in[i], "try the "+j.step()+" on a sample", keys(j.Pairs, i), combiner{})
 	}
 	f, rows := merge(j.in[:]...)
 	return s.close(f.reading(j.Out, "("+j.sql(rows[0], rows[1])+")").pick(nil))

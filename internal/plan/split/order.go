@@ -41,11 +41,11 @@ var rankLimitPushdown = &rule.Rule{
 
 // partition shuffles a Window's rows.
 func (s *splitter) partition(n *rel.Node, f flow, step string) flow {
-	combine := ""
+	var combine combiner
 	if n.MaxRank > 0 {
 		s.applied.Add(rankLimitPushdown)
 		first := fmt.Sprintf(" QUALIFY %s <= %d", n.Computed()[0].Def, n.MaxRank) + keepingZeros(n)
-		f, combine = s.close(f).query(f.columns, list(f.columns), first), "SELECT * FROM input"+first
+		f, combine = s.close(f).query(f.columns, list(f.columns), first), combiner{sql: "SELECT * FROM input" + first}
 		f.size = f.size.AtMost(rel.Groups(f.size, n.Keys).Rows * float64(n.MaxRank) * float64(s.sites))
 	}
 	f = s.exchange(f, step, s.keyOrder(n.Keys), combine)
@@ -77,9 +77,9 @@ func (s *splitter) sort(n *rel.Node, f flow) flow {
 		s.applied.Add(limitPushdown)
 		f = s.top(f, step, order, n.Limit+n.Offset)
 	case n.Offset > 0:
-		f = s.exchange(f, step, nil, "").warn("an OFFSET without a LIMIT")
+		f = s.exchange(f, step, nil, combiner{}).warn("an OFFSET without a LIMIT")
 	case n.Together:
-		f = s.exchange(f, step, nil, "").warn("a step that depends on a subquery's ORDER BY")
+		f = s.exchange(f, step, nil, combiner{}).warn("a step that depends on a subquery's ORDER BY")
 	default:
 		f = s.ordered(f, step, n.Order)
 	}
@@ -104,7 +104,7 @@ func (s *splitter) top(f flow, step, order string, rows int64) flow {
 	if f.draft != nil {
 		f = s.close(first(f))
 	}
-	return s.exchange(first(f), step, nil, "SELECT * FROM input"+tail)
+	return s.exchange(first(f), step, nil, combiner{sql: "SELECT * FROM input" + tail})
 }
 
 // ordered gives a stage whose groups follow the order. That is the open stage
@@ -119,7 +119,7 @@ func (s *splitter) ordered(f flow, step string, order []rel.Order) flow {
 	if ok {
 		s.applied.Add(shuffleReuse)
 	} else {
-		f = s.exchange(f, step, columns, "")
+		f = s.exchange(f, step, columns, combiner{})
 	}
 	return f.edit(func(d *draft) {
 		for i := range d.key {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 
+	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/rule"
 )
@@ -68,7 +69,7 @@ func (s *splitter) clamp(n *rel.Node, b bundle, f flow, large *rel.Expr) bundle 
 		}), rows, brackets.rows, sameKeys(n.Keys))
 	})
 	weight := &rel.Column{Name: "weight", Type: "BIGINT", Def: rel.Call("count_star")}
-	b.flow, b.combine = s.aggregatePartially(f, columns, []rel.State{{Column: weight, Merge: rel.SQL("CAST(sum(weight) AS BIGINT)")}})
+	b.flow, b.combine = s.aggregatePartially(f, columns, []rel.State{{Column: weight, Merge: rel.SQL("CAST(sum(weight) AS BIGINT)"), Fold: piece.Sum}})
 	return b
 }
 
@@ -83,7 +84,7 @@ func (s *splitter) brackets(keys []*rel.Column, a *rel.Aggregate, f flow, partit
 		return fmt.Sprintf(tileSQL, prefix, value, tiles, partition, rows)
 	})
 	f.size = f.size.AtMost(fewGroups * tiles * float64(s.sites))
-	f = s.exchange(f, "find where the "+a.Function+" of "+value.Label+" lies", keys, "")
+	f = s.exchange(f, "find where the "+a.Function+" of "+value.Label+" lies", keys, combiner{})
 	f = f.then(columns, func(rows string) string { return fmt.Sprintf(bracketSQL, prefix, place, partition, rows) })
 	f.size = f.size.AtMost(fewGroups)
 	return s.collect(&f, "", nil, false).whole

@@ -26,7 +26,7 @@ func (s *splitter) rollUp(n *rel.Node, all []bundle) flow {
 		size := f.size
 		f = s.close(f).pick(slices.Concat(keys, stateColumns(states)))
 		f.size = size
-		return s.exchange(f, "merge the grouping sets", keys, "SELECT "+merging(keys, states)+" FROM input"+groupBy(keys, nil))
+		return s.exchange(f, "merge the grouping sets", keys, mergingBy(keys, states))
 	})...)
 	merged := &rel.Node{Op: rel.Group, Keys: keys, Out: n.Out, GroupSpec: &rel.GroupSpec{Aggregates: n.Aggregates}}
 	return grouped(merged, f.reading(nil, unionOf(rows)), (*rel.Aggregate).Merged)

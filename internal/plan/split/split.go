@@ -252,7 +252,7 @@ func (s *splitter) output(f flow) piece.ID {
 // atHome gives a stored flow a stage that need not move it.
 func (s *splitter) atHome(f flow) flow {
 	tagged := slices.Concat(f.columns, home)
-	return s.exchange(f.query(tagged, computing(tagged, home), ""), "keep rows where they lie", home, "")
+	return s.exchange(f.query(tagged, computing(tagged, home), ""), "keep rows where they lie", home, combiner{})
 }
 
 // home is a key that says where a row lies, so that it can stay there.

@@ -50,7 +50,7 @@ func (s *splitter) candidates(n *rel.Node, b bundle) (flow, bool) {
 	by := slices.Concat([]*rel.Column{s.site()}, n.Keys)
 	columns := slices.Concat(by, stateColumns(states))
 	totals := b.query(columns, computing(columns, by[:1]), "")
-	totals = s.exchange(totals, "total at each site by "+labels(n.Keys), by, "SELECT "+merging(by, states)+" FROM input"+groupBy(by, nil))
+	totals = s.exchange(totals, "total at each site by "+labels(n.Keys), by, mergingBy(by, states))
 	totals = s.close(totals.query(columns, merging(by, states), groupBy(by, nil)))
 
 	least, likely := n.Threshold.Least, totals
@@ -83,7 +83,7 @@ func (s *splitter) findThreshold(n *rel.Node, totals flow, total *rel.Column) br
 	first := fmt.Sprintf(" QUALIFY row_number() OVER (PARTITION BY %s ORDER BY %s DESC) <= %d", home[0], total, n.Threshold.Top)
 	best := totals.query(totals.columns, list(totals.columns), first)
 	best.size = best.size.AtMost(float64(n.Threshold.Top) * float64(s.sites))
-	best = s.exchange(best, step, nil, "SELECT * FROM input"+first)
+	best = s.exchange(best, step, nil, combiner{sql: "SELECT * FROM input" + first})
 	worst := s.top(totals.pick([]*rel.Column{total}), step, " ORDER BY "+total.Name, 1)
 	f, rows := merge(best, worst)
 	f = f.reading([]*rel.Column{{Name: "bar", Type: "DOUBLE"}}, fmt.Sprintf(
