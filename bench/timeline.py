@@ -29,7 +29,7 @@ def main(out):
     zero = min(start for start, _, _ in by_op["map"])
     columns = range(0, int(max(job["ended_s"] for job in report["jobs"])) + 1, STEP)
     print(f"op, tasks, stopped, seconds, first..last | how many ran at once, every {STEP} s")
-    for op in filter(by_op.get, ("map", "cut", "combine", "send", "reduce", "pack", "unpack")):
+    for op in filter(by_op.get, ("map", "combine", "send", "reduce", "pack", "unpack")):
         starts, ends, stopped = zip(*by_op[op])
         busy = [sum(max(0, min(e - zero, t + STEP) - max(s - zero, t)) for s, e in zip(starts, ends)) / STEP for t in columns]
         print(f"{op} {len(ends)} {sum(stopped)} {sum(ends) - sum(starts):.0f} {min(starts) - zero:.1f}..{max(ends) - zero:.1f} |", *map(round, busy))

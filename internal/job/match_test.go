@@ -28,7 +28,7 @@ func hugeStage(groups, window int) *job.Driver {
 		atlas.Heard(site, b, 0)
 	}
 	config := job.Config{Self: "a", Atlas: atlas, Options: job.Options{Rule: place.Priced}, Holders: map[string][]piece.Site{"t": names}}
-	config.Limits = order.Limits{Batches: 4096, Fan: 256, Effort: 512, Window: window}
+	config.Limits = order.Limits{Batches: 4096, Effort: 512, Window: window}
 	d := job.New(config, 0)
 	d.Decide(0)
 	d.Planned([]piece.Stage{stage})

@@ -29,7 +29,7 @@ type Options struct {
 }
 
 // cramped has sites treat megabytes as they would terabytes.
-var cramped = order.Limits{Batches: 16, Fan: 4, Effort: 8, Window: 32, Early: 1 << 20}
+var cramped = order.Limits{Batches: 16, Effort: 8, Window: 32, Early: 1 << 20}
 
 // Place sets the options from a placement as a user writes it: a rule's name and
 // then any switches, such as "priced,no-relays".

@@ -122,21 +122,15 @@ func BenchmarkSteps(b *testing.B) {
 		b.Run(s.name, func(b *testing.B) {
 			r := newBench(b)
 			stage, splits := s.stage(r, 4, 500000)
-			var maps, cuts, combines, reduces []Task
+			var maps, combines, reduces []Task
 			for _, split := range splits {
 				maps = append(maps, Task{Op: Map, Stage: stage, Inputs: []string{split}})
 			}
 			mapped := r.step(b, "map", maps...)
 			bounds := boundsOf(mapped[0].Sample, len(mapped[0].Sample)/8+1)
-			for _, path := range paths(mapped...) {
-				cuts = append(cuts, Task{Op: Cut, Stage: stage, Inputs: []string{path}, Bounds: bounds})
-			}
-			dealt := r.step(b, "cut", cuts...)
 			for g := range len(bounds) + 1 {
-				combines = append(combines, Task{Op: Combine, Stage: stage})
-				for _, result := range dealt {
-					combines[g].Inputs = append(combines[g].Inputs, result.Outputs[g].Path)
-				}
+				input, _ := r.excerpts(bounds.Range(g), paths(mapped...)...)
+				combines = append(combines, Task{Op: Combine, Stage: stage, Inputs: []string{input}, Keys: bounds.Range(g)})
 			}
 			for _, path := range paths(r.step(b, "combine", combines...)...) {
 				reduces = append(reduces, Task{Op: Reduce, Stage: stage, Inputs: []string{path}, Publish: true})
@@ -165,7 +159,7 @@ func (r *rig) stepPacks(b *testing.B, stage *piece.Stage, bounds piece.Bounds, p
 func BenchmarkSmallTasks(b *testing.B) {
 	r := newBench(b)
 	stage, inputs := shapes[0].stage(r, 1, 100)
-	for op, name := range []string{"map", "cut", "combine", "reduce"} {
+	for op, name := range []string{"map", "combine", "reduce"} {
 		task := Task{Op: Op(op + 1), Stage: stage, Inputs: inputs, Publish: true}
 		inputs = paths(r.run(task))
 		b.Run(name, func(b *testing.B) {

@@ -15,6 +15,7 @@ func (e *engine) combine(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	slices.SortStableFunc(inputs, func(a, b *lane.File) int { return bytes.Compare(a.Label, b.Label) })
 	files := newFiles(t)
 	for side := range t.Stage.Sides {
 		if runs := runsOf(inputs, side); len(runs) > 0 {
@@ -31,10 +32,10 @@ func (e *engine) combineSide(t *Task, side int, runs [][]lane.Extent, files []*l
 	if err != nil {
 		return err
 	}
-	out := &pieceWriter{quick: t.Op == Cut, side: side, files: files, bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
+	out := &pieceWriter{side: side, files: files, bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
 	sorted := e.newSorter(t, f)
 	defer sorted.removeSpills()
-	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil && t.Op != Cut
+	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil
 	if f.merges {
 		err = sorted.merge(runs, out.add)
 	} else if err = e.combineBySQL(t, &t.Stage.Sides[side], f, slices.Concat(runs...), sorted.add); err == nil {
@@ -92,21 +93,17 @@ type pieceWriter struct {
 	bounds  piece.Bounds
 	folder  lane.Folder
 	group   int
-	quick   bool
 	pending *lane.Block
 }
 
 func (w *pieceWriter) add(rows lane.Sorted) error {
 	few := min(windowRows, 1+blockBytes/4*rows.Block.Rows/(rows.Block.Size()+1))
 	for len(rows.Order) > 0 {
-		if g := w.bounds.Group(rows.Key(0)); g != w.group || isFull(w.pending) || w.quick && w.pending.Rows >= sortedRows {
+		if g := w.bounds.Group(rows.Key(0)); g != w.group || isFull(w.pending) {
 			if err := w.flush(); err != nil {
 				return err
 			}
 			w.group = g
-		}
-		if w.quick {
-			few = min(few, sortedRows)
 		}
 		n := min(few, len(rows.Order))
 		for w.folder.Folds != nil && n < min(len(rows.Order), lane.MaxRows-blockRows) && rows.Tied[n] {
@@ -127,8 +124,5 @@ func (w *pieceWriter) add(rows lane.Sorted) error {
 
 func (w *pieceWriter) flush() error {
 	defer w.pending.Reset()
-	if w.quick {
-		return w.files[w.group].Write(w.side, w.pending, lane.Quick)
-	}
 	return w.files[w.group].Write(w.side, w.pending, lane.Tight)
 }

@@ -87,7 +87,7 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 		result, err := e.mapSide(t)
 		result.Read = e.reads.end()
 		return result, err
-	case t.Op == Combine, t.Op == Cut:
+	case t.Op == Combine:
 		return e.combine(t)
 	case t.Op == Reduce:
 		return e.reduce(t)

@@ -138,7 +138,7 @@ func (r *rig) excerpts(keys piece.Range, mapped ...string) (path string, size in
 		data := r.read(file)
 		index, err := lane.ReadIndex(bytes.NewReader(data), int64(len(data)))
 		check(r, err)
-		check(r, index.Excerpt(keys.From, keys.Before).Copy(&all, bytes.NewReader(data)))
+		check(r, index.Excerpt(keys.From, keys.Before, nil).Copy(&all, bytes.NewReader(data)))
 	}
 	path = filepath.Join(r.folder(), "excerpts")
 	check(r, os.WriteFile(path, all.Bytes(), 0o600))

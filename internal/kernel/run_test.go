@@ -91,11 +91,11 @@ func (r *rig) literal(query string, key ...piece.KeyTerm) *piece.Stage {
 	return &piece.Stage{Sides: []piece.Side{side}, Reduce: "FROM side0", Columns: columns}
 }
 
-// through runs a stage's four steps on one group.
+// through runs a stage's three steps on one group.
 func (r *rig) through(stage *piece.Stage, publish bool, inputs ...string) Result {
 	r.Helper()
 	result := r.run(Task{Op: Map, Stage: stage, Inputs: inputs})
-	for _, op := range []Op{Cut, Combine, Reduce} {
+	for _, op := range []Op{Combine, Reduce} {
 		result = r.run(Task{Op: op, Stage: stage, Inputs: paths(result), Publish: publish})
 	}
 	return result
@@ -131,11 +131,10 @@ func TestRollupEqualsOneRun(t *testing.T) {
 	a := r.run(Task{Op: Map, Stage: stage, Inputs: []string{r.split(fmt.Sprintf(readings, 0, 200000))}})
 	b := r.run(Task{Op: Map, Stage: stage, Inputs: []string{r.split(fmt.Sprintf(readings, 200000, 300000))}})
 	bounds := boundsOf(a.Sample, len(a.Sample)/3)
-	cuts := paths(r.run(Task{Op: Cut, Stage: stage, Inputs: paths(a), Bounds: bounds}))
 	pieces := paths(r.run(Task{Op: Combine, Stage: stage, Inputs: paths(b), Bounds: bounds}))
 	var parts []string
 	for g := range len(bounds) + 1 {
-		combined := r.run(Task{Op: Combine, Stage: stage, Inputs: cuts[g : g+1]})
+		combined := r.run(Task{Op: Combine, Stage: stage, Inputs: paths(a), Keys: bounds.Range(g)})
 		task := Task{Op: Reduce, Stage: stage, Inputs: append(paths(combined), pieces[g]), Publish: true}
 		part := paths(r.run(task))[0]
 		if !bytes.Equal(r.read(part), r.read(paths(r.run(task))[0])) {

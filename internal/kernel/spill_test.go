@@ -23,7 +23,7 @@ func TestGroupLargerThanMemorySpills(t *testing.T) {
 		t.Fatalf("%d bytes fit in memory", size)
 	}
 	result := Result{}
-	for _, op := range []Op{Map, Cut, Combine, Reduce} {
+	for _, op := range []Op{Map, Combine, Reduce} {
 		result = r.run(Task{Op: op, Stage: stage, Inputs: paths(result), Publish: true})
 		_, size := totals(result)
 		status := r.read(fmt.Sprintf("/proc/%d/status", r.pool.idle[0].cmd.Process.Pid))

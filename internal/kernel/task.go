@@ -16,8 +16,6 @@ const (
 	// Map runs one side's Map over splits, or over parts of the stage before.
 	// It writes one file, sorted by key and cheap to write, and samples its keys.
 	Map Op = iota + 1
-	// Cut is a Combine that writes small blocks, quickly.
-	Cut
 	// Combine merges what Map or Combine wrote, of any sides, and
 	// writes one piece for each range of Bounds, made to be small on a link.
 	Combine
@@ -37,7 +35,7 @@ type Task struct {
 	Op    Op
 	Stage *piece.Stage
 	// Inputs are paths. There may be none, which is the same as no rows. One of
-	// Combine's may hold excerpts of several files, one after another.
+	// Combine's may hold excerpts of several files, which it takes in the order of their labels.
 	Inputs []string
 	// Plain are more inputs, for a Map that scans a table.
 	Plain []Plain

@@ -114,7 +114,7 @@ func (l *Lead) changed(key holdKey, durable bool) {
 	if durable {
 		l.suspect(key)
 	} else if l.catalog.owners[key.owner][key.hash] > 1 {
-		return // it was held and still is; an empty slice is one file with thousands of labels
+		return // it was held and still is; an empty piece is one file with thousands of labels
 	}
 	for _, label := range l.catalog.labels[key.owner].byFile[key.hash] {
 		l.touch(label, l.catalog.owners[key.owner][key.hash] == 0)

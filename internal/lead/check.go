@@ -46,7 +46,7 @@ func (d Directive) Check() error {
 func (t Task) sound() bool {
 	computable := t.Stage != nil && len(t.Outputs) > 0 && !slices.ContainsFunc(t.InPlace, func(s piece.Split) bool { return !s.InPlace() })
 	switch t.Op {
-	case Map, Cut, Combine, Reduce:
+	case Map, Combine, Reduce:
 		return computable
 	case Pack, Unpack:
 		return computable && t.Product != nil && (t.Op == Pack || len(t.Product.Recipe) > 0)

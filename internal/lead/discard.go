@@ -10,8 +10,8 @@ import (
 
 // This file is the half of rule 6 that comes before an owner's end: scratch may go at any time, and nothing else may.
 //
-// A job gives up its own scratch files once they have served: a cut's inputs when it is done, and a group's
-// pieces when the driver says that it is spent. The scheduler may evict all of them. To the rest of the
+// A job gives up its own scratch files once they have served: a group's pieces when the driver says that it
+// is spent, and the last stage's mapped rows when all are. The scheduler may evict all of them. To the rest of the
 // lead that is a loss like any other, so whatever turns out to be needed after all is made again.
 // No promise rests on scratch, since a restart of its node loses it too.
 
@@ -30,21 +30,22 @@ func (c *catalog) discard(owner piece.Owner, hash piece.Hash) (nodes []*Node) {
 
 // discardSpent looks at the groups that have changed.
 func (p planner) discardSpent(groups []int) {
-	st, cleared := p.stage, -1
+	st, some := p.stage, false
 	for _, g := range groups {
 		switch {
 		case !st.spent(g):
 		case !st.feed.Publish:
-			// Such a part is on one node only. Without the site's own piece and slices,
-			// losing it would have the whole share mapped again.
+			// Such a part is on one node only. The site's own piece and mapped rows make it cheap to replace.
 			p.discard(p.label(Piece, g), func(q *Product) bool { return st.share >= 0 && piece.Share(st.share).Contains(q.Label.Cover) })
 		default:
 			p.discard(p.label(Piece, g), nil)
 			p.discard(p.label(Packed, g), nil)
-			if len(st.rounds) > 0 && st.layout.Band(st.share, g) != cleared {
-				cleared = st.layout.Band(st.share, g)
-				p.discardBand(cleared)
-			}
+			some = true
+		}
+	}
+	if some && len(st.steps) == 0 && !slices.ContainsFunc(st.standing, func(s order.Standing) bool { return s != order.Spent }) {
+		for i := range st.batches {
+			p.discard(p.mappedLabel(i), nil)
 		}
 	}
 }
@@ -52,20 +53,6 @@ func (p planner) discardSpent(groups []int) {
 func (st *Stage) spent(group int) bool {
 	_, stepping := st.steps[group]
 	return st.standing[group] == order.Spent && !stepping
-}
-
-// discardBand gives up a band's slices, if all its groups are spent.
-func (p planner) discardBand(band int) {
-	st := p.stage
-	for g, hi := st.band(band); g < hi; g++ {
-		if !st.spent(g) {
-			return
-		}
-	}
-	last := len(st.rounds) - 1
-	for s := range st.rounds[last].sheaves {
-		p.discard(p.place(last, s, band), nil)
-	}
 }
 
 // discard has nodes delete the files with a label, but for those that keep accepts.
@@ -81,7 +68,6 @@ func (p planner) discard(place Label, keep func(*Product) bool) {
 		p.catalog.discard(place.Attempt, hash)
 		if place.Kind != Mapped {
 			known.forget(place, hash)
-			p.stage.doubt(place)
 		}
 	}
 }

@@ -31,11 +31,10 @@
 //
 // # To change how splits become pieces
 //
-// That is share.go, rounds.go and bands.go, behind planner.planShare. They say what work is wanted
-// and which files have served. The scheduler knows of them only through Stage.Share and the predicates of
-// Work in view.go. rules.go needs only the batches, and the groups whose keys a slice has (Stage.groupsOfSlice),
-// and then verifies whatever tasks they list. A file that is found again after a restart needs no new rule
-// here, provided that it comes back with the label that it was written under.
+// That is share.go and bands.go, behind planner.planShare. They say what work is wanted, and discard.go says
+// which files have served. The scheduler knows of them only through Stage.Share and the predicates of Work in
+// view.go. rules.go needs only the batches and the layout, and then verifies whatever tasks they list. A file that is
+// found again after a restart needs no new rule here, provided that it comes back with the label that it was written under.
 //
 // To add a scheduling rule, see package schedule. Nothing here should need to change.
 package lead

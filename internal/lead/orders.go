@@ -61,7 +61,6 @@ type exchange struct {
 	unreported    map[int]bool
 	unreportedAll bool
 
-	rounds []*round
 	// made has the bands that were whole once. They are made again only if a
 	// step needs them, so that a lost node costs only what is still wanted.
 	made []bool
@@ -263,8 +262,6 @@ func (l *Lead) touch(label Label, gone bool) {
 		case label.Kind == Mapped && label.Of == st.feed.ID && label.Batch >= 0 && label.Batch < len(st.batches):
 			st.batches[label.Batch].stale, st.batches[label.Batch].unheard = true, false
 		case !st.isUnder(label.Of):
-		case label.Kind == Slice:
-			st.doubt(label)
 		case label.Kind >= Piece && label.Group >= 0 && label.Group < st.layout.Groups():
 			st.unreported[label.Group] = true
 		}

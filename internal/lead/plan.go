@@ -37,17 +37,16 @@ type need struct {
 	key    workKey
 	stage  *Stage
 	inputs []piece.File
+	bytes  int64      // that it reads of them
 	reads  []*Product // the inputs whose rows it maps or merges, with their labels; not splits
 	fill   func(*Task)
-	done   func() // if it is set, follows a task that succeeds
 }
 
 // A workKey is the same for the same work in every list.
 type workKey struct {
 	op    Op
 	of    piece.ID // the feed of a map, or else the layout
-	index int      // of the batch, cut, band or group
-	round int      // of a cut
+	index int      // of the batch, band or group
 	run   piece.Fingerprint
 	cover piece.Cover // of the piece that a step makes or sends
 	own   piece.Cover // of the pieces that a band makes
@@ -55,13 +54,10 @@ type workKey struct {
 	to    piece.Site
 }
 
-// load is the slot time that the work stands for. A batch is mapped, cut and combined, each
-// wanted only when the step before has ended, and each is taken to be as long as the map.
+// load is the slot time that the work stands for. A batch is combined too, which is
+// wanted only when the maps have ended, and is taken to be as long as the map.
 func (w need) load() time.Duration {
-	switch w.key.op {
-	case Map:
-		return 3 * w.stage.took[Map].median
-	case Cut:
+	if w.key.op == Map {
 		return 2 * w.stage.took[Map].median
 	}
 	return w.stage.took[w.key.op].median
@@ -159,15 +155,17 @@ func (p planner) plan() {
 
 func (p planner) want(key workKey, inputs []piece.File, fill func(*Task)) *need {
 	a := p.attempt
-	a.needs = append(a.needs, need{key: key, stage: p.stage, inputs: inputs, fill: fill})
+	var bytes int64
+	for _, f := range inputs {
+		bytes += f.Size
+	}
+	a.needs = append(a.needs, need{key: key, stage: p.stage, inputs: inputs, bytes: bytes, fill: fill})
 	return &a.needs[len(a.needs)-1]
 }
 
-// wantMerged wants a cut, a combine or a reduce.
-func (p planner) wantMerged(key workKey, reads []*Product, fill func(*Task)) *need {
-	n := p.want(key, filesOf(reads), fill)
-	n.reads = reads
-	return n
+// wantMerged wants a combine of pieces, or a reduce.
+func (p planner) wantMerged(key workKey, reads []*Product, fill func(*Task)) {
+	p.want(key, filesOf(reads), fill).reads = reads
 }
 
 func (p planner) label(kind Kind, group int) Label {

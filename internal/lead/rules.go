@@ -23,10 +23,10 @@ import (
 //   - A map reads exactly one batch, and its node labels the output with the fingerprint of what it wrote.
 //     The batches hold each split of the share, or each part of the earlier stage, once (verifyBatches), and
 //     every lead divides a share alike. So one output of each batch is one whole run of the share.
-//   - A cut, a combine or a reduce reads files of the same groups. It keeps all their rows, and divides them
-//     at the layout's own bounds into files that cover those groups without a gap or an overlap, and that
-//     bear the sum of the inputs' runs. It calls its output a piece only if that sum is what the layout names for the
-//     piece's shares, and a part only if those are all the shares.
+//   - A combine or a reduce reads pieces of one group, or else the rows of some groups in mapped files. It keeps all
+//     those rows, and divides them at the layout's own bounds into files that cover those groups without a gap or an overlap,
+//     and that bear the sum of the inputs' runs. That sum must be what the layout names for the output's shares,
+//     which for a part are all the shares.
 //   - A send, a pack and an unpack pass a file on with its label. The receiver checks the hash (rule 3).
 //
 // Nothing here depends on which node ran a task, how often, or under which lead. A label says what a file
@@ -44,7 +44,7 @@ func (n need) verify(t *Task) error {
 	switch n.key.op {
 	case Map:
 		return n.stage.verifyMap(t, n.reads)
-	case Cut, Combine, Reduce:
+	case Combine, Reduce:
 		return n.stage.verifyMerge(t, n.reads)
 	}
 	return n.stage.verifyPassing(t)
@@ -113,7 +113,7 @@ func (st *Stage) verifyMap(t *Task, parts []*Product) error {
 	return nil
 }
 
-// verifyMerge is for a cut, a combine and a reduce.
+// verifyMerge is for a combine and a reduce.
 func (st *Stage) verifyMerge(t *Task, reads []*Product) error {
 	lo, hi, err := st.verifyBounds(t)
 	if err != nil {
@@ -122,10 +122,18 @@ func (st *Stage) verifyMerge(t *Task, reads []*Product) error {
 	if !hasInputs(t, filesOf(reads)) {
 		return errors.New("its inputs are not the files whose labels it goes by")
 	}
+	// Mapped files have all keys, so the task must take from them exactly those of its groups.
+	kind := Piece
+	if t.Excerpt != nil {
+		if kind = Mapped; !sameKeys(t.Excerpt.Keys, st.keysOf(lo, hi)) || t.Op != Combine {
+			return fmt.Errorf("it does not read the keys of groups %d to %d", lo, hi-1)
+		}
+	}
 	var sum piece.Piece
 	for _, p := range reads {
 		l, run := p.Label, p.Label.Run
-		if from, to := st.groupsOf(l); l.Attempt != t.Owner || l.Kind > Piece || l.Kind != reads[0].Label.Kind || from != lo || to != hi {
+		ours := kind == Mapped && l.Of == st.feed.ID || kind == Piece && st.isUnder(l.Of) && l.Group == lo && hi == lo+1
+		if l.Attempt != t.Owner || l.Kind != kind || !ours {
 			return fmt.Errorf("it reads %+v to write groups %d to %d", l, lo, hi-1)
 		}
 		if l.Kind == Mapped {
@@ -135,15 +143,19 @@ func (st *Stage) verifyMerge(t *Task, reads []*Product) error {
 			return err
 		}
 	}
-	if t.Op == Combine && sum.Cover == 0 { // it reads the site's own mapped rows
+	if kind == Mapped {
 		sum.Cover = piece.Share(st.share)
 	}
 	for _, l := range t.Outputs {
-		if l.Attempt != t.Owner || l.Run != sum.Run || st.sharesOf(l) != sum.Cover || l.Kind != Slice && !st.accepts(l) {
+		if l.Attempt != t.Owner || l.Run != sum.Run || st.sharesOf(l) != sum.Cover || !st.accepts(l) {
 			return fmt.Errorf("it reads shares %v in run %x, and labels that %+v", sum.Cover, sum.Run, l)
 		}
 	}
 	return nil
+}
+
+func sameKeys(a, b piece.Range) bool {
+	return slices.Equal(a.From, b.From) && slices.Equal(a.Before, b.Before)
 }
 
 // verifyBounds returns the groups that a task's outputs cover between them: from lo, and before hi.
@@ -151,18 +163,16 @@ func (st *Stage) verifyBounds(t *Task) (lo, hi int, err error) {
 	if len(t.Outputs) != len(t.Bounds)+1 {
 		return 0, 0, fmt.Errorf("it has %d bounds for %d files", len(t.Bounds), len(t.Outputs))
 	}
-	lo, hi = st.groupsOf(t.Outputs[0])
-	for i, l := range t.Outputs[1:] {
-		from, to := st.groupsOf(l)
-		if from != hi || from == 0 || !slices.Equal(t.Bounds[i], st.layout.Bounds[from-1]) {
-			return 0, 0, fmt.Errorf("its file of groups %d to %d does not begin where the one before ends, or at its bound", from, to-1)
+	lo = t.Outputs[0].Group
+	for i, l := range t.Outputs {
+		if l.Kind == Mapped || !st.isUnder(l.Of) || l.Group < 0 || l.Group >= st.layout.Groups() {
+			return 0, 0, fmt.Errorf("%+v is not of the stage's layout", l)
 		}
-		hi = to
+		if l.Group != lo+i || i > 0 && !slices.Equal(t.Bounds[i-1], st.layout.Bounds[l.Group-1]) {
+			return 0, 0, fmt.Errorf("its file of group %d does not begin where the one before ends, or at its bound", l.Group)
+		}
 	}
-	if lo == hi {
-		return 0, 0, fmt.Errorf("%+v is not of the stage's layout", t.Outputs[0])
-	}
-	return lo, hi, nil
+	return lo, lo + len(t.Outputs), nil
 }
 
 // verifyPassing is for a send, a pack and an unpack.
@@ -176,19 +186,6 @@ func (st *Stage) verifyPassing(t *Task) error {
 		}
 	}
 	return nil
-}
-
-// groupsOf returns the groups whose keys a file has: from lo, and before hi. There are none if it is of another feed or layout.
-func (st *Stage) groupsOf(l Label) (lo, hi int) {
-	switch {
-	case l.Kind == Mapped && l.Of == st.feed.ID:
-		return 0, st.layout.Groups()
-	case l.Kind == Mapped || !st.isUnder(l.Of):
-		return 0, 0
-	case l.Kind == Slice:
-		return st.groupsOfSlice(l)
-	}
-	return l.Group, l.Group + 1
 }
 
 // sharesOf returns the shares whose rows a file has all of, in its groups.

@@ -17,7 +17,6 @@ func verifiedStage() *Stage {
 		ID: piece.ID{2}, Feed: feed.ID, Runs: []piece.Fingerprint{8, 100},
 		Bounds: piece.Bounds{piece.Key("b"), piece.Key("c"), piece.Key("d")}, Bands: [][]int{{2}, {2}},
 	})
-	st.rounds = newRounds(st.batches, 2, 2)
 	return st
 }
 
@@ -29,22 +28,18 @@ func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
 		return &Product{Label: l, File: piece.File{Size: files}, Sum: sum}
 	}
 	mapped := Label{Kind: Mapped, Of: st.feed.ID}
-	slice := func(band int, run piece.Fingerprint) Label {
-		return Label{Kind: Slice, Of: st.layout.ID, Round: 1, Group: band, Run: run}
-	}
 	pieceOf := func(group int, cover piece.Cover, run piece.Fingerprint) Label {
 		return Label{Kind: Piece, Of: st.layout.ID, Group: group, Cover: cover, Run: run}
 	}
 	part := Label{Kind: Part, Of: st.layout.ID, Run: 108}
 	own, other := product(pieceOf(0, 1, 8), 0), product(pieceOf(0, 2, 100), 0)
-	first, second := product(slice(0, 3), 0), product(slice(0, 5), 0)
+	first, second := product(mapped, 3), product(mapped, 5)
 
 	type job struct {
 		Task
 		reads []*Product
 	}
-	cut := job{Task{Op: Cut, Bounds: bounds[1:2], Outputs: []Label{slice(0, 3), slice(1, 3)}}, []*Product{product(mapped, 3)}}
-	combine := job{Task{Op: Combine, Bounds: bounds[:1], Outputs: []Label{pieceOf(0, 1, 8), pieceOf(1, 1, 8)}}, []*Product{first, second}}
+	combine := job{Task{Op: Combine, Excerpt: &Excerpt{Keys: piece.Range{Before: bounds[1]}}, Bounds: bounds[:1], Outputs: []Label{pieceOf(0, 1, 8), pieceOf(1, 1, 8)}}, []*Product{first, second}}
 	merge := job{Task{Op: Combine, Outputs: []Label{pieceOf(0, 3, 108)}}, []*Product{own, other}}
 	reduce := job{Task{Op: Reduce, Outputs: []Label{part}}, []*Product{own, other}}
 	send := job{Task{Op: Send, Product: own}, []*Product{own}}
@@ -62,14 +57,18 @@ func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
 	}{
 		{"a map of another batch", mapping, func(j *job) { j.Outputs[0].Batch = 1 }},
 		{"a map of another feed", mapping, func(j *job) { j.Outputs[0].Of = piece.ID{9} }},
-		{"a cut at the wrong key", cut, func(j *job) { j.Bounds = bounds[:1] }},
-		{"a cut that puts two bands in one's file", cut, func(j *job) { j.Bounds, j.Outputs = nil, j.Outputs[:1] }},
-		{"a slice with another's run", cut, func(j *job) { j.Outputs[1].Run = 5 }},
+		{"pieces divided at the wrong key", combine, func(j *job) { j.Bounds = bounds[1:2] }},
+		{"two groups in one's piece", combine, func(j *job) { j.Bounds, j.Outputs = nil, j.Outputs[:1] }},
+		{"a piece with another's run", combine, func(j *job) { j.Outputs[1].Run = 5 }},
+		{"all keys read for one band", combine, func(j *job) { j.Excerpt = nil }},
+		{"a range that begins late", combine, func(j *job) { j.Excerpt = &Excerpt{Keys: bounds.Range(1)} }},
+		{"a range that ends early", combine, func(j *job) { j.Excerpt = &Excerpt{Keys: bounds.Range(0)} }},
+		{"a range of pieces", merge, func(j *job) { j.Excerpt = &Excerpt{Keys: bounds.Range(0)} }},
 		{"a batch left out", combine, func(j *job) { j.reads = j.reads[:1] }},
 		{"a batch left out, and labelled so", combine, func(j *job) { j.reads, j.Outputs[0].Run, j.Outputs[1].Run = j.reads[:1], 3, 3 }},
 		{"a batch read twice", combine, func(j *job) { j.reads = append(j.reads, first) }},
-		{"a batch of another run", combine, func(j *job) { j.reads[1] = product(slice(0, 6), 0) }},
-		{"a slice of another band", combine, func(j *job) { j.reads[1] = product(slice(1, 5), 0) }},
+		{"a batch of another run", combine, func(j *job) { j.reads[1] = product(mapped, 6) }},
+		{"a batch of another feed", combine, func(j *job) { j.reads[1] = product(Label{Kind: Mapped, Of: piece.ID{9}}, 5) }},
 		{"a file without a label", combine, func(j *job) { j.Inputs = []Input{{File: own.File}} }},
 		{"a group passed over", combine, func(j *job) { j.Outputs[1].Group = 2 }},
 		{"a cover that claims too much", merge, func(j *job) { j.reads = j.reads[:1] }},

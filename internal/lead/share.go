@@ -41,14 +41,14 @@ type mapping struct {
 	stored    int64                   // the bytes of the splits
 	widest    int64                   // the largest output, as a piece
 	mode      Mode
-	all       sheaf // of every batch
+	all       totals // of every batch
 	// unlisted is the file for want of which it cannot be divided, as far as is known until then.
 	unlisted      order.Missing
 	unlistedUntil time.Duration
 }
 
-// A sheaf sums up some batches that follow each other.
-type sheaf struct {
+// totals sum up batches.
+type totals struct {
 	unmapped int
 	run      piece.Fingerprint // of the others
 	bytes    int64             // of their outputs as pieces
@@ -56,7 +56,7 @@ type sheaf struct {
 }
 
 // replace notes that a batch has its first output, or another.
-func (s *sheaf) replace(was, now *Product) {
+func (s *totals) replace(was, now *Product) {
 	if was == nil {
 		s.unmapped--
 	} else {
@@ -84,7 +84,7 @@ func (a *Job) divide(st *Stage, splits [][]piece.Split) {
 		return
 	}
 	st.pickProbes()
-	st.resolved, st.all = true, sheaf{unmapped: len(st.batches)}
+	st.resolved, st.all = true, totals{unmapped: len(st.batches)}
 }
 
 // batchSplits puts together splits that have one home, so that a node has all the input of a task. Every
@@ -191,7 +191,7 @@ func (p planner) measure() {
 }
 
 // adoptOutputs gives an output to each batch that has been mapped. The file may
-// be gone, for it was cut, but its label still says what the slices add up to.
+// be gone, for it has served, but its label still says what the pieces add up to.
 func (p planner) adoptOutputs() {
 	st := p.stage
 	for i := 0; i < len(st.batches) && st.all.unmapped > 0; i++ {
@@ -239,9 +239,6 @@ func (st *Stage) adopt(i int, output *Product) {
 	}
 	output.Sample = sample.Thin(output.Sample, max(leastMarks, shareMarks/len(st.batches)))
 	st.all.replace(b.output, output)
-	for _, r := range st.rounds {
-		r.replace(i, b.output, output)
-	}
 	b.output, st.widest = output, max(st.widest, output.Tight)
 }
 

@@ -10,8 +10,7 @@ import (
 type Kind uint8
 
 const (
-	Mapped Kind = iota + 1 // one batch's rows
-	Slice                  // a sheaf of batches' rows in a span of bands
+	Mapped Kind = iota + 1 // one batch's rows, sorted by key
 	Piece
 	Part
 	Packed // a part on its way to its second site
@@ -23,10 +22,9 @@ type Label struct {
 	Attempt piece.Owner
 	Kind    Kind
 	Of      piece.ID          // the feed for Mapped, otherwise the layout
-	Round   int               // Slice: the cuts that its rows have been through
-	Batch   int               // Mapped; for a Slice, its sheaf
-	Run     piece.Fingerprint // of the Mapped files that it descends from: a Slice's sheaf, a Piece's cover, or every share
-	Group   int               // Piece, Part, Packed; for a Slice, its span
+	Batch   int               // Mapped
+	Run     piece.Fingerprint // of the Mapped files that it descends from: those of a Piece's cover, or of every share
+	Group   int               // Piece, Part, Packed
 	Cover   piece.Cover       // Piece
 }
 
@@ -55,7 +53,6 @@ type Op uint8
 
 const (
 	Map     Op = iota + 1 // a batch
-	Cut                   // mapped rows towards their bands
 	Combine               // a band into pieces, or pieces into one
 	Reduce                // pieces into a part
 	Pack                  // a part, against pieces that its second site has
@@ -68,7 +65,7 @@ const (
 )
 
 func (op Op) String() string {
-	return [...]string{"idle", "map", "cut", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "reuse", "trim"}[op]
+	return [...]string{"idle", "map", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "reuse", "trim"}[op]
 }
 
 // Computes reports whether the task runs in the kernel.
@@ -105,7 +102,7 @@ type Task struct {
 	Side    int          `cbor:",omitempty"`
 	Share   int          `cbor:",omitempty"`
 	Bounds  piece.Bounds `cbor:",omitempty"`
-	Keyed   bool         `cbor:",omitempty"` // a Cut's outputs will be cut again
+	Excerpt *Excerpt     `cbor:",omitempty"` // what a Combine of Mapped files reads of each
 	Outputs []Label      `cbor:",omitempty"` // one for each file that the kernel writes
 
 	// Product is what a Send carries, for its receiver to announce; or what a Pack
@@ -117,8 +114,17 @@ type Task struct {
 	Again   bool  `cbor:",omitempty"` // the receiver may have it already
 }
 
-// Bytes is the size of the task's inputs.
+// An Excerpt is the rows of some keys, in all of a task's inputs.
+type Excerpt struct {
+	Keys  piece.Range
+	Bytes int64 // a guess
+}
+
+// Bytes is the size of what the task reads of its inputs.
 func (t Task) Bytes() (n int64) {
+	if t.Excerpt != nil {
+		return t.Excerpt.Bytes
+	}
 	for _, in := range t.Inputs {
 		n += in.File.Size
 	}

@@ -255,6 +255,9 @@ func (w *Work) To() piece.Site { return w.key.to }
 // Inputs leaves out the broadcast tables, and the splits that no node holds.
 func (w *Work) Inputs() List[piece.File] { return List[piece.File]{w.inputs} }
 
+// Bytes is about what it reads of its Inputs.
+func (w *Work) Bytes() int64 { return w.bytes }
+
 // IsWanted reports whether the work is on its job's latest list.
 func (w *Work) IsWanted() bool { return w.list == w.job.lists }
 
@@ -272,9 +275,6 @@ func (w *Work) Usual() (_ time.Duration, known bool) {
 	took := &w.stage.took[w.key.op]
 	return took.median, len(took.latest) > 0
 }
-
-// ReadsBatches reports whether it is a map or a cut, whose input lies on few nodes.
-func (w *Work) ReadsBatches() bool { return w.key.op == Map || w.key.op == Cut }
 
 // RunsProgram reports whether its stage runs a user's program, rather than SQL.
 func (w *Work) RunsProgram() bool { return w.stage.feed.Stage.Program != nil }

@@ -69,9 +69,6 @@ func (l *Lead) startWork(w *Work, n *Node, way Way) *TaskRun {
 		if !r.cancelled {
 			need.judge(r, o, l.now)
 		}
-		if o.Fault == None && need.done != nil {
-			need.done()
-		}
 		l.Scheduler.Hear(TaskEnded{r, o.Fault})
 	})
 	r.work, w.runs, w.started = w, append(w.runs, r), w.started+1

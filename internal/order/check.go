@@ -48,7 +48,7 @@ func (m Memo) check() error {
 }
 
 func (f *Feed) sound() bool {
-	if l := f.Limits; l != (Limits{}) && (l.Batches < 1 || l.Fan < 2 || l.Effort < 1 || l.Window < 1) {
+	if l := f.Limits; l != (Limits{}) && (l.Batches < 1 || l.Effort < 1 || l.Window < 1) {
 		return false
 	}
 	read := slices.Clone(f.Stage.Wholes)

@@ -43,7 +43,6 @@ type Source struct {
 // Low ones let a test reach, with little data, what otherwise takes terabytes.
 type Limits struct {
 	Batches int   // of a side, beyond which they grow instead
-	Fan     int   // the most files that one cut writes
 	Effort  int   // tasks in a plan, beyond which it is not made again for all news
 	Window  int   // groups that the driver matches at once: enough to show every kind that a stage has
 	Early   int64 // the least bytes of a stage that is laid out before all is mapped
@@ -51,5 +50,5 @@ type Limits struct {
 
 // Limited returns the limits that apply.
 func (f *Feed) Limited() Limits {
-	return cmp.Or(f.Limits, Limits{Batches: 4096, Fan: 256, Effort: 512, Window: 2048, Early: 32 << 20})
+	return cmp.Or(f.Limits, Limits{Batches: 4096, Effort: 512, Window: 2048, Early: 32 << 20})
 }

@@ -20,7 +20,7 @@ type Layout struct {
 	Bounds piece.Bounds
 	// Runs has, by share, the fingerprint of all that its map wrote.
 	Runs []piece.Fingerprint
-	// Open has the shares whose run is not named yet. They may be cut, but not combined.
+	// Open has the shares whose run is not named yet. They may be mapped, but not combined.
 	Open piece.Cover `cbor:",omitempty"`
 	// Bands has, for each share, the first group of each combine task but the first.
 	Bands    [][]int

@@ -79,7 +79,7 @@ func mustReach() []string {
 		"a stage was laid out before all was mapped", "a new driver found a run left open",
 		"a new driver took up a layout with a run left open",
 		"a share arrived before another was mapped", "an early layout missed a hot range", "a rerun differed under an early layout", "aimed at: early",
-		"a cut read several batches", "rows were cut a second time", "rows were cut a third time", "a spent file was discarded",
+		"a combine read a range of several batches", "aimed at: excerpt", "a spent file was discarded",
 		"for good: a cut link", "for good: a dead node", "for good: a full disk",
 		"short of disk: held back", "short of disk: evicted", "short of disk: blocked", "short of disk: exhausted", "short of disk: too large", "a job failed for its size",
 	}

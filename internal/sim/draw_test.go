@@ -34,7 +34,7 @@ func (w *trial) drawCluster() {
 }
 
 func (w *trial) enlarged(n int) int {
-	if w.limits.Fan > 0 {
+	if w.limits.Batches > 0 {
 		return 3 * n
 	}
 	return n

@@ -53,7 +53,7 @@ func (w *trial) faults() []fault {
 	}
 }
 
-var moments = []string{"map", "cut", "combine", "reduce", "send", "relay", "arrival", "copy", "confirm", "publish", "reread"}
+var moments = []string{"map", "excerpt", "combine", "reduce", "send", "relay", "arrival", "copy", "confirm", "publish", "reread"}
 
 func (s *storm) raging() bool { return s.w != nil && s.w.now < s.until }
 

@@ -148,8 +148,12 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 	wait = nearDelay
 	for i, in := range r.allInputs() {
 		isSplit := r.Op == lead.Map && i < len(r.Inputs) && r.Stage.Sides[r.Side].Scan != nil
+		size := in.File.Size
+		if r.Excerpt != nil {
+			size = r.Bytes() / int64(len(r.Inputs))
+		}
 		if r.disk[in.File.Hash] != nil && (r.Op != lead.Copy || r.verify(in.File.Hash)) {
-			wait = max(wait, r.read(r.node, in.File.Size, isSplit))
+			wait = max(wait, r.read(r.node, size, isSplit))
 			continue
 		}
 		from := slices.IndexFunc(in.From, func(name piece.Node) bool {
@@ -161,15 +165,18 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 		})
 		if from < 0 {
 			return wait, lead.Lost
-		} else if !r.hasRoom(in.File) {
+		} else if r.Excerpt == nil && !r.hasRoom(in.File) {
 			return wait, lead.Full
 		}
-		wait = max(wait, r.read(r.nodes[in.From[from]], in.File.Size, isSplit))
+		wait = max(wait, r.read(r.nodes[in.From[from]], size, isSplit))
 		if i >= len(r.Inputs) {
 			r.hold(r.Owner, in.File, false)
 		} else {
 			r.fetched[in.File.Hash] = true
 		}
+	}
+	if r.Excerpt != nil && !r.hasRoom(piece.File{Size: r.Bytes()}) {
+		return wait, lead.Full
 	}
 	return wait, lead.None
 }

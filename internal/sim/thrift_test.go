@@ -8,12 +8,13 @@ import (
 	"braid/internal/lead"
 	"braid/internal/ledger"
 	"braid/internal/order"
+	"braid/internal/piece"
 )
 
 // thrifty plays one large rollup without faults.
 func thrifty(seed uint64, placement string, tamper func(*trial, any)) (violation string) {
 	w := newTrial(seed, nil)
-	w.limits = order.Limits{Batches: 100, Fan: 2, Effort: 4, Window: 8}
+	w.limits = order.Limits{Batches: 100, Effort: 4, Window: 8}
 	w.tamper = func(decision any) { tamper(w, decision) }
 	return w.play(func() {
 		w.drawCluster()
@@ -67,16 +68,26 @@ func checkThrift(t *testing.T, placement string) {
 	}
 }
 
-func TestASliceLeftOutOfALaterCutIsCaught(t *testing.T) {
-	dropOne := inTasks(lead.Cut, func(t *lead.Task) {
-		if t.Outputs[0].Round > 1 {
-			t.Inputs = t.Inputs[1:]
+func TestAMistakeInWhatACombineReadsIsCaught(t *testing.T) {
+	for name, mistake := range map[string]func(*lead.Task){
+		"a batch left out": func(t *lead.Task) { t.Inputs = t.Inputs[1:] },
+		"a group left out": func(t *lead.Task) {
+			if len(t.Bounds) > 0 {
+				t.Excerpt = &lead.Excerpt{Keys: piece.Range{From: t.Bounds[0], Before: t.Excerpt.Keys.Before}}
+			}
+		},
+	} {
+		tamper := inTasks(lead.Combine, func(t *lead.Task) {
+			if t.Excerpt != nil {
+				mistake(t)
+			}
+		})
+		caught := false
+		for seed := uint64(0); seed < 30 && !caught; seed++ {
+			caught = strings.Contains(thrifty(seed, "priced", func(_ *trial, decision any) { tamper(decision) }), "each once")
 		}
-	})
-	for seed := range uint64(30) {
-		if strings.Contains(thrifty(seed, "priced", func(_ *trial, decision any) { dropOne(decision) }), "each once") {
-			return
+		if !caught {
+			t.Errorf("no seed showed %s", name)
 		}
 	}
-	t.Error("no seed showed anything")
 }

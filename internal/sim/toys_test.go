@@ -15,14 +15,14 @@ func (w *trial) prune(_ *piece.Stage, _ int, _ *site, all []piece.Split) []piece
 
 func (w *trial) duration(r *run) time.Duration {
 	// One slot's bytes of input a second.
-	rate := [...]float64{lead.Map: 8e6, lead.Cut: 30e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
+	rate := [...]float64{lead.Map: 8e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
 	least := 30 * time.Millisecond
 	if w.hasty && r.Op == lead.Map && r.Stage.Sides[r.Side].Scan != nil {
 		least = 500 * time.Millisecond // so that some sites fall far behind
 	}
-	var size float64
-	for _, in := range r.allInputs() {
-		size += float64(in.File.Size)
+	size := float64(r.Bytes())
+	for _, whole := range r.Wholes {
+		size += float64(lead.Task{Inputs: whole.Parts}.Bytes())
 	}
 	return least + seconds(size/rate*(0.8+0.4*r.rng.Float64()))
 }
@@ -54,6 +54,8 @@ func (w *trial) compute(r *run, s *step) bool {
 	for _, in := range r.Inputs {
 		if input := w.files[in.File.Hash].rows; r.Op == lead.Map {
 			rows = append(rows, s.mapRows(r.Side, input, digest(wholes), toss)...)
+		} else if r.Excerpt != nil {
+			rows = append(rows, within(input, r.Excerpt.Keys)...)
 		} else {
 			rows = append(rows, input...)
 		}

@@ -77,22 +77,23 @@ func (w *trial) began(r *run) {
 	if r.Aside {
 		w.reach("a task ran beside the slots")
 	}
-	w.noteCut(r.Task)
+	w.noteExcerpt(r)
 	w.storm.moment(r.node, r.Op.String())
 	if len(r.Wholes) > 0 || r.Op == lead.Map && r.Stage.Sides[r.Side].Scan == nil {
 		w.storm.moment(r.node, "reread")
 	}
 }
 
-func (w *trial) noteCut(t lead.Task) {
-	switch {
-	case t.Op != lead.Cut:
-	case t.Outputs[0].Round > 2:
-		w.reach("rows were cut a third time")
-	case t.Outputs[0].Round > 1:
-		w.reach("rows were cut a second time")
-	case len(t.Inputs) > 1:
-		w.reach("a cut read several batches")
+// noteExcerpt aims at a node that a combine reads from.
+func (w *trial) noteExcerpt(r *run) {
+	if r.Excerpt == nil || len(r.Inputs) == 0 {
+		return
+	}
+	if keys := r.Excerpt.Keys; len(r.Inputs) > 1 && len(keys.From) > 0 && len(keys.Before) > 0 {
+		w.reach("a combine read a range of several batches")
+	}
+	if from := r.Inputs[int(r.ID)%len(r.Inputs)].From; len(from) > 0 {
+		w.storm.moment(w.nodes[from[0]], "excerpt")
 	}
 }
 

@@ -26,7 +26,7 @@ func TestALeadHearsEachChangeOnceAndANewLeadHearsAll(t *testing.T) {
 		v.holdChanged(h, true)
 	}
 	v.announce(lead.Product{Label: lead.Label{Attempt: "job", Kind: lead.Mapped}, File: mapped.File})
-	v.announce(lead.Product{Label: lead.Label{Attempt: "job", Kind: lead.Slice}, File: slice.File})
+	v.announce(lead.Product{Label: lead.Label{Attempt: "job", Kind: lead.Piece}, File: slice.File})
 	expect("at first, all but what a task has borrowed", 3, 0, 2)
 	expect("then nothing", 0, 0, 0)
 

@@ -23,7 +23,7 @@ import (
 const fetches = 8
 
 var kernelOps = map[lead.Op]kernel.Op{
-	lead.Map: kernel.Map, lead.Cut: kernel.Cut, lead.Combine: kernel.Combine, lead.Reduce: kernel.Reduce,
+	lead.Map: kernel.Map, lead.Combine: kernel.Combine, lead.Reduce: kernel.Reduce,
 	lead.Pack: kernel.Pack, lead.Unpack: kernel.Unpack,
 }
 
@@ -131,11 +131,21 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
 		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable,
 	}
-	read, err := w.gather(ctx, &t, borrower, t.Inputs)
+	if task.Dir, err = w.store.TempDir(); err != nil {
+		return err
+	}
+	defer os.RemoveAll(task.Dir)
+	var read []store.Loan
+	var excerpts []store.Excerpts
+	if t.Excerpt != nil {
+		excerpts, err = w.fetchExcerpts(ctx, &t, &task)
+	} else {
+		read, err = w.gather(ctx, &t, borrower, t.Inputs)
+		task.Inputs, task.Hidden = paths(read), t.Hidden
+	}
 	if err != nil {
 		return err
 	}
-	task.Inputs, task.Hidden = paths(read), t.Hidden
 	for _, whole := range t.Wholes {
 		parts, err := w.gather(ctx, &t, t.Owner, whole.Parts) // the job's next task here reads them too
 		if err != nil {
@@ -143,10 +153,6 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 		}
 		task.Wholes[whole.Stage], read = paths(parts), append(read, parts...)
 	}
-	if task.Dir, err = w.store.TempDir(); err != nil {
-		return err
-	}
-	defer os.RemoveAll(task.Dir)
 	if task.Plain, err = w.fetchInPlace(ctx, t.InPlace, task.Dir); errors.Is(err, origin.ErrChanged) {
 		return fmt.Errorf("%w; `braid retry` lists the files again", err)
 	} else if err != nil {
@@ -170,6 +176,11 @@ func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner,
 	if err := w.check(&t, read, result.Read); err != nil {
 		return err
 	}
+	for _, x := range excerpts {
+		if err := x.Check(); err != nil {
+			return fmt.Errorf("check an input: %w", err)
+		}
+	}
 	if err != nil {
 		return err
 	}
@@ -191,6 +202,26 @@ func (w *Worker) check(t *lead.Task, loans []store.Loan, ranges [][]piece.ByteRa
 	return nil
 }
 
+// fetchExcerpts gives a combine its range of keys from each map's file.
+func (w *Worker) fetchExcerpts(ctx context.Context, t *lead.Task, task *kernel.Task) ([]store.Excerpts, error) {
+	files := make([]store.Sorted, len(t.Inputs))
+	for i, in := range t.Inputs {
+		files[i] = store.Sorted{Hash: in.File.Hash, From: in.From}
+	}
+	excerpts, err := w.store.FetchExcerpts(ctx, w.mesh, files, t.Excerpt.Keys, task.Dir)
+	if err != nil {
+		return nil, err
+	}
+	task.Keys, t.Excerpt = t.Excerpt.Keys, &lead.Excerpt{Keys: t.Excerpt.Keys} // a profile has the bytes that came, not the lead's guess
+	for _, x := range excerpts {
+		task.Inputs, t.Excerpt.Bytes = append(task.Inputs, x.Path), t.Excerpt.Bytes+x.Size
+		if w.tally.add(t, Cost{Input: x.Size, Checked: x.Size}); x.Fetched {
+			w.tally.add(t, Cost{Fetched: x.Size})
+		}
+	}
+	return excerpts, nil
+}
+
 // keep stores a task's outputs under the labels that the lead gave them.
 func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 	if len(result.Outputs) != len(t.Outputs) {
@@ -207,6 +238,9 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 	}
 	switch p := &products[0]; t.Op {
 	case lead.Map:
+		if _, err := w.store.Index(p.File.Hash); err != nil {
+			return err
+		}
 		w.remember(t, *p)
 	case lead.Pack:
 		p.Rows, p.Sum = t.Product.Rows, t.Product.Sum

@@ -45,18 +45,18 @@ func Push(ctx context.Context, m *mesh.Mesh, to piece.Node, h Hold, r io.Reader)
 		return fmt.Errorf("push %v to %s: %w", h.Hash, to, err)
 	}
 	req.ContentLength = h.Size
-	answer, err := call(m, req)
+	res, err := call(m, req)
 	if err != nil {
 		return fmt.Errorf("push %v to %s: %w", h.Hash, to, err)
 	}
-	return answer.Close()
+	return res.Body.Close()
 }
 
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
 
-func call(m *mesh.Mesh, req *http.Request) (io.ReadCloser, error) {
+func call(m *mesh.Mesh, req *http.Request) (*http.Response, error) {
 	res, err := m.Client().Do(req)
 	if err != nil {
 		return nil, causeOf(req.Context(), err)
@@ -65,7 +65,7 @@ func call(m *mesh.Mesh, req *http.Request) (io.ReadCloser, error) {
 		defer res.Body.Close()
 		return nil, refusal(res)
 	}
-	return res.Body, nil
+	return res, nil
 }
 
 func causeOf(ctx context.Context, err error) error {
@@ -94,6 +94,7 @@ type download struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	body     io.ReadCloser
+	size     int64 // of the body
 	patience time.Duration
 	stall    *time.Timer
 	want     piece.Hash
@@ -102,20 +103,27 @@ type download struct {
 
 func openDownload(ctx context.Context, m *mesh.Mesh, from piece.Node, file piece.File, offset int64, patience time.Duration) (*download, error) {
 	d := &download{patience: patience, want: file.Hash}
-	d.ctx, d.cancel = context.WithCancelCause(ctx)
-	// The holder reads the whole file before it answers.
-	d.stall = time.AfterFunc(patience+readTime(file.Size), func() { d.cancel(errStalled) })
-	defer d.stall.Stop()
 	query := url.Values{"offset": {strconv.FormatInt(offset, 10)}}
-	req, err := http.NewRequestWithContext(d.ctx, http.MethodGet, fileURL(m, from, file.Hash, query), nil)
+	// The holder reads the whole file before it answers.
+	return d, d.open(ctx, m, http.MethodGet, fileURL(m, from, file.Hash, query), nil, patience+readTime(file.Size))
+}
+
+// open waits so long for the answer to begin.
+func (d *download) open(ctx context.Context, m *mesh.Mesh, method, url string, body io.Reader, wait time.Duration) error {
+	d.ctx, d.cancel = context.WithCancelCause(ctx)
+	d.stall = time.AfterFunc(wait, func() { d.cancel(errStalled) })
+	defer d.stall.Stop()
+	var res *http.Response
+	req, err := http.NewRequestWithContext(d.ctx, method, url, body)
 	if err == nil {
-		d.body, err = call(m, req)
+		res, err = call(m, req)
 	}
 	if err != nil {
 		d.cancel(nil)
-		return nil, err
+		return err
 	}
-	return d, nil
+	d.body, d.size = res.Body, res.ContentLength
+	return nil
 }
 
 func (d *download) Read(p []byte) (int, error) {

@@ -31,6 +31,7 @@ func Serve(m *mesh.Mesh, s *Store) {
 		}
 		return s.servePush(r)
 	}))
+	serveExcerpts(m, s)
 	serveVouch(m, s)
 	serveSound(m, s)
 	serveSurplus(m, s)

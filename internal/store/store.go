@@ -24,8 +24,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"braid/internal/crash"
+	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 )
 
@@ -81,8 +83,9 @@ type Store struct {
 // An entry is one copy of a file. A copy fetched to replace it gets a new one.
 type entry struct {
 	piece.File
-	owners map[piece.Owner]bool // guarded by Store.mu
-	digest *digest              // likewise; nil until this process has hashed the copy
+	owners map[piece.Owner]bool       // guarded by Store.mu
+	digest *digest                    // likewise; nil until this process has hashed the copy
+	index  atomic.Pointer[lane.Index] // of a sorted file, once it has been asked for
 }
 
 func (s *Store) lock(hash piece.Hash) (unlock func()) {

@@ -80,8 +80,8 @@ func bands(bytes int64, batches, slots int, held []int64) (edges []int) {
 		total += h + 1
 	}
 	slots = max(slots, 1)
-	// Every batch makes a slice for every band, so many batches take larger bands.
-	least := min(batches*leastSlice, largestBand)
+	// Every band reads some of every batch, so many batches take larger bands.
+	least := min(batches*leastExcerpt, largestBand)
 	size := func(band int) float64 {
 		return float64(max(least, min(usualBand, leastBand<<min(2*(band/slots), 4))))
 	}

@@ -24,9 +24,10 @@ const (
 	// usualBand is the bytes for one combine task: about a second of a slot (slotRate). The first tasks have
 	// leastBand bytes, below which more tasks only cost more. Source: by hand.
 	usualBand, leastBand = 12 << 20, 1536 << 10
-	// leastSlice is the bytes that one batch should write for one band, so that a large share takes larger bands
-	// in place of billions of files. They stop at largestBand bytes, for a small node's memory. Source: terabytes.md.
-	leastSlice, largestBand = 32 << 10, 256 << 20
+	// leastExcerpt is the bytes that a combine should read of each batch, so that a large share takes larger bands.
+	// It is read in whole blocks, of up to about 20 kB. Bands stop at largestBand bytes, which a combine
+	// fetches to its disk, and which keep a slot for some tens of seconds. Source: shuffle.md.
+	leastExcerpt, largestBand = 64 << 10, 512 << 20
 	// finerIfOpen is how many times smaller those bands are for a share whose keys are unknown. Source: by hand.
 	finerIfOpen = 4
 )

@@ -74,30 +74,31 @@ const (
 type Excerpt struct {
 	index  *Index
 	lo, hi int
+	head   []byte
 }
 
 // Excerpt finds the blocks that may have keys from one key on, and before another. An empty key is no limit.
 // The first and the last block may have other keys too.
-func (x *Index) Excerpt(from, before []byte) Excerpt {
+func (x *Index) Excerpt(from, before, label []byte) Excerpt {
 	// Cutting two keys short can make them equal, but never swaps them.
 	lo := sort.Search(len(x.sums), func(i int) bool { return bytes.Compare(x.lasts.At(i), indexed(from)) >= 0 })
 	hi := sort.Search(len(x.sums), func(i int) bool { return len(before) > 0 && bytes.Compare(x.firsts.At(i), before) >= 0 })
-	return Excerpt{x, lo, max(lo, hi)}
+	return Excerpt{x, lo, max(lo, hi), appendSized([]byte(magic), label)}
 }
 
 // Size is the bytes that Copy writes.
 func (e Excerpt) Size() int64 {
-	return int64(len(unlabelled)) + e.index.offsets[e.hi] - e.index.offsets[e.lo] + 1
+	return int64(len(e.head)) + e.index.offsets[e.hi] - e.index.offsets[e.lo] + 1
 }
 
-// Copy writes the blocks as a sorted file of their own. It writes none that is not as the Index
+// Copy writes the blocks as a file of their own, with the label. It writes none that is not as the Index
 // saw it, and ends with ErrCorrupt there.
 func (e Excerpt) Copy(w io.Writer, file io.ReaderAt) error {
 	const mostAtOnce = 256 << 10
 	room := scratch.Get().(*[]byte)
 	defer scratch.Put(room)
 	offsets := e.index.offsets
-	_, err := io.WriteString(w, unlabelled)
+	_, err := w.Write(e.head)
 	for lo, hi := e.lo, e.lo; lo < e.hi && err == nil; lo = hi {
 		for hi++; hi < e.hi && offsets[hi+1]-offsets[lo] <= mostAtOnce; {
 			hi++

@@ -159,13 +159,6 @@ func (r *task) judge(fault lead.Fault, now time.Duration) {
 
 func (w *work) isUnderWay() bool { return w.Runs().Len() > 0 }
 
-func (w *work) bytes() (size int64) {
-	for f := range w.Inputs().All() {
-		size += f.Size
-	}
-	return size
-}
-
 // largest is the input that is most worth not fetching. It is the zero file if there is none.
 func (w *work) largest() (largest piece.File) {
 	for f := range w.Inputs().All() {
@@ -178,7 +171,7 @@ func (w *work) largest() (largest piece.File) {
 
 // localNode picks a free node that holds the task's input.
 func (d *dispatcher) localNode(w *work, _ []*lead.Node) *lead.Node {
-	if w.isUnderWay() || !w.ReadsBatches() {
+	if w.isUnderWay() || w.Op() != lead.Map {
 		return nil
 	}
 	holders := d.Holders(w.largest().Hash)
@@ -210,19 +203,19 @@ func (s *site) nearest(w *work, nodes []*lead.Node) (near []*lead.Node) {
 
 // anyNode picks any free node, once the task has waited long enough for a local one.
 func (d *dispatcher) anyNode(w *work, free []*lead.Node) *lead.Node {
-	if w.isUnderWay() || w.ReadsBatches() && d.now-w.offeredAt < w.patience() {
+	if w.isUnderWay() || w.Op() == lead.Map && d.now-w.offeredAt < w.patience() {
 		return nil
 	}
 	return d.idlest(free, w.shunned(d.now))
 }
 
-// patience is how long a map or a cut waits for a node that has its input. That is as long as
+// patience is how long a map waits for a node that has its input. That is as long as
 // fetching it would take, so it loses at most twice what it would if it knew when a slot will be free.
 func (w *work) patience() time.Duration {
-	if w.bytes() <= littleInput {
+	if w.Bytes() <= littleInput {
 		return 0
 	}
-	return min(max(leastPatience, time.Duration(w.bytes())*fetchPace), mostPatience)
+	return min(max(leastPatience, time.Duration(w.Bytes())*fetchPace), mostPatience)
 }
 
 // shunned is the node that the work last failed on. It goes back there only if no other comes free for a while.

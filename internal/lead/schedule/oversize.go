@@ -3,7 +3,7 @@ package schedule
 import "braid/internal/lead"
 
 // A share's map output must all be on the site's disks at once, since every combine reads a
-// slice of every batch. If the first batches suggest that it is larger than the disks, letting
+// range of every batch. If the first batches suggest that it is larger than the disks, letting
 // the job fill them would evict every other job for nothing, and failing it would be a guess.
 // So the stage is only measured: each batch is mapped once, and its file is deleted at once.
 // The labels stay, with the sizes. That ends in one of two ways. What has been measured passes

@@ -40,5 +40,5 @@ func (w *work) runsOn(n *lead.Node) bool {
 // least is the time that a huge task takes whatever its fellows did. Those that
 // end first are the small ones, and would have all the others run three times.
 func (w *work) least() time.Duration {
-	return time.Duration(w.bytes()-hugeInput) / hugeRate * time.Second
+	return time.Duration(w.Bytes()-hugeInput) / hugeRate * time.Second
 }

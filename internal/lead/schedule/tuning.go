@@ -92,7 +92,7 @@ const (
 // Judging the disks. Those with no source are chosen.
 const (
 	// peakFactor is a stage's scratch at its peak for each byte that its maps write: their
-	// rows cut into slices, the pieces combined from those, and other sites' pieces. Two does as well (scratch.md).
+	// own files, the pieces combined from those, and other sites' pieces. Two does as well (scratch.md).
 	peakFactor = 3
 	// clogged is the share of its size below which a disk is full whatever jobs do.
 	clogged = 1.0 / 32

@@ -102,13 +102,19 @@ func (st *Stage) mapped(t *lead.Task, site int) lead.Product {
 	return product
 }
 
-// deal divides a task's rows at its bounds. Only a piece is smaller than what it was made of.
+// deal divides a task's rows at its bounds.
 func (st *Stage) deal(t *lead.Task, site int) []lead.Product {
 	all, spread := gathered(t), st.spread[site]
-	size := float64(t.Bytes())
-	if t.Outputs[0].Kind == lead.Piece {
-		size = all.apart * st.shrink(all.sites) * st.repeats(all, site)
+	if t.Excerpt != nil {
+		if keys := t.Excerpt.Keys; len(keys.From) > 0 {
+			all.first = placeOf(keys.From)
+		}
+		if keys := t.Excerpt.Keys; len(keys.Before) > 0 {
+			all.last = placeOf(keys.Before)
+		}
+		all.apart *= max(0, spread.before(all.last)-spread.before(all.first))
 	}
+	size := all.apart * st.shrink(all.sites) * st.repeats(all, site)
 	products := make([]lead.Product, len(t.Outputs))
 	for i, label := range t.Outputs {
 		c, share := all, 1.0
