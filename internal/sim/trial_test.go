@@ -81,7 +81,9 @@ func chaos(seed uint64, trace io.Writer) *trial {
 // drawLimits makes the world of the seed's kind.
 func (w *trial) drawLimits(seed uint64) {
 	if seed >= firstCramped {
-		w.limits = order.Limits{Batches: pick(w.rng, []int{2, 5, 100}), Effort: pick(w.rng, []int{1, 4}), Window: pick(w.rng, []int{3, 8}), Early: 1}
+		batches := pick(w.rng, []int{2, 5, 100})
+		w.rng.IntN(4) // once drew a limit that is gone; without it every seed would have another world
+		w.limits = order.Limits{Batches: batches, Effort: pick(w.rng, []int{1, 4}), Window: pick(w.rng, []int{3, 8}), Early: 1}
 	}
 	w.hasty, w.crowded = seed >= firstHasty && seed < firstCrowded, seed >= firstCrowded && seed < firstTight
 }
