@@ -48,6 +48,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The kernel's CPU and memory](kernel-cpu.md): one locked DuckDB a child, Parquet v2 splits, half a slot for DuckDB
 - [Scale](scale.md): the lead plans only what changed; the first, much reduced, simulations of the two large runs
 - [Terabytes](terabytes.md): batches grow, cuts go in rounds, scratch goes when it has served, and the driver matches a window
+- [The shuffle inside a site](shuffle.md): maps write sorted, indexed files; combines read ranges and merge in Go; the cut is gone
 - [A thousand nodes on one machine](thousand-nodes.md): only a site's lead searches other sites for the ledger
 - [A thousand nodes on 125 machines](thousand-machines.md): all answers right, in 108 to 116 s and 1.02 times the quarter's time; why a link stayed idle
 
