@@ -22,6 +22,7 @@ require (
 	github.com/jackc/pgx/v5 v5.14.1
 	github.com/klauspost/compress v1.21.0
 	github.com/minio/minio-go/v7 v7.4.1
+	github.com/minio/minlz v1.2.4
 	github.com/moby/profiles/seccomp v0.3.0
 	github.com/ncruces/go-strftime v1.3.0
 	github.com/opencontainers/runtime-spec v1.2.1

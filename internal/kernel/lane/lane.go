@@ -3,7 +3,7 @@
 // Every SQL column is taken apart into lanes of two kinds, integers and byte
 // strings, so that nothing here knows a SQL type. A file is a list of blocks,
 // coded either quickly, for use inside a site, or tightly, for a link. Equal
-// blocks give equal files on every machine. A damaged file is an error that
+// blocks give equal tight files on every machine. A damaged file is an error that
 // wraps ErrCorrupt, never a panic.
 package lane
 

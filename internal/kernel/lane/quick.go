@@ -8,12 +8,12 @@ import (
 	"sync"
 
 	"github.com/klauspost/compress/huff0"
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
 )
 
 // Quick coding takes a few nanoseconds a value, and suits blocks of a thousand rows. Integers are packed
 // into as many bits as their range needs, or that of their differences. Floats become decimals where they
-// are. Strings leave out what they share with the row before, and the rest goes through S2 or a Huffman code.
+// are. Strings leave out what they share with the row before, and the rest goes through MinLZ or a Huffman code.
 
 const (
 	// differenced is added to a series' width if it holds each value's difference from the one before.
@@ -27,7 +27,7 @@ const (
 // The ways to code the bytes of strings.
 const (
 	asTheyAre = iota
-	byS2
+	byLZ
 	byHuffman
 )
 
@@ -244,18 +244,24 @@ func (l *Lane) lengths(to []int64) []int64 {
 	return to
 }
 
-// appendText takes S2 for words that repeat, and otherwise a Huffman code, which halves digits and hex.
+// appendText takes MinLZ for words that repeat, and otherwise a Huffman code, which halves digits and hex.
+// Each refuses text that is too long for it.
 func (q *quick) appendText(out, text []byte) []byte {
 	if len(text) >= glanceBytes {
-		if 3*len(s2.Encode(resize(&q.coded, s2.MaxEncodedLen(glanceBytes)), text[:glanceBytes])) < 2*glanceBytes {
-			return appendSized(append(out, byS2), s2.Encode(resize(&q.coded, s2.MaxEncodedLen(len(text))), text))
+		if some, _ := q.lz(text[:glanceBytes]); 3*len(some) < 2*glanceBytes {
+			if coded, err := q.lz(text); err == nil {
+				return appendSized(append(out, byLZ), coded)
+			}
 		}
-		// It refuses what is too long for one table, or would be no shorter.
 		if coded, _, err := huff0.Compress4X(text, q.huffman); err == nil {
 			return appendSized(append(out, byHuffman), coded)
 		}
 	}
 	return appendSized(append(out, asTheyAre), text)
+}
+
+func (q *quick) lz(text []byte) ([]byte, error) {
+	return minlz.Encode(resize(&q.coded, max(minlz.MaxEncodedLen(len(text)), 0)), text, minlz.LevelFastest)
 }
 
 func (q *quick) readStrings(c *cursor, l *Lane, rows int, skip bool) {
@@ -299,9 +305,9 @@ func (q *quick) readText(c *cursor, text []byte, way byte, coded []byte) {
 	switch way {
 	case asTheyAre:
 		got = coded
-	case byS2:
-		if n, _ := s2.DecodedLen(coded); n == len(text) {
-			got, err = s2.Decode(text, coded)
+	case byLZ:
+		if n, _ := minlz.DecodedLen(coded); n == len(text) {
+			got, err = minlz.Decode(text, coded)
 		}
 	case byHuffman:
 		if _, coded, err = huff0.ReadTable(coded, q.huffman); err == nil {

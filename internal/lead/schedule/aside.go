@@ -55,7 +55,7 @@ func (d *dispatcher) startAside(a *job, open []*lead.Node) []*lead.Node {
 func (d *dispatcher) beside(w *work, nodes []*lead.Node) int {
 	near := d.nearest(w, d.Holders(w.largest().Hash))
 	at := slices.IndexFunc(nodes, func(n *lead.Node) bool { return slices.Contains(near, n) })
-	if w.bytes() <= littleInput || !w.ReadsBatches() && w.largest().Size <= littleInput {
+	if w.Bytes() <= littleInput || w.Op() != lead.Map && w.largest().Size <= littleInput {
 		return max(at, 0)
 	}
 	return at

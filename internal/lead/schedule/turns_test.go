@@ -227,8 +227,8 @@ func TestTheQueueCountsWhatMustFollowAMap(t *testing.T) {
 	r := newRace(2)
 	r.enter("large", piece.Rank{Work: 30}, time.Second)
 	r.shares()
-	if queue := explain.Bulletin(r.View()).Queue; queue < 250*time.Second || queue > 300*time.Second {
-		t.Errorf("200 maps of a second on 2 slots make a queue of %v, want about thrice their own 100 s", queue)
+	if queue := explain.Bulletin(r.View()).Queue; queue < 165*time.Second || queue > 200*time.Second {
+		t.Errorf("200 maps of a second on 2 slots make a queue of %v, want about twice their own 100 s", queue)
 	}
 }
 
