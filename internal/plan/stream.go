@@ -10,17 +10,17 @@ import (
 )
 
 // Stream plans a map-reduce program over a table. The mapper gets a line for each
-// row: its values with tabs between, NULL as \N, and a line break or tab within a
-// value as \n, \r or \t. A table of one column keeps its tabs, as its rows are lines.
+// row: its values with tabs between, NULL as \N, and a line break, tab or backslash within a
+// value as \n, \r, \t or \\. A table of one column keeps its tabs and backslashes, as its rows are lines.
 // The output has the columns key and value.
 func Stream(table Table, program piece.Program) *Plan {
 	fields := make([]string, len(table.Columns))
 	for i, c := range table.Columns {
-		field := fmt.Sprintf(`replace(replace(%s::VARCHAR, chr(10), '\n'), chr(13), '\r')`, sqltext.Name(c.Name))
+		field := sqltext.Name(c.Name) + "::VARCHAR"
 		if len(fields) > 1 {
-			field = fmt.Sprintf(`replace(%s, chr(9), '\t')`, field)
+			field = fmt.Sprintf(`replace(replace(%s, '\', '\\'), chr(9), '\t')`, field)
 		}
-		fields[i] = fmt.Sprintf(`coalesce(%s, '\N')`, field)
+		fields[i] = fmt.Sprintf(`coalesce(replace(replace(%s, chr(10), '\n'), chr(13), '\r'), '\N')`, field)
 	}
 	side := piece.Side{
 		Scan:    &piece.Scan{Table: table.Name, Columns: table.Columns},

@@ -8,14 +8,14 @@ import (
 	"braid/internal/piece"
 )
 
-// stream runs a program's stage over two maps of the same three rows.
+// stream runs a program's stage over two maps of the same four rows.
 func stream(t *testing.T, config kernel.Config, program piece.Program) (lines []string, err error) {
 	config.Dir = t.TempDir()
 	pool := kernel.NewPool(config)
 	defer pool.Close()
 	table := Table{Name: "t", Columns: []piece.Column{{Name: "id", Type: "INTEGER"}, {Name: "some text", Type: "VARCHAR"}}}
 	stage := Stream(table, program).Stages[0]
-	stage.Sides[0].Map = `WITH input AS (FROM (VALUES (1, 'b a'), (2, NULL), (3, E'a c\nd')) v(id, "some text")) ` + stage.Sides[0].Map
+	stage.Sides[0].Map = `WITH input AS (FROM (VALUES (1, 'b a'), (2, NULL), (4, '\N'), (3, E'a c\nd')) v(id, "some text")) ` + stage.Sides[0].Map
 	run := func(op kernel.Op, inputs ...string) string {
 		if err != nil {
 			return ""
@@ -49,7 +49,7 @@ func TestProgramCountsWords(t *testing.T) {
 	got, err := stream(t, kernel.Config{Programs: true}, piece.Program{
 		Mapper: `cut -f 2 | tr ' ' '\n' | sed 's/$/\t1/'`, Combiner: "sum.sh", Reducer: "./sum.sh", Files: map[string][]byte{"sum.sh": []byte(sum)},
 	})
-	if want := `\N=2 a=4 b=2 c\nd=2`; err != nil || strings.Join(got, " ") != want {
+	if want := `\N=2 \\N=2 a=4 b=2 c\nd=2`; err != nil || strings.Join(got, " ") != want {
 		t.Errorf("got %q, %v; want %s", got, err, want)
 	}
 }

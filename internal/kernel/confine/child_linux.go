@@ -26,8 +26,9 @@ const (
 var (
 	software = []string{"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64", "/etc/alternatives", "/etc/ld.so.cache"}
 	devices  = []string{"/dev/null", "/dev/zero", "/dev/random", "/dev/urandom"}
+	// The job's own files come first, or one that is called sum or join would never run.
 	// A fixed hash seed keeps Python's sets in one order from run to run.
-	environment = []string{"PATH=/usr/local/bin:/usr/bin:/bin:" + workDir, "HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2"}
+	environment = []string{"PATH=" + workDir + ":/usr/local/bin:/usr/bin:/bin", "HOME=" + workDir, "LANG=C.UTF-8", "TZ=UTC", "PYTHONHASHSEED=0", "GOMAXPROCS=2"}
 )
 
 // RunChildIfAsked confines this process and becomes the command, if Run started
@@ -65,8 +66,19 @@ func become(control *os.File, asNobody bool) error {
 		}
 	}
 	// The exit keeps the shell as the first process, which signals treat specially.
+	if exists("/bin/bash") { // the options make it treat braces and echo as sh does
+		return unix.Exec("/bin/bash", []string{"bash", "--norc", "+B", "-O", "xpg_echo", "-c", b.Command + exitAsPipeline}, environment)
+	}
 	return unix.Exec("/bin/sh", []string{"sh", "-c", b.Command + "\nexit $?"}, environment)
 }
+
+// exitAsPipeline fails if any command of the last pipeline did, since those after it have then missed
+// rows. Unlike pipefail, it lets pass one that SIGPIPE ended because the next, such as head, had read enough.
+const exitAsPipeline = `
+set -- $? "${PIPESTATUS[@]}"
+[ $1 = 0 ] && [ ${!#} = 0 ] || exit $1 # the statuses may be those of an if's condition
+while shift && [ $# -gt 1 ]; do [ $1 = 0 ] || [ $1 = 141 ] || exit $1; done
+exit 0`
 
 func (b *Box) buildRoot() error {
 	const root = staging + inner

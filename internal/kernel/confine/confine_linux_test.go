@@ -47,6 +47,15 @@ func TestCommandHasItsFilesAndInput(t *testing.T) {
 	}
 }
 
+func TestCommandRunsAsItsWriterMeantIt(t *testing.T) {
+	files := map[string][]byte{"sum": []byte("#!/bin/sh\necho mine")}
+	for command, want := range map[string]string{"sum": "mine\n", "yes | head -1": "y\n", `echo {a,b}'\t'`: "{a,b}\t\n", "if false | false; then :; fi": ""} {
+		if out, err := run(t, Box{Command: command, Files: files}); out != want || err != nil {
+			t.Errorf("%s: got %q, %v", command, out, err)
+		}
+	}
+}
+
 func TestCommandCannotReachOut(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -71,7 +80,8 @@ func TestBadCommandIsStoppedWithItsReason(t *testing.T) {
 	for want, b := range map[string]Box{
 		"exit status 3; its standard error ends:\noh no": {Command: "echo oh no >&2; exit 3"},
 		"exit status 139":                  {Command: "sh -c 'kill -SEGV $$'"},
-		"not found":                        {Command: "./missing"},
+		"exit status 4":                    {Command: "sh -c 'exit 4' | cat"},
+		"No such file":                     {Command: "./missing"},
 		"neither read nor wrote for 200ms": {Command: "sleep 1000 & exec >&- 2>&-; sleep 1000", Patience: 200 * time.Millisecond},
 		"wrote more than 1 MiB":            {Command: "yes"},
 		"filled its folder":                {Command: "while :; do cat /dev/zero >> log; done 2> /dev/null"},
