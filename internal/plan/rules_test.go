@@ -41,6 +41,7 @@ var ruleTests = map[string]ruleTest{
 	"join-reordering":      {nearMiss: "SELECT sum(amount) FROM bills JOIN orders USING (id) LEFT JOIN (FROM customers WHERE credit = 7) USING (customer)"},
 	"join-key-extraction":  {nearMiss: "SELECT count(*) FROM orders o JOIN (FROM bills WHERE id < 3) b ON o.id + b.id = 7"},
 	"column-pruning":       {nearMiss: "FROM customers"},
+	"constant-inlining":    {nearMiss: "WITH params AS (SELECT unnest([5, 6]) AS most) SELECT sum(price) FROM orders, params WHERE item < most"},
 	"subquery-elimination": {nearMiss: "SELECT sum(price) FROM (SELECT price, (SELECT min(amount) FROM bills) AS least FROM orders) WHERE price > least + 100"},
 
 	"split-pruning":   {nearMiss: "SELECT sum(price) FROM (SELECT price, row_number() OVER (PARTITION BY item ORDER BY -id) AS n, id FROM orders) WHERE id < 100 AND n > 3"},

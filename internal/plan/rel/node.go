@@ -232,6 +232,9 @@ func NewSort(input *Node, spec SortSpec) *Node {
 // OneRow is a row without columns, as a SELECT without FROM reads.
 func OneRow() *Node { return &Node{Op: Inline, Size: Exactly(1), SQLSpec: &SQLSpec{}} }
 
+// IsOneRow reports whether OneRow made the node.
+func (n *Node) IsOneRow() bool { return n.Op == Inline && n.SQL == "" }
+
 // RowOrder gives the order in which DuckDB would give a node's rows, if they have one.
 func (n *Node) RowOrder() []Order {
 	switch {

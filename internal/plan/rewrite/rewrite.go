@@ -26,6 +26,7 @@ var passes = []pass{
 	// An order must be handed to whatever depends on it before its sort is removed.
 	{(*rewriter).propagateOrders, []*rule.Rule{orderPropagation}},
 	{(*rewriter).eliminateSorts, []*rule.Rule{sortElimination}},
+	{(*rewriter).inlineConstants, []*rule.Rule{constantInlining}},
 	{(*rewriter).pushPredicates, []*rule.Rule{
 		predicatePushdown, outerJoinSimplification, transitivePredicates, disjunctionPredicates,
 		ctePredicates, semiJoinPushdown, joinReordering,
