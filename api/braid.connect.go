@@ -75,6 +75,8 @@ const (
 	BraidAttachProcedure = "/braid.v1.Braid/Attach"
 	// BraidDetachProcedure is the fully-qualified name of the Braid's Detach RPC.
 	BraidDetachProcedure = "/braid.v1.Braid/Detach"
+	// BraidAnnounceLoadProcedure is the fully-qualified name of the Braid's AnnounceLoad RPC.
+	BraidAnnounceLoadProcedure = "/braid.v1.Braid/AnnounceLoad"
 	// BraidBeginLoadProcedure is the fully-qualified name of the Braid's BeginLoad RPC.
 	BraidBeginLoadProcedure = "/braid.v1.Braid/BeginLoad"
 	// BraidPutSplitProcedure is the fully-qualified name of the Braid's PutSplit RPC.
@@ -164,6 +166,9 @@ type BraidClient interface {
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
+	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
+	// over: with keep_splits if it has failed. The id is empty if no job would wait.
+	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
 	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
@@ -342,6 +347,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("Detach")),
 			connect.WithClientOptions(opts...),
 		),
+		announceLoad: connect.NewClient[AnnounceLoadRequest, Load](
+			httpClient,
+			baseURL+BraidAnnounceLoadProcedure,
+			connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
+			connect.WithClientOptions(opts...),
+		),
 		beginLoad: connect.NewClient[BeginLoadRequest, BeginLoadResponse](
 			httpClient,
 			baseURL+BraidBeginLoadProcedure,
@@ -479,48 +490,49 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // braidClient implements BraidClient.
 type braidClient struct {
-	submit      *connect.Client[SubmitRequest, Job]
-	jobs        *connect.Client[JobsRequest, Job]
-	getJob      *connect.Client[JobRequest, Job]
-	status      *connect.Client[JobRequest, JobStatus]
-	watch       *connect.Client[WatchRequest, JobStatus]
-	explain     *connect.Client[ExplainRequest, Explanation]
-	cancel      *connect.Client[ChangeRequest, Change]
-	retry       *connect.Client[ChangeRequest, Change]
-	getOutput   *connect.Client[OutputRequest, Output]
-	readPart    *connect.Client[ReadPartRequest, Chunk]
-	tables      *connect.Client[TablesRequest, TablesResponse]
-	catalog     *connect.Client[CatalogRequest, CatalogResponse]
-	declare     *connect.Client[DeclareRequest, Done]
-	retain      *connect.Client[RetainRequest, Done]
-	seal        *connect.Client[SealRequest, Done]
-	drop        *connect.Client[DropRequest, Done]
-	loads       *connect.Client[LoadsRequest, LoadsResponse]
-	revert      *connect.Client[RevertRequest, RevertResponse]
-	attach      *connect.Client[AttachRequest, AttachResponse]
-	detach      *connect.Client[DetachRequest, Done]
-	beginLoad   *connect.Client[BeginLoadRequest, BeginLoadResponse]
-	putSplit    *connect.Client[PutSplitRequest, PutSplitResponse]
-	reuseSplits *connect.Client[ReuseSplitsRequest, ReuseSplitsResponse]
-	readers     *connect.Client[ReadersRequest, ReadersResponse]
-	readFiles   *connect.Client[ReadFilesRequest, ReadFilesResponse]
-	listSplits  *connect.Client[ListSplitsRequest, File]
-	commitLoad  *connect.Client[CommitLoadRequest, Done]
-	renewLoad   *connect.Client[Load, Done]
-	abortLoad   *connect.Client[AbortLoadRequest, Done]
-	keep        *connect.Client[Policy, Policy]
-	backup      *connect.Client[BackupRequest, Chunk]
-	users       *connect.Client[UsersRequest, UsersResponse]
-	setUser     *connect.Client[SetUserRequest, Done]
-	revokeUser  *connect.Client[RevokeUserRequest, Done]
-	capPriority *connect.Client[CapPriorityRequest, Done]
-	giveName    *connect.Client[GiveNameRequest, Done]
-	nodes       *connect.Client[NodesRequest, NodesResponse]
-	doctor      *connect.Client[DoctorRequest, DoctorResponse]
-	invite      *connect.Client[InviteRequest, Invitation]
-	drain       *connect.Client[DrainRequest, DrainResponse]
-	remove      *connect.Client[RemoveRequest, Done]
-	declareLost *connect.Client[DeclareLostRequest, Done]
+	submit       *connect.Client[SubmitRequest, Job]
+	jobs         *connect.Client[JobsRequest, Job]
+	getJob       *connect.Client[JobRequest, Job]
+	status       *connect.Client[JobRequest, JobStatus]
+	watch        *connect.Client[WatchRequest, JobStatus]
+	explain      *connect.Client[ExplainRequest, Explanation]
+	cancel       *connect.Client[ChangeRequest, Change]
+	retry        *connect.Client[ChangeRequest, Change]
+	getOutput    *connect.Client[OutputRequest, Output]
+	readPart     *connect.Client[ReadPartRequest, Chunk]
+	tables       *connect.Client[TablesRequest, TablesResponse]
+	catalog      *connect.Client[CatalogRequest, CatalogResponse]
+	declare      *connect.Client[DeclareRequest, Done]
+	retain       *connect.Client[RetainRequest, Done]
+	seal         *connect.Client[SealRequest, Done]
+	drop         *connect.Client[DropRequest, Done]
+	loads        *connect.Client[LoadsRequest, LoadsResponse]
+	revert       *connect.Client[RevertRequest, RevertResponse]
+	attach       *connect.Client[AttachRequest, AttachResponse]
+	detach       *connect.Client[DetachRequest, Done]
+	announceLoad *connect.Client[AnnounceLoadRequest, Load]
+	beginLoad    *connect.Client[BeginLoadRequest, BeginLoadResponse]
+	putSplit     *connect.Client[PutSplitRequest, PutSplitResponse]
+	reuseSplits  *connect.Client[ReuseSplitsRequest, ReuseSplitsResponse]
+	readers      *connect.Client[ReadersRequest, ReadersResponse]
+	readFiles    *connect.Client[ReadFilesRequest, ReadFilesResponse]
+	listSplits   *connect.Client[ListSplitsRequest, File]
+	commitLoad   *connect.Client[CommitLoadRequest, Done]
+	renewLoad    *connect.Client[Load, Done]
+	abortLoad    *connect.Client[AbortLoadRequest, Done]
+	keep         *connect.Client[Policy, Policy]
+	backup       *connect.Client[BackupRequest, Chunk]
+	users        *connect.Client[UsersRequest, UsersResponse]
+	setUser      *connect.Client[SetUserRequest, Done]
+	revokeUser   *connect.Client[RevokeUserRequest, Done]
+	capPriority  *connect.Client[CapPriorityRequest, Done]
+	giveName     *connect.Client[GiveNameRequest, Done]
+	nodes        *connect.Client[NodesRequest, NodesResponse]
+	doctor       *connect.Client[DoctorRequest, DoctorResponse]
+	invite       *connect.Client[InviteRequest, Invitation]
+	drain        *connect.Client[DrainRequest, DrainResponse]
+	remove       *connect.Client[RemoveRequest, Done]
+	declareLost  *connect.Client[DeclareLostRequest, Done]
 }
 
 // Submit calls braid.v1.Braid.Submit.
@@ -685,6 +697,15 @@ func (c *braidClient) Attach(ctx context.Context, req *AttachRequest) (*AttachRe
 // Detach calls braid.v1.Braid.Detach.
 func (c *braidClient) Detach(ctx context.Context, req *DetachRequest) (*Done, error) {
 	response, err := c.detach.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AnnounceLoad calls braid.v1.Braid.AnnounceLoad.
+func (c *braidClient) AnnounceLoad(ctx context.Context, req *AnnounceLoadRequest) (*Load, error) {
+	response, err := c.announceLoad.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -924,6 +945,9 @@ type BraidHandler interface {
 	Attach(context.Context, *AttachRequest) (*AttachResponse, error)
 	// Detach takes the files that a site has attached out of a table.
 	Detach(context.Context, *DetachRequest) (*Done, error)
+	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
+	// over: with keep_splits if it has failed. The id is empty if no job would wait.
+	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
 	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
@@ -1096,6 +1120,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		BraidDetachProcedure,
 		svc.Detach,
 		connect.WithSchema(braidMethods.ByName("Detach")),
+		connect.WithHandlerOptions(opts...),
+	)
+	braidAnnounceLoadHandler := connect.NewUnaryHandlerSimple(
+		BraidAnnounceLoadProcedure,
+		svc.AnnounceLoad,
+		connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
 		connect.WithHandlerOptions(opts...),
 	)
 	braidBeginLoadHandler := connect.NewUnaryHandlerSimple(
@@ -1272,6 +1302,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidAttachHandler.ServeHTTP(w, r)
 		case BraidDetachProcedure:
 			braidDetachHandler.ServeHTTP(w, r)
+		case BraidAnnounceLoadProcedure:
+			braidAnnounceLoadHandler.ServeHTTP(w, r)
 		case BraidBeginLoadProcedure:
 			braidBeginLoadHandler.ServeHTTP(w, r)
 		case BraidPutSplitProcedure:
@@ -1403,6 +1435,10 @@ func (UnimplementedBraidHandler) Attach(context.Context, *AttachRequest) (*Attac
 
 func (UnimplementedBraidHandler) Detach(context.Context, *DetachRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Detach is not implemented"))
+}
+
+func (UnimplementedBraidHandler) AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.AnnounceLoad is not implemented"))
 }
 
 func (UnimplementedBraidHandler) BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error) {

@@ -204,6 +204,8 @@ type Job struct {
 	Warnings []string `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	// A table that the job read, and that has changed in any way since. Only a repeated Submit says so.
 	ChangedInput string `protobuf:"bytes,21,opt,name=changed_input,json=changedInput,proto3" json:"changed_input,omitempty"`
+	// A table of which the finished job read rows that have been dropped since, or attached files that have changed. Only a repeated Submit says so.
+	RemovedInput string `protobuf:"bytes,22,opt,name=removed_input,json=removedInput,proto3" json:"removed_input,omitempty"`
 	// Empty for UTC.
 	TimeZone      string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -397,6 +399,13 @@ func (x *Job) GetWarnings() []string {
 func (x *Job) GetChangedInput() string {
 	if x != nil {
 		return x.ChangedInput
+	}
+	return ""
+}
+
+func (x *Job) GetRemovedInput() string {
+	if x != nil {
+		return x.RemovedInput
 	}
 	return ""
 }
@@ -4373,6 +4382,66 @@ func (x *Fingerprint) GetNarrower() []uint64 {
 	return nil
 }
 
+type AnnounceLoadRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Table         string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site          string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	Partitions    []string               `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnnounceLoadRequest) Reset() {
+	*x = AnnounceLoadRequest{}
+	mi := &file_braid_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnnounceLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnnounceLoadRequest) ProtoMessage() {}
+
+func (x *AnnounceLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnnounceLoadRequest.ProtoReflect.Descriptor instead.
+func (*AnnounceLoadRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *AnnounceLoadRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *AnnounceLoadRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *AnnounceLoadRequest) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
 type BeginLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -4397,7 +4466,7 @@ type BeginLoadRequest struct {
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4409,7 +4478,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[55]
+	mi := &file_braid_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4422,7 +4491,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{55}
+	return file_braid_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -4522,7 +4591,7 @@ type BeginLoadResponse struct {
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4534,7 +4603,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[56]
+	mi := &file_braid_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4547,7 +4616,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{56}
+	return file_braid_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -4661,7 +4730,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4673,7 +4742,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4686,7 +4755,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *Load) GetId() string {
@@ -4731,7 +4800,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4743,7 +4812,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4756,7 +4825,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -4799,7 +4868,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4880,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4893,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -4854,7 +4923,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4866,7 +4935,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4879,7 +4948,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -4917,7 +4986,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4929,7 +4998,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4942,7 +5011,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -4984,7 +5053,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4996,7 +5065,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5009,7 +5078,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -5039,7 +5108,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5051,7 +5120,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5064,7 +5133,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -5098,7 +5167,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5110,7 +5179,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5123,7 +5192,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -5142,7 +5211,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5154,7 +5223,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5167,7 +5236,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -5190,7 +5259,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5202,7 +5271,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5215,7 +5284,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -5256,7 +5325,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5268,7 +5337,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5281,7 +5350,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -5335,7 +5404,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5347,7 +5416,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5360,7 +5429,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -5415,7 +5484,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5427,7 +5496,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5440,7 +5509,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -5493,7 +5562,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5505,7 +5574,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5518,7 +5587,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -5563,7 +5632,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5575,7 +5644,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5588,7 +5657,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -5626,7 +5695,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5638,7 +5707,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5651,7 +5720,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Split) GetFile() *File {
@@ -5705,7 +5774,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5717,7 +5786,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5730,7 +5799,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -5797,7 +5866,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5809,7 +5878,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5822,7 +5891,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *User) GetName() string {
@@ -5864,7 +5933,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5876,7 +5945,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5889,7 +5958,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -5916,7 +5985,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5928,7 +5997,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5941,7 +6010,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -5966,7 +6035,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6047,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6060,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 type UsersResponse struct {
@@ -6003,7 +6072,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6015,7 +6084,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6028,7 +6097,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -6049,7 +6118,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6061,7 +6130,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6074,7 +6143,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -6100,7 +6169,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6112,7 +6181,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6125,7 +6194,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -6153,7 +6222,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6165,7 +6234,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6178,7 +6247,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *Node) GetName() string {
@@ -6238,7 +6307,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6250,7 +6319,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6263,7 +6332,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 type NodesResponse struct {
@@ -6277,7 +6346,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6289,7 +6358,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6302,7 +6371,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -6327,7 +6396,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6339,7 +6408,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6352,7 +6421,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 type DoctorResponse struct {
@@ -6365,7 +6434,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6377,7 +6446,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6390,7 +6459,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -6415,7 +6484,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6427,7 +6496,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6440,7 +6509,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *Finding) GetCheck() string {
@@ -6482,7 +6551,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6494,7 +6563,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6507,7 +6576,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -6536,7 +6605,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6548,7 +6617,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6561,7 +6630,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *Invitation) GetToken() string {
@@ -6599,7 +6668,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6611,7 +6680,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6624,7 +6693,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -6658,7 +6727,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6670,7 +6739,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6683,7 +6752,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -6702,7 +6771,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6714,7 +6783,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6727,7 +6796,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -6749,7 +6818,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6761,7 +6830,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6774,7 +6843,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -6819,7 +6888,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6831,7 +6900,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6844,7 +6913,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -6925,7 +6994,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6937,7 +7006,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6950,7 +7019,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -6958,7 +7027,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\x83\x06\n" +
+	"\x04Done\"\xa8\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -6985,7 +7054,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x0ereplaced_input\x18\x12 \x01(\tR\rreplacedInput\x12\"\n" +
 	"\rname_taken_by\x18\x13 \x01(\tR\vnameTakenBy\x12\x1a\n" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12#\n" +
-	"\rchanged_input\x18\x15 \x01(\tR\fchangedInput\x12\x1b\n" +
+	"\rchanged_input\x18\x15 \x01(\tR\fchangedInput\x12#\n" +
+	"\rremoved_input\x18\x16 \x01(\tR\fremovedInput\x12\x1b\n" +
 	"\ttime_zone\x18( \x01(\tR\btimeZone\"G\n" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
@@ -7313,7 +7383,13 @@ const file_braid_proto_rawDesc = "" +
 	"\tfirst_row\x18\x05 \x01(\x06R\bfirstRow\x12\x16\n" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
-	"\bnarrower\x18\b \x03(\x06R\bnarrower\"\x8d\x02\n" +
+	"\bnarrower\x18\b \x03(\x06R\bnarrower\"_\n" +
+	"\x13AnnounceLoadRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\tR\n" +
+	"partitions\"\x8d\x02\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -7510,7 +7586,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xd9\x12\n" +
+	"\tCANCELLED\x10\x052\x98\x13\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -7531,7 +7607,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05Loads\x12\x16.braid.v1.LoadsRequest\x1a\x17.braid.v1.LoadsResponse\x12;\n" +
 	"\x06Revert\x12\x17.braid.v1.RevertRequest\x1a\x18.braid.v1.RevertResponse\x12;\n" +
 	"\x06Attach\x12\x17.braid.v1.AttachRequest\x1a\x18.braid.v1.AttachResponse\x121\n" +
-	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12D\n" +
+	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12=\n" +
+	"\fAnnounceLoad\x12\x1d.braid.v1.AnnounceLoadRequest\x1a\x0e.braid.v1.Load\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x12J\n" +
 	"\vReuseSplits\x12\x1c.braid.v1.ReuseSplitsRequest\x1a\x1d.braid.v1.ReuseSplitsResponse\x12>\n" +
@@ -7571,7 +7648,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 99)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 100)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -7630,73 +7707,74 @@ var file_braid_proto_goTypes = []any{
 	(*RevertResponse)(nil),        // 54: braid.v1.RevertResponse
 	(*Source)(nil),                // 55: braid.v1.Source
 	(*Fingerprint)(nil),           // 56: braid.v1.Fingerprint
-	(*BeginLoadRequest)(nil),      // 57: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 58: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 59: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 60: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 61: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 62: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 63: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 64: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 65: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 66: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 67: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 68: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 69: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 70: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 71: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 72: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 73: braid.v1.FileDescription
-	(*Split)(nil),                 // 74: braid.v1.Split
-	(*ColumnStats)(nil),           // 75: braid.v1.ColumnStats
-	(*User)(nil),                  // 76: braid.v1.User
-	(*CapPriorityRequest)(nil),    // 77: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 78: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 79: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 80: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 81: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 82: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 83: braid.v1.Node
-	(*NodesRequest)(nil),          // 84: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 85: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 86: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 87: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 88: braid.v1.Finding
-	(*InviteRequest)(nil),         // 89: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 90: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 91: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 92: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 93: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 94: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 95: braid.v1.Policy
-	(*BackupRequest)(nil),         // 96: braid.v1.BackupRequest
-	nil,                           // 97: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 98: braid.v1.Program.FilesEntry
-	nil,                           // 99: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 100: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 101: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 102: google.protobuf.Duration
+	(*AnnounceLoadRequest)(nil),   // 57: braid.v1.AnnounceLoadRequest
+	(*BeginLoadRequest)(nil),      // 58: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 59: braid.v1.BeginLoadResponse
+	(*Load)(nil),                  // 60: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 61: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 62: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 63: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 64: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 65: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),    // 66: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 67: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 68: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 69: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 70: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 71: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 72: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 73: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 74: braid.v1.FileDescription
+	(*Split)(nil),                 // 75: braid.v1.Split
+	(*ColumnStats)(nil),           // 76: braid.v1.ColumnStats
+	(*User)(nil),                  // 77: braid.v1.User
+	(*CapPriorityRequest)(nil),    // 78: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 79: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 80: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 81: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 82: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 83: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 84: braid.v1.Node
+	(*NodesRequest)(nil),          // 85: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 86: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 87: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 88: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 89: braid.v1.Finding
+	(*InviteRequest)(nil),         // 90: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 91: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 92: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 93: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 94: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 95: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 96: braid.v1.Policy
+	(*BackupRequest)(nil),         // 97: braid.v1.BackupRequest
+	nil,                           // 98: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 99: braid.v1.Program.FilesEntry
+	nil,                           // 100: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 101: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 102: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 103: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	101, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	101, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	101, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	102, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	102, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	102, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	102, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	97,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	103, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	98,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	102, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	98,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	102, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	103, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	99,  // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	103, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	102, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	103, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	102, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	103, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	101, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	102, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -7704,12 +7782,12 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	102, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	103, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	102, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	103, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -7721,56 +7799,56 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
 	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	99,  // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	100, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	100, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	101, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	52,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	101, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	101, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	102, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	102, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	56,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
 	55,  // 52: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	59,  // 53: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	60,  // 53: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
 	55,  // 54: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
 	28,  // 55: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
 	55,  // 56: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	59,  // 57: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	60,  // 57: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
 	31,  // 58: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	59,  // 59: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	60,  // 59: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
 	28,  // 60: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	74,  // 61: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	59,  // 62: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	75,  // 61: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	60,  // 62: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
 	28,  // 63: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
 	31,  // 64: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	74,  // 65: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	59,  // 66: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	59,  // 67: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	75,  // 65: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	60,  // 66: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	60,  // 67: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
 	31,  // 68: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	69,  // 69: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	70,  // 69: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
 	43,  // 70: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	71,  // 71: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	59,  // 72: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	72,  // 71: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	60,  // 72: braid.v1.Conversion.load:type_name -> braid.v1.Load
 	28,  // 73: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	73,  // 74: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	74,  // 75: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	74,  // 74: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	75,  // 75: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
 	56,  // 76: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
 	31,  // 77: braid.v1.Split.file:type_name -> braid.v1.File
-	75,  // 78: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	76,  // 79: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	76,  // 80: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	83,  // 81: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	88,  // 82: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	102, // 83: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	101, // 84: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	102, // 85: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	102, // 86: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	102, // 87: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	102, // 88: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	102, // 89: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	102, // 90: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	102, // 91: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	102, // 92: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	76,  // 78: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	77,  // 79: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	77,  // 80: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	84,  // 81: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	89,  // 82: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	103, // 83: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	102, // 84: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	103, // 85: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	103, // 86: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	103, // 87: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	103, // 88: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	103, // 89: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	103, // 90: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	103, // 91: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	103, // 92: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
 	6,   // 93: braid.v1.Policy.limits:type_name -> braid.v1.Limits
 	5,   // 94: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
 	9,   // 95: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
@@ -7792,72 +7870,74 @@ var file_braid_proto_depIdxs = []int32{
 	53,  // 111: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
 	42,  // 112: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
 	45,  // 113: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	57,  // 114: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	60,  // 115: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	65,  // 116: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	67,  // 117: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	70,  // 118: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	62,  // 119: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	63,  // 120: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	59,  // 121: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	64,  // 122: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	95,  // 123: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	96,  // 124: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	79,  // 125: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	81,  // 126: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	82,  // 127: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	77,  // 128: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	78,  // 129: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	84,  // 130: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	86,  // 131: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	89,  // 132: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	91,  // 133: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	94,  // 134: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	93,  // 135: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	3,   // 136: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 137: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 138: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 139: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 140: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 141: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 142: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 143: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 144: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 145: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 146: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 147: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 148: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 149: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	2,   // 150: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 151: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	51,  // 152: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	54,  // 153: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 154: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 155: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	58,  // 156: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	61,  // 157: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	66,  // 158: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	68,  // 159: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	72,  // 160: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	31,  // 161: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 162: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 163: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 164: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	95,  // 165: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 166: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	80,  // 167: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 168: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 169: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	2,   // 170: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	2,   // 171: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	85,  // 172: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	87,  // 173: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	90,  // 174: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	92,  // 175: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 176: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	2,   // 177: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	136, // [136:178] is the sub-list for method output_type
-	94,  // [94:136] is the sub-list for method input_type
+	57,  // 114: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	58,  // 115: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	61,  // 116: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	66,  // 117: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	68,  // 118: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	71,  // 119: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	63,  // 120: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	64,  // 121: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	60,  // 122: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	65,  // 123: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	96,  // 124: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	97,  // 125: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	80,  // 126: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	82,  // 127: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	83,  // 128: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	78,  // 129: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	79,  // 130: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	85,  // 131: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	87,  // 132: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	90,  // 133: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	92,  // 134: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	95,  // 135: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	94,  // 136: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	3,   // 137: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 138: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 139: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 140: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 141: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 142: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 143: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 144: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 145: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 146: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 147: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 148: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 149: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 150: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	2,   // 151: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 152: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	51,  // 153: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	54,  // 154: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 155: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 156: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	60,  // 157: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	59,  // 158: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	62,  // 159: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	67,  // 160: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	69,  // 161: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	73,  // 162: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	31,  // 163: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 164: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 165: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 166: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	96,  // 167: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 168: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	81,  // 169: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 170: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 171: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	2,   // 172: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	2,   // 173: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	86,  // 174: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	88,  // 175: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	91,  // 176: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	93,  // 177: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 178: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	2,   // 179: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	137, // [137:180] is the sub-list for method output_type
+	94,  // [94:137] is the sub-list for method input_type
 	94,  // [94:94] is the sub-list for extension type_name
 	94,  // [94:94] is the sub-list for extension extendee
 	0,   // [0:94] is the sub-list for field type_name
@@ -7881,15 +7961,15 @@ func file_braid_proto_init() {
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[74].OneofWrappers = []any{}
 	file_braid_proto_msgTypes[75].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[76].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   99,
+			NumMessages:   100,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

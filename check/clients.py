@@ -7,7 +7,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from answers import HEAVY, PROGRAMS, STEADY, job_of
-from history import FOUND_PARTIAL, OUTDATED
+from history import FOUND_PARTIAL, OUTDATED, REMOVED
 from world import NEW_SITE
 
 ENDED = ("finished", "failed", "cancelled")
@@ -78,13 +78,13 @@ class Client:
                 reply = self.lab.call(site or self.site(), *args, *flags, "--allow-partial", **notes)
             return reply
 
+        def is_outdated(reply):
+            return OUTDATED in reply["error"] or REMOVED in reply["error"]
+
         reply = self.insist(
-            call,
-            lambda reply: (
-                reply["exit"] in (0, 3) or OUTDATED in reply["error"] or (site and site not in self.world.sites)
-            ),
+            call, lambda reply: reply["exit"] in (0, 3) or is_outdated(reply) or (site and site not in self.world.sites)
         )
-        if OUTDATED in reply["error"]:  # Only the repeat is refused. A job that was seen to start must still end.
+        if is_outdated(reply):  # Only the repeat is refused. A job that was seen to start must still end.
             reply = next((twin for twin in twins if twin["exit"] == 0), reply)
         return reply["got"][0] if reply["exit"] == 0 else None
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 
 UNFOLLOWED = "/* psql */ "
 OUTDATED = "have been replaced since"  # What braid says of a job whose input was corrected after it had read it.
+REMOVED = "have been dropped or changed since"  # Of a repeated request whose job read rows that are gone.
 FOUND_PARTIAL = "which is partial"  # Of a repeated request whose job has finished as partial.
 EXPIRED = "have expired"  # And of a job whose filters reach rows that a retention policy has dropped.
 KEPT_DAYS = 2  # The policy of the table `aging`.

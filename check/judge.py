@@ -13,7 +13,7 @@ from pathlib import Path
 
 import disks
 from answers import BAD, CHANGING, DATED, Oracle
-from history import EXPIRED, FOUND_PARTIAL, KEPT_DAYS, OUTDATED, History, earliest, settled
+from history import EXPIRED, FOUND_PARTIAL, KEPT_DAYS, OUTDATED, REMOVED, History, earliest, settled
 
 LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
@@ -106,6 +106,8 @@ def outdated_outputs_say_so(history, oracle):
     for submit in history.all("submit", exit=1):
         if OUTDATED in submit["error"] and submit["ask"]["query"] != "books":
             yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
+        if REMOVED in submit["error"] and submit["ask"]["query"] not in CHANGING:
+            yield f"request {submit['request']} is said to have read rows that were dropped: {submit['error']}"
 
 
 def no_file_counts_twice(history, _):

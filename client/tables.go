@@ -168,6 +168,16 @@ func (l *Load) Commit(ctx context.Context, columns []*api.Column, splits []*api.
 // Abort frees the splits of a load that was not committed.
 func (l *Load) Abort(ctx context.Context) error { return l.client.AbortLoad(ctx, l.Load.Id) }
 
+// AnnounceLoad makes jobs wait for a load into some partitions, while its files are read for BeginLoad. Hold the result until
+// that load is over, and then Abort it, or Interrupt it if the load has failed. It is nil if no job would wait.
+func (c *Client) AnnounceLoad(ctx context.Context, table string, partitions []string) (*Load, error) {
+	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, &api.AnnounceLoadRequest{Table: table, Site: c.site, Partitions: partitions})
+	if err != nil || load.Id == "" {
+		return nil, err
+	}
+	return &Load{&api.BeginLoadResponse{Load: load}, c}, nil
+}
+
 // AbortLoad does the same for a load at the client's site that is open or was interrupted, given its id.
 func (c *Client) AbortLoad(ctx context.Context, id string) error {
 	_, err := ask(ctx, c, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: &api.Load{Id: id, Site: c.site}})

@@ -106,6 +106,9 @@ func (p params) bind(sql string) (string, error) {
 		if !ok {
 			return "", usageError("--param %s lacks a value; write NAME=VALUE", pair)
 		}
+		if was, twice := values[name]; twice && was != value {
+			return "", usageError("--param %s is given twice, as %s and as %s; give it once", name, was, value)
+		}
 		values[name] = value
 	}
 	sql, err := sqltext.BindText(sql, values)

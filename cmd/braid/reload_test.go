@@ -65,6 +65,9 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 	o.says("load gone ./gone", "^loaded 1 row")
 	o.write("half/day=1/x.csv", "n\n5\n", "half/day=1/y.csv", "n\n6\n", "half/day=2/z.csv", "n,zip\n20,01067\n")
 	o.says("load half ./half --type zip=VARCHAR", "^loaded 3 rows")
+	o.write("both/x.csv", "n\n42\n")
+	o.says("load one ./both", "^loaded 1 row")
+	o.says("load other ./both", "^loaded 1 row")
 	o.says("declare t --sites a,c --seal-by day", "")
 	for _, day := range []string{"day=1", "day=2", "day=3"} {
 		o.Do("a", "seal", "t", day)
@@ -91,6 +94,11 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 	o.says("get "+job.Id+" -", "\n1,1002,0\n2,10,0\n3,100,1\n")
 	o.says("load t ./restored", "^nothing to load")
 	o.says("load t ./logs", "^nothing to load")
+
+	// Another table's equal split, which may be dropped at any time, heals nothing.
+	o.says("load one ./both", "^healed 1 lost row")
+	o.answer("FROM one", "42")
+	o.says("load other ./both", "^healed 1 lost row")
 
 	// Where the files are gone too, the doctor's other remedy loses no other rows.
 	o.write("a2/x.csv", "n\n9\n")

@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"golang.org/x/sys/unix"
+
 	"braid/internal/crash"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
@@ -94,6 +96,48 @@ func TestALoadThatIsUpsetHalfWayCanBeRepeatedAsItsErrorSays(t *testing.T) {
 		t.Fatalf("the load ended with %v, and said:\n%s", err, load.said)
 	}
 	o.answer(total, "2,3000")
+}
+
+func TestAJobWaitsForALoadThatIsStillReadingItsFiles(t *testing.T) {
+	t.Parallel()
+	o := operator{labtest.Start(t, labtest.Sites(3, 1)), t, t.TempDir()}
+	o.write("first/day=2024-03-01/x.csv", "n\n1\n")
+	o.says("load t ./first", "^loaded 1 row")
+	for i := range 600 { // enough files to be announced
+		o.write(fmt.Sprintf("many/day=2024-03-01/%d.csv", i), fmt.Sprintf("n\n%d\n", 1000+i))
+	}
+	// A lease on the file stops whoever opens it, until it is given up.
+	start := func() (heldLoad, *os.File) {
+		leased, err := os.OpenFile(o.dir+"/many/day=2024-03-01/0.csv", os.O_RDWR, 0)
+		o.Must(err)
+		_, err = unix.FcntlInt(leased.Fd(), unix.F_SETLEASE, unix.F_WRLCK)
+		o.Must(err)
+		load := heldLoad{Cmd: o.Command(o.Context(), "c", "load", "t", o.dir+"/many"), said: new(bytes.Buffer)}
+		load.Stdout, load.Stderr = load.said, load.said
+		o.Must(o.Within("c", load.Start))
+		labtest.Eventually(t, func() error {
+			if lease, _ := unix.FcntlInt(leased.Fd(), unix.F_GETLEASE, 0); lease == unix.F_WRLCK {
+				return errors.New("the loader has not come to the file")
+			}
+			return nil
+		})
+		return load, leased
+	}
+	load, leased := start()
+	job := o.Submit("a", "SELECT count(*) FROM t")
+	o.awaitStatus(job.Id, "site c is still loading day=2024-03-01")
+	o.Must(load.Process.Signal(os.Interrupt))
+	o.Must(leased.Close())
+	_ = load.Wait()
+	o.awaitStatus(job.Id, "gave up a load")
+
+	load, leased = start()
+	o.Must(errors.Join(leased.Close(), load.Wait()))
+	o.says("wait "+job.Id, "finished")
+	o.says("get "+job.Id+" -", "\n601\n")
+	if job = o.Submit("a", "SELECT count(*) FROM t"); job.Reason != "" || len(job.Warnings) > 0 {
+		t.Errorf("a later job was told %q and %q", job.Reason, job.Warnings)
+	}
 }
 
 // Each file is refused, with an error that spells out a --type. That very flag must load it.

@@ -21,9 +21,10 @@ The days are whole days in UTC before today. If nothing has been loaded lately,
 they are counted back from the table's newest date instead, so the table never
 empties by itself.
 
-Jobs that are running keep the rows that they have pinned. A later job whose
-filters do not rule out the expired rows runs without them, and has a warning that
-says so. A load passes over files that would expire at once.`,
+Jobs that are running keep the rows that they have pinned. A later job that names
+an expired date fails, unless it has --allow-partial. Any other whose filters do not
+rule out the expired rows runs without them, and has a warning that says so. A load
+passes over files that would expire at once.`,
 		Example: "  braid retain scans --days 90",
 		Args:    cobra.ExactArgs(1),
 	}

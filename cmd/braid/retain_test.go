@@ -41,9 +41,17 @@ func TestAJobThatReachesExpiredRowsSaysSo(t *testing.T) {
 			t.Errorf("%s gave %q, with the warnings %q", job.Sql, got, job.Warnings)
 		}
 	}
+	for _, job := range []*api.Job{waiting, c.Submit("b", "SELECT count(*) AS n FROM t WHERE day = '2024-03-01'")} {
+		if job = c.Wait(job); job.State != api.State_FAILED || !strings.Contains(job.Reason, "up to day=2024-03-01 have expired") {
+			t.Fatalf("%s is %s: %s", job.Sql, job.State.Word(), job.Reason)
+		}
+	}
+	c.Do("a", "retry", waiting.Id, "--allow-partial")
 	check(waiting, 4, true)
+	if status := c.Do("a", "status", waiting.Id); !strings.Contains(strings.ToLower(status), "partial") {
+		t.Errorf("the job that went without them has the status:\n%s", status)
+	}
 	check(c.Submit("a", "SELECT count(*) AS n FROM t"), 4, true)
-	check(c.Submit("b", "SELECT count(*) AS n FROM t WHERE day = '2024-03-01'"), 0, true)
 	check(c.Submit("a", "SELECT count(*) AS n FROM t WHERE day = '2024-03-02'"), 2, false)
 	check(c.Submit("b", "SELECT count(*) AS n FROM t WHERE seen >= '2024-03-02'"), 4, false)
 }

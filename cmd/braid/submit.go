@@ -102,13 +102,15 @@ func (s *session) submit(ctx context.Context, req *api.SubmitRequest, retry, wai
 // checkFound fails if the job that a request id has found cannot give what the command
 // promises. One that waits promises that the rows are then there under the job's name.
 func checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error {
-	if job.ChangedInput != "" && job.ReplacedInput == "" {
+	if job.ChangedInput != "" && job.ReplacedInput == "" && job.RemovedInput == "" {
 		fmt.Fprintf(os.Stderr, "braid: warning: %s had finished under this request id, and is not run again, though table %s has changed since; a new request id runs it afresh\n", label(job), job.ChangedInput)
 	}
 	var why string
 	switch {
 	case job.ReplacedInput != "":
 		why = fmt.Sprintf("read rows of %s that have been replaced since", job.ReplacedInput)
+	case job.RemovedInput != "":
+		why = fmt.Sprintf("read rows of %s that have been dropped or changed since", job.RemovedInput)
 	case len(job.Partial) > 0 && job.State == api.State_FINISHED && !req.AllowPartial:
 		why = "is partial: " + job.Shortfalls()
 	case wait && job.State == api.State_FINISHED && job.Reason != "":

@@ -84,6 +84,9 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 		return nil, err
 	}
 	for _, file := range files {
+		if below, _ := filepath.Glob(filepath.Join(dir, file.Name(), "*.sql")); len(below) > 0 && !strings.HasPrefix(file.Name(), ".") {
+			fmt.Fprintf(os.Stderr, "braid: warning: folders within %s are not searched, so %s is not submitted\n", dir, below[0])
+		}
 		if !isJobFile(file.Name()) {
 			continue
 		}

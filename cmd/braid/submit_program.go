@@ -37,6 +37,9 @@ func (f *programFlags) request(job *jobFlags, table string) (*api.SubmitRequest,
 	if f.mapper == "" || f.reducer == "" {
 		return nil, usageError("a program needs --mapper and --reducer; cat passes lines on")
 	}
+	if len(job.params) > 0 {
+		return nil, usageError("--param is for SQL, and a program reads its whole table; submit a query for the rows that it should see, and name that job as the table")
+	}
 	req := job.request("", "")
 	req.Program = &api.Program{Table: table, Mapper: f.mapper, Combiner: f.combiner, Reducer: f.reducer,
 		Files: map[string][]byte{}, Patience: durationpb.New(f.patience)}

@@ -1,7 +1,6 @@
 package attach
 
 import (
-	"context"
 	"fmt"
 	"path"
 	"slices"
@@ -35,17 +34,27 @@ func partitionOf(location, name string) string {
 	return strings.Join(slices.DeleteFunc(folders[:len(folders)-1], func(f string) bool { return !load.IsPartition(f) }), "/")
 }
 
-// refuseDoubles is called once the unread files have been read.
-func (l *lister) refuseDoubles(ctx context.Context, table ledger.Table, listed, unread []file, records []record) error {
+// refuseDoubles is called once the unread files have been read. It leaves the ledger to compare the new ones
+// with the rest of the table. A file that was only read again, for its splits were lost, is not new.
+func (l *lister) refuseDoubles(listed []file, records []record) error {
 	sources := l.withContents(listed, records)
 	if err := refuseTwins(sources); err != nil || l.Append {
 		return err
 	}
-	isNew := map[string]bool{}
-	for _, f := range unread {
-		isNew[f.Name] = true
+	known := map[piece.ID]bool{}
+	for _, r := range records {
+		for _, s := range r.sources {
+			known[s.ID] = true
+		}
 	}
-	return l.Ledger.CheckListing(ctx, table, l.site, slices.DeleteFunc(sources, func(s ledger.Source) bool { return !isNew[s.Path] }))
+	for _, s := range sources {
+		if known[s.ID] {
+			l.Old = append(l.Old, s)
+		} else {
+			l.New = append(l.New, s)
+		}
+	}
+	return nil
 }
 
 // withContents gives the listing's new sources the fingerprints that were found, and returns a source for every listed file.
@@ -106,6 +115,11 @@ func compare(listed []file, records []record, holders map[piece.Hash][]piece.Nod
 	change.Retired, kept = map[piece.Owner][]string{}, map[piece.Owner]map[piece.ID]bool{}
 	for _, r := range records {
 		id, lost, retired := r.load.ID, map[piece.ID]bool{}, map[string]bool{}
+		for _, s := range r.sources {
+			if !present[s.ID] && !s.Fingerprint.Empty {
+				change.Changed = append(change.Changed, s.Partition)
+			}
+		}
 		if r.unlisted || slices.ContainsFunc(r.lists, func(f piece.File) bool { return len(holders[f.Hash]) == 0 }) {
 			for _, p := range r.load.Partitions {
 				change.Retired[id] = append(change.Retired[id], p.Name)

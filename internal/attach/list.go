@@ -87,7 +87,7 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		at.Append = at.Append || q.Append
 		l.Attachment, l.Columns, l.partitionedBy = at, table.Columns, l.partitionColumns(table, listed)
 		at, err = l.record(ctx, q.Table, unread, func() error {
-			return l.refuseDoubles(ctx, table, listed, unread, records)
+			return l.refuseDoubles(listed, records)
 		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}

@@ -187,7 +187,7 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 	if y.Choice, err = load.Columns(ctx, r.Pool, r.target(), r.sources); err != nil || len(y.Columns) == 0 {
 		return y, err
 	}
-	splits, contents := make([][]piece.Split, len(r.Files)), make([]piece.ID, len(r.Files))
+	splits, contents := make([][]piece.Split, len(r.Files)), make([]ledger.Fingerprint, len(r.Files))
 	err = r.each(ctx, func(ctx context.Context, i int) error {
 		stays, err := r.canStay(ctx, r.sources[i].Path, y.Columns)
 		if stays {
@@ -196,13 +196,14 @@ func (r reader) run(ctx context.Context) (y yield, err error) {
 			splits[i], err = r.convert(ctx, i, y.Choice)
 		}
 		if err == nil {
-			contents[i], err = load.Content(r.sources[i].Path, r.fetched[i].Hash)
+			contents[i], err = load.Describe(ctx, r.Pool, r.sources[i], r.Files[i].Name, r.Text)
 		}
 		return err
 	})
 	y.Splits, y.Contents = slices.Concat(splits...), map[piece.ID]ledger.Fingerprint{}
 	for i, f := range r.Files {
-		y.Contents[f.source().ID] = ledger.Fingerprint{Content: contents[i], Empty: len(splits[i]) == 0}
+		contents[i].Empty = len(splits[i]) == 0
+		y.Contents[f.source().ID] = contents[i]
 	}
 	return y, err
 }

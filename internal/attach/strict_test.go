@@ -3,6 +3,7 @@ package attach_test
 import (
 	"bytes"
 	"compress/gzip"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -34,6 +35,7 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 	}
 	w.Do("b", append([]string{"attach", "odd", w.shared + "/odd", "--append"}, flags...)...)
 	w.refused("a", "repeat those, or detach it first", "attach", "odd", "s3://logs/odd")
+	w.Do("a", append([]string{"attach", "odd", "s3://logs/odd", "--append"}, flags...)...) // each file is at both sites
 	w.write("odd/b.csv", "kg:city\nNA:K\xf6ln\n")
 	const sums = "SELECT city, count(*) AS n, sum(kg) AS kg FROM odd GROUP BY city"
 	if got := w.Do("c", "sql", sums); got != "city,n,kg\nKöln,4,2\n" {
@@ -150,6 +152,80 @@ func TestAnAttachedFileCountsOnce(t *testing.T) {
 	if got := w.Do("c", "get", w.Wait(job).Id, "-"); !strings.HasSuffix(got, "\n119\n") {
 		t.Errorf("the job that waited for Spark gives %q", got)
 	}
+}
+
+func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
+	t.Parallel()
+	w := start(t)
+	const day = "t/day=2024-03-01/"
+	text := func(from, to int) string {
+		lines := "n\n"
+		for n := from; n <= to; n++ {
+			lines += fmt.Sprintln(n)
+		}
+		return lines
+	}
+	count := func(want string) {
+		t.Helper()
+		if got := w.Do("c", "sql", "SELECT count(*) AS n FROM t"); got != "n\n"+want+"\n" {
+			t.Fatalf("the count is %q, want %s", got, want)
+		}
+	}
+	w.write(day+"hour=5/a.csv", text(1, 100))
+	w.write(day+"hour=5/equal.csv", text(1, 100)) // as in one load, both count
+	w.Do("a", "attach", "t", "s3://logs/t")
+	for key, c := range map[string]struct{ content, how string }{
+		day + "hour=5/a copy.csv":              {text(1, 100), "has the same bytes as"},
+		day + "hour=05/a.csv":                  {text(1, 100), "has the same bytes as"},
+		"t/backup/day=2024-03-01/hour=5/a.csv": {text(1, 100), "has the same bytes as"},
+		day + "hour=5/a-1.csv":                 {text(1, 130), "has rows in common with"},
+	} {
+		w.write(key, c.content)
+		w.refused("c", "(?s)"+key+" "+c.how+" s3://logs/"+day+"hour=5/.*move one of them away.*--append", "sql", "FROM t")
+		w.s3.Remove(t, key)
+	}
+	w.write(day+"hour=6/a.csv", text(1, 100)) // its rows differ by their hour
+	count("300")
+
+	w.write(day+"hour=6/a.jsonl", `{"n": 1}`)
+	w.refused("c", "a.jsonl may be another format of", "sql", "FROM t")
+	w.s3.Remove(t, day+"hour=6/a.jsonl")
+
+	// A file is corrected after a job has read it, and no other job has listed it since.
+	repeat := []string{"submit", "--request-id", "r", "--wait", "SELECT count(*) FROM t WHERE hour = 6"}
+	w.Do("c", repeat...)
+	w.Do("c", repeat...)
+	w.write(day+"hour=6/a.csv", text(2, 101))
+	w.refused("c", "read rows of t that have been dropped or changed since", repeat...)
+	w.write(day+"hour=6/a.csv", text(1, 100))
+	count("300")
+
+	// A load and an attached file, in either order.
+	local := t.TempDir()
+	loadable := func(name, content string) string {
+		folder := filepath.Join(local, name)
+		w.Must(os.MkdirAll(filepath.Join(folder, day, "hour=6"), 0o700))
+		w.Must(os.WriteFile(filepath.Join(folder, day, "hour=6", name+".csv"), []byte(content), 0o600))
+		return folder
+	}
+	w.refused("a", "(?s)has rows in common with a file that site a had in.*put it in that one's place", "load", "t", loadable("grown", text(1, 101)))
+	w.refused("a", "has the name, but not the bytes, of a file that site a had in", "load", "t", loadable("a", text(201, 300)))
+	w.write(day+"hour=6/a.csv", text(1, 101))
+	w.Do("a", "load", "t", loadable("b", text(501, 600)))
+	count("401")
+	w.write(day+"hour=6/c.csv", text(501, 601))
+	w.refused("c", "c.csv has rows in common with a file that site a loaded", "sql", "FROM t")
+	w.Do("a", "attach", "t", "s3://logs/t", "--append")
+	count("502")
+
+	// One file appears at two sites, which list it at the same time.
+	w.write("both/day=2024-03-01/x.csv", text(1, 10))
+	w.Do("a", "attach", "u", "s3://logs/both")
+	w.write("mine/day=2024-03-01/y.csv", text(11, 20))
+	w.Do("b", "attach", "u", filepath.Join(w.shared, "mine"))
+	w.write("both/day=2024-03-02/z.csv", text(21, 30))
+	w.write("mine/day=2024-03-02/z.csv", text(21, 30))
+	w.refused("c", "z.csv has the same bytes as a file that site [ab] had in", "sql", "FROM u")
 }
 
 // attachWithOtherFlags follows both remedies: the same flags again change nothing, and after a detach the new ones hold.

@@ -59,9 +59,10 @@ type Calendar struct {
 	loaded []period.Period
 	// unloaded are those around the newest that no site has, the oldest first.
 	unloaded []period.Period
-	// A filter that passes longAgo or farOff has no bound on that side. One that
+	// A filter that passes any of longAgo or of farOff has no bound on that side. One that
 	// passes ahead, the first period that cannot be due yet, has none that matters.
-	longAgo, ahead, farOff period.Period
+	longAgo, farOff []period.Period
+	ahead           period.Period
 	// step is the least time between two periods, and window is lately for this table.
 	step, window time.Duration
 	// stray has the start of each period that comes long after the one before it, and
@@ -220,14 +221,27 @@ func (c *Calendar) addUnloaded(grain time.Duration) {
 			c.ahead = shortest.At(next(start))
 		}
 	}
-	c.longAgo = shortest.At(time.Date(1900, 1, 1, 0, 0, 0, 0, time.UTC))
-	c.farOff = shortest.At(time.Date(2199, 1, 1, 0, 0, 0, 0, time.UTC))
+	c.longAgo, c.farOff = samplesOf(1900, shortest, grain), samplesOf(2199, shortest, grain)
+}
+
+// samplesOf lists periods of a year with every month, day of the month, day of the week and time of day. A filter
+// such as hour = 6 passes some of them, and is then not taken to name each six o'clock up to tomorrow's.
+func samplesOf(year int, like period.Period, grain time.Duration) (samples []period.Period) {
+	first := time.Date(year, 1, 1, 0, 0, 0, 0, time.UTC)
+	for i := range 31 {
+		samples = append(samples, like.At(first.AddDate(0, 0, i)), like.At(first.AddDate(0, i%12, 0)))
+	}
+	for since := grain; since < day; since += grain {
+		samples = append(samples, like.At(first.Add(since)))
+	}
+	slices.SortFunc(samples, byStart)
+	return slices.CompactFunc(samples, func(a, b period.Period) bool { return a.Name == b.Name })
 }
 
 // Candidates lists the partitions that the job's filters must be tried on. Each
 // gives only some of the columns: a filter passes it unless it rules those values out.
 func (c *Calendar) Candidates() (partitions []string) {
-	for _, p := range slices.Concat(c.loaded, c.unloaded, []period.Period{c.longAgo, c.ahead, c.farOff}) {
+	for _, p := range slices.Concat(c.loaded, c.unloaded, c.longAgo, c.farOff, []period.Period{c.ahead}) {
 		partitions = append(partitions, p.Name)
 	}
 	for _, site := range c.sites {

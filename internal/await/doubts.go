@@ -47,12 +47,27 @@ const usualAfter = 3
 
 // halfLoaded gives the signs that a site which has begun a period, and not sealed it, has more to load.
 func (c *Calendar) halfLoaded(site history, p period.Period, filter filter) (doubts []string) {
-	if !site.has(p) || slices.ContainsFunc(site.seals, func(seal period.Period) bool { return seal.Contains(p) }) {
+	if !site.isFilling(p) {
 		return nil
 	}
 	if site.Dark && !site.activeIn(p.End, c.now) {
 		doubts = append(doubts, fmt.Sprintf("site %s was out of reach, and has not sealed %s", site.Name, p.Name))
 	}
+	if missing, late := c.missingLabels(site, p, filter); !late {
+		for _, labels := range missing {
+			doubts = append(doubts, fmt.Sprintf("site %s usually has %s, but not in %s", site.Name, labels, p.Name))
+		}
+	}
+	return doubts
+}
+
+func (h history) isFilling(p period.Period) bool {
+	return h.has(p) && !slices.ContainsFunc(h.seals, func(seal period.Period) bool { return seal.Contains(p) })
+}
+
+// missingLabels lists the site's usual labels that a period lacks and a filter passes. The site is late with
+// them if the scan would read nothing of it in that period, and it has not gone on to a later one.
+func (c *Calendar) missingLabels(site history, p period.Period, filter filter) (missing []string, late bool) {
 	present, before := map[string]bool{}, []map[string]bool{} // the labels of p, and of each period before it
 	last := p.Start
 	for _, q := range slices.Backward(site.active) {
@@ -68,13 +83,15 @@ func (c *Calendar) halfLoaded(site history, p period.Period, filter filter) (dou
 			present[q.Labels] = true
 		}
 	}
+	reads := false
 	for _, labels := range site.labels {
+		reads = reads || present[labels] && (labels == "" || filter[labels])
 		usual := len(before) > 0 && !slices.ContainsFunc(before, func(had map[string]bool) bool { return !had[labels] })
 		if labels != "" && usual && !present[labels] && filter[labels] {
-			doubts = append(doubts, fmt.Sprintf("site %s usually has %s, but not in %s", site.Name, labels, p.Name))
+			missing = append(missing, labels)
 		}
 	}
-	return doubts
+	return missing, len(missing) > 0 && !reads && !c.hasGoneOn(site, p)
 }
 
 // lastOf is the site's newest period that is not in the future. It must have one.

@@ -20,6 +20,10 @@ func filterOf(passed []string) filter {
 	return filter
 }
 
+func (f filter) passesAny(periods []period.Period) bool {
+	return slices.ContainsFunc(periods, func(p period.Period) bool { return f[p.Name] })
+}
+
 // Late gives, for each site that the job must wait for, the partitions that it
 // has neither loaded nor sealed, the oldest first. Scans lists, for each of the
 // job's scans of the table, the candidates that its filter passes.
@@ -60,6 +64,69 @@ func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 	return late
 }
 
+// LateLabels gives, for each site that has begun the newest period which the job needs, but only
+// with labels that the job rules out, that period. Scans is as for Late.
+func (c *Calendar) LateLabels(scans [][]string) map[piece.Site][]string {
+	return c.filling(scans, func(site history, p period.Period, filter filter) bool {
+		_, late := c.missingLabels(site, p, filter)
+		return late
+	})
+}
+
+// Unreached does the same for the dark sites that were still filling that period. The job needs their rows in any case. If
+// it were pinned now, it would miss those that a loader has been trying to add meanwhile.
+func (c *Calendar) Unreached(scans [][]string) map[piece.Site][]string {
+	return c.filling(scans, func(site history, p period.Period, filter filter) bool {
+		return site.Dark && site.mayHaveRowsFor(filter) && !site.activeIn(p.End, c.now)
+	})
+}
+
+// filling gives the newest period that a scan needs, for each site that has begun it, has not sealed it, and passes a test.
+func (c *Calendar) filling(scans [][]string, test func(history, period.Period, filter) bool) map[piece.Site][]string {
+	sites := map[piece.Site][]string{}
+	for _, passed := range scans {
+		filter := filterOf(passed)
+		if loaded, _ := c.needed(filter); len(loaded) > 0 {
+			for _, site := range c.sites {
+				if newest := loaded[len(loaded)-1]; !site.Excused && site.isFilling(newest) && test(site, newest, filter) {
+					sites[site.Name] = []string{newest.Name}
+				}
+			}
+		}
+	}
+	return sites
+}
+
+// Gaps gives, for each site, the periods of the last 90 days that it owes and that Late passes over, because
+// the scans that may read them have no lower bound on the partition. Scans is as for Late.
+func (c *Calendar) Gaps(scans [][]string) map[piece.Site][]string {
+	gaps := map[piece.Site][]string{}
+	for _, passed := range slices.DeleteFunc(slices.Clone(scans), c.HasLowerBound) {
+		filter := filterOf(passed)
+		needed, _ := c.needed(filter)
+		newest := c.newestOf(needed)
+		for _, site := range c.sites {
+			if site.Excused || len(needed) == 0 || !site.mayHaveRowsFor(filter) {
+				continue
+			}
+			for _, p := range c.loaded {
+				if filter[p.Name] && p.Start.Before(needed[0].Start) && newest.Sub(p.Start) <= longestGap && !site.has(p) && c.owes(site, p, newest) {
+					gaps[site.Name] = append(gaps[site.Name], p.Name)
+				}
+			}
+		}
+	}
+	for site := range gaps {
+		gaps[site] = slices.Compact(slices.Sorted(slices.Values(gaps[site])))
+	}
+	return gaps
+}
+
+// HasLowerBound reports whether a scan's filter rules out the distant past.
+func (c *Calendar) HasLowerBound(passed []string) bool {
+	return !filterOf(passed).passesAny(c.longAgo)
+}
+
 // needed lists the periods that must be there before a scan may run: first those
 // that some site has, then those that none has.
 //
@@ -71,7 +138,8 @@ func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 // which may be a mistyped date or only another time zone's morning; and it names
 // one that no site has only if it would otherwise read nothing at all.
 func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
-	open := filter[c.ahead.Name]
+	endless := filter.passesAny(c.farOff)
+	open := endless || filter[c.ahead.Name]
 	for _, p := range c.loaded {
 		if filter[p.Name] && (!open || c.current(p)) {
 			loaded = append(loaded, p)
@@ -91,12 +159,12 @@ func (c *Calendar) needed(filter filter) (loaded, unloaded []period.Period) {
 	}
 	switch {
 	case !open || len(unloaded) == 0:
-	case !due.IsZero(), filter[c.farOff.Name] && unloaded[0].Start.After(c.now):
+	case !due.IsZero(), endless && unloaded[0].Start.After(c.now):
 		unloaded = nil
 	default:
 		unloaded = unloaded[:1]
 	}
-	if filter[c.longAgo.Name] && len(loaded) > 0 {
+	if filter.passesAny(c.longAgo) && len(loaded) > 0 {
 		newest := len(loaded) - 1
 		if newest > 0 && loaded[newest].End.After(c.now) && loaded[newest-1].End.Equal(loaded[newest].Start) {
 			newest--

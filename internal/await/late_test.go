@@ -88,6 +88,8 @@ var stories = []story{
 		"day < '2027-01-04'":                        "",
 		"day IN ('2027-01-04', '2072-01-04')":       cLacks4,
 		"day = '2072-01-04'":                        "",
+		"dayofweek(day) = 3":                        "",
+		"dayofweek(day) = 1":                        cLacks4,
 		"day = '2017-01-04'":                        "",
 		"day = '2027-01-14'":                        "",
 		"day > current_date":                        "",
@@ -98,7 +100,9 @@ var stories = []story{
 	}},
 	{"c's older days were dropped", loaded(days(date, 4, 4)), await.Site{Empty: days(date, 3, 3)}, map[string]string{"true": cLacks4}},
 	{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), map[string]string{
-		"day = '2027-01-04'":                        "a: day=2027-01-04; " + cLacks4,
+		"day = '2027-01-04'":              "a: day=2027-01-04; " + cLacks4,
+		"day = (SELECT current_date - 1)": "a: day=2027-01-04; " + cLacks4,
+		"day = (WITH p AS (SELECT current_date AS today) SELECT today - 1 FROM p)": "a: day=2027-01-04; " + cLacks4,
 		"day >= current_date - 1":                   "a: day=2027-01-04; " + cLacks4,
 		"day BETWEEN '2027-01-01' AND '2027-01-04'": "a: day=2027-01-04; " + cLacks4,
 		"day = current_date + 1":                    "a: day=2027-01-06; c: day=2027-01-06",
@@ -148,6 +152,14 @@ var stories = []story{
 	{"regions differ, and c is late", loaded(days("region=eu/"+date, 1, 4)), loaded(days("region=asia/"+date, 1, 3)), map[string]string{
 		"true": cLacks4, "region = 'asia'": cLacks4, "region = 'eu' AND day = '2027-01-04'": "",
 	}},
+	{"c has one of its two regions", punctual, loaded(days(date+"/region=eu", 1, 4), days(date+"/region=us", 1, 3), days(date+"/region=rare", 3, 3)), map[string]string{
+		"day = '2027-01-04' AND region = 'us'": cLacks4, "region = 'us'": cLacks4, "day = '2027-01-04'": "", "day = '2027-01-04' AND region = 'rare'": "",
+	}},
+	{"c skipped a region on one day", punctual, loaded(days(date+"/region=eu", 0, 4), days(date+"/region=us", 0, 2), days(date+"/region=us", 4, 4)), map[string]string{
+		"day = '2027-01-03' AND region = 'us'": "",
+	}},
+	{"c is dark", punctual, await.Site{Loaded: days(date, 1, 4), Dark: true}, map[string]string{"day = '2027-01-04'": cLacks4, "day = '2027-01-03'": ""}},
+	{"c is dark, and had sealed", punctual, await.Site{Loaded: days(date, 1, 4), Sealed: days(date, 4, 4), Dark: true}, map[string]string{"true": ""}},
 	{"dates as numbers", loaded(days(number, -5, 4)), loaded(days(number, -5, 3)), map[string]string{
 		"true": "c: dt=20270104", "dt = 20270104": "c: dt=20270104", "dt = 20270103": "", "dt = 20270105": "a: dt=20270105; c: dt=20270105",
 	}},
@@ -163,6 +175,7 @@ var stories = []story{
 	}},
 	{"c stopped in the middle of a day", loaded(hours("2027-01-04", 0, 3)), loaded(hours("2027-01-04", 0, 1)), map[string]string{
 		"day = '2027-01-04'": "c: day=2027-01-04/hour=02 day=2027-01-04/hour=03", "day = '2027-01-04' AND hour < 2": "", "true": "c: day=2027-01-04/hour=03",
+		"hour = 1": "", "hour = 3": "c: day=2027-01-04/hour=03",
 		"day = '2027-01-04' AND hour = 4": "a: day=2027-01-04/hour=04; c: day=2027-01-04/hour=04",
 	}},
 	{"every site has only the morning", loaded(hours("2027-01-03", 9, 14), hours("2027-01-04", 9, 12)), loaded(hours("2027-01-03", 9, 14), hours("2027-01-04", 9, 12)), map[string]string{
@@ -191,7 +204,7 @@ var doubtful = []story{
 		"day BETWEEN '2026-12-01' AND '2026-12-31'": "site c seems to have stopped loading it after day=2026-12-20", "day = '2026-12-20'": "",
 	}},
 	{"nobody has loaded yet", loaded(days(date, -40, 3)), loaded(days(date, -40, 3)), map[string]string{
-		"day = (SELECT DATE '2027-01-04')": "no site has loaded day=2027-01-04 yet", "day >= current_date - 7": "no site has loaded day=2027-01-04 yet",
+		"day = (SELECT max(day) + 1 FROM t)": "no site has loaded day=2027-01-04 yet", "day >= current_date - 7": "no site has loaded day=2027-01-04 yet",
 		"day = '2027-01-04'": "", "day < '2027-01-04'": "",
 	}},
 	{"c has one of its two regions", punctual, loaded(days(date+"/region=eu", 1, 4), days(date+"/region=us", 1, 3), days(date+"/region=rare", 3, 3)), map[string]string{
@@ -230,7 +243,9 @@ func judge(t *testing.T, stories []story, verdict func(*await.Calendar, [][]stri
 
 func TestLate(t *testing.T) {
 	judge(t, stories, func(calendar *await.Calendar, scans [][]string) (waits []string) {
-		late := calendar.Late(scans)
+		late := calendar.LateLabels(scans)
+		maps.Copy(late, calendar.Unreached(scans))
+		maps.Copy(late, calendar.Late(scans))
 		for _, site := range slices.Sorted(maps.Keys(late)) {
 			waits = append(waits, fmt.Sprintf("%s: %s", site, strings.Join(late[site], " ")))
 		}

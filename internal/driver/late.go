@@ -24,13 +24,17 @@ import (
 type lack string
 
 const (
-	unloaded lack = "has not loaded"
-	unsealed lack = "has not sealed"
-	loading  lack = "is still loading"
+	unloaded  lack = "has not loaded"
+	partly    lack = "has loaded only what the job's filter rules out in"
+	unreached lack = "is out of reach, and may have more to load of"
+	unsealed  lack = "has not sealed"
+	loading   lack = "is still loading"
 	// A load that was given up is unloaded if the site has no other rows of its
 	// partitions. Otherwise it is abandoned: no missing partition shows for it.
 	abandoned lack = "gave up a load of"
 	unlisted  lack = "cannot be asked to list its files"
+	// Rows that have expired are no site's fault, and will never come.
+	expired lack = "have expired"
 )
 
 // A delay is what one site lacks of one table.
@@ -45,6 +49,9 @@ type delay struct {
 const namedAtMost = 5
 
 func (d delay) String() string {
+	if d.lack == expired {
+		return fmt.Sprintf("the rows of table %s up to %s have expired, and the job's filter names some of their dates", d.table, d.partitions[0])
+	}
 	what := strings.Join(d.partitions[:min(len(d.partitions), namedAtMost)], ", ")
 	if more := len(d.partitions) - namedAtMost; more > 0 {
 		what += fmt.Sprintf(" and %d more partitions", more)
@@ -80,7 +87,9 @@ func (v Verdict) Remedy(id ledger.JobID) string {
 	d := v.delays[0]
 	atSite := ""
 	switch d.lack {
-	case unloaded:
+	case expired:
+		atSite = "raise the filter's lower bound; "
+	case unloaded, partly:
 		atSite = fmt.Sprintf("if site %s has nothing to load, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case unsealed:
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
@@ -122,6 +131,7 @@ func (in Inspection) Judge(ctx context.Context, tables []ledger.Table) (Verdict,
 func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table) (v Verdict, err error) {
 	var asked []plan.PartitionQuestion
 	var judges []func(plan.PartitionAnswer)
+	gaps := map[string]map[piece.Site][]string{} // by table
 	for _, table := range tables {
 		bySeals := len(table.SealBy) > 0
 		if bySeals {
@@ -129,10 +139,22 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 			judges = append(judges, func(passed plan.PartitionAnswer) { v.add(table, unsealed, missingSeals(table, passed)) })
 		}
 		// This holds under seals too, which alone know nothing of a date that no site has begun.
-		if calendar, dated := await.NewCalendar(in.sitesOf(table), in.Now); dated && !table.Irregular {
+		var bounded []bool // by scan: its filter has a lower bound on the date
+		if calendar, dated := await.NewCalendar(in.sitesOf(table), in.Now); dated {
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()})
 			judges = append(judges, func(passed plan.PartitionAnswer) {
+				for _, scan := range passed {
+					bounded = append(bounded, calendar.HasLowerBound(scan))
+				}
+				if table.Irregular {
+					return
+				}
 				if v.add(table, unloaded, calendar.Late(passed)); !bySeals {
+					v.add(table, partly, calendar.LateLabels(passed))
+					if !in.Spec.AllowPartial { // which would leave out all the rows that such a site has
+						v.add(table, unreached, calendar.Unreached(passed))
+					}
+					gaps[table.Name] = calendar.Gaps(passed)
 					v.doubt(table, calendar.Doubts(passed))
 				}
 			})
@@ -141,9 +163,9 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: datedAmong(setbacks)})
 			judges = append(judges, func(passed plan.PartitionAnswer) { v.doubt(table, describeSetbacks(setbacks, passed)) })
 		}
-		if expired := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(expired) > 0 {
-			asked = append(asked, plan.PartitionQuestion{Table: table.Name, StandIns: expired})
-			judges = append(judges, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed) })
+		if gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(gone) > 0 {
+			asked = append(asked, plan.PartitionQuestion{Table: table.Name, StandIns: gone})
+			judges = append(judges, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
 		}
 		if bySeals {
 			continue // a seal comes after its site's loads
@@ -161,16 +183,85 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 	for i, answer := range answers {
 		judges[i](answer)
 	}
+	for _, table := range tables {
+		if err == nil && len(gaps[table.Name]) > 0 {
+			err = in.judgeGaps(ctx, &v, tables, table, gaps[table.Name])
+		}
+	}
 	return v, err
 }
 
-// noteExpired warns a job whose filters do not rule out all that has expired.
-func (v *Verdict) noteExpired(table ledger.Table, passed plan.PartitionAnswer) {
-	if len(passedByAny(passed)) > 0 {
-		newest := table.Retention.Expired[len(table.Retention.Expired)-1].Partition
-		warning := fmt.Sprintf("the rows of table %s up to %s have expired and were not read, though the job's filters do not rule them out", table.Name, newest)
-		v.Warnings, v.expired = append(v.Warnings, warning), append(v.expired, warning)
+// judgeGaps deals with dates that some sites have skipped, and that the job's filters on the partition do not name. A filter
+// on a timestamp may name them all the same. That shows in the other sites' rows: it passes those of the gap, and rules out the table's oldest.
+// The job waits for such a gap, and is warned of any other that it reads.
+func (in Inspection) judgeGaps(ctx context.Context, v *Verdict, tables []ledger.Table, table ledger.Table, gaps map[piece.Site][]string) error {
+	standIns, oldest := timesOf(table, slices.Concat(slices.Collect(maps.Values(gaps))...))
+	answers, err := plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), []plan.PartitionQuestion{{Table: table.Name, StandIns: standIns}})
+	if err != nil {
+		return err
 	}
+	read := passedByAny(answers[0])
+	named := passedByAny(slices.DeleteFunc(answers[0], func(passed []string) bool { return slices.Contains(passed, oldest) }))
+	var doubts []string
+	for _, site := range slices.Sorted(maps.Keys(gaps)) {
+		among := func(some []string) []string {
+			return slices.DeleteFunc(slices.Clone(gaps[site]), func(name string) bool { return !slices.Contains(some, name) })
+		}
+		if late := among(named); len(late) > 0 {
+			v.add(table, unloaded, map[piece.Site][]string{site: late})
+		} else if skipped := among(read); len(skipped) > 0 {
+			doubts = append(doubts, fmt.Sprintf("site %s has neither loaded nor sealed %s", site, skipped[len(skipped)-1]))
+		}
+	}
+	v.doubt(table, doubts)
+	return nil
+}
+
+// timesOf has a stand-in for each load of the periods, and of the table's oldest period. It has only the bounds of
+// dates and timestamps, since a filter on any other column might rule out the oldest rows by chance.
+func timesOf(table ledger.Table, periods []string) (standIns []piece.Split, oldest string) {
+	isTime := map[string]bool{}
+	for _, c := range table.Columns {
+		isTime[c.Name] = c.Type == "DATE" || strings.HasPrefix(c.Type, "TIMESTAMP")
+	}
+	var first time.Time
+	for _, load := range table.Loads {
+		for _, p := range load.Partitions {
+			if whole, dated := period.Parse(p.Name); dated && p.Rows > 0 {
+				if oldest == "" || whole.Start.Before(first) {
+					oldest, first = whole.Name, whole.Start
+				}
+				standIns = append(standIns, piece.Split{Rows: 1, Partition: whole.Name, Stats: load.Stats})
+			}
+		}
+	}
+	standIns = slices.DeleteFunc(standIns, func(s piece.Split) bool { return s.Partition != oldest && !slices.Contains(periods, s.Partition) })
+	for i, s := range standIns {
+		standIns[i].Stats = slices.DeleteFunc(slices.Clone(s.Stats), func(bounds piece.Stats) bool { return !isTime[bounds.Column] })
+	}
+	return standIns, oldest
+}
+
+// noteExpired warns a job whose filters do not rule out all that has expired. A scan without a lower bound asks for
+// the table as it stands. One with a bound among the expired dates asks for rows that are gone, so the job lacks input.
+func (v *Verdict) noteExpired(table ledger.Table, passed plan.PartitionAnswer, bounded []bool) {
+	if len(passedByAny(passed)) == 0 {
+		return
+	}
+	newest := table.Retention.Expired[len(table.Retention.Expired)-1].Partition
+	warning := fmt.Sprintf("some rows of table %s up to %s have expired and were not read, though the job's filters do not rule them out", table.Name, newest)
+	v.Warnings, v.expired = append(v.Warnings, warning), append(v.expired, warning)
+	for scan, names := range bounded {
+		if names && len(passed[scan]) > 0 {
+			v.delays = slices.Insert(v.delays, 0, delay{table: table.Name, lack: expired, partitions: []string{newest}})
+			return
+		}
+	}
+}
+
+// isHopeless reports whether the job lacks rows that no wait would bring.
+func (v Verdict) isHopeless() bool {
+	return slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == expired })
 }
 
 // add keeps one reason for each site and table, the first. Nobody is late with what has expired.
@@ -281,7 +372,7 @@ func describeSetbacks(setbacks map[piece.Site]ledger.Setback, passed plan.Partit
 		case setback.Dropped:
 			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", site, setback.Partitions[i]))
 		default:
-			doubts = append(doubts, fmt.Sprintf("site %s's last load into %s failed", site, setback.Partitions[i]))
+			doubts = append(doubts, fmt.Sprintf("site %s's load into %s failed, and it has neither loaded those files since nor sealed that", site, setback.Partitions[i]))
 		}
 	}
 	return doubts
@@ -301,6 +392,9 @@ func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.A
 	reached := passedByAny(passed)
 	for _, load := range table.Loading {
 		awaited := ledger.AwaitedLoad{Table: table.Name, Site: load.Site, ID: load.ID, Files: load.Files}
+		if load.Announces {
+			awaited.Announced = load.Began
+		}
 		for _, p := range load.Partitions {
 			if _, found := slices.BinarySearch(reached, p.Name); found {
 				whole, _ := period.Parse(p.Name) // so that a thousand depots of one day are one entry in the job's record
@@ -327,6 +421,12 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue
 		}
+		if !load.Announced.IsZero() && !slices.ContainsFunc(table.Loading, same) {
+			if !failedSince(table, load.Site, load.Announced) {
+				continue
+			}
+			same = func(l ledger.Load) bool { return l.Site == load.Site } // it is not known which files a second try must have
+		}
 		if !slices.ContainsFunc(table.Loading, same) {
 			if d.lack = unloaded; hasAny(table, load.Site, d.partitions) {
 				d.lack = abandoned
@@ -339,6 +439,12 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 		v.delays = append(v.delays, d)
 	}
 	return v
+}
+
+// failedSince reports whether a load that a site began at or after some time has failed, and has not been made good.
+func failedSince(table ledger.Table, site piece.Site, since time.Time) bool {
+	setback, open := table.OpenSetbacks()[site]
+	return open && !setback.Dropped && !setback.At.Before(since)
 }
 
 // hasAny reports whether a site has rows of any of the periods.
@@ -357,7 +463,7 @@ func (v Verdict) shortfalls(reachable func(piece.Site) bool) (all []ledger.Short
 		if slices.ContainsFunc(all, func(s ledger.Shortfall) bool { return s.Table == d.table && s.Site == d.site }) {
 			continue
 		}
-		s := ledger.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: !reachable(d.site)}
+		s := ledger.Shortfall{Table: d.table, Site: d.site, Why: d.String(), LeftOut: d.lack != expired && !reachable(d.site)}
 		if s.LeftOut {
 			s.Why += ", and was out of reach, so none of its rows were read"
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,6 +66,22 @@ func (all listings) unlisted(ctx context.Context, m *mesh.Mesh, tables []ledger.
 		}
 	}
 	return strings.Join(missing, "; "), err
+}
+
+// Relist has the sites that are in reach list a table's files, and returns when each has done so or has failed to.
+func Relist(ctx context.Context, m *mesh.Mesh, table ledger.Table) {
+	var all sync.WaitGroup
+	for _, at := range table.Attachments {
+		all.Go(func() {
+			for question := (attach.Question{Table: table.Name}); m.Reachable(at.Site); {
+				answer, err := attach.Ask(ctx, m, at.Site, question)
+				if question.Ticket = answer.Ticket; err != nil || answer.Ticket == 0 {
+					return
+				}
+			}
+		})
+	}
+	all.Wait()
 }
 
 func sealsOf(table ledger.Table, site piece.Site) []ledger.Seal {

@@ -141,6 +141,9 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 			return g.term.Mesh.Reachable(site) && !slices.ContainsFunc(dark, func(d delay) bool { return d.site == site })
 		}), w, err
 	}
+	if v.isHopeless() {
+		return nil, nil, w, refusal{fmt.Errorf("%s\n%s", v.Why(), v.Remedy(g.record.ID))}
+	}
 	g.noteWait(v, tables)
 	g.settling.note(v)
 	return nil, nil, wait{why: v.Why(), remedy: v.Remedy(g.record.ID)}, nil
@@ -216,7 +219,7 @@ func (g *gate) stateOf(tables []ledger.Table) string {
 		state = append(state, table.Version)
 	}
 	for _, site := range g.term.Mesh.Sites() {
-		state = append(state, site, g.term.Mesh.SiteStanding(site))
+		state = append(state, site, g.term.Mesh.SiteStanding(site), g.term.Mesh.Reachable(site))
 	}
 	return fmt.Sprintln(state...)
 }
@@ -235,7 +238,9 @@ func (g *gate) noteWait(v Verdict, tables []ledger.Table) {
 	g.relistAt = now.Add(min(max(now.Sub(cmp.Or(g.lateAt, now))/10, relistSoonest), relistLatest))
 	for _, table := range tables {
 		for _, at := range table.Attachments {
-			if slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == unloaded && d.table == table.Name && d.site == at.Site }) {
+			if slices.ContainsFunc(v.delays, func(d delay) bool {
+				return (d.lack == unloaded || d.lack == partly) && d.table == table.Name && d.site == at.Site
+			}) {
 				delete(g.listed, listingKey{table.Name, at.Since})
 			}
 		}

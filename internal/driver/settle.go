@@ -28,7 +28,7 @@ type settling struct {
 func (s *settling) note(v Verdict) {
 	s.began = time.Time{}
 	for _, d := range v.delays {
-		if d.lack == unloaded && !slices.ContainsFunc(s.late, func(known delay) bool { return known.table == d.table && known.site == d.site }) {
+		if (d.lack == unloaded || d.lack == partly || d.lack == unreached) && !slices.ContainsFunc(s.late, func(known delay) bool { return known.table == d.table && known.site == d.site }) {
 			s.late = append(s.late, d)
 		}
 	}

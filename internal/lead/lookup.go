@@ -126,13 +126,15 @@ func (s *lookups) find(owners []piece.Owner, files []piece.Hash, then func()) {
 }
 
 // Locate calls back with the connected nodes that hold each file, now or in a later decision.
-// With owners it costs a listing of each, which is kept for a while, and may miss
-// others' copies. Without any, every node is sent every hash that the catalog cannot answer for.
+// If owners has one for each file, only the copies that are synced for it count, since another owner's go when that one
+// does. That costs a listing of each owner, which is kept for a while. Without any, every node is sent every hash that the catalog cannot answer for.
 func (l *Lead) Locate(owners []piece.Owner, files []piece.Hash, then func(holders [][]piece.Node)) {
-	l.lookups.find(owners, files, func() {
+	l.lookups.find(slices.Compact(slices.Clone(owners)), files, func() {
 		holders := make([][]piece.Node, len(files))
 		for i, hash := range files {
-			holders[i] = names(l.catalog.holders(hash))
+			if holders[i] = names(l.catalog.holders(hash)); i < len(owners) {
+				holders[i] = names(l.catalog.keepers(holdKey{owners[i], hash}))
+			}
 		}
 		then(holders)
 	})

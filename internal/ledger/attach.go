@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -57,11 +58,16 @@ type Listing struct {
 	Attachment
 	// Retired are the partitions, by load, in which a file has changed or gone.
 	Retired map[piece.Owner][]string
+	// Changed are those partitions, less the ones that are retired only because braid lost what it had made of them.
+	Changed []string
 	// Load is from BeginEmpty. It takes the new files, and the good ones of retired partitions.
 	Load    piece.Owner
 	Sources []Source
 	Splits  []piece.Split
 	Columns []piece.Column
+	// New has the files that must not repeat rows which the table has, and Old the others that the
+	// location still has. Both have their paths.
+	New, Old []Source
 }
 
 // CommitListing applies a listing in one write, so no version of the table has
@@ -76,14 +82,33 @@ func (l *Ledger) CommitListing(ctx context.Context, listing Listing) (after Atta
 	if err != nil {
 		return after, err
 	}
-	err = l.update(ctx, func(t *txn) (err error) {
-		after, err = t.commitListing(listing, load, blobs)
-		return err
-	})
-	return after, err
+	// A job has all sites list at once. So a file that has appeared at two of them is seen only by the second to commit.
+	id, _ := parseLoad(load.ID)
+	for compared := map[piece.Owner]bool{}; ; {
+		h, err := view(ctx, l, func(t *txn) (history, error) { return t.history(id) })
+		if err != nil {
+			return after, err
+		}
+		table := h.latest()
+		others := listing.uncompared(table.Loads, compared)
+		if err := l.checkListing(ctx, table, others, listing); err != nil {
+			return after, err
+		}
+		for _, other := range others {
+			compared[other.ID] = true
+		}
+		if err := l.update(ctx, func(t *txn) (err error) {
+			after, err = t.commitListing(listing, load, blobs, compared)
+			return err
+		}); !errors.Is(err, errUncompared) {
+			return after, err
+		}
+	}
 }
 
-func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op) (Attachment, error) {
+var errUncompared = errors.New("a load has come since the listing's files were compared")
+
+func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, compared map[piece.Owner]bool) (Attachment, error) {
 	table, _ := parseLoad(load.ID)
 	h, err := t.history(table)
 	after := listing.Attachment
@@ -95,6 +120,9 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op) (At
 	}
 	if now, _ := attachmentAt(h.Attachments, listing.Site); !found || now.Since != listing.Since || now.Listings != listing.Listings {
 		return after, fmt.Errorf("the listing of %s has %w", listing.Location, ErrChanged)
+	}
+	if slices.ContainsFunc(listing.uncompared(h.latest().Loads, compared), listing.isBeside) {
+		return after, errUncompared
 	}
 	// A seal says that the files are all there, which may be before they are first listed.
 	if err := (history{head: h.head}).accepts(load); err != nil {
@@ -117,6 +145,7 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op) (At
 		t.putCommitted(table, load)
 		t.writes = append(t.writes, blobs...)
 	}
+	h.head = h.withRemoval(listing.Changed)
 	after.Signature = t.self.Sign(after.statement(table))
 	h.Attachments = append(h.without(func(a Attachment) bool { return a.Site == after.Site }).Attachments, after)
 	if len(listing.Retired) > 0 || listing.Since == 0 {
@@ -136,12 +165,16 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		if err != nil || !slices.ContainsFunc(h.Attachments, ended) {
 			return err
 		}
+		var lost []string
 		for _, load := range h.loads {
 			if load.Attached == since {
 				t.dropLoad(h, load)
+				for _, p := range load.Partitions {
+					lost = append(lost, p.Name)
+				}
 			}
 		}
-		h.head = h.without(ended)
+		h.head = h.withRemoval(lost).without(ended)
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
 			h.head = h.reshaped(nil)

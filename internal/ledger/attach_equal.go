@@ -1,7 +1,7 @@
 package ledger
 
-// This file keeps a file from counting both as an attached one and in some other way. Attached files are known only by the
-// hash of their content, and are not compared with others of the same attachment, as those of one load are not.
+// This file keeps a file's rows from counting both as an attached one's and in some other way. A listing is treated as a
+// load is: its new files are compared with those that the table has, and not with each other.
 
 import (
 	"context"
@@ -13,44 +13,98 @@ import (
 
 func (l Load) isAttached() bool { return l.Attached != 0 }
 
-// byContent gives the files of some loads that may have the bytes of one of the sources, as far as relatedFiles looks.
-func (l *Ledger) byContent(ctx context.Context, loads []Load, site piece.Site, sources []Source) (map[piece.ID]*loadedFile, error) {
-	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: sources})
-	found := map[piece.ID]*loadedFile{}
+// A likeness index finds the file that a new one at a site may be a copy or a version of.
+type likeness struct {
+	site      piece.Site
+	byContent map[piece.ID]*loadedFile
+	byPlace   map[identity]*loadedFile
+	byClue    map[clue][]*loadedFile // of the site's own files, since sites may well have rows in common
+}
+
+func newLikeness(site piece.Site, files []*loadedFile) likeness {
+	k := likeness{site, map[piece.ID]*loadedFile{}, map[identity]*loadedFile{}, map[clue][]*loadedFile{}}
 	for _, f := range files {
-		if !f.Fingerprint.Empty && !f.Fingerprint.Tombstone {
-			found[f.content()] = f
+		if f.Fingerprint.Empty || f.Fingerprint.Tombstone {
+			continue
+		}
+		plain := &loadedFile{Source: f.plainly(), load: f.load}
+		if k.byContent[f.content()], k.byPlace[placeOf(plain.Source)] = f, f; f.load.Site == site {
+			addClues(k.byClue, plain)
 		}
 	}
-	return found, err
+	return k
+}
+
+// plainly spells the partition so that hour=05 and hour=5 are one.
+func (s Source) plainly() Source {
+	if s.Partition != "" {
+		s.Partition = plainSpelling(s.Partition)
+	}
+	return s
+}
+
+const sameBytes = "has the same bytes as"
+
+// find looks in the source's partition and, if anywhere is set, for its bytes in any other.
+// A name counts only between a loaded file and an attached one: two that lie in one location are two files.
+func (k likeness) find(s Source, attached, anywhere bool) (_ *loadedFile, how string) {
+	switch s = s.plainly(); {
+	case s.Fingerprint.Empty:
+		return nil, ""
+	case k.byPlace[placeOf(s)] != nil:
+		return k.byPlace[placeOf(s)], sameBytes
+	case anywhere && k.byContent[s.content()] != nil:
+		return k.byContent[s.content()], sameBytes
+	}
+	for _, clue := range cluesOf(s) {
+		for _, f := range k.byClue[clue] {
+			if s.Fingerprint.SharesRows(f.Fingerprint) {
+				return f, "has rows in common with"
+			} else if s.Partition != "" && f.load.isAttached() != attached && f.Fingerprint.Name == s.Fingerprint.Name && clue.hash == s.Fingerprint.Name {
+				return f, "has the name, but not the bytes, of"
+			} else if f.Path != "" && isConversion(s.Path, f.Path) {
+				return f, "may be another format of"
+			}
+		}
+	}
+	return nil, ""
 }
 
 func (t Table) describeFile(f *loadedFile) string {
-	if at, _ := t.Attachment(f.load.Site); f.load.isAttached() {
+	switch at, _ := t.Attachment(f.load.Site); {
+	case f.Path != "":
+		return f.Path
+	case f.load.isAttached():
 		return fmt.Sprintf("a file that site %s had in %s, which it has attached to table %s, when that was last listed", at.Site, at.Location, t.Name)
 	}
 	return f.describe()
 }
 
-// apartFromAttached deals, as the intent says, with those of a load's files whose bytes the table has in an attached file.
+// apartFromAttached deals, as the intent says, with those of a load's files whose rows the table may have in an attached file.
 func (l *Ledger) apartFromAttached(ctx context.Context, t Table, site piece.Site, intent Intent, begun *Loading) error {
-	attached, err := l.byContent(ctx, slices.DeleteFunc(slices.Clone(t.Loads), func(l Load) bool { return !l.isAttached() }), site, begun.Sources)
+	loads := slices.DeleteFunc(slices.Clone(t.Loads), func(l Load) bool { return !l.isAttached() })
+	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: begun.Sources})
 	if err != nil {
 		return err
 	}
+	attached := newLikeness(site, files)
 	var kept []Source
 	for _, s := range begun.Sources {
-		switch f := attached[s.content()]; {
+		switch f, how := attached.find(s, false, true); {
 		case f == nil:
-		case intent.SkipLoaded:
+		case intent.SkipLoaded && how == sameBytes:
 			continue
 		case intent.Append:
 			begun.Appended++
 		default:
-			return fmt.Errorf("%w: %s has the same bytes as %s.\n"+
-				"  If it is that file: load with --skip-loaded; or, to load it instead, first `braid detach %s --site %s`.\n"+
+			remedy := "If it is that file, corrected or grown: put it in that one's place"
+			if how == sameBytes {
+				remedy = "If it is that file: load with --skip-loaded"
+			}
+			return fmt.Errorf("%w: %s %s %s.\n"+
+				"  %s; or, to load it instead, first `braid detach %s --site %s`.\n"+
 				"  If it has left that place since: repeat `braid attach` there, which lists it again.\n"+
-				"  If its rows are new, and only equal: load with --append", ErrInvalid, s.Path, t.describeFile(f), t.Name, f.load.Site)
+				"  If all its rows are new: load with --append", ErrInvalid, s.Path, how, t.describeFile(f), remedy, t.Name, f.load.Site)
 		}
 		kept = append(kept, s)
 	}
@@ -58,34 +112,47 @@ func (l *Ledger) apartFromAttached(ctx context.Context, t Table, site piece.Site
 	return nil
 }
 
-// CheckListing refuses a new file of a site's attachment whose bytes the table has already, loaded or attached elsewhere.
-// After the first listing a refusal fails jobs, so then only the same partition counts: a list may be the same every day.
-func (l *Ledger) CheckListing(ctx context.Context, t Table, site piece.Site, sources []Source) error {
-	others := slices.DeleteFunc(slices.Clone(t.Loads), func(l Load) bool { return l.Site == site && l.isAttached() })
-	files, err := l.relatedFiles(ctx, others, site, Offer{Sources: sources})
-	_, later := t.Attachment(site)
-	keyOf := func(s Source) identity {
-		if later {
-			return placeOf(s)
-		}
-		return identity{id: s.content()}
+// checkListing refuses a new file of a listing whose rows the table may have already: in one of some loads, or in a file
+// that was listed before. After the first listing a refusal fails jobs, so then only the same partition counts. A list may be
+// the same every day, and its rows still differ by that day.
+func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listing Listing) error {
+	site := listing.Site
+	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: listing.New})
+	own := &Load{Site: site, Attached: listing.Since}
+	for _, s := range listing.Old {
+		files = append(files, &loadedFile{Source: s, load: own})
 	}
-	has := map[identity]*loadedFile{}
-	for _, f := range files {
-		if !f.Fingerprint.Empty && !f.Fingerprint.Tombstone {
-			has[keyOf(f.Source)] = f
+	has := newLikeness(site, files)
+	for _, s := range listing.New {
+		f, how := has.find(s, true, listing.Since == 0)
+		if f == nil {
+			continue
 		}
-	}
-	for _, s := range sources {
-		if f := has[keyOf(s)]; f != nil {
+		remedy := "move one of them away"
+		if f.load != own {
 			undo := fmt.Sprintf("braid drop --table %s --load %s", t.Name, f.load.ID)
 			if f.load.isAttached() {
 				undo = fmt.Sprintf("braid detach %s --site %s", t.Name, f.load.Site)
 			}
-			return fmt.Errorf("%w: %s has the same bytes as %s.\n"+
-				"  If it is that file: move it away; or, to read it from here instead, first `%s`, which takes out all the files that came with it.\n"+
-				"  If its rows are new, and only equal: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, s.Path, t.describeFile(f), undo, site)
+			remedy = fmt.Sprintf("move it away; or, to read it from here instead, first `%s`, which takes out all the files that came with it", undo)
 		}
+		return fmt.Errorf("%w: %s %s %s.\n"+
+			"  If it is that file, or a version of it: %s.\n"+
+			"  If all its rows are new: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, s.Path, how, t.describeFile(f), remedy, site)
 	}
 	return err
+}
+
+// uncompared lists the loads, other than the listing's own site's attached ones, that its new files have yet to be compared with.
+func (listing Listing) uncompared(loads []Load, compared map[piece.Owner]bool) []Load {
+	return slices.DeleteFunc(slices.Clone(loads), func(l Load) bool {
+		return len(listing.New) == 0 || compared[l.ID] || l.Site == listing.Site && l.isAttached()
+	})
+}
+
+// isBeside reports whether a load has rows in a partition of one of the listing's new files.
+func (listing Listing) isBeside(load Load) bool {
+	return slices.ContainsFunc(load.Partitions, func(p Partition) bool {
+		return slices.ContainsFunc(listing.New, func(s Source) bool { return s.Partition == p.Name })
+	})
 }

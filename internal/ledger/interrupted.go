@@ -67,7 +67,9 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 			return err
 		}
 		t.bury(h, id)
-		if h.wasRerun(load) { // then the table lacks nothing, and no job need be warned
+		// An announcement that is withdrawn has served. If its real load failed, that has left a setback which says more.
+		served := load.Announces && (!keep || h.Setbacks[load.Site].At.After(load.Began))
+		if served || h.wasRerun(load) { // then no job need be warned of this one
 			t.extend(h.head)
 			return nil
 		}
@@ -80,7 +82,7 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 		for _, p := range load.Partitions {
 			partitions = append(partitions, p.Name)
 		}
-		t.extend(h.withSetback(load.Site, false, partitions))
+		t.extend(h.withSetback(load.Site, Setback{At: load.Began, Partitions: partitions, Names: load.Names, Unread: load.Announces}))
 		return nil
 	})
 }

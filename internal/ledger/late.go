@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -23,10 +24,12 @@ type Shortfall struct {
 
 // An AwaitedLoad is a load that was open when a job first looked at its input.
 type AwaitedLoad struct {
-	Table string
-	Site  piece.Site
-	ID    piece.Owner
-	Files piece.ID
+	// Announced is when it began, if it is only an announcement.
+	Announced time.Time `cbor:",omitzero"`
+	Table     string
+	Site      piece.Site
+	ID        piece.Owner
+	Files     piece.ID
 	// Partitions are those of its partitions that the job may read.
 	Partitions []string
 }

@@ -22,6 +22,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -102,6 +103,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		}
 	}
 	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
+	names := namesOf(offer.Sources)
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {
@@ -109,7 +111,8 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		beside := slices.ContainsFunc(load.Partitions, func(p Partition) bool { return partitions[p.Name] || replaced.covers(p.Name) })
 		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
 		related := here && (beside || samePath) || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
-		mayBe := len(load.Marks) == mostMarks || beside && (samePath || len(replaced) > 0)
+		sameName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
+		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sameName || len(replaced) > 0)
 		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
 			related, budget = true, budget-cost
 		}
@@ -371,6 +374,11 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	case equal != nil:
 		return c.Append, c.equalBytes(s, cmp.Or(beside, equal))
 	}
+	if f := c.shorterVersion(s); f != nil {
+		return false, fmt.Sprintf("%s has the path, the first row and most of the other rows of %s.\n"+
+			"  If it is that file, grown or corrected: %s.\n"+
+			"  If its rows should count again: rename it, and load with --append.", s.Path, f.describe(), c.howToReplace(f))
+	}
 	if f, how := c.earlierVersion(s); f != nil {
 		return c.Append, c.changed(s, f, how)
 	}
@@ -387,20 +395,36 @@ func (c *comparison) judge(s *Source) (isNew bool, doubt string) {
 	return true, ""
 }
 
-func (c *comparison) changed(s *Source, f *loadedFile, how string) string {
-	remedy := "load all the files of its partition with --replace, which swaps all of this site's rows there for theirs"
-	if f.Partition == "" {
-		remedy = fmt.Sprintf("`braid drop --table %s --load %s` and load that load's files again; or load all of this site's files of the table with --replace", c.table, f.load.ID)
+// shorterVersion finds a file that the offered one has surely grown from. Append does not let that pass: a
+// script for a reused name such as today.csv must always give the flag, and would double the file by running twice.
+func (c *comparison) shorterVersion(s *Source) *loadedFile {
+	for _, f := range c.byClue[clue{s.Partition, s.Fingerprint.FirstRow}] {
+		if was := f.Fingerprint; f.offered == nil && s.sharesPath(f.Source) && was.FirstRow == s.Fingerprint.FirstRow && was.hasManyRows() && s.Fingerprint.SharesRows(was) {
+			return f
+		}
 	}
-	return fmt.Sprintf("%s %s %s.\n  If it is that file, corrected, grown or written again: %s.\n  If all its rows are new: load with --append.", s.Path, how, f.describe(), remedy)
+	return nil
+}
+
+func (c *comparison) howToReplace(f *loadedFile) string {
+	if f.Partition == "" {
+		return fmt.Sprintf("`braid drop --table %s --load %s` and load that load's files again; or load all of this site's files of the table with --replace", c.table, f.load.ID)
+	}
+	return "load all the files of its partition with --replace, which swaps all of this site's rows there for theirs"
+}
+
+func (c *comparison) changed(s *Source, f *loadedFile, how string) string {
+	return fmt.Sprintf("%s %s %s.\n  If it is that file, corrected, grown or written again: %s.\n  If all its rows are new: load with --append.", s.Path, how, f.describe(), c.howToReplace(f))
 }
 
 // versionElsewhere finds an earlier version of a file at another site. Sites may well have rows in
-// common, so it takes a second sign: the same path, or a replacement that finds nothing to replace here.
+// common, so it takes a second sign: the same path, a replacement that finds nothing to replace here, or the
+// same name and very nearly the same rows.
 func (c *comparison) versionElsewhere(s *Source) *loadedFile {
 	for _, clue := range cluesOf(*s) {
 		for _, f := range c.elsewhere[clue] {
-			if (s.sharesPath(f.Source) || len(c.Replace) > 0 && len(c.replacing) == 0) && s.Fingerprint.SharesRows(f.Fingerprint) {
+			sign := s.sharesPath(f.Source) || len(c.Replace) > 0 && len(c.replacing) == 0 || s.Fingerprint.isNamesakeOf(f.Fingerprint)
+			if sign && s.Fingerprint.SharesRows(f.Fingerprint) {
 				return f
 			}
 		}
@@ -429,6 +453,8 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 				return f, "has rows in common with"
 			} else if f.offered == nil && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name && (s.Partition != "" || c.movedLoads[f.load]) {
 				return f, "has the name, but not the bytes, of"
+			} else if f.offered != nil && isConversion(s.Path, f.offered.Path) {
+				return f, "lies beside, and may be another format of,"
 			}
 		}
 	}
@@ -441,6 +467,15 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 	}
 	return nil, ""
 }
+
+// isConversion reports whether two paths differ only in their format, as a.csv and a.parquet do. Rows are spelled
+// too differently in those for their samples to agree.
+func isConversion(a, b string) bool {
+	stem := func(name string) string { return formatSuffix.ReplaceAllString(name, "") }
+	return a != b && stem(a) == stem(b)
+}
+
+var formatSuffix = regexp.MustCompile(`(?i)\.[a-z]+(\.gz|\.zst)?$`)
 
 func (f *loadedFile) describe() string {
 	return fmt.Sprintf("a file that site %s loaded into %s at %s (%s)", f.load.Site, partitionWords(f.Partition), f.load.Began.Format(time.DateTime+" MST"), f.load.ID)

@@ -4,12 +4,14 @@ package ledger
 // are compared, replaced and dropped by their partition's name, so the two would escape all three.
 
 import (
+	"cmp"
 	"fmt"
 	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
+	"braid/internal/period"
 	"braid/internal/piece"
 )
 
@@ -32,10 +34,32 @@ func (t Table) partitionNames(site piece.Site) (own, others scope) {
 func (t Table) checkNames(load Load, replacing bool) error {
 	own, others := t.partitionNames(load.Site)
 	load = load.Only(func(p Partition) bool { return !own[p.Name] })
-	if err := checkSpelling(load, own, others); err != nil || replacing { // checkReplace knows what a replacement leaves
+	if err := cmp.Or(checkValues(load), checkSpelling(load, own, others)); err != nil || replacing { // checkReplace knows what a replacement leaves
 		return err
 	}
 	return checkNesting(load, own)
+}
+
+// checkValues refuses a folder such as "day=", from a variable that was not set, and one such as "day=2027-01-04.bak"
+// beside dates. In a table's first load either would make the column text for good.
+func checkValues(load Load) error {
+	dates := map[string]string{} // by layout
+	for _, p := range load.Partitions {
+		if _, dated := period.Parse(p.Name); dated {
+			dates[layout(p.Name)] = p.Name
+		}
+	}
+	const remedy = "rename or move the folder, or load with --append if it is meant"
+	for _, p := range load.Partitions {
+		_, dated := period.Parse(p.Name)
+		switch date := dates[layout(p.Name)]; {
+		case strings.Contains(p.Name+"/", "=/"):
+			return fmt.Errorf("%w: the partition %s has an empty value; %s", ErrInvalid, p.Name, remedy)
+		case !dated && date != "" && !strings.Contains(p.Name, "=NULL") && !strings.Contains(p.Name, "=__HIVE_DEFAULT_PARTITION__"):
+			return fmt.Errorf("%w: the partition %s has no date, though others such as %s do; %s", ErrInvalid, p.Name, date, remedy)
+		}
+	}
+	return nil
 }
 
 // checkSpelling refuses a second spelling of one of the site's partitions, and a number that another site

@@ -36,6 +36,7 @@ type Table struct {
 
 	sums     *statSums
 	setbacks map[piece.Site]Setback
+	removals []Removal
 	reading  *Reading // if it is a job's output
 	readAt   int64    // the revision of the ledger, if it was read as the latest version
 }
@@ -85,6 +86,8 @@ type Load struct {
 	Options string `cbor:",omitempty"`
 	// Marks has the lowest few hashes of its files' contents and paths, to find it without reading Sources.
 	Marks []uint32 `cbor:",omitempty"`
+	// Names has the lowest few hashes of its files' names, by which a later try at a failed load is known.
+	Names []uint32 `cbor:",omitempty"`
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
 	First int64 `cbor:",omitempty"`
 	// Healed says that it stands for lost splits, and is no new data.
@@ -93,6 +96,8 @@ type Load struct {
 	StandsFor piece.Owner `cbor:",omitempty"`
 	// Supersedes has the Files of loads that were open or interrupted when it was committed, and whose files it had too.
 	Supersedes []piece.ID `cbor:",omitempty"`
+	// Announces says that it only tells of a load to come (see Announce).
+	Announces bool `cbor:",omitempty"`
 	// Pending is set until it is committed.
 	Pending *pending `cbor:",omitempty"`
 
@@ -231,6 +236,7 @@ type head struct {
 	DroppedColumns []droppedColumn        `cbor:",omitempty"`
 	LastDropped    map[piece.Site]string  `cbor:",omitempty"`
 	Setbacks       map[piece.Site]Setback `cbor:",omitempty"`
+	Removals       []Removal              `cbor:",omitempty"` // the oldest first
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
 	DroppedLoads []droppedLoad `cbor:",omitempty"`
 	Retention    Retention     `cbor:",omitzero"`
@@ -268,7 +274,7 @@ func (h history) at(version int64) Table {
 		t = h.loadsAt(version)
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
-	t.LastDropped, t.Retention, t.setbacks, t.sums = h.LastDropped, h.Retention, h.Setbacks, h.sums
+	t.LastDropped, t.Retention, t.setbacks, t.removals, t.sums = h.LastDropped, h.Retention, h.Setbacks, h.Removals, h.sums
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns

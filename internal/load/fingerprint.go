@@ -24,6 +24,7 @@ import (
 	"braid/internal/kernel"
 	"braid/internal/ledger"
 	"braid/internal/piece"
+	"braid/internal/textfile"
 )
 
 // identify reads the source, and names it. Header says whether a CSV file's first line is no row.
@@ -78,19 +79,14 @@ func fingerprint(ctx context.Context, pool *kernel.Pool, path string, header boo
 	return stored.Sum(nil), f, err
 }
 
-// Content gives what identify would for Fingerprint.Content, for a file whose hash is known.
-func Content(path string, stored piece.Hash) (content piece.ID, err error) {
-	if UncompressedName(path) == path {
-		return piece.ID(stored[:len(content)]), nil
-	}
-	file, err := os.Open(path)
+// Describe gives the fingerprint of an attached file, from a local copy and its true name. It has no path, since a new version takes the place of the old.
+func Describe(ctx context.Context, pool *kernel.Pool, local kernel.Source, name string, text textfile.Options) (ledger.Fingerprint, error) {
+	_, f, err := fingerprint(ctx, pool, local.Path, !text.Headerless())
 	if err != nil {
-		return content, err
+		return ledger.Fingerprint{}, err
 	}
-	defer file.Close()
-	sum := sha256.New()
-	err = decompress(sum, file)
-	return piece.ID(sum.Sum(nil)[:len(content)]), err
+	named := source{path: name, partition: local.Partition}
+	return ledger.Fingerprint{Content: piece.ID(f.Content), Name: named.nameInPartition(), FirstRow: f.FirstRow, Sample: f.Sample}, nil
 }
 
 // PathHash is how a fingerprint has a file's real path.

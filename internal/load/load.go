@@ -90,7 +90,7 @@ type Progress struct {
 
 // Files loads files at the client's site: all that are new, or none. Those that the site's nodes do not
 // convert, it does, as many at once as the pool has slots. What it has healed is in the result even with an error.
-func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (Progress, error) {
+func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (_ Progress, err error) {
 	var found finder
 	sources, err := found.find(spec.Paths)
 	if err != nil {
@@ -101,6 +101,11 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 			return Progress{}, err
 		}
 	}
+	withdraw, err := announce(ctx, c, spec.Table, sources)
+	if err != nil {
+		return Progress{}, err
+	}
+	defer func() { withdraw(err != nil) }()
 	cmd := &command{Spec: spec, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
 	if slices.ContainsFunc(cmd.receipts.read(), func(r receipt) bool { return r.Whole }) {
 		cmd.extent = textfile.Whole

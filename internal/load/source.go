@@ -43,15 +43,21 @@ func forKernel(sources []*source) (list []kernel.Source) {
 
 // A finder gathers sources, each once however many paths lead to it.
 type finder struct {
-	seen    map[string]bool
+	seen    map[string]route // by real path
 	tables  origin.TableGuard
 	hidden  []string // what was passed over, and may hold rows
 	sources []*source
 }
 
+// A route is the first path that led to a file or a folder, and the partitions on it.
+type route struct {
+	path       string
+	partitions []string
+}
+
 // find lists the files that the paths name or hold.
 func (f *finder) find(paths []string) ([]*source, error) {
-	f.seen = map[string]bool{}
+	f.seen = map[string]route{}
 	for _, path := range paths {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -119,13 +125,23 @@ func (f *finder) add(path string, partitions []string) error {
 		return err
 	}
 	info, err := os.Stat(real)
-	if err != nil || f.seen[real] {
+	if err != nil {
 		return err
+	}
+	if name := filepath.Base(path); info.IsDir() && IsPartition(name) {
+		partitions = append(slices.Clip(partitions), name)
+	}
+	if first, seen := f.seen[real]; seen {
+		// A link such as "latest" adds nothing to the partitions that the first path gave, and neither does one back up the tree.
+		if len(partitions) <= len(first.partitions) && slices.Equal(partitions, first.partitions[:len(partitions)]) || strings.HasPrefix(path+"/", first.path+"/") {
+			return nil
+		}
+		return fmt.Errorf("%s and %s are the same by a symbolic link, but in different partitions; copy it if its rows belong to both, or name only the paths that should count", first.path, path)
 	}
 	if err := f.refuseTables(info.IsDir(), path, real); err != nil {
 		return err
 	}
-	f.seen[real] = true
+	f.seen[real] = route{path, partitions}
 	if info.IsDir() {
 		return f.addFolder(path, partitions)
 	}
@@ -153,9 +169,6 @@ func (f *finder) refuseTables(isFolder bool, paths ...string) error {
 }
 
 func (f *finder) addFolder(path string, partitions []string) error {
-	if name := filepath.Base(path); IsPartition(name) {
-		partitions = append(slices.Clip(partitions), name)
-	}
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err
@@ -176,7 +189,7 @@ func (f *finder) addFolder(path string, partitions []string) error {
 func (f *finder) notes() []string {
 	f.hidden = slices.DeleteFunc(f.hidden, func(path string) bool { // a link may have led to one
 		real, _ := filepath.EvalSymlinks(path)
-		return f.seen[real]
+		return f.seen[real].path != ""
 	})
 	if len(f.hidden) == 0 {
 		return nil

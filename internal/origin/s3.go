@@ -156,7 +156,7 @@ func (b *Bucket) PutFolder(ctx context.Context, paths []string) error {
 	if there, err := b.listBelow(ctx, b.top, func(string) bool { return false }); err != nil {
 		return fmt.Errorf("list %s: %w", b.top, err)
 	} else if len(there) > 0 {
-		return fmt.Errorf("%s is not empty: remove what is there or choose another prefix, so that two outputs cannot mix", b.top)
+		return fmt.Errorf("%s is not empty: first remove what is there, even if an interrupted get left it, or choose another prefix, so that two outputs cannot mix", b.top)
 	}
 	written := make([]string, len(paths))
 	uploads, each := errgroup.WithContext(ctx)

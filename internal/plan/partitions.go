@@ -60,7 +60,7 @@ func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
 		return PartitionAnswer{slices.Concat(q.Partitions, rel.Each(q.StandIns, partitionOf))}
 	}
 	return rel.Each(scans, func(n *rel.Node) []string {
-		passed := append(rel.Each(slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions)), asSplit), q.StandIns...)
+		passed := append(rel.Each(slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions)), PartitionAsSplit), q.StandIns...)
 		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(passed) > 0 {
 			passed = passing(passed, questionOf(scan).judge(d.ask, passed))
 		}
@@ -68,8 +68,8 @@ func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
 	})
 }
 
-// asSplit describes a partition as a split of one row.
-func asSplit(partition string) piece.Split {
+// PartitionAsSplit describes a partition as a split of one row.
+func PartitionAsSplit(partition string) piece.Split {
 	s := piece.Split{Rows: 1, Partition: partition}
 	for part := range strings.SplitSeq(partition, "/") {
 		column, value, _ := strings.Cut(part, "=")
@@ -113,7 +113,7 @@ func named(d *duck, scan *rel.Node, by, begun []string) []string {
 }
 
 func canonical(partition string) string {
-	return fmt.Sprint(rel.Each(asSplit(partition).Stats, func(s piece.Stats) string {
+	return fmt.Sprint(rel.Each(PartitionAsSplit(partition).Stats, func(s piece.Stats) string {
 		if n, err := strconv.ParseInt(s.Min, 10, 64); err == nil {
 			return strconv.FormatInt(n, 10)
 		}

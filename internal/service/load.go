@@ -63,6 +63,17 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	}, nil
 }
 
+// AnnounceLoad makes jobs wait for a load that cannot begin yet.
+func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest) (*api.Load, error) {
+	if err := cmp.Or(s.checkSite(req.Site), s.checkTableName(ctx, req.Table), s.checkLedgerQuota(ctx)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	id, err := s.Ledger.Announce(ctx, req.Table, s.Mesh.Self(), req.Partitions)
+	return &api.Load{Id: string(id), Table: req.Table, Site: req.Site}, err
+}
+
 // maxOptions, in bytes, allows a --type for each of a thousand columns. Every job reads the record that holds it.
 const maxOptions = 64 << 10
 

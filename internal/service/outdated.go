@@ -7,13 +7,18 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/driver"
 	"braid/internal/ledger"
+	"braid/internal/plan"
 	"braid/internal/plan/syntax"
 )
 
 // remarkPatience bounds the search for replaced input where it only adds a warning. A
 // download must not wait long for that, least of all at a site that is cut off.
 const remarkPatience = 2 * time.Second
+
+// relistPatience bounds a repeated submission's wait for a site to list its files. It must leave most of surveyFor.
+const relistPatience = 5 * time.Second
 
 // describeRepeat gives the job that a request id has found, with what has changed since.
 // Its submitter would otherwise take it for a fresh run that holds its name.
@@ -22,6 +27,9 @@ func (s *Service) describeRepeat(ctx context.Context, j ledger.Job) (_ *api.Job,
 	searching, cancel := context.WithTimeout(ctx, surveyFor)
 	defer cancel()
 	if job.ReplacedInput, err = findInput(searching, s.Ledger, j, s.wasReplaced); err != nil {
+		return nil, err
+	}
+	if job.RemovedInput, err = findInput(searching, s.Ledger, j, s.wasRemoved); err != nil {
 		return nil, err
 	}
 	if job.ChangedInput, err = findInput(searching, s.Ledger, j, hasChanged); err != nil || j.Name == "" {
@@ -89,6 +97,23 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 // hasChanged also counts changes to partitions that the job did not read.
 func hasChanged(_ context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error) {
 	return j.State == ledger.Finished && now.Version != pin.Version, nil
+}
+
+// wasRemoved goes by the names of partitions alone. Attached files are listed first, for no other job may have done that.
+func (s *Service) wasRemoved(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (_ bool, err error) {
+	if j.State != ledger.Finished {
+		return false, nil
+	}
+	if len(now.Attachments) > 0 {
+		listing, cancel := context.WithTimeout(ctx, relistPatience)
+		defer cancel()
+		driver.Relist(listing, s.Mesh, now)
+		if now, err = s.Ledger.Table(ctx, now.Name); err != nil {
+			return false, err
+		}
+	}
+	partitions, all := now.RemovedSince(pin.Version)
+	return all || len(partitions) > 0 && s.mayHaveRead(ctx, j, now.Name, each(partitions, plan.PartitionAsSplit)), nil
 }
 
 // wasReplaced knows of replaced rows for as long as they can be brought back.

@@ -37,8 +37,10 @@ type View struct {
 
 // A whereabouts asks which nodes hold some files.
 type whereabouts struct {
-	Files  []piece.Hash
+	Files []piece.Hash
+	// Owners, if there are any, are those of the files, and Counts says how many each has, in order.
 	Owners []piece.Owner `cbor:",omitempty"`
+	Counts []int         `cbor:",omitempty"`
 }
 
 // Locate asks a site's lead which live nodes hold each file. The lead may have
@@ -48,8 +50,8 @@ func Locate(ctx context.Context, m *mesh.Mesh, site piece.Site, files []piece.Ha
 }
 
 // LocateOwned finds the live holders of any number of files, given by owner. It costs one listing of each
-// owner, which later calls share, and may leave out the nodes that hold a file only for others. After an
-// error the map has what was found before.
+// owner, which later calls share, and leaves out the nodes that hold a file only for others. A file of two owners
+// has the holders of the one that has fewer. After an error the map has what was found before.
 func LocateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, files map[piece.Owner][]piece.Hash) (map[piece.Hash][]piece.Node, error) {
 	var questions []whereabouts
 	for owner, hashes := range files {
@@ -58,7 +60,7 @@ func LocateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, files map[p
 				questions = append(questions, whereabouts{})
 			}
 			q := &questions[len(questions)-1]
-			q.Files, q.Owners = append(q.Files, some...), append(q.Owners, owner)
+			q.Files, q.Owners, q.Counts = append(q.Files, some...), append(q.Owners, owner), append(q.Counts, len(some))
 		}
 	}
 	found := map[piece.Hash][]piece.Node{}
@@ -69,7 +71,7 @@ func LocateOwned(ctx context.Context, m *mesh.Mesh, site piece.Site, files map[p
 			return found, err
 		}
 		for i, nodes := range holders {
-			if len(nodes) > len(found[q.Files[i]]) { // two owners may have the file
+			if before, known := found[q.Files[i]]; !known || len(nodes) < len(before) {
 				found[q.Files[i]] = nodes
 			}
 		}
@@ -142,7 +144,11 @@ func (o *Office) serveQuestions() {
 		}
 		<-t.settled
 		found := make(chan [][]piece.Node, 1)
-		t.with(func(l *lead.Lead) { l.Locate(q.Owners, q.Files, func(holders [][]piece.Node) { found <- holders }) })
+		var owners []piece.Owner
+		for i, count := range q.Counts[:min(len(q.Counts), len(q.Owners))] {
+			owners = append(owners, slices.Repeat(q.Owners[i:i+1], min(max(count, 0), len(q.Files)-len(owners)))...)
+		}
+		t.with(func(l *lead.Lead) { l.Locate(owners, q.Files, func(holders [][]piece.Node) { found <- holders }) })
 		select {
 		case holders := <-found:
 			return &holders, nil
