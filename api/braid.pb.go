@@ -3633,9 +3633,11 @@ type SealRequest struct {
 	// The site that the caller means. A node at another site refuses.
 	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	// Such as "day=2027-01-04".
-	Partition     string `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partition string `protobuf:"bytes,3,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Seal it even if a load into it has failed.
+	DespiteFailure bool `protobuf:"varint,4,opt,name=despite_failure,json=despiteFailure,proto3" json:"despite_failure,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SealRequest) Reset() {
@@ -3687,6 +3689,13 @@ func (x *SealRequest) GetPartition() string {
 		return x.Partition
 	}
 	return ""
+}
+
+func (x *SealRequest) GetDespiteFailure() bool {
+	if x != nil {
+		return x.DespiteFailure
+	}
+	return false
 }
 
 type DropRequest struct {
@@ -4291,7 +4300,9 @@ type Fingerprint struct {
 	// A hash of its folder's real path, if that is a folder which writers overwrite whole.
 	Folder uint64 `protobuf:"fixed64,7,opt,name=folder,proto3" json:"folder,omitempty"`
 	// Hashes of its first row without one column, or without its last ones. They are not stored.
-	Narrower      []uint64 `protobuf:"fixed64,8,rep,packed,name=narrower,proto3" json:"narrower,omitempty"`
+	Narrower []uint64 `protobuf:"fixed64,8,rep,packed,name=narrower,proto3" json:"narrower,omitempty"`
+	// For Parquet with more rows than are sampled, a hash of their number and of each column's bounds.
+	Outline       uint64 `protobuf:"fixed64,9,opt,name=outline,proto3" json:"outline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4380,6 +4391,13 @@ func (x *Fingerprint) GetNarrower() []uint64 {
 		return x.Narrower
 	}
 	return nil
+}
+
+func (x *Fingerprint) GetOutline() uint64 {
+	if x != nil {
+		return x.Outline
+	}
+	return 0
 }
 
 type AnnounceLoadRequest struct {
@@ -7320,11 +7338,12 @@ const file_braid_proto_rawDesc = "" +
 	"\rRetainRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04days\x18\x02 \x01(\x05R\x04days\x12\x19\n" +
-	"\bdrop_now\x18\x03 \x01(\bR\adropNow\"U\n" +
+	"\bdrop_now\x18\x03 \x01(\bR\adropNow\"~\n" +
 	"\vSealRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1c\n" +
-	"\tpartition\x18\x03 \x01(\tR\tpartition\"\xc2\x01\n" +
+	"\tpartition\x18\x03 \x01(\tR\tpartition\x12'\n" +
+	"\x0fdespite_failure\x18\x04 \x01(\bR\x0edespiteFailure\"\xc2\x01\n" +
 	"\vDropRequest\x12\x18\n" +
 	"\x06output\x18\x01 \x01(\tH\x00R\x06output\x12\x16\n" +
 	"\x05table\x18\x02 \x01(\tH\x00R\x05table\x12\x1c\n" +
@@ -7374,7 +7393,7 @@ const file_braid_proto_rawDesc = "" +
 	"\tpartition\x18\x02 \x01(\tR\tpartition\x127\n" +
 	"\vfingerprint\x18\n" +
 	" \x01(\v2\x15.braid.v1.FingerprintR\vfingerprint\x12\x12\n" +
-	"\x04path\x18\v \x01(\tR\x04path\"\xce\x01\n" +
+	"\x04path\x18\v \x01(\tR\x04path\"\xe8\x01\n" +
 	"\vFingerprint\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\x06R\x04path\x12\x12\n" +
@@ -7383,7 +7402,8 @@ const file_braid_proto_rawDesc = "" +
 	"\tfirst_row\x18\x05 \x01(\x06R\bfirstRow\x12\x16\n" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
-	"\bnarrower\x18\b \x03(\x06R\bnarrower\"_\n" +
+	"\bnarrower\x18\b \x03(\x06R\bnarrower\x12\x18\n" +
+	"\aoutline\x18\t \x01(\x06R\aoutline\"_\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +

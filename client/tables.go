@@ -39,6 +39,12 @@ func (c *Client) Seal(ctx context.Context, table, partition string) error {
 	return err
 }
 
+// SealDespiteFailure does so even if a load into the partition has failed.
+func (c *Client) SealDespiteFailure(ctx context.Context, table, partition string) error {
+	_, err := ask(ctx, c, api.BraidClient.Seal, &api.SealRequest{Table: table, Site: c.site, Partition: partition, DespiteFailure: true})
+	return err
+}
+
 // Drop removes an output, a table, or some of a table's rows or a column. It first finds what the
 // request means now, so that a repeat of it removes nothing newer.
 func (c *Client) Drop(ctx context.Context, req *api.DropRequest) error {

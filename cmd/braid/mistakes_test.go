@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"braid/internal/lab/labtest"
+	"braid/internal/lab/oracle"
 	"braid/internal/piece"
 )
 
@@ -23,87 +24,117 @@ func numbers(from, to int) string {
 func TestOrdinaryMistakesGiveNoWrongAnswer(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))
-	const day = "day=2024-03-01"
-	for name, mistake := range map[string]func(o operator){
-		"a correction at the wrong site": func(o operator) {
-			o.write("a/"+day+"/a.csv", numbers(1, 100), "c/"+day+"/c.csv", numbers(101, 200), "fix/"+day+"/a.csv", numbers(2, 101))
-			o.Do("a", "load", "sites", o.dir+"/a")
-			o.says("load sites ./c", "^loaded 100 rows")
-			o.says("load sites ./fix", "has rows in common with a file that site a loaded")
-			o.says("load sites --replace ./fix/"+day, "load it with --replace at site a")
-			o.Do("a", "load", "sites", "--replace", o.dir+"/fix/"+day)
-			o.answer("SELECT count(*), sum(n) FROM sites", "200,20200")
-		},
-		"a converted file beside its original": func(o operator) {
-			o.write("in/a.csv", numbers(1, 2))
-			o.says("load formats ./in", "^loaded 2 rows")
-			o.write("in/a.jsonl", "{\"n\": 1}\n{\"n\": 2}\n")
-			o.says("load formats ./in", "a.jsonl lies beside, and may be another format of")
-			o.answer("SELECT count(*) FROM formats", "2")
-		},
-		"a repeated request whose rows were dropped": func(o operator) {
-			o.write("in/"+day+"/a.csv", numbers(1, 2), "in/day=2024-03-02/a.csv", numbers(3, 4), "fix/"+day+"/a.csv", numbers(5, 5), "sum.sql", "SELECT sum(n) AS n FROM repeats WHERE day = '2024-03-01'")
-			o.says("load repeats ./in", "^loaded 4 rows")
-			const submit = "submit ./sum.sql --wait --request-id "
-			o.says(submit+"first", "finished")
-			o.says("drop --table repeats --partition day=2024-03-02", "dropped")
-			o.says(submit+"first", "finished")
-			o.says("drop --table repeats --partition "+day, "dropped")
-			o.says("load repeats ./fix", "^loaded 1 row")
-			o.says(submit+"first", "read rows of repeats that have been dropped or changed since; to run it again, use a new request id")
-			o.says(submit+"second", "finished")
-			o.answer("FROM sum", "5")
-		},
-		"a skipped date that a timestamp names": func(o operator) {
-			for date := 1; date <= 4; date++ {
-				for _, site := range []piece.Site{"a", "c"} {
-					if site == "a" || date != 3 {
-						o.write(fmt.Sprintf("%s%d/day=2024-03-0%[2]d/x.csv", site, date), fmt.Sprintf("site,seen\n%s,2024-03-0%d 12:00:00\n", site, date))
-						o.Do(site, "load", "gaps", fmt.Sprintf("%s/%s%d", o.dir, site, date))
-					}
-				}
-			}
-			for filter, want := range map[string]string{
-				"seen::DATE = '2024-03-03'":        "site c has not loaded day=2024-03-03",
-				"day = (SELECT DATE '2024-03-03')": "site c has not loaded day=2024-03-03",
-				"site = 'a'":                       "site c has neither loaded nor sealed day=2024-03-03",
-			} {
-				job := o.Submit("a", "SELECT count(*) FROM gaps WHERE "+filter)
-				if said := fmt.Sprint(job.Reason, job.Warnings); !strings.Contains(said, want) {
-					o.t.Errorf("a job with %s was told %q, not %q", filter, said, want)
-				}
-			}
-			if job := o.Submit("a", "SELECT count(*) FROM gaps WHERE seen >= '2024-03-04'"); job.Reason != "" || len(job.Warnings) > 0 {
-				o.t.Errorf("a job that does not read the gap was told %q and %q", job.Reason, job.Warnings)
-			}
-		},
-		"a file that has only grown, under --append": func(o operator) {
-			o.write("in/"+day+"/today.csv", numbers(1, 100))
-			o.says("load grown ./in --append", "^loaded 100 rows")
-			o.write("in/"+day+"/today.csv", numbers(1, 110))
-			o.says("load grown ./in --append", "has the path, the first row and most of the other rows of")
-			o.says("load grown ./in --replace", "^loaded 110 rows")
-			o.write("in/"+day+"/today.csv", numbers(201, 300))
-			o.says("load grown ./in --append", "^loaded 100 rows")
-			o.answer("SELECT count(*) FROM grown", "210")
-		},
-		"odd folders": func(o operator) {
-			o.write("in/"+day+"/a.csv", numbers(1, 2), "bak/"+day+"/a.csv", numbers(1, 2), "bak/"+day+".bak/a.csv", numbers(1, 3), "unset/day=/a.csv", numbers(1, 2))
-			o.says("load odd ./bak", "the partition day=2024-03-01.bak has no date")
-			o.says("load odd ./unset", "the partition day= has an empty value")
-			o.Must(os.Symlink(day, o.dir+"/in/day=2024-03-02"))
-			o.says("load odd ./in", "are the same by a symbolic link, but in different partitions")
-			o.Must(os.Rename(o.dir+"/in/day=2024-03-02", o.dir+"/in/latest"))
-			o.says("load odd ./in", "^loaded 2 rows")
-		},
-		"parameters that would be ignored": func(o operator) {
-			o.says("submit t --mapper cat --reducer cat --param day=1", "--param is for SQL")
-			o.says("sql SELECT($day) --param day=1 --param day=2", "--param day is given twice")
-		},
-	} {
+	for name, mistake := range mistakes {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			mistake(operator{c, t, t.TempDir()})
 		})
 	}
+}
+
+const firstDay = "day=2024-03-01"
+
+var mistakes = map[string]func(o operator){
+	"a correction at the wrong site": func(o operator) {
+		o.write("a/"+firstDay+"/a.csv", numbers(1, 100), "c/"+firstDay+"/c.csv", numbers(101, 200), "fix/"+firstDay+"/a.csv", numbers(2, 101))
+		o.Do("a", "load", "sites", o.dir+"/a")
+		o.says("load sites ./c", "^loaded 100 rows")
+		o.says("load sites ./fix", "has rows in common with a file that site a loaded")
+		o.says("load sites --replace ./fix/"+firstDay, "load it with --replace at site a")
+		o.Do("a", "load", "sites", "--replace", o.dir+"/fix/"+firstDay)
+		o.answer("SELECT count(*), sum(n) FROM sites", "200,20200")
+	},
+	"a converted file beside its original": func(o operator) {
+		o.write("in/a.csv", numbers(1, 2))
+		o.says("load formats ./in", "^loaded 2 rows")
+		o.write("in/a.jsonl", "{\"n\": 1}\n{\"n\": 2}\n")
+		o.says("load formats ./in", "a.jsonl lies beside, and may be another format of")
+		o.answer("SELECT count(*) FROM formats", "2")
+	},
+	"a repeated request whose rows were dropped": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 2), "in/day=2024-03-02/a.csv", numbers(3, 4), "fix/"+firstDay+"/a.csv", numbers(5, 5), "sum.sql", "SELECT sum(n) AS n FROM repeats WHERE day = '2024-03-01'")
+		o.says("load repeats ./in", "^loaded 4 rows")
+		const submit = "submit ./sum.sql --wait --request-id "
+		o.says(submit+"first", "finished")
+		o.says("drop --table repeats --partition day=2024-03-02", "dropped")
+		o.says(submit+"first", "finished")
+		o.says("drop --table repeats --partition "+firstDay, "dropped")
+		o.says("load repeats ./fix", "^loaded 1 row")
+		o.says(submit+"first", "read rows of repeats that have been dropped or changed since; to run it again, use a new request id")
+		o.says(submit+"second", "finished")
+		o.answer("FROM sum", "5")
+	},
+	"a skipped date that a timestamp names": func(o operator) {
+		for date := 1; date <= 4; date++ {
+			for _, site := range []piece.Site{"a", "c"} {
+				if site == "a" || date != 3 {
+					o.write(fmt.Sprintf("%s%d/day=2024-03-0%[2]d/x.csv", site, date), fmt.Sprintf("site,seen\n%s,2024-03-0%d 12:00:00\n", site, date))
+					o.Do(site, "load", "gaps", fmt.Sprintf("%s/%s%d", o.dir, site, date))
+				}
+			}
+		}
+		for filter, want := range map[string]string{
+			"seen::DATE = '2024-03-03'":        "site c has not loaded day=2024-03-03",
+			"day = (SELECT DATE '2024-03-03')": "site c has not loaded day=2024-03-03",
+			"site = 'a'":                       "site c has neither loaded nor sealed day=2024-03-03",
+		} {
+			job := o.Submit("a", "SELECT count(*) FROM gaps WHERE "+filter)
+			if said := fmt.Sprint(job.Reason, job.Warnings); !strings.Contains(said, want) {
+				o.t.Errorf("a job with %s was told %q, not %q", filter, said, want)
+			}
+		}
+		if job := o.Submit("a", "SELECT count(*) FROM gaps WHERE seen >= '2024-03-04'"); job.Reason != "" || len(job.Warnings) > 0 {
+			o.t.Errorf("a job that does not read the gap was told %q and %q", job.Reason, job.Warnings)
+		}
+	},
+	"a file that has only grown, under --append": func(o operator) {
+		o.write("in/"+firstDay+"/today.csv", numbers(1, 100))
+		o.says("load grown ./in --append", "^loaded 100 rows")
+		o.write("in/"+firstDay+"/today.csv", numbers(1, 110))
+		o.says("load grown ./in --append", "has the path, the first row and most of the other rows of")
+		o.says("load grown ./in --replace", "^loaded 110 rows")
+		o.write("in/"+firstDay+"/today.csv", numbers(201, 300))
+		o.says("load grown ./in --append", "^loaded 100 rows")
+		o.answer("SELECT count(*) FROM grown", "210")
+	},
+	"odd folders": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 2), "bak/"+firstDay+"/a.csv", numbers(1, 2), "bak/"+firstDay+".bak/a.csv", numbers(1, 3), "unset/day=/a.csv", numbers(1, 2))
+		o.says("load odd ./bak", "the partition day=2024-03-01.bak has no date")
+		o.says("load odd ./unset", "the partition day= has an empty value")
+		o.Must(os.Symlink(firstDay, o.dir+"/in/day=2024-03-02"))
+		o.says("load odd ./in", "are the same by a symbolic link, but in different partitions")
+		o.Must(os.Rename(o.dir+"/in/day=2024-03-02", o.dir+"/in/latest"))
+		o.says("load odd ./in", "^loaded 2 rows")
+	},
+	"parameters that would be ignored": func(o operator) {
+		o.says("submit t --mapper cat --reducer cat --param day=1", "--param is for SQL")
+		o.says("sql SELECT($day) --param day=1 --param day=2", "--param day is given twice")
+	},
+	"a seal after a failed load": func(o operator) {
+		o.write("ok/day=2024-02-29/a.csv", numbers(1, 1), "bad/"+firstDay+"/a.csv", "n\n1,2\n", "stray/day=2024-03-02/notes.txt", "")
+		o.says("load failed ./ok", "^loaded 1 row")
+		o.says("load failed ./bad", "line 2")
+		o.says("seal failed "+firstDay, "load into day=2024-03-01 failed.*--despite-failure")
+		o.write("bad/"+firstDay+"/a.csv", numbers(2, 2))
+		o.says("load failed ./bad", "^loaded 1 row")
+		o.says("seal failed "+firstDay, "^sealed")
+		o.says("load failed ./stray", "its name does not say its format")
+		o.says("seal failed day=2024-03-02", "--despite-failure")
+		o.says("seal failed day=2024-03-02 --despite-failure", "^sealed")
+		o.says("declare failed --sites c --seal-by dy", `which --seal-by "dy" does not fit; check its spelling`)
+		o.answer("SELECT sum(n) FROM failed WHERE day <= '2024-03-02'", "3")
+	},
+	"the same rows again, in another order": func(o operator) {
+		for name, order := range map[string]string{"first": "n", "again": "n DESC"} {
+			o.Must(oracle.Write(o.dir+"/"+name+"/"+firstDay+"/"+name+".parquet", "FROM range(9000) t(n) ORDER BY "+order))
+		}
+		o.says("load shuffled ./first", "^loaded 9,000 rows")
+		o.says("load shuffled ./again", "has as many rows as, and the same least and greatest values as,")
+	},
+	"flags that change from one load to the next": func(o operator) {
+		o.write("one.csv", "s\nNA\nx\nu\nv\n", "two.csv", "s\nNA\ny\nz\nw\n", "dates.csv", "d\n03/01/2027\n")
+		o.says("load flags ./one.csv --null NA", "^loaded 4 rows")
+		o.says("load flags ./two.csv", `last load of flags at c was read with --null .*NA.*, and this one with no options`)
+		o.says("load dates ./dates.csv --date-format %d/%m/%Y --date-format %m/%d/%Y", "read 04/03/2027 differently")
+	},
 }

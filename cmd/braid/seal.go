@@ -22,9 +22,14 @@ without columns such as region. Sealing a day seals all of its hours.`,
 		Example: "  braid seal scans day=2027-01-04",
 		Args:    cobra.MinimumNArgs(2),
 	}
+	despiteFailure := cmd.Flags().Bool("despite-failure", false, "seal it although a load into it has failed, and do without those files")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		seal := s.Seal
+		if *despiteFailure {
+			seal = s.SealDespiteFailure
+		}
 		for _, partition := range args[1:] {
-			if err := s.Seal(ctx, args[0], partition); err != nil {
+			if err := seal(ctx, args[0], partition); err != nil {
 				return err
 			}
 			sealed := &api.SealRequest{Table: args[0], Site: s.Site(), Partition: partition}

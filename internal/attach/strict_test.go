@@ -218,7 +218,22 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
 
-	// One file appears at two sites, which list it at the same time.
+	w.sameFileAtTwoSites(text)
+	w.sealedFilesVanish(text)
+}
+
+func (w *world) sealedFilesVanish(text func(from, to int) string) {
+	for day := 1; day <= 2; day++ {
+		w.write(fmt.Sprintf("sealed/day=2024-03-0%d/x.csv", day), text(day, day))
+	}
+	w.Do("a", "attach", "v", "s3://logs/sealed")
+	w.Do("a", "seal", "v", "day=2024-03-02")
+	w.s3.Remove(w.t, "sealed/day=2024-03-02/x.csv")
+	w.waits(w.Submit("c", "FROM v WHERE day = '2024-03-02'"), "site a has not loaded day=2024-03-02")
+}
+
+// The two sites list the file at the same time.
+func (w *world) sameFileAtTwoSites(text func(from, to int) string) {
 	w.write("both/day=2024-03-01/x.csv", text(1, 10))
 	w.Do("a", "attach", "u", "s3://logs/both")
 	w.write("mine/day=2024-03-01/y.csv", text(11, 20))

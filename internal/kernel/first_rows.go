@@ -15,16 +15,32 @@ const (
 	firstRowChars = 4096
 )
 
-// FirstRows gives the first rows of a Parquet file as lines, with commas between the values as in CSV.
-func (p *Pool) FirstRows(ctx context.Context, path string) ([]string, error) {
+// FirstRows gives the first rows of a Parquet file as lines, with commas between the values as in CSV. If it has more, and
+// some column's values differ, the outline spells their number and each column's bounds, which do not depend on their order.
+func (p *Pool) FirstRows(ctx context.Context, path string) (lines []string, outline string, err error) {
 	rep, err := p.ask(ctx, request{FirstRows: path}, nil)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
-	return slices.Concat(rep.Rows...), nil
+	lines = slices.Concat(rep.Rows...)
+	if len(lines) > firstRows {
+		lines, outline = lines[:firstRows], lines[firstRows]
+	}
+	return lines, outline, nil
 }
 
 func (c clerk) firstRows(path string) ([][]string, error) {
-	return c.db.Texts(fmt.Sprintf("SELECT left(concat_ws(',', UNPACK(coalesce(COLUMNS(*)::VARCHAR, ''))), %d) FROM (FROM read_parquet(%s, hive_partitioning = false) LIMIT %d)",
-		firstRowChars, sqltext.List(literally([]string{path})), firstRows))
+	file := sqltext.List(literally([]string{path}))
+	rows, err := c.db.Texts(fmt.Sprintf("SELECT left(concat_ws(',', UNPACK(coalesce(COLUMNS(*)::VARCHAR, ''))), %d) FROM (FROM read_parquet(%s, hive_partitioning = false) LIMIT %d)",
+		firstRowChars, file, firstRows))
+	if err != nil || len(rows) < firstRows {
+		return rows, err
+	}
+	// The footer has each row group's bounds as text, so numbers must be told from other values.
+	outline, err := c.db.Texts(`SELECT string_agg(concat_ws(' ', path_in_schema, n, least, greatest), ',' ORDER BY path_in_schema) FROM (
+		SELECT path_in_schema, sum(num_values) AS n,
+			first(stats_min_value ORDER BY try_cast(stats_min_value AS DOUBLE), stats_min_value) AS least,
+			first(stats_max_value ORDER BY try_cast(stats_max_value AS DOUBLE) DESC, stats_max_value DESC) AS greatest
+		FROM parquet_metadata(` + file + `) GROUP BY ALL) HAVING bool_or(least <> greatest)`)
+	return append(rows, outline...), err
 }

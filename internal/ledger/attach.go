@@ -145,6 +145,7 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 		t.putCommitted(table, load)
 		t.writes = append(t.writes, blobs...)
 	}
+	t.unsealEmptied(h, listing, load)
 	h.head = h.withRemoval(listing.Changed)
 	after.Signature = t.self.Sign(after.statement(table))
 	h.Attachments = append(h.without(func(a Attachment) bool { return a.Site == after.Site }).Attachments, after)
@@ -154,6 +155,22 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 		t.extend(h.head)
 	}
 	return after, nil
+}
+
+// unsealEmptied takes back the site's seals of partitions whose last rows go with a listing, as a drop does. Such a seal
+// vouched for those files, and would now say that the site has nothing.
+func (t *txn) unsealEmptied(h history, listing Listing, load Load) {
+	for _, seal := range h.seals {
+		covers := sealedBy(h.Declaration, []Seal{seal}, listing.Site)
+		keepsRows := func(l Load) bool {
+			return l.Site == listing.Site && slices.ContainsFunc(l.Partitions, func(p Partition) bool {
+				return p.Rows > 0 && covers(p.Name) && !slices.Contains(listing.Retired[l.ID], p.Name)
+			})
+		}
+		if slices.ContainsFunc(listing.Changed, covers) && !keepsRows(load) && !slices.ContainsFunc(h.latest().Loads, keepsRows) {
+			t.delete(sealKey(h.Name, seal))
+		}
+	}
 }
 
 // Detach ends the attachment that began with the given version, and takes its

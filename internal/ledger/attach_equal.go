@@ -60,6 +60,8 @@ func (k likeness) find(s Source, attached, anywhere bool) (_ *loadedFile, how st
 		for _, f := range k.byClue[clue] {
 			if s.Fingerprint.SharesRows(f.Fingerprint) {
 				return f, "has rows in common with"
+			} else if s.Fingerprint.hasOutlineOf(f.Fingerprint) {
+				return f, sameOutline
 			} else if s.Partition != "" && f.load.isAttached() != attached && f.Fingerprint.Name == s.Fingerprint.Name && clue.hash == s.Fingerprint.Name {
 				return f, "has the name, but not the bytes, of"
 			} else if f.Path != "" && isConversion(s.Path, f.Path) {

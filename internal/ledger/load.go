@@ -95,7 +95,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 		return begun, err
 	}
 	begun.ID = loadID(id, h.Version)
-	begun.Notes = append(h.returning(begun), passedOver...)
+	begun.Notes = slices.Concat(h.returning(begun), passedOver, now.changedOptions(site, offer.Intent))
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources), Names: namesOf(begun.Sources)}
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append), Resumable: offer.Resumable}, begun.Heals
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
@@ -114,6 +114,20 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	}
 	begun.SourcesHash, err = l.beginWith(ctx, table, load, begun.Sources)
 	return begun, err
+}
+
+// changedOptions has a sentence if a load is read otherwise than its site's last. That may be meant, or be a forgotten --null.
+func (t Table) changedOptions(site piece.Site, intent Intent) []string {
+	for _, last := range slices.Backward(t.Loads) {
+		if last.Site != site || last.isAttached() {
+			continue
+		}
+		if last.Options == intent.Options || len(intent.Replace) > 0 {
+			break
+		}
+		return []string{fmt.Sprintf("the last load of %s at %s was read with %s, and this one with %s", t.Name, site, cmp.Or(last.Options, "no options"), cmp.Or(intent.Options, "no options"))}
+	}
+	return nil
 }
 
 // beginWith records an open load with its sources, so that its commit need not bring them again.

@@ -192,7 +192,7 @@ type clue struct {
 }
 
 func cluesOf(s Source) (all []clue) {
-	for _, hash := range append([]uint64{s.Fingerprint.Name, s.Fingerprint.FirstRow}, s.Fingerprint.Sample...) {
+	for _, hash := range append([]uint64{s.Fingerprint.Name, s.Fingerprint.FirstRow, s.Fingerprint.Outline}, s.Fingerprint.Sample...) {
 		if hash != 0 {
 			all = append(all, clue{s.Partition, hash})
 		}
@@ -451,6 +451,8 @@ func (c *comparison) earlierVersion(s *Source) (_ *loadedFile, how string) {
 		for _, f := range c.byClue[clue] {
 			if s.Fingerprint.SharesRows(f.Fingerprint) {
 				return f, "has rows in common with"
+			} else if s.Fingerprint.hasOutlineOf(f.Fingerprint) {
+				return f, sameOutline
 			} else if f.offered == nil && s.Fingerprint.Name != 0 && f.Fingerprint.Name == s.Fingerprint.Name && (s.Partition != "" || c.movedLoads[f.load]) {
 				return f, "has the name, but not the bytes, of"
 			} else if f.offered != nil && isConversion(s.Path, f.offered.Path) {

@@ -27,7 +27,8 @@ func (l *Ledger) Declare(ctx context.Context, table string, d Declaration) error
 		}
 		for _, seal := range h.seals {
 			if name, _ := d.sealName(seal.Partition); name != seal.Partition && (len(d.SealBy) > 0 || len(h.SealBy) > 0) {
-				return fmt.Errorf("%w: table %s already has seals such as %s; drop those partitions first, which takes their rows too, and load them again afterwards", ErrInvalid, table, seal.Partition)
+				return fmt.Errorf("%w: table %s already has seals such as %s, which --seal-by %q does not fit; check its spelling. "+
+					"If the table is to have other partitions, drop those partitions first, which takes their rows too, and load them again afterwards", ErrInvalid, table, seal.Partition, strings.Join(d.SealBy, ","))
 			}
 		}
 		h.Name, h.Declaration = cmp.Or(h.Name, table), d
@@ -41,8 +42,18 @@ func sealKey(table string, s Seal) string {
 }
 
 // Seal records that a site has loaded all of a partition, which may be nothing.
-// The site can load no more into it, unless the partition is dropped.
+// The site can load no more into it, unless the partition is dropped. It is refused after a load into the partition
+// has failed, since a script that loads and then seals may not have looked at the load's exit code.
 func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
+	return l.seal(ctx, table, seal, false)
+}
+
+// SealDespiteFailure is Seal for a site that means to do without the files of a failed load.
+func (l *Ledger) SealDespiteFailure(ctx context.Context, table string, seal Seal) error {
+	return l.seal(ctx, table, seal, true)
+}
+
+func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailure bool) error {
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.peekHistory(tableID(table))
 		if err != nil {
@@ -59,6 +70,9 @@ func (l *Ledger) Seal(ctx context.Context, table string, seal Seal) error {
 		if seal := (Seal{seal.Site, name}); err == nil && !slices.Contains(h.seals, seal) {
 			if open, found := now.stillLoading(seal); found {
 				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", ErrLoading, seal.Partition, table, open.ID)
+			}
+			if failed := now.OpenSetbacks()[seal.Site]; !despiteFailure && !failed.Dropped && slices.ContainsFunc(failed.Partitions, sealedBy(h.Declaration, []Seal{seal}, seal.Site)) {
+				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", ErrInvalid, seal.Partition, seal.Site)
 			}
 			t.put(sealKey(table, seal), seal)
 			t.put(h.sealedKey(seal.Site), true)

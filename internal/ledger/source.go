@@ -35,6 +35,8 @@ type Fingerprint struct {
 	// rows, in rising order (a bottom-k MinHash). For Parquet they are of the first rows only.
 	FirstRow uint64   `cbor:"5,keyasint,omitempty"`
 	Sample   []uint64 `cbor:"6,keyasint,omitempty"`
+	// Outline is a hash of the number of rows and of each column's bounds, for Parquet with more rows than are sampled.
+	Outline uint64 `cbor:"9,keyasint,omitempty"`
 	// Folder is a hash of its folder's real path, if that is one which writers overwrite whole.
 	Folder uint64 `cbor:"8,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
@@ -77,6 +79,12 @@ func (f Fingerprint) SharesRows(g Fingerprint) bool {
 		}
 	}
 	return 2*shared >= len(few)
+}
+
+const sameOutline = "has as many rows as, and the same least and greatest values as,"
+
+func (f Fingerprint) hasOutlineOf(g Fingerprint) bool {
+	return f.Outline != 0 && f.Outline == g.Outline
 }
 
 // isNamesakeOf reports whether two files have one name, and three quarters of their samples in common.

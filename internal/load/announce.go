@@ -2,7 +2,6 @@ package load
 
 import (
 	"context"
-	"maps"
 	"slices"
 
 	"braid/client"
@@ -17,13 +16,13 @@ const fileCost = 64 << 10
 
 // announce makes jobs wait while a large load's files are fingerprinted, and until withdraw is called.
 func announce(ctx context.Context, c *client.Client, table string, sources []*source) (withdraw func(failed bool), err error) {
-	partitions, size := map[string]bool{}, int64(0)
+	var size int64
 	for _, s := range sources {
-		partitions[s.partition], size = true, size+s.weight()+fileCost
+		size += s.weight() + fileCost
 	}
 	var open *client.Load
 	if size >= announcedFrom {
-		open, err = c.AnnounceLoad(ctx, table, slices.Sorted(maps.Keys(partitions)))
+		open, err = c.AnnounceLoad(ctx, table, partitionsOf(sources))
 	}
 	if open == nil {
 		return func(bool) {}, err
@@ -40,4 +39,20 @@ func announce(ctx context.Context, c *client.Client, table string, sources []*so
 			_ = open.Abort(ctx)
 		}
 	}, nil
+}
+
+// noteFailure tells the site of a load that failed before it could begin, so that jobs on those dates are warned.
+func noteFailure(ctx context.Context, c *client.Client, table string, partitions ...string) {
+	ctx, cancel := context.WithTimeout(ctx, abortLimit)
+	defer cancel()
+	if open, _ := c.AnnounceLoad(ctx, table, partitions); open != nil { // the load's own error is the one to tell
+		_ = open.Interrupt(ctx)
+	}
+}
+
+func partitionsOf(sources []*source) (partitions []string) {
+	for _, s := range sources {
+		partitions = append(partitions, s.partition)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(partitions)))
 }

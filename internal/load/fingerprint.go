@@ -86,7 +86,7 @@ func Describe(ctx context.Context, pool *kernel.Pool, local kernel.Source, name 
 		return ledger.Fingerprint{}, err
 	}
 	named := source{path: name, partition: local.Partition}
-	return ledger.Fingerprint{Content: piece.ID(f.Content), Name: named.nameInPartition(), FirstRow: f.FirstRow, Sample: f.Sample}, nil
+	return ledger.Fingerprint{Content: piece.ID(f.Content), Name: named.nameInPartition(), FirstRow: f.FirstRow, Sample: f.Sample, Outline: f.Outline}, nil
 }
 
 // PathHash is how a fingerprint has a file's real path.
@@ -253,7 +253,7 @@ func narrowerRows(row []byte) (hashes []uint64) {
 // sampleParquet samples only a file's first rows, since decoding all would cost half as much as loading them.
 // A file that has been written again, corrected or extended, nearly always begins as it did.
 func sampleParquet(ctx context.Context, pool *kernel.Pool, path string, f *api.Fingerprint) error {
-	lines, err := pool.FirstRows(ctx, path)
+	lines, outline, err := pool.FirstRows(ctx, path)
 	if class := kernel.ClassOf(err); err != nil && class != kernel.Query && class != kernel.Input {
 		return err
 	}
@@ -261,7 +261,9 @@ func sampleParquet(ctx context.Context, pool *kernel.Pool, path string, f *api.F
 	for _, line := range lines {
 		rows.add([]byte(line))
 	}
-	f.Narrower = rows.narrower
+	if f.Narrower = rows.narrower; outline != "" {
+		f.Outline = xxh3.HashString(outline)
+	}
 	// If the file is at fault, conversion will say how.
 	f.Empty, f.FirstRow, f.Sample = err == nil && len(lines) == 0, rows.first, rows.lowest
 	return nil

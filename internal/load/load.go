@@ -94,6 +94,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 	var found finder
 	sources, err := found.find(spec.Paths)
 	if err != nil {
+		noteFailure(ctx, c, spec.Table, found.reached)
 		return Progress{}, err
 	}
 	if spec.Replace {
@@ -114,6 +115,7 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 		return Progress{}, err
 	}
 	if err := cmd.describe(ctx, sources); err != nil {
+		noteFailure(ctx, c, spec.Table, partitionsOf(sources)...)
 		return Progress{}, err
 	}
 	if err := refuseTwins(sources); err != nil {

@@ -47,6 +47,7 @@ type finder struct {
 	tables  origin.TableGuard
 	hidden  []string // what was passed over, and may hold rows
 	sources []*source
+	reached string // the partition of the last path that existed
 }
 
 // A route is the first path that led to a file or a folder, and the partitions on it.
@@ -131,6 +132,7 @@ func (f *finder) add(path string, partitions []string) error {
 	if name := filepath.Base(path); info.IsDir() && IsPartition(name) {
 		partitions = append(slices.Clip(partitions), name)
 	}
+	f.reached = strings.Join(partitions, "/")
 	if first, seen := f.seen[real]; seen {
 		// A link such as "latest" adds nothing to the partitions that the first path gave, and neither does one back up the tree.
 		if len(partitions) <= len(first.partitions) && slices.Equal(partitions, first.partitions[:len(partitions)]) || strings.HasPrefix(path+"/", first.path+"/") {

@@ -126,11 +126,13 @@ func (t term) date() (time.Time, spelling, bool) {
 	return time.Time{}, spelling{}, false
 }
 
-// readDate takes the most exact of the whole dates, or the first among equals.
+var usualName = regexp.MustCompile(`(?i)^(day|date|dt|ds|ts)$`)
+
+// readDate takes the most exact of the whole dates. Among equals it takes the first that has a usual name, or else the first.
 func (p *Period) readDate(terms []term) bool {
 	best, layout := -1, ""
 	for i, t := range terms {
-		if at, s, ok := t.date(); ok && (best < 0 || s.unit > p.unit) {
+		if at, s, ok := t.date(); ok && (best < 0 || s.unit > p.unit || s.unit == p.unit && usualName.MatchString(t.column) && !usualName.MatchString(terms[best].column)) {
 			best, layout, p.Start, p.unit = i, s.layout, at, s.unit
 		}
 	}

@@ -112,7 +112,11 @@ func (s *Service) Seal(ctx context.Context, req *api.SealRequest) (*api.Done, er
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	return new(api.Done), s.Ledger.Seal(ctx, req.Table, ledger.Seal{Site: s.site, Partition: req.Partition})
+	seal := s.Ledger.Seal
+	if req.DespiteFailure {
+		seal = s.Ledger.SealDespiteFailure
+	}
+	return new(api.Done), seal(ctx, req.Table, ledger.Seal{Site: s.site, Partition: req.Partition})
 }
 
 const maxPartition = 1 << 10

@@ -98,6 +98,13 @@ func (o Options) Check() error {
 		if read, err := strftime.Parse(format, strftime.Format(format, day)); err != nil || read.Year() != day.Year() || strings.Contains(format, "%Z") {
 			return fmt.Errorf("--date-format %q cannot be read: write it like '%%d/%%m/%%Y %%H:%%M:%%S', with a year, and with %%z for a zone", format)
 		}
+		early := strftime.Format(format, time.Date(2027, 3, 4, 0, 0, 0, 0, time.UTC)) // its day could be a month
+		meant, _ := strftime.Parse(format, early)
+		for _, other := range o.DateFormats {
+			if read, err := strftime.Parse(other, early); err == nil && !read.Equal(meant) {
+				return fmt.Errorf("--date-format %q and %q read %s differently; load the files of each format by themselves", format, other, early)
+			}
+		}
 	}
 	_, _, err := o.charset()
 	return err
