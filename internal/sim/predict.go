@@ -38,6 +38,13 @@ type Prediction struct {
 	WANBytes int64
 	Inside   Inside
 	CPU      time.Duration // of all tasks
+	Links    []LinkUse
+}
+
+// A LinkUse is what a link carried and what it could have, in bytes for each second from time 0.
+type LinkUse struct {
+	From, To          piece.Site
+	Carried, Capacity []int64
 }
 
 const (
@@ -54,8 +61,10 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	}
 	w := newWorld(1, s.Trace)
 	const warmUp = 3 * time.Second // for leads to settle, before time 0
+	var links []LinkUse
 	violation := w.play(func() {
 		w.build(s, warmUp)
+		links = w.meterLinks(warmUp)
 		if !w.runUntil(longestNight, func() bool { return ctx.Err() != nil || len(w.queries) == len(s.Jobs) && w.allEnded() }) {
 			w.violate("jobs do not end: %s", w.stuck())
 		}
@@ -66,7 +75,7 @@ func Predict(ctx context.Context, s Night) (Prediction, error) {
 	if violation != "" {
 		return Prediction{}, errors.New("simulate the night: " + violation)
 	}
-	p := Prediction{Waits: map[string]time.Duration{}, WANBytes: w.carried(), Inside: w.inside}
+	p := Prediction{Waits: map[string]time.Duration{}, WANBytes: w.carried(), Inside: w.inside, Links: links}
 	for _, q := range w.queries {
 		if q.State == ledger.Failed {
 			slog.Warn("a job failed in the simulation", "job", q.Name, "reason", q.Reason)
@@ -96,6 +105,28 @@ func (s Night) check() error {
 func (w *world) carried() (bytes int64) {
 	w.eachLink(func(l *link) { bytes += int64(l.carried / goodput) })
 	return bytes
+}
+
+// meterLinks returns each link's use, and adds to that every second from the time zero.
+func (w *world) meterLinks(zero time.Duration) []LinkUse {
+	var links []*link
+	w.eachLink(func(l *link) { links = append(links, l) })
+	uses, before := make([]LinkUse, len(links)), make([]float64, len(links))
+	var read func()
+	read = func() {
+		for i, l := range links {
+			l.book()
+			capacity := l.rate
+			if !l.open() {
+				capacity = 0
+			}
+			uses[i] = LinkUse{l.from.name, l.to.name, append(uses[i].Carried, int64((l.carried-before[i])/goodput)), append(uses[i].Capacity, int64(capacity/goodput))}
+			before[i] = l.carried
+		}
+		w.after(time.Second, read)
+	}
+	w.after(zero+time.Second, read)
+	return uses
 }
 
 // logProgress is for nights of terabytes, which take many minutes to play.
@@ -138,9 +169,6 @@ func (w *world) build(s Night, zero time.Duration) {
 		return payload(l.Mbps), seconds(l.RTTms / 1000)
 	})
 	w.after(zero, func() { w.logProgress(zero) })
-	if w.trace != nil {
-		w.chart(map[*link]float64{})
-	}
 	for _, e := range s.Events {
 		w.after(zero+e.At, func() { w.happen(s.Scenario, e) })
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	"braid/internal/lead"
 	"braid/internal/order"
@@ -86,19 +85,4 @@ func (w *world) stuck() string {
 		b.WriteString("; ")
 	}
 	return b.String()
-}
-
-// chart traces each second how full each link was, in tenths, by sender.
-func (w *world) chart(carried map[*link]float64) {
-	var line []byte
-	w.eachLink(func(l *link) {
-		if l.to.number == 0 || l.from.number == 0 && l.to.number == 1 {
-			line = fmt.Appendf(line, " %.3s ", l.from.name)
-		}
-		l.serve()
-		line = append(line, ".123456789#"[min(10, int((l.carried-carried[l])/l.rate*10+0.5))])
-		carried[l] = l.carried
-	})
-	w.say("use:%s", line)
-	w.after(time.Second, func() { w.chart(carried) })
 }
