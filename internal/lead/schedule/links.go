@@ -64,6 +64,10 @@ func (k *links) probe() {
 	}
 	var expected int64
 	for _, a := range k.jobs {
+		// A job may wait hours for a dark site. Once it has sent what it can, it has no use for the rates.
+		if a.Rank().Stalled && a.Sends().Len() == 0 {
+			continue
+		}
 		for st := range a.Stages().All() {
 			expected += toExchange(st, k.Sites().Len())
 		}

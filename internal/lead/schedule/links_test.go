@@ -1,0 +1,30 @@
+package schedule_test
+
+import (
+	"slices"
+	"testing"
+
+	"braid/internal/lead"
+	"braid/internal/order"
+	"braid/internal/piece"
+)
+
+func TestLinksAreNotProbedWhileTheOnlyJobWaitsForADarkSite(t *testing.T) {
+	layout := &order.Layout{
+		ID: piece.Name("layout"), Stage: stage.ID, Feed: feed.ID, Bounds: piece.Bounds{{1}, {2}, {3}, {4}, {5}},
+		Runs: make([]piece.Fingerprint, 2), Open: piece.Whole(2), Bands: make([][]int, 2),
+	}
+	r := newRace(1)
+	r.Members([]piece.Node{"a/0"}, []piece.Node{"a/0"}, []piece.Site{"a", "b", "c"})
+	for _, stalled := range []bool{false, true, false} {
+		r.Ordered("b", order.Orders{Attempt: "job", Fresh: true, Rank: piece.Rank{Stalled: stalled}, Memo: order.Memo{Feeds: []*order.Feed{feed}, Layouts: []*order.Layout{layout}}})
+		probed := false
+		for range 100 {
+			r.now += lead.Tick
+			probed = slices.ContainsFunc(r.Decide(r.now).Directives, func(d lead.Directive) bool { return d.Probe > 0 }) || probed
+		}
+		if probed == stalled {
+			t.Errorf("with the job stalled=%t, probed=%t", stalled, probed)
+		}
+	}
+}
