@@ -3155,14 +3155,16 @@ type AttachRequest struct {
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	// The site that the caller means. A node at another site refuses.
 	Site string `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	// Such as "s3://logs/scans" or "/mnt/shared/scans".
+	// Such as "s3://logs/scans", "/mnt/shared/scans" or "iceberg://lake/freight/scans".
 	Location string `protobuf:"bytes,3,opt,name=location,proto3" json:"location,omitempty"`
 	// In place of those that would be inferred, by column.
 	Types  map[string]string `protobuf:"bytes,4,rep,name=types,proto3" json:"types,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Ticket int64             `protobuf:"varint,5,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	Text   *TextOptions      `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
 	// Files whose bytes the table has already hold new rows.
-	Append        bool `protobuf:"varint,7,opt,name=append,proto3" json:"append,omitempty"`
+	Append bool `protobuf:"varint,7,opt,name=append,proto3" json:"append,omitempty"`
+	// An Iceberg table's newest metadata file may be taken for its present state, without asking its catalog.
+	TrustNewest   bool `protobuf:"varint,8,opt,name=trust_newest,json=trustNewest,proto3" json:"trust_newest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3242,6 +3244,13 @@ func (x *AttachRequest) GetText() *TextOptions {
 func (x *AttachRequest) GetAppend() bool {
 	if x != nil {
 		return x.Append
+	}
+	return false
+}
+
+func (x *AttachRequest) GetTrustNewest() bool {
+	if x != nil {
+		return x.TrustNewest
 	}
 	return false
 }
@@ -7297,7 +7306,7 @@ const file_braid_proto_rawDesc = "" +
 	" \x03(\v2$.braid.v1.TableSite.EmptiedRowsEntryR\vemptiedRows\x1a>\n" +
 	"\x10EmptiedRowsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa4\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc7\x02\n" +
 	"\rAttachRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1a\n" +
@@ -7305,7 +7314,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x05types\x18\x04 \x03(\v2\".braid.v1.AttachRequest.TypesEntryR\x05types\x12\x16\n" +
 	"\x06ticket\x18\x05 \x01(\x03R\x06ticket\x12)\n" +
 	"\x04text\x18\x06 \x01(\v2\x15.braid.v1.TextOptionsR\x04text\x12\x16\n" +
-	"\x06append\x18\a \x01(\bR\x06append\x1a8\n" +
+	"\x06append\x18\a \x01(\bR\x06append\x12!\n" +
+	"\ftrust_newest\x18\b \x01(\bR\vtrustNewest\x1a8\n" +
 	"\n" +
 	"TypesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

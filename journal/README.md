@@ -83,6 +83,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Spreading and resuming a load](spread-loads.md): nodes read what they can prove is the loader's file, and the loader does the rest; a rerun is a new load that takes over stored splits
 - [Reading text strictly](strict-reading.md): Go parses and DuckDB only casts, at 1.2 times the CPU for CSV; two parsers would have been faster, but must agree for ever
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
+- [Iceberg and Delta](table-formats.md): the log stands in for a listing; iceberg-go reads only manifests, since the rest of it adds 47 MB and 140 ms to each start
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
 - [Postgres clients](postgres.md): the catalog is our own tables in DuckDB, since 84 of 136 clients' queries fail on DuckDB's; ADBC is bound by its own CPU
 - [Confining programs](confinement.md): namespaces that braid sets up itself, input from a file, and Docker's list of system calls

@@ -10,7 +10,7 @@ import (
 
 func attachVerb() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "attach TABLE s3://BUCKET/PREFIX|FOLDER",
+		Use:   "attach TABLE s3://BUCKET/PREFIX|FOLDER|iceberg://CATALOG/NAMESPACE/TABLE",
 		Short: "Read a table's files where they lie, at this site",
 		Long: `Make the files below a prefix in this site's store, or in a folder that its nodes
 share, part of a table. The site's operator must have allowed the place. Formats,
@@ -22,13 +22,19 @@ Parquet stays where it is. A text file is converted once for each version of it.
 
 Repeat the command to list the files now, as when they have gained a column.
 That is also how to say that a location has been emptied on purpose; until then,
-jobs wait for its files to come back.`,
+jobs wait for its files to come back.
+
+If the place is the root of an Iceberg or Delta table, or a table in one of the
+site's Iceberg REST catalogs, each job reads the snapshot that is current when it
+starts. Columns and partitions are then the table's own. See docs/table-formats.md.`,
 		Example: `  braid attach scans s3://logs/scans
-  braid attach depots /mnt/shared/depots --type zip=VARCHAR`,
+  braid attach depots /mnt/shared/depots --type zip=VARCHAR
+  braid attach shipments iceberg://lake/freight/shipments`,
 		Args: cobra.ExactArgs(2),
 	}
 	readTypes, readText := typeFlag(cmd), textFlags(cmd)
 	appending := cmd.Flags().Bool("append", false, "files whose bytes the table has already hold new rows: attach them all the same")
+	trusting := cmd.Flags().Bool("trust-newest", false, "read an Iceberg table without its catalog, by its newest metadata file, which a failed commit may have left")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, err := readTypes()
 		if err != nil {
@@ -39,7 +45,7 @@ jobs wait for its files to come back.`,
 			return err
 		}
 		var live display
-		done, err := s.Attach(ctx, &api.AttachRequest{Table: args[0], Location: args[1], Types: types, Text: text, Append: *appending}, live.show)
+		done, err := s.Attach(ctx, &api.AttachRequest{Table: args[0], Location: args[1], Types: types, Text: text, Append: *appending, TrustNewest: *trusting}, live.show)
 		if live.show(""); err != nil {
 			return err
 		}

@@ -44,7 +44,8 @@ those partitions. "braid revert" brings the old rows back for a day.
 The table gains columns that it lacks, and a number's type widens as needed. A
 row that does not fit its header, or a value that would be rounded, fails the
 load with its file and line. So does a file that shares no column with the table,
-or that belongs to a Delta, Iceberg or Hudi table. See docs/files.md.`,
+or that belongs to a Delta, Iceberg or Hudi table (braid attach reads the first
+two). See docs/files.md.`,
 		Example: `  braid load scans /var/log/scans/day=2027-01-04
   braid load scans --replace corrected/day=2027-01-04
   braid load depots depots.csv --type zip=VARCHAR`,

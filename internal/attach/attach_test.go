@@ -30,7 +30,7 @@ import (
 // Each file of the store has a twin in a local folder, for the oracle.
 type world struct {
 	*labtest.Cluster
-	t             *testing.T
+	t             testing.TB
 	s3            *s3test.Server
 	twins, shared string
 }
@@ -194,7 +194,7 @@ func TestEachJobReadsTheFilesAsTheyAreWhenItIsSubmitted(t *testing.T) {
 }
 
 // keepsItsSecret looks everywhere but in the configuration of site a's nodes.
-func (w *world) keepsItsSecret() {
+func (w *world) keepsItsSecret(more ...string) {
 	w.Do("c", "backup", filepath.Join(w.Dir(), "backup"))
 	for _, top := range []string{w.Dir(), w.Logs} {
 		_ = filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
@@ -203,8 +203,10 @@ func (w *world) keepsItsSecret() {
 			}
 			text, _ := os.ReadFile(path)
 			isConfig := slices.ContainsFunc(w.Nodes("a"), func(n *cluster.Node) bool { return n.Config() == path })
-			if has := bytes.Contains(text, []byte(w.s3.SecretKey)) || bytes.Contains(text, []byte(w.s3.AccessKey)); has != isConfig {
-				w.t.Errorf("%s has the store's keys: %v", path, has)
+			for _, secret := range append(more, w.s3.SecretKey, w.s3.AccessKey) {
+				if has := bytes.Contains(text, []byte(secret)); has != isConfig {
+					w.t.Errorf("%s has a secret of site a's: %v", path, has)
+				}
 			}
 			return nil
 		})

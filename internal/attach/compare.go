@@ -24,6 +24,14 @@ func (f file) source() ledger.Source {
 
 func sourceID(name, version string) piece.ID { return piece.Name(name, version) }
 
+// sourceOf finds a split's source. That of an Iceberg or Delta table's file has the split's own name for its version.
+func sourceOf(s piece.Split) piece.ID {
+	if s.Origin.Table != nil {
+		return sourceID(s.Origin.Name, s.Hash.String())
+	}
+	return sourceID(s.Origin.Name, s.Origin.Version)
+}
+
 // partitionOf gives a file's partition as a load of the location would: the
 // column=value folders below the location, and those that lead straight to it.
 func partitionOf(location, name string) string {
@@ -103,6 +111,10 @@ type record struct {
 	unlisted bool
 }
 
+func (r record) isLost(holders map[piece.Hash][]piece.Node) bool {
+	return r.unlisted || slices.ContainsFunc(r.lists, func(f piece.File) bool { return len(holders[f.Hash]) == 0 })
+}
+
 // compare finds what a listing changes, and the files that must be read for it.
 // The ledger drops a load's partitions only whole, so the good files of one that
 // is retired pass to the new load; kept names those, by their old load. A file whose
@@ -120,7 +132,7 @@ func compare(listed []file, records []record, holders map[piece.Hash][]piece.Nod
 				change.Changed = append(change.Changed, s.Partition)
 			}
 		}
-		if r.unlisted || slices.ContainsFunc(r.lists, func(f piece.File) bool { return len(holders[f.Hash]) == 0 }) {
+		if r.isLost(holders) {
 			for _, p := range r.load.Partitions {
 				change.Retired[id] = append(change.Retired[id], p.Name)
 			}
@@ -128,7 +140,7 @@ func compare(listed []file, records []record, holders map[piece.Hash][]piece.Nod
 		}
 		for _, s := range r.converted {
 			if len(holders[s.Hash]) == 0 {
-				lost[sourceID(s.Origin.Name, s.Origin.Version)] = true
+				lost[sourceOf(s)] = true
 			}
 		}
 		for _, s := range r.sources {

@@ -55,10 +55,21 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 		return Answer{}, nil
 	case !attached:
 		at = *q.New
+		if err := d.checkFormat(ctx, &at); err != nil {
+			return Answer{}, err
+		}
 	case q.New != nil && (q.New.Location != at.Location || !maps.Equal(q.New.Types, at.Types) || q.New.Text.String() != at.Text.String()):
 		return Answer{}, refusal{fmt.Errorf("table %s is attached at %s already, to %s with the types %v and the flags [%s]; repeat those, or detach it first", table.Name, d.site, at.Location, at.Types, at.Text)}
 	}
 	l := &lister{desk: d, tell: tell, contents: map[piece.ID]ledger.Fingerprint{}}
+	if at.Format != "" {
+		return l.listSnapshot(ctx, q, table, at)
+	}
+	return l.listFiles(ctx, q, table, at)
+}
+
+func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, at ledger.Attachment) (Answer, error) {
+	attached := at.Since != 0
 	listed, err := l.files(ctx, at.Location)
 	if err != nil && q.New != nil {
 		return Answer{}, refusal{err} // a job would wait, but this is most likely a wrong name
@@ -77,7 +88,7 @@ func (d *desk) list(ctx context.Context, q Question, tell func(string)) (Answer,
 	// A share that is not mounted looks empty, and so does a folder that is about to be written anew. The site would then
 	// have no history, and nothing would show that it is late.
 	if len(listed) == 0 && len(records) > 0 && q.New == nil {
-		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, d.site, table.Name)
+		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, table.Name)
 	}
 	change, kept, unread := compare(listed, records, l.holders)
 	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append {
@@ -174,7 +185,7 @@ func (l *lister) addKeptSplits(ctx context.Context, records []record, kept map[p
 		if err != nil {
 			return err
 		}
-		l.Splits = append(l.Splits, slices.DeleteFunc(splits, func(s piece.Split) bool { return !kept[r.load.ID][sourceID(s.Origin.Name, s.Origin.Version)] })...)
+		l.Splits = append(l.Splits, slices.DeleteFunc(splits, func(s piece.Split) bool { return !kept[r.load.ID][sourceOf(s)] })...)
 	}
 	return nil
 }

@@ -67,3 +67,24 @@ func keptBytes(c *labtest.Cluster) (sum int64) {
 	}
 	return sum
 }
+
+// BenchmarkSnapshots gives the figures of journal/table-formats.md. Run it with -benchtime 1x.
+func BenchmarkSnapshots(b *testing.B) {
+	for _, format := range []string{"Iceberg", "Delta"} {
+		b.Run(format, func(b *testing.B) {
+			w := startLake(b)
+			report := func(unit string, args ...string) {
+				began := time.Now()
+				w.Do("b", args...)
+				b.ReportMetric(time.Since(began).Seconds(), unit)
+			}
+			const oneDay = "SELECT sum(c7) FROM t WHERE day = '2024-03-01' AND c1 < 0" // which reads no file
+			w.py("many('t', %q, %q, 90, 1000)", format, w.shared+"/t")
+			report("attach-s", "attach", "t", w.shared+"/t", "--trust-newest")
+			report("unchanged-s", "sql", oneDay)
+			w.py("tables['t'].append(pa.table({'day': [dt.date(2024, 3, 2)], **{f'c{i}': [i] for i in range(20)}}))")
+			report("changed-s", "sql", oneDay)
+			report("1000-files-s", "sql", "SELECT sum(c7) FROM t WHERE day = '2024-03-01'")
+		})
+	}
+}

@@ -76,6 +76,10 @@ func TestAttachedFilesAreReadAsStrictlyAsLoadedOnes(t *testing.T) {
 		w.refused("c", refusal, "sql", "FROM "+format+"_a")
 		w.refused("c", refusal, "sql", "FROM "+format+"_b")
 		for _, location := range []string{filepath.Dir(root), root, root + "/data/day=1"} {
+			refusal := refusal
+			if location == root && format != "Hudi" { // then it is read by its log, and these are no true ones
+				refusal = "has no commit|format version 0"
+			}
 			w.refused("a", refusal, "attach", "lake", "s3://logs/"+location)
 			w.refused("b", refusal, "attach", "lake", filepath.Join(w.shared, location))
 		}

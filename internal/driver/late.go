@@ -167,6 +167,9 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, StandIns: gone})
 			judges = append(judges, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
 		}
+		for _, gap := range table.ColumnGaps() {
+			v.Warnings = append(v.Warnings, fmt.Sprintf("table %s: %s", table.Name, gap))
+		}
 		if bySeals {
 			continue // a seal comes after its site's loads
 		}

@@ -185,12 +185,17 @@ func (g *gate) judge(ctx context.Context, tables []ledger.Table) (_ Verdict, err
 		}
 		g.judged = state
 	}
-	// The submission has warned of what had expired by then, if it could judge the input.
-	if slices.ContainsFunc(g.partitions.expired, func(w string) bool { return !slices.Contains(g.record.Warnings, w) && !slices.Contains(g.warned, w) }) {
-		if _, err := g.term.Ledger.Warn(ctx, g.record.Attempt, g.record.Epoch, g.partitions.expired); err != nil {
+	// The submission has warned of what had expired by then, if it could judge the input. It cannot judge an attached
+	// table, so the other warnings are given here too, once there is nothing to wait for that could make them untrue.
+	due := g.partitions.expired
+	if len(g.partitions.delays) == 0 && slices.ContainsFunc(tables, func(t ledger.Table) bool { return len(t.Attachments) > 0 }) {
+		due = g.partitions.Warnings
+	}
+	if slices.ContainsFunc(due, func(w string) bool { return !slices.Contains(g.record.Warnings, w) && !slices.Contains(g.warned, w) }) {
+		if _, err := g.term.Ledger.Warn(ctx, g.record.Attempt, g.record.Epoch, due); err != nil {
 			return Verdict{}, err
 		}
-		g.warned = g.partitions.expired
+		g.warned = due
 	}
 	if first {
 		if g.awaited, err = g.await(ctx, g.partitions.open); err != nil {

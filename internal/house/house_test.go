@@ -26,7 +26,7 @@ var layers = [][]string{
 	{"survey", "membership"},
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
 	{"plan", "job", "lead"},
-	{"ledger", "store", "kernel", "origin"},
+	{"ledger", "store", "kernel", "origin", "lake"},
 	{"mesh", "client"},
 	{"order", "replica", "splitlist", "permit", "await", "gauge", "place", "sample"},
 	{"pki", "api"},

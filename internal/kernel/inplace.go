@@ -16,6 +16,8 @@ type Plain struct {
 	Path string
 	// Fixed stands in for the partition's columns, which the file need not hold. It is from Survey.
 	Fixed map[string]string
+	// Table is set instead if it is a file of an Iceberg or Delta table.
+	Table *TableFile
 }
 
 // Survey is Convert for one Parquet file that is to stay as it is. The file's
@@ -76,8 +78,13 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 	if len(splits) > 0 || len(t.Plain) == 0 {
 		reads = append(reads, e.readFields(splits, columns, nulls))
 	}
-	for i, file := range t.Plain {
-		if alike = append(alike, file.Path); i+1 < len(t.Plain) && maps.Equal(file.Fixed, t.Plain[i+1].Fixed) {
+	ofTables, err := e.readTableFiles(t.Plain, columns)
+	if err != nil {
+		return "", err
+	}
+	plain := slices.DeleteFunc(slices.Clone(t.Plain), func(file Plain) bool { return file.Table != nil })
+	for i, file := range plain {
+		if alike = append(alike, file.Path); i+1 < len(plain) && maps.Equal(file.Fixed, plain[i+1].Fixed) {
 			continue
 		}
 		cells, err := e.admit(alike)
@@ -86,7 +93,7 @@ func (e *engine) scan(t *Task, columns []piece.Column) (string, error) {
 		}
 		reads, alike = append(reads, e.readFields(cells, columns, file.Fixed)), nil
 	}
-	return strings.Join(reads, " UNION ALL "), nil
+	return strings.Join(append(reads, ofTables...), " UNION ALL "), nil
 }
 
 // readFields is readFixed for a query that may pick fields of a STRUCT.

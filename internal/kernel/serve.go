@@ -31,6 +31,7 @@ type request struct {
 	Convert      *Conversion
 	Survey       *Conversion
 	FirstRows    string
+	Transcribe   *transcription
 	Export, Read *export
 	Spool        *export
 	EndSession   bool
@@ -141,6 +142,8 @@ func (w *worker) handle(req request, rep *reply) (err error) {
 		return w.withClerk(func(c clerk) error { rep.Splits, err = c.survey(req.Survey); return err })
 	case req.FirstRows != "":
 		return w.withClerk(func(c clerk) error { rep.Rows, err = c.firstRows(req.FirstRows); return err })
+	case req.Transcribe != nil:
+		return w.withClerk(func(c clerk) error { return c.transcribe(req.Transcribe) })
 	case req.Export != nil:
 		return w.withClerk(func(c clerk) error { return c.export(req.Export) })
 	}

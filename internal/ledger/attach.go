@@ -26,6 +26,11 @@ type Attachment struct {
 	Text textfile.Options `cbor:",omitzero"`
 	// Append says that its files hold new rows even where the table has their bytes.
 	Append bool `cbor:",omitempty"`
+	// Format is set if the location is an Iceberg or Delta table, and Snapshot then once it has been listed.
+	Format   string    `cbor:",omitempty"`
+	Snapshot *Snapshot `cbor:",omitempty"`
+	// TrustNewest says that an Iceberg table's newest metadata file may be taken for its present state.
+	TrustNewest bool `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.
@@ -128,7 +133,12 @@ func (t *txn) commitListing(listing Listing, load Load, blobs []clientv3.Op, com
 	if err := (history{head: h.head}).accepts(load); err != nil {
 		return after, err
 	}
-	if h.head, err = h.agreed(listing.Columns, load.Stats); err != nil {
+	if after.Snapshot != nil {
+		h.head, err = h.withSnapshot(after, load.Stats)
+	} else {
+		h.head, err = h.agreed(listing.Columns, load.Stats)
+	}
+	if err != nil {
 		return after, err
 	}
 	if after.Since == 0 {
@@ -195,6 +205,8 @@ func (l *Ledger) Detach(ctx context.Context, table string, since int64) error {
 		// With no columns, a table that has nothing left is refused, and not taken for empty.
 		if len(h.Attachments) == 0 && !slices.ContainsFunc(h.latest().Loads, func(l Load) bool { return l.Attached == 0 }) {
 			h.head = h.reshaped(nil)
+		} else if h.hasOnlySnapshots(h.Attachments) {
+			h.head, _ = h.shapedBy(h.Attachments) // if they disagree, the columns stay, and their next listing says so
 		}
 		t.advance(h.head)
 		return nil

@@ -93,7 +93,7 @@ func (f folder) read(_ context.Context, name, version string, to io.Writer) erro
 		return err
 	}
 	defer file.Close()
-	if before.Version != version {
+	if before.Version != version && version != Latest {
 		return ErrChanged
 	}
 	if _, err := io.Copy(to, file); err != nil {

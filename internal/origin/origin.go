@@ -17,6 +17,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
@@ -38,8 +39,9 @@ var errStalled = fmt.Errorf("nothing came for %v", stallLimit)
 
 // Config says what may be attached at a site. All its nodes should have the same.
 type Config struct {
-	Folders []string `json:"folders,omitempty"`
-	Stores  []Store  `json:"stores,omitempty"`
+	Folders  []string  `json:"folders,omitempty"`
+	Stores   []Store   `json:"stores,omitempty"`
+	Catalogs []Catalog `json:"catalogs,omitempty"`
 }
 
 // Check names each wrong field. No folder may overlap one of the node's own.
@@ -59,6 +61,11 @@ func (c Config) Check(own ...string) error {
 	for i, store := range c.Stores {
 		if _, err := store.Open(); err != nil {
 			problems = append(problems, fmt.Errorf("attach.stores[%d]: %w", i, err))
+		}
+	}
+	for i, catalog := range c.Catalogs {
+		if err := catalog.check(c.Catalogs[:i]); err != nil {
+			problems = append(problems, fmt.Errorf("attach.catalogs[%d]: %w", i, err))
 		}
 	}
 	return errors.Join(problems...)
@@ -82,8 +89,11 @@ func Clean(location string) (string, error) {
 	if rest, ok := strings.CutPrefix(location, scheme); ok && path.Clean("/"+rest) != "/" {
 		return scheme + path.Clean("/" + rest)[1:], nil
 	}
+	if names := catalogNames(location); len(names) >= 3 && !slices.Contains(names, "") {
+		return location, nil
+	}
 	if !path.IsAbs(location) {
-		return "", fmt.Errorf("%q is no location: write s3://BUCKET/PREFIX, or a folder's absolute path", location)
+		return "", fmt.Errorf("%q is no location: write s3://BUCKET/PREFIX, a folder's absolute path, or %sCATALOG/NAMESPACE/TABLE", location, catalogScheme)
 	}
 	return path.Clean(location), nil
 }
@@ -99,17 +109,26 @@ type File struct {
 type place interface {
 	// list leaves out each file or folder whose own name is hidden.
 	list(ctx context.Context, location string, hidden func(string) bool) ([]File, error)
+	// read takes the version Latest too.
 	read(ctx context.Context, name, version string, to io.Writer) error
+	// These are for the logs of tables, and refuse none. Stat gives ErrChanged if there is no such file.
+	stat(ctx context.Context, name string) (File, error)
+	entries(ctx context.Context, location string) ([]Entry, error)
+	hasLog(ctx context.Context, root string, format tableFormat) (bool, error)
 }
 
 // Places are those that one node may read.
 type Places struct {
-	byTop map[string]place
+	byTop    map[string]place
+	catalogs map[string]*catalogClient
 }
 
 // Open reaches nothing yet, so that a store which is down keeps no node down.
 func Open(c Config) (*Places, error) {
-	p := &Places{map[string]place{}}
+	p := &Places{map[string]place{}, map[string]*catalogClient{}}
+	for _, catalog := range c.Catalogs {
+		p.catalogs[catalog.Name] = catalog.open()
+	}
 	for _, top := range c.Folders {
 		p.byTop[path.Clean(top)] = folder(path.Clean(top))
 	}
@@ -169,17 +188,26 @@ func fetch(ctx context.Context, name, to string, read func(context.Context, io.W
 	if err != nil {
 		return piece.File{}, err
 	}
+	sum := sha256.New()
+	size, err := transfer(ctx, name, io.MultiWriter(file, sum), read)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return piece.File{}, err
+	}
+	return piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: size}, nil
+}
+
+// transfer gives up a read that has stalled.
+func transfer(ctx context.Context, name string, to io.Writer, read func(context.Context, io.Writer) error) (int64, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	sum, moved := sha256.New(), &meter{ctx: ctx, stall: time.AfterFunc(stallLimit, func() { cancel(errStalled) })}
+	moved := &meter{ctx: ctx, stall: time.AfterFunc(stallLimit, func() { cancel(errStalled) })}
 	defer moved.stall.Stop()
-	err = errors.Join(read(ctx, io.MultiWriter(moved, file, sum)), file.Close())
-	if errors.Is(err, ErrChanged) {
-		return piece.File{}, fmt.Errorf("%s %w", name, ErrChanged)
+	if err := read(ctx, io.MultiWriter(moved, to)); errors.Is(err, ErrChanged) {
+		return 0, fmt.Errorf("%s %w", name, ErrChanged)
 	} else if err != nil {
-		return piece.File{}, fmt.Errorf("read %s: %w", name, cmp.Or(context.Cause(ctx), err))
+		return 0, fmt.Errorf("read %s: %w", name, cmp.Or(context.Cause(ctx), err))
 	}
-	return piece.File{Hash: piece.Hash(sum.Sum(nil)), Size: moved.bytes}, nil
+	return moved.bytes, nil
 }
 
 // A meter counts a transfer, and stops it when its context ends.

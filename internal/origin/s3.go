@@ -120,9 +120,11 @@ func (b *Bucket) listBelow(ctx context.Context, location string, hidden func(str
 }
 
 func (b *Bucket) read(ctx context.Context, name, version string, to io.Writer) error {
-	var options minio.GetObjectOptions
-	if err := options.SetMatchETag(version); err != nil {
-		return err
+	options := minio.GetObjectOptions{Checksum: true}
+	if version != Latest {
+		if err := options.SetMatchETag(version); err != nil {
+			return err
+		}
 	}
 	bucket, key := bucketAndKey(name)
 	body, object, _, err := minio.Core{Client: b.client}.GetObject(ctx, bucket, key, options)
@@ -132,10 +134,13 @@ func (b *Bucket) read(ctx context.Context, name, version string, to io.Writer) e
 		return err
 	}
 	defer body.Close()
-	if object.ETag != version { // not every store heeds the condition
+	if object.ETag != version && version != Latest { // not every store heeds the condition
 		return ErrChanged
 	}
-	_, err = io.Copy(to, body)
+	n, err := io.Copy(to, body)
+	if err != nil && n == object.Size { // all the bytes came, and do not have the checksum that the store kept
+		return ErrChanged
+	}
 	return err
 }
 

@@ -27,7 +27,7 @@ func TestAStoreThatStopsInMidAnswerIsGivenUp(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client, err := minio.New("store.invalid", &minio.Options{Region: "here", Transport: stalledStore{}})
 		must(t, err)
-		places := &Places{map[string]place{"s3://logs": &Bucket{client, "s3://logs"}}}
+		places := &Places{byTop: map[string]place{"s3://logs": &Bucket{client, "s3://logs"}}}
 		if _, err := places.List(t.Context(), "s3://logs", func(string) bool { return false }); !errors.Is(err, errStalled) {
 			t.Errorf("a listing gives %v", err)
 		}

@@ -13,20 +13,32 @@ import (
 )
 
 // A Delta, Iceberg or Hudi table is a folder of Parquet files, and a log that says which of them count. Read without the
-// log, the files give deleted rows, and updated ones twice. So braid reads no file that has such a log in any folder
-// above it, and it looks each time that it lists.
+// log, the files give deleted rows, and updated ones twice. So braid takes no file for a plain one that has such a log
+// in any folder above it, and it looks each time that it lists. Package lake reads the logs of the first two.
+
+// A Format is a kind of table.
+type Format string
+
+const (
+	Delta   Format = "Delta"
+	Hudi    Format = "Hudi"
+	Iceberg Format = "Iceberg"
+)
 
 // A tableFormat is known by a folder in the table's root.
 type tableFormat struct {
+	kind         Format
 	name, folder string
 	// file, if the folder's name is too common to go by, matches some name in it.
 	file *regexp.Regexp
 }
 
+// A table may have several logs, of which one is the writers' and the others are copies that lag behind. Delta's UniForm
+// and Apache XTable make such copies. The order is that of the likeliest original.
 var tableFormats = []tableFormat{
-	{"a Delta Lake", "_delta_log", nil},
-	{"a Hudi", ".hoodie", nil},
-	{"an Iceberg", "metadata", regexp.MustCompile(`^(v?\d+[^/]*\.metadata\.json(\.gz)?|version-hint\.text|snap-[^/]*\.avro|[^/]*-m\d+\.avro)$`)},
+	{Hudi, "a Hudi", ".hoodie", nil},
+	{Delta, "a Delta Lake", "_delta_log", nil},
+	{Iceberg, "an Iceberg", "metadata", regexp.MustCompile(`^(v?\d+[^/]*\.metadata\.json(\.gz)?|version-hint\.text|snap-[^/]*\.avro|[^/]*-m\d+\.avro)$`)},
 }
 
 // namesTried bounds the look into a folder that only happens to be called metadata. Nearly all of Iceberg's names match.
@@ -39,8 +51,11 @@ type tableError struct {
 }
 
 func (e tableError) Error() string {
-	return fmt.Sprintf("%s is %s table (it has %s/), whose files also hold deleted and outdated rows; braid cannot read its log, so export its rows to plain Parquet in another folder",
-		e.root, e.format.name, e.format.folder)
+	remedy := fmt.Sprintf("read it by its log with `braid attach TABLE %s`, after `braid detach TABLE` if its files were attached as plain ones", e.root)
+	if e.format.kind == Hudi {
+		remedy = "braid cannot read its log, so export its rows to plain Parquet in another folder"
+	}
+	return fmt.Sprintf("%s is %s table (it has %s/), whose files also hold deleted and outdated rows; %s", e.root, e.format.name, e.format.folder, remedy)
 }
 
 func (e tableError) Unwrap() error { return ErrRefused }

@@ -31,6 +31,8 @@ type Origin struct {
 	InPlace bool `cbor:",omitempty"`
 	// Fixed then has SQL for the partition's columns, by their names in lower case.
 	Fixed map[string]string `cbor:",omitempty"`
+	// Table is set instead if the file is one of an Iceberg or Delta table.
+	Table *TableFile `cbor:",omitempty"`
 }
 
 // InPlace reports whether the split is read where it lies.

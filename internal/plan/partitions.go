@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"braid/internal/kernel"
+	"braid/internal/period"
 	"braid/internal/piece"
 	"braid/internal/plan/rel"
 	"braid/internal/plan/split"
@@ -60,7 +61,9 @@ func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
 		return PartitionAnswer{slices.Concat(q.Partitions, rel.Each(q.StandIns, partitionOf))}
 	}
 	return rel.Each(scans, func(n *rel.Node) []string {
-		passed := append(rel.Each(slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions)), PartitionAsSplit), q.StandIns...)
+		passed := append(rel.Each(slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions)), func(partition string) piece.Split {
+			return withSourceBounds(PartitionAsSplit(partition), n.Table.Columns)
+		}), q.StandIns...)
 		if scan := (&piece.Scan{Columns: n.Table.Columns, Keep: split.Keep(n)}); scan.Keep != "" && len(passed) > 0 {
 			passed = passing(passed, questionOf(scan).judge(d.ask, passed))
 		}
@@ -78,6 +81,22 @@ func PartitionAsSplit(partition string) piece.Split {
 		}
 		if value != "NULL" && value != "__HIVE_DEFAULT_PARTITION__" {
 			s.Stats = append(s.Stats, piece.Stats{Column: column, Min: value, Max: value})
+		}
+	}
+	return s
+}
+
+// withSourceBounds reads a term of Iceberg's hidden partitioning, such as ts_day=2027-01-04. No filter
+// can name that, since the table has no such column. It says that ts lies within that day, in UTC.
+func withSourceBounds(s piece.Split, columns []piece.Column) piece.Split {
+	has := func(name string) bool {
+		return slices.ContainsFunc(columns, func(c piece.Column) bool { return syntax.Fold(c.Name) == syntax.Fold(name) })
+	}
+	for i, term := range s.Stats {
+		source := term.Column[:max(0, strings.LastIndex(term.Column, "_"))]
+		if p, dated := period.Parse(term.Column + "=" + term.Min); dated && !has(term.Column) && has(source) {
+			const layout = "2006-01-02 15:04:05.999999-07"
+			s.Stats[i] = piece.Stats{Column: source, Min: p.Start.Format(layout), Max: p.End.Add(-time.Microsecond).Format(layout)}
 		}
 	}
 	return s

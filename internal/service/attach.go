@@ -40,7 +40,7 @@ func (s *Service) Attach(ctx context.Context, req *api.AttachRequest) (*api.Atta
 	if err := text.Check(); err != nil {
 		return nil, invalid("%v", err)
 	}
-	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types, Text: text}
+	wanted := &ledger.Attachment{Site: s.site, Location: location, Types: req.Types, Text: text, TrustNewest: req.TrustNewest}
 	answer, err := attach.Ask(ctx, s.Mesh, s.site, attach.Question{Table: req.Table, New: wanted, Append: req.Append, Ticket: req.Ticket})
 	if err != nil || answer.Ticket != 0 {
 		return &api.AttachResponse{Ticket: answer.Ticket, Doing: answer.Why}, err

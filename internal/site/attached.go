@@ -2,12 +2,15 @@ package site
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"braid/internal/kernel"
+	"braid/internal/lake"
 	"braid/internal/origin"
 	"braid/internal/piece"
 )
@@ -19,9 +22,14 @@ func (w *Worker) fetchInPlace(ctx context.Context, splits []piece.Split, dir str
 	files := make([]kernel.Plain, len(splits))
 	all, ctx := errgroup.WithContext(ctx)
 	all.SetLimit(fetches)
+	fetchOnce := w.deletesFetcher(ctx, dir)
 	for i, split := range splits {
 		files[i] = kernel.Plain{Path: filepath.Join(dir, fmt.Sprint("attached-", i)), Fixed: split.Origin.Fixed}
-		all.Go(func() error {
+		all.Go(func() (err error) {
+			if split.Origin.Table != nil {
+				files[i].Table, err = w.fetchTableFile(ctx, split, files[i].Path, fetchOnce)
+				return err
+			}
 			got, err := w.places.Fetch(ctx, split.Origin.Name, split.Origin.Version, files[i].Path)
 			if err == nil && got != split.File {
 				err = fmt.Errorf("%s %w", split.Origin.Name, origin.ErrChanged)
@@ -30,4 +38,45 @@ func (w *Worker) fetchInPlace(ctx context.Context, splits []piece.Split, dir str
 		})
 	}
 	return files, all.Wait()
+}
+
+// fetchTableFile copies a data file of an Iceberg or Delta table, and what says which of its rows are deleted. No hash of
+// these is known. They are held to the versions that were pinned, to the store's checksum if it keeps one, and to
+// what the table's log says of them: the size and the count of rows (journal/table-formats.md).
+func (w *Worker) fetchTableFile(ctx context.Context, split piece.Split, to string, fetchOnce func(piece.Deletes) (string, error)) (*kernel.TableFile, error) {
+	file := &kernel.TableFile{Name: split.Origin.Name, TableFile: *split.Origin.Table}
+	got, err := w.places.Fetch(ctx, file.Name, split.Origin.Version, to)
+	if err == nil && got.Size != split.Size {
+		err = fmt.Errorf("%s %w", file.Name, origin.ErrChanged)
+	}
+	for i := 0; i < len(file.Deletes) && err == nil; i++ {
+		deletes, local := file.Deletes[i], ""
+		if deletes.Name != "" {
+			local, err = fetchOnce(deletes)
+		}
+		if places := fmt.Sprint(to, "-deleted-", i); err == nil && deletes.Path == "" {
+			if err, local = lake.WriteVector(deletes, local, places), places; err != nil {
+				return nil, fmt.Errorf("the deletion vector of %s %w", file.Name, err)
+			}
+		}
+		file.Deleted = append(file.Deleted, local)
+	}
+	if errors.Is(err, origin.ErrChanged) {
+		err = fmt.Errorf("%w (it may have been vacuumed, or its snapshot expired; if it was restored or touched, first repeat `braid attach` at its site)", err)
+	}
+	return file, err
+}
+
+// deletesFetcher returns a function that gives a local copy of a file of deletes. Many data files may share one.
+func (w *Worker) deletesFetcher(ctx context.Context, dir string) func(piece.Deletes) (string, error) {
+	var begun sync.Map
+	return func(deletes piece.Deletes) (string, error) {
+		id := piece.Name(deletes.Name, deletes.Version)
+		local := filepath.Join(dir, fmt.Sprintf("deletes-%x", id[:]))
+		fetch, _ := begun.LoadOrStore(id, sync.OnceValue(func() error {
+			_, err := w.places.Fetch(ctx, deletes.Name, deletes.Version, local)
+			return err
+		}))
+		return local, fetch.(func() error)()
+	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"braid/internal/crash"
 	"braid/internal/kernel"
+	"braid/internal/lake"
 	"braid/internal/lead"
 	"braid/internal/origin"
 	"braid/internal/piece"
@@ -74,7 +75,7 @@ func faultOf(err error) lead.Fault {
 		return lead.Lost
 	case errors.Is(err, kernel.ErrEvicted):
 		return lead.Evicted
-	case class == kernel.Query, errors.As(err, new(overLimit)), errors.Is(err, errUnlike), errors.Is(err, origin.ErrChanged):
+	case class == kernel.Query, errors.As(err, new(overLimit)), errors.Is(err, errUnlike), errors.Is(err, origin.ErrChanged), errors.Is(err, lake.ErrDamaged):
 		return lead.Refused
 	case class == kernel.Disk, errors.Is(err, store.ErrFull):
 		return lead.Full

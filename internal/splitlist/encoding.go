@@ -24,6 +24,8 @@ type table struct {
 	Origins []*piece.Origin `cbor:",omitempty"`
 	// Homes is empty unless some split has one.
 	Homes []uint32 `cbor:",omitempty"`
+	// Schema is that of all the origins that are files of an Iceberg or Delta table, and is left out of each.
+	Schema *piece.Schema `cbor:",omitempty"`
 
 	places map[string]int // of Partitions, while it is built
 }
@@ -41,7 +43,14 @@ func (t *table) add(splits []piece.Split) {
 			t.Partitions = append(t.Partitions, s.Partition)
 		}
 		if s.Origin != nil || len(t.Origins) > 0 {
-			t.Origins = append(append(t.Origins, make([]*piece.Origin, len(t.Sizes)-len(t.Origins))...), s.Origin)
+			t.Origins = append(append(t.Origins, make([]*piece.Origin, len(t.Sizes)-len(t.Origins))...), s.Origin.WithSchema(nil))
+		}
+		if s.Origin != nil && s.Origin.Table != nil {
+			schema := s.Origin.Table.Schema
+			if t.Schema != nil && t.Schema.Version != schema.Version {
+				panic(fmt.Sprintf("one list has splits of the schemas %v and %v", t.Schema.Version, schema.Version))
+			}
+			t.Schema = schema
 		}
 		if s.Home != 0 || len(t.Homes) > 0 {
 			t.Homes = append(append(t.Homes, make([]uint32, len(t.Sizes)-len(t.Homes))...), s.Home)
@@ -56,6 +65,9 @@ func (t *table) check() error {
 		slices.ContainsFunc(t.In, func(i int) bool { return i < 0 || i >= len(t.Partitions) }) {
 		return fmt.Errorf("%w: its fields do not each have %d entries", ErrMalformed, n)
 	}
+	if t.Schema == nil && slices.ContainsFunc(t.Origins, func(o *piece.Origin) bool { return o != nil && o.Table != nil }) {
+		return fmt.Errorf("%w: it has files of a table, and no schema", ErrMalformed)
+	}
 	return nil
 }
 
@@ -64,7 +76,7 @@ func (t *table) splits(from, to int) []piece.Split {
 	for i := from; i < to; i++ {
 		s := piece.Split{File: piece.File{Hash: piece.Hash(t.Hashes[i*hashSize:]), Size: t.Sizes[i]}, Rows: t.Rows[i], Partition: t.Partitions[t.In[i]]}
 		if len(t.Origins) > 0 {
-			s.Origin = t.Origins[i]
+			s.Origin = t.Origins[i].WithSchema(t.Schema)
 		}
 		if len(t.Homes) > 0 {
 			s.Home = t.Homes[i]

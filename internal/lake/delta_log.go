@@ -1,0 +1,271 @@
+package lake
+
+// This file replays a Delta table's log, as github.com/delta-io/delta/blob/master/PROTOCOL.md says: the newest
+// checkpoint that is whole, and every commit after it. A file counts if the last action that names it adds it.
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/url"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"braid/internal/origin"
+	"braid/internal/piece"
+)
+
+// logFilesAtOnce is how many commits or manifests are fetched at a time. Each is a few megabytes at most.
+const logFilesAtOnce = 8
+
+// An action is one line of a commit, or one row of a checkpoint. Readers may ignore the other kinds.
+type action struct {
+	Add, Remove, Sidecar *fileAction
+	MetaData             *deltaMetadata
+	Protocol             *protocol
+}
+
+type fileAction struct {
+	Path            string
+	PartitionValues map[string]*string
+	Size            int64
+	Stats           string
+	StatsParsed     json.RawMessage `json:"stats_parsed"`
+	DeletionVector  *vectorDescriptor
+}
+
+type vectorDescriptor struct {
+	StorageType, PathOrInlineDv      string
+	Offset, SizeInBytes, Cardinality int64
+}
+
+// A deltaLog is the files that make up one version.
+type deltaLog struct {
+	Reader
+	location   string
+	version    int64
+	checkpoint []string
+	commits    [][]action // those after the checkpoint, the newest first
+}
+
+func (r Reader) openDelta(ctx context.Context, location string) (*Snapshot, error) {
+	l := &deltaLog{Reader: r, location: location}
+	commits, err := l.list(ctx)
+	if err == nil {
+		err = l.readCommits(ctx, commits)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var last action
+	note := func(a action) error {
+		last.MetaData, last.Protocol = cmp.Or(last.MetaData, a.MetaData), cmp.Or(last.Protocol, a.Protocol)
+		return nil
+	}
+	for _, a := range slices.Concat(l.commits...) {
+		_ = note(a)
+	}
+	for i := 0; i < len(l.checkpoint) && (last.MetaData == nil || last.Protocol == nil); i++ {
+		if err := l.readCheckpoint(ctx, l.checkpoint[i], []string{"metaData", "protocol"}, note); err != nil {
+			return nil, err
+		}
+	}
+	if last.MetaData == nil || last.Protocol == nil {
+		return nil, fmt.Errorf("version %d of %s has no schema or no protocol, so its log is damaged", l.version, location)
+	}
+	table, err := newDeltaTable(location, *last.Protocol, *last.MetaData)
+	if err != nil {
+		return nil, err
+	}
+	// A table may be removed, and made again up to the same version.
+	head, err := r.Places.Stat(ctx, slices.Concat(commits, l.checkpoint)[0])
+	return &Snapshot{
+		Table: last.MetaData.ID, Name: fmt.Sprint("version ", l.version), ID: piece.Name(head, table.schema.Version), Schema: table.schema,
+		Files: func(ctx context.Context, each func(File) error) error { return l.files(ctx, table, each) },
+	}, err
+}
+
+var (
+	commitName = regexp.MustCompile(`^(\d{20})\.json$`)
+	// A checkpoint is one file, or so many parts, or a file with a UUID.
+	checkpointName = regexp.MustCompile(`^(\d{20})\.checkpoint(?:\.\d{10}\.(\d{10})\.parquet|\.parquet|\.[0-9a-fA-F-]{36}\.(?:parquet|json))$`)
+)
+
+// list finds the checkpoint, and returns the commits after it, the newest first. It goes by the
+// folder alone, since _last_checkpoint is only a hint.
+func (l *deltaLog) list(ctx context.Context) (newer []string, err error) {
+	folder := l.location + "/_delta_log"
+	entries, err := l.Places.Entries(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(entries, func(a, b origin.Entry) int { return strings.Compare(a.Name, b.Name) })
+	commits, parts, whole := map[int64]string{}, map[string][]string{}, int64(-1)
+	l.version = -1
+	for _, entry := range entries {
+		name := folder + "/" + entry.Name
+		if found := commitName.FindStringSubmatch(entry.Name); found != nil {
+			l.version, _ = strconv.ParseInt(found[1], 10, 64)
+			commits[l.version] = name
+		} else if found := checkpointName.FindStringSubmatch(entry.Name); found != nil {
+			l.version, _ = strconv.ParseInt(found[1], 10, 64)
+			if count, _ := strconv.Atoi(found[2]); count == 0 {
+				whole, l.checkpoint = l.version, []string{name}
+			} else if key := found[1] + found[2]; len(parts[key])+1 == count {
+				whole, l.checkpoint = l.version, append(parts[key], name)
+			} else {
+				parts[key] = append(parts[key], name)
+			}
+		}
+	}
+	if l.version < 0 {
+		return nil, fmt.Errorf("%s has no commit; if it is on a share, check that that is mounted", folder)
+	}
+	for version := l.version; version > whole; version-- {
+		if commits[version] == "" {
+			return nil, fmt.Errorf("%s lacks version %d, and has no later checkpoint", folder, version)
+		}
+		newer = append(newer, commits[version])
+	}
+	return newer, nil
+}
+
+func (l *deltaLog) readCommits(ctx context.Context, names []string) error {
+	l.commits = make([][]action, len(names))
+	all, ctx := errgroup.WithContext(ctx)
+	all.SetLimit(logFilesAtOnce)
+	for i, name := range names {
+		all.Go(func() error {
+			data, err := l.Places.Read(ctx, name)
+			if err != nil {
+				return err
+			}
+			err = readActions(name, bytes.NewReader(data), func(a action) error {
+				l.commits[i] = append(l.commits[i], a)
+				return nil
+			})
+			if err == nil && len(l.commits[i]) == 0 {
+				err = fmt.Errorf("%s is empty, so it is damaged or is still being written", name)
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+func readActions(name string, lines io.Reader, each func(action) error) error {
+	for decoder := json.NewDecoder(lines); ; {
+		var a action
+		if err := decoder.Decode(&a); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read %s: %w", name, err)
+		}
+		if err := each(a); err != nil {
+			return err
+		}
+	}
+}
+
+// readCheckpoint gives at least the actions of the named kinds that one file has.
+func (l *deltaLog) readCheckpoint(ctx context.Context, name string, kinds []string, each func(action) error) error {
+	local := filepath.Join(l.Dir, "checkpoint")
+	if _, err := l.Places.Fetch(ctx, name, origin.Latest, local); err != nil {
+		return err
+	}
+	if path.Ext(name) != ".json" {
+		if err := l.Pool.Transcribe(ctx, local, local+".json", kinds); err != nil {
+			return fmt.Errorf("read %s: %v", name, err) // without its class, since it may be half written
+		}
+		local += ".json"
+	}
+	lines, err := os.Open(local)
+	if err != nil {
+		return err
+	}
+	defer lines.Close()
+	return readActions(name, bufio.NewReader(lines), each)
+}
+
+// files goes from the newest action to the oldest, so that it remembers only those of the commits.
+func (l *deltaLog) files(ctx context.Context, table *deltaTable, each func(File) error) error {
+	type key struct {
+		name, vector string
+		offset       int64
+	}
+	keyOf := func(a *fileAction) (key, error) {
+		name, err := resolve(l.location, l.location, a.Path)
+		vector := cmp.Or(a.DeletionVector, new(vectorDescriptor))
+		return key{name, vector.StorageType + vector.PathOrInlineDv, vector.Offset}, err
+	}
+	settled := map[key]bool{}
+	add := func(a action) error {
+		if a.Add == nil {
+			return nil
+		}
+		k, err := keyOf(a.Add)
+		if err != nil || settled[k] {
+			return err
+		}
+		file, err := table.file(k.name, a.Add)
+		if err != nil || file.Rows == 0 {
+			return err
+		}
+		return each(file)
+	}
+	for _, commit := range l.commits {
+		named := map[key]bool{} // the actions of one commit have no order
+		for _, a := range commit {
+			if file := cmp.Or(a.Add, a.Remove); file != nil {
+				k, err := keyOf(file)
+				if named[k] = true; err != nil {
+					return err
+				}
+			}
+			if err := add(a); err != nil {
+				return err
+			}
+		}
+		maps.Copy(settled, named)
+	}
+	for parts := slices.Clone(l.checkpoint); len(parts) > 0; parts = parts[1:] {
+		if err := l.readCheckpoint(ctx, parts[0], []string{"add", "sidecar"}, func(a action) error {
+			if a.Sidecar == nil {
+				return add(a)
+			}
+			name, err := resolve(l.location, l.location+"/_delta_log/_sidecars", a.Sidecar.Path)
+			parts = append(parts, name)
+			return err
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var absolute = regexp.MustCompile(`^(/|[A-Za-z][A-Za-z0-9+.-]*:/)`)
+
+// resolve reads a URI of the log, which may be relative to a folder.
+func resolve(location, folder, uri string) (string, error) {
+	plain, err := url.PathUnescape(uri)
+	if err != nil {
+		return "", fmt.Errorf("the log of %s is damaged: %w", location, err)
+	}
+	if !absolute.MatchString(uri) {
+		plain = folder + "/" + plain
+	}
+	return nameOf(location, plain)
+}

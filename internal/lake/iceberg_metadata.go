@@ -1,0 +1,233 @@
+package lake
+
+// This file finds an Iceberg table's present metadata, and reads its schema (iceberg.apache.org/spec).
+
+import (
+	"bytes"
+	"cmp"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/apache/iceberg-go"
+
+	"braid/internal/origin"
+	"braid/internal/piece"
+)
+
+const newestFormat = 3
+
+type icebergMetadata struct {
+	FormatVersion int    `json:"format-version"`
+	UUID          string `json:"table-uuid"`
+	Location      string
+	Properties    map[string]string
+
+	SchemaID *int `json:"current-schema-id"`
+	Schemas  []json.RawMessage
+	Specs    []partitionSpec `json:"partition-specs"`
+	// Version 1 may have only these.
+	Schema json.RawMessage
+	Spec   []partitionField `json:"partition-spec"`
+
+	SnapshotID *int64 `json:"current-snapshot-id"`
+	Snapshots  []icebergSnapshot
+}
+
+type icebergSnapshot struct {
+	ID           int64  `json:"snapshot-id"`
+	ManifestList string `json:"manifest-list"`
+	KeyID        string `json:"key-id"`
+}
+
+type partitionSpec struct {
+	ID     int32 `json:"spec-id"`
+	Fields []partitionField
+}
+
+type partitionField struct {
+	ID        int `json:"field-id"`
+	Source    int `json:"source-id"`
+	Transform string
+}
+
+func (r Reader) openIceberg(ctx context.Context, location string) (*Snapshot, error) {
+	m, err := r.findMetadata(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	t := &icebergTable{Reader: r, location: location, specs: m.Specs}
+	if t.schema, err = m.schema(location); err != nil {
+		return nil, err
+	}
+	if len(t.specs) == 0 {
+		t.specs = []partitionSpec{{Fields: m.Spec}}
+	}
+	snapshot := &Snapshot{Table: m.UUID, Name: "no snapshot", Schema: t.schema, Files: t.files}
+	if m.SnapshotID != nil && *m.SnapshotID != -1 {
+		switch i := slices.IndexFunc(m.Snapshots, func(s icebergSnapshot) bool { return s.ID == *m.SnapshotID }); {
+		case i < 0:
+			return nil, fmt.Errorf("the metadata of %s is damaged: it lacks its present snapshot, %d", location, *m.SnapshotID)
+		case m.Snapshots[i].KeyID != "":
+			return nil, unimplemented(location, "encryption", "")
+		case m.Snapshots[i].ManifestList == "":
+			return nil, unimplemented(location, "a snapshot without a manifest list", "commit to it once more")
+		default:
+			t.manifestList, snapshot.Name = m.Snapshots[i].ManifestList, fmt.Sprint("snapshot ", *m.SnapshotID)
+		}
+	}
+	snapshot.ID = piece.Name(t.manifestList, t.schema.Version)
+	return snapshot, nil
+}
+
+func (r Reader) findMetadata(ctx context.Context, location string) (*icebergMetadata, error) {
+	if !origin.InCatalog(location) {
+		return r.metadataIn(ctx, location)
+	}
+	data, err := r.Places.LoadTable(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	return parseMetadata(location, data)
+}
+
+// metadataName matches the two ways to number metadata files: v3, and 00003-UUID.
+var metadataName = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[^.]*)(?:\.gz)?\.metadata\.json(?:\.gz)?$`)
+
+// metadataIn reads the metadata file with the highest number.
+//
+// That is sure only for a table without a catalog. There a writer commits by giving its file the next name, vN, which only
+// one can do. With a catalog, a writer first writes its file under a name of its own, and then asks the catalog to point to
+// it. If that fails, the file may stay, and nothing in the folder shows that its rows were never committed.
+func (r Reader) metadataIn(ctx context.Context, location string) (*icebergMetadata, error) {
+	folder := location + "/metadata"
+	entries, err := r.Places.Entries(ctx, folder)
+	if err != nil {
+		return nil, err
+	}
+	entries = slices.DeleteFunc(entries, func(e origin.Entry) bool { return !metadataName.MatchString(e.Name) })
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("%s has no metadata file; if it is on a share, check that that is mounted", folder)
+	}
+	const byCatalog = "attach it through its REST catalog, as iceberg://CATALOG/NAMESPACE/TABLE"
+	if !r.TrustNewest && slices.ContainsFunc(entries, func(e origin.Entry) bool { return e.Name[0] != 'v' }) {
+		return nil, fmt.Errorf("%s %w without its catalog, which alone knows whether the newest metadata file is a commit or a failed try at one; "+
+			"%s, or accept that risk with --trust-newest", location, origin.ErrRefused, byCatalog)
+	}
+	number := func(e origin.Entry) int {
+		found := metadataName.FindStringSubmatch(e.Name)
+		n, _ := strconv.Atoi(found[1] + found[2])
+		return n
+	}
+	slices.SortFunc(entries, func(a, b origin.Entry) int { return cmp.Compare(number(b), number(a)) })
+	highest, latest := entries[0], slices.MaxFunc(entries, func(a, b origin.Entry) int { return a.Written.Compare(b.Written) })
+	if i := slices.IndexFunc(entries[1:], func(e origin.Entry) bool {
+		return number(e) == number(highest) || (e.Name[0] == 'v') != (highest.Name[0] == 'v')
+	}); i >= 0 {
+		return nil, fmt.Errorf("either of %s and %s in %s may be the table's present state; remove the one that is not, or %s", highest.Name, entries[1+i].Name, folder, byCatalog)
+	}
+	m, err := r.readMetadata(ctx, folder+"/"+highest.Name)
+	if err != nil {
+		return nil, err
+	}
+	if latest != highest { // as when a table was dropped, and another made in its folder
+		if other, err := r.readMetadata(ctx, folder+"/"+latest.Name); err != nil {
+			return nil, err
+		} else if other.UUID != m.UUID {
+			return nil, fmt.Errorf("%s %w: %s and %s are of different tables; remove the files of the one that was dropped, or %s", folder, origin.ErrRefused, highest.Name, latest.Name, byCatalog)
+		}
+	}
+	if home, err := nameOf(location, m.Location); err != nil || home != location {
+		return nil, fmt.Errorf("%s %w: its metadata names the files of %s, since Iceberg's paths are absolute; attach that, or rewrite the copy's paths", location, origin.ErrRefused, m.Location)
+	}
+	return m, nil
+}
+
+func (r Reader) readMetadata(ctx context.Context, name string) (*icebergMetadata, error) {
+	data, err := r.Places.Read(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if packed, err := gzip.NewReader(bytes.NewReader(data)); err == nil {
+		if data, err = io.ReadAll(packed); err != nil {
+			return nil, fmt.Errorf("read %s: %w", name, err)
+		}
+	}
+	return parseMetadata(name, data)
+}
+
+func parseMetadata(name string, data []byte) (*icebergMetadata, error) {
+	m := new(icebergMetadata)
+	if err := json.Unmarshal(data, m); err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	if m.FormatVersion < 1 || m.FormatVersion > newestFormat {
+		return nil, unimplemented(name, fmt.Sprint("Iceberg's format version ", m.FormatVersion), "")
+	}
+	return m, nil
+}
+
+// schema is the table's present one, which may be newer than its snapshot. Older ones may have types that are unknown here.
+func (m *icebergMetadata) schema(location string) (*piece.Schema, error) {
+	text := m.Schema
+	for _, each := range m.Schemas {
+		var head struct {
+			ID int `json:"schema-id"`
+		}
+		if json.Unmarshal(each, &head) == nil && m.SchemaID != nil && head.ID == *m.SchemaID {
+			text = each
+		}
+	}
+	var present iceberg.Schema
+	if err := json.Unmarshal(text, &present); err != nil {
+		return nil, unimplemented(location, fmt.Sprintf("a kind of schema (%v)", err), "")
+	}
+	var mapping iceberg.NameMapping
+	if err := json.Unmarshal([]byte(cmp.Or(m.Properties["schema.name-mapping.default"], "[]")), &mapping); err != nil {
+		return nil, fmt.Errorf("read the name mapping of %s: %w", location, err)
+	}
+	fields, err := icebergFields(location, present.Fields(), mapping)
+	if err != nil {
+		return nil, err
+	}
+	return newSchema(location, true, fields)
+}
+
+var icebergTypes = map[string]string{
+	"boolean": "BOOLEAN", "int": "INTEGER", "long": "BIGINT", "float": "FLOAT", "double": "DOUBLE", "date": "DATE", "time": "TIME",
+	"timestamp": "TIMESTAMP", "timestamptz": withZone, "timestamp_ns": "TIMESTAMP_NS", "string": "VARCHAR", "uuid": "UUID", "binary": "BLOB",
+	"struct": piece.StructField, "list": piece.ListField, "map": piece.MapField,
+}
+
+func icebergFields(location string, all []iceberg.NestedField, mapping []iceberg.MappedField) (fields []piece.Field, err error) {
+	for _, from := range all {
+		f := piece.Field{Name: from.Name, ID: from.ID, Type: icebergTypes[from.Type.Type()]}
+		var mapped iceberg.MappedField
+		if i := slices.IndexFunc(mapping, func(m iceberg.MappedField) bool { return m.FieldID != nil && *m.FieldID == from.ID }); i >= 0 {
+			mapped, f.Stored = mapping[i], mapping[i].Names
+		}
+		switch typ := from.Type.(type) {
+		case iceberg.DecimalType:
+			f.Type = fmt.Sprintf("DECIMAL(%d,%d)", typ.Precision(), typ.Scale())
+		case iceberg.FixedType:
+			f.Type = "BLOB"
+		case iceberg.NestedType:
+			f.Fields, err = icebergFields(location, typ.Fields(), mapped.Fields)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case f.Type == "":
+			return nil, unimplemented(location, fmt.Sprintf("the type %s (in %q)", from.Type, from.Name), "")
+		case from.InitialDefault != nil:
+			return nil, unimplemented(location, fmt.Sprintf("an initial default (for %q)", from.Name), "")
+		}
+		fields = append(fields, f)
+	}
+	return fields, nil
+}

@@ -1,0 +1,124 @@
+// Package lake reads the log of an Iceberg or Delta table, and tells which files its present snapshot has.
+//
+// It opens no data file. For each it gives what a map needs to read it (piece.TableFile), a name for its
+// partition, and the statistics that the log has. Jobs skip files by those, so a bound is passed on only where it
+// is sure to hold, and is widened where writers round it. What this package does not implement, it refuses by name
+// with an origin.ErrRefused. Any other error may pass, as when a writer removes a file of the log while it is read.
+//
+// Files are reached only through origin.Places, so a log can name none that the node does not allow.
+// journal/table-formats.md has the choices.
+package lake
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"braid/internal/kernel"
+	"braid/internal/origin"
+	"braid/internal/piece"
+)
+
+// A Reader reads the logs of tables.
+type Reader struct {
+	Places *origin.Places
+	Pool   *kernel.Pool
+	// Dir is an empty folder for it to use, until the last snapshot's files have been listed.
+	Dir string
+	// TrustNewest allows an Iceberg table whose commits a catalog decides to be read without that catalog.
+	TrustNewest bool
+}
+
+// A Snapshot is one state of a table.
+type Snapshot struct {
+	// Table is the ID that the table has been given by its writers.
+	Table string
+	// Name is what they call the snapshot, such as "version 12".
+	Name string
+	// ID differs between snapshots with other files, or another schema.
+	ID     piece.ID
+	Schema *piece.Schema
+	// Files calls back with each data file that has rows, until that gives an error.
+	Files func(ctx context.Context, each func(File) error) error
+}
+
+// A File is a data file of a snapshot. Its deletes have no versions.
+type File struct {
+	Name string
+	Size int64
+	piece.TableFile
+	// Partition is named as a Hive folder would be.
+	Partition string
+	// Stats are of all the rows that the file has. Deleting some leaves them true of the rest.
+	Stats []piece.Stats
+}
+
+// bytesPerRow is a guess for a file whose rows were not counted. It only sizes tasks and plans.
+const bytesPerRow = 32
+
+// EstimatedRows is the number that the file's Stats go with.
+func (f File) EstimatedRows() int64 {
+	if f.Rows < 0 {
+		return 1 + f.Size/bytesPerRow
+	}
+	return f.Rows
+}
+
+// Open reads which snapshot is the present one.
+func (r Reader) Open(ctx context.Context, format origin.Format, location string) (*Snapshot, error) {
+	switch format {
+	case origin.Delta:
+		return r.openDelta(ctx, location)
+	case origin.Iceberg:
+		return r.openIceberg(ctx, location)
+	}
+	return nil, unimplemented(location, "the format "+string(format), "")
+}
+
+func unimplemented(location, feature, remedy string) error {
+	if remedy != "" {
+		remedy = "; " + remedy
+	}
+	return fmt.Errorf("%s %w: it uses %s, which braid does not implement%s", location, origin.ErrRefused, feature, remedy)
+}
+
+// nameOf turns a URI, whose escapes have been undone, into the name that package origin has for the file.
+func nameOf(location, uri string) (string, error) {
+	scheme, rest, found := strings.Cut(uri, ":")
+	switch {
+	case !found || strings.Contains(scheme, "/"):
+		rest = uri
+	case scheme == "s3", scheme == "s3a", scheme == "s3n":
+		rest = "s3:" + rest
+	case scheme != "file" || strings.HasPrefix(rest, "//") && !strings.HasPrefix(rest, "///"):
+		return "", unimplemented(location, "a file system other than S3 or a mounted one ("+uri+")", "")
+	}
+	name, err := origin.Clean(rest)
+	if err != nil {
+		return "", unimplemented(location, "a relative path ("+uri+")", "")
+	}
+	return name, nil
+}
+
+func newSchema(location string, byID bool, fields []piece.Field) (*piece.Schema, error) {
+	return &piece.Schema{Version: piece.Name(byID, fields), ByID: byID, Fields: fields}, checkNames(location, "the table", fields)
+}
+
+// checkNames refuses what DuckDB has no type for.
+func checkNames(location, within string, fields []piece.Field) error {
+	if len(fields) == 0 {
+		return unimplemented(location, "a struct without fields ("+within+")", "")
+	}
+	seen := map[string]bool{}
+	for _, f := range fields {
+		if seen[strings.ToLower(f.Name)] {
+			return unimplemented(location, fmt.Sprintf("names that differ only in case (%q in %s)", f.Name, within), "rename one")
+		}
+		if seen[strings.ToLower(f.Name)] = true; f.Type == piece.StructField || len(f.Fields) > 0 {
+			if err := checkNames(location, f.Name, f.Fields); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package ledger
+
+// This file gives a table the columns of the Iceberg and Delta tables that are attached to it.
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"braid/internal/piece"
+)
+
+// A Snapshot is what an attachment's last listing found of an Iceberg or Delta table.
+type Snapshot struct {
+	// ID stays the same for as long as the files and the schema do.
+	ID piece.ID
+	// Table is the ID that its writers have given it.
+	Table   string
+	Columns []piece.Column
+}
+
+// withSnapshot is the head once a site's table has the snapshot of its attachment.
+//
+// Loads only ever add columns and widen them. But such a table also renames and drops them, and a query that still uses
+// the old name must fail, as it does in the table's own engines, and not read NULLs. So if all rows come from snapshots,
+// the columns are made anew from theirs. Otherwise nothing says which of the old ones the other rows need, and all stay.
+func (h history) withSnapshot(at Attachment, stats []piece.Stats) (head, error) {
+	all := append(h.without(func(a Attachment) bool { return a.Site == at.Site }).Attachments, at)
+	if err := refuseTwice(h.Name, at, all); err != nil {
+		return h.head, err
+	}
+	if h.hasOnlySnapshots(all) {
+		return h.shapedBy(all)
+	}
+	agreed, err := h.agreed(at.Snapshot.Columns, stats)
+	if err != nil {
+		return agreed, err
+	}
+	return agreed, refuseRounding(at, agreed.Shapes[len(agreed.Shapes)-1].Columns)
+}
+
+func (h history) hasOnlySnapshots(all []Attachment) bool {
+	now := h.latest()
+	return len(all) > 0 && !slices.ContainsFunc(all, func(a Attachment) bool { return a.Snapshot == nil }) &&
+		!slices.ContainsFunc(slices.Concat(now.Loads, now.Replaced), func(l Load) bool { return !l.isAttached() })
+}
+
+// shapedBy goes by the order of the sites' names, so that the columns' order does not depend on which was listed last.
+func (h history) shapedBy(all []Attachment) (head, error) {
+	columns, err := columnsOfSnapshots(slices.SortedFunc(slices.Values(all), func(a, b Attachment) int { return cmp.Compare(a.Site, b.Site) }))
+	if err != nil || slices.Equal(columns, h.latest().Columns) {
+		return h.head, err
+	}
+	return h.reshaped(columns), nil
+}
+
+func columnsOfSnapshots(all []Attachment) (columns []piece.Column, err error) {
+	for _, a := range all {
+		for _, c := range a.Snapshot.Columns {
+			if _, err := Agree(columns, []piece.Column{c}); err != nil {
+				return nil, fmt.Errorf("%w: column %q is %s at %s, and has a type at another site that cannot hold that; "+
+					"change one of them, then detach the table at those sites and attach it again", ErrInvalid, c.Name, c.Type, a.Site)
+			}
+		}
+		columns, _ = Agree(columns, a.Snapshot.Columns)
+	}
+	for _, a := range all {
+		if err := refuseRounding(a, columns); err != nil {
+			return nil, err
+		}
+	}
+	return columns, nil
+}
+
+// refuseRounding is CheckWidening for a snapshot, whose statistics may be missing.
+func refuseRounding(at Attachment, table []piece.Column) error {
+	const doubleDigits = 15
+	for _, c := range at.Snapshot.Columns {
+		i := slices.IndexFunc(table, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) })
+		if whole, scale, exact := digitsOf(c.Type); exact && whole+scale > doubleDigits && table[i].Type == "DOUBLE" {
+			return fmt.Errorf("%w: column %q is %s at %s and DOUBLE elsewhere, which would round it; give it one type", ErrInvalid, c.Name, c.Type, at.Site)
+		}
+	}
+	return nil
+}
+
+// refuseTwice finds two sites that read one table, as they can from a store or a catalog that both reach.
+func refuseTwice(table string, at Attachment, all []Attachment) error {
+	for _, other := range all {
+		if other.Site != at.Site && other.Snapshot != nil && other.Snapshot.Table == at.Snapshot.Table && at.Snapshot.Table != "" && !at.Append && !other.Append {
+			return fmt.Errorf("%w: %s has the same table ID as %s, which %s has attached to table %s.\n"+
+				"  If it is that table, or a replica: attach it at one site only.\n"+
+				"  If it began as a copy, and its rows are its own: run `braid attach` at %s with --append", ErrInvalid, at.Location, other.Location, other.Site, table, at.Site)
+		}
+	}
+	return nil
+}
+
+// ColumnGaps describes each site whose Iceberg or Delta table lacks columns that the table has. That is
+// how it looks when a column has been renamed at some sites only, so that a sum of it misses the others.
+func (t Table) ColumnGaps() (gaps []string) {
+	for _, at := range t.Attachments {
+		var lacked []string
+		for _, c := range t.Columns {
+			if at.Snapshot != nil && !slices.ContainsFunc(at.Snapshot.Columns, func(d piece.Column) bool { return strings.EqualFold(c.Name, d.Name) }) {
+				lacked = append(lacked, c.Name)
+			}
+		}
+		if len(lacked) > 0 {
+			gaps = append(gaps, fmt.Sprintf("the %s table of site %s has no column %s, so its rows have NULL there", at.Format, at.Site, strings.Join(lacked, " or ")))
+		}
+	}
+	return gaps
+}

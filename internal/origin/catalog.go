@@ -1,0 +1,161 @@
+package origin
+
+// This file asks an Iceberg REST catalog for a table. That takes two requests of the protocol. The client
+// in iceberg-go would add 47 MB to the program, and 140 ms to each start of it (journal/table-formats.md).
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+
+	"golang.org/x/oauth2"
+	"golang.org/x/oauth2/clientcredentials"
+)
+
+// A table in a catalog is named iceberg://CATALOG/NAMESPACE/TABLE, with more slashes for a nested namespace.
+const catalogScheme = "iceberg://"
+
+// InCatalog reports whether a location names a table in a catalog.
+func InCatalog(location string) bool { return strings.HasPrefix(location, catalogScheme) }
+
+func catalogNames(location string) []string {
+	if !InCatalog(location) {
+		return nil
+	}
+	return strings.Split(strings.TrimPrefix(location, catalogScheme), "/")
+}
+
+// A Catalog is an Iceberg REST catalog, and the way to reach it. It only says which files a table has. They are
+// read from the stores and folders of the configuration, and never with credentials that the catalog hands out.
+type Catalog struct {
+	// Name stands for it in locations.
+	Name string `json:"name"`
+	// URI is like https://catalog.example.net/api/catalog, without the /v1.
+	URI       string `json:"uri"`
+	Warehouse string `json:"warehouse,omitempty"`
+	// Requests carry the token, or else one that OAuth 2 gives for the client's ID and secret, or else none.
+	Token        string `json:"token,omitempty"`
+	ClientID     string `json:"client_id,omitempty"`
+	ClientSecret string `json:"client_secret,omitempty"`
+	// TokenURI and Scope are by default the catalog's own /v1/oauth/tokens, and "catalog".
+	TokenURI string `json:"token_uri,omitempty"`
+	Scope    string `json:"scope,omitempty"`
+}
+
+func (c Catalog) check(others []Catalog) error {
+	plain := func(uri string) bool { // errors show these, so they may hold no password
+		u, err := url.Parse(uri)
+		return err == nil && (u.Scheme == "https" || u.Scheme == "http") && u.Host != "" && u.User == nil && u.RawQuery == ""
+	}
+	switch {
+	case c.Name == "" || strings.Contains(c.Name, "/") || slices.ContainsFunc(others, func(other Catalog) bool { return other.Name == c.Name }):
+		return errors.New("name: give each catalog one of its own, without a slash")
+	case !plain(c.URI) || c.TokenURI != "" && !plain(c.TokenURI):
+		return errors.New("uri, token_uri: write them like https://catalog.example.net/api, without a user or a query")
+	case (c.ClientID == "") != (c.ClientSecret == "") || c.Token != "" && c.ClientID != "":
+		return errors.New("give either a token, or a client_id and a client_secret")
+	}
+	return nil
+}
+
+type catalogClient struct {
+	Catalog
+	http *http.Client
+}
+
+func (c Catalog) open() *catalogClient {
+	c.URI = strings.TrimSuffix(c.URI, "/")
+	client := &http.Client{Timeout: stallLimit}
+	ctx := context.WithValue(context.Background(), oauth2.HTTPClient, client)
+	if c.Token != "" {
+		client = oauth2.NewClient(ctx, oauth2.StaticTokenSource(&oauth2.Token{AccessToken: c.Token}))
+	} else if c.ClientID != "" {
+		client = (&clientcredentials.Config{
+			ClientID: c.ClientID, ClientSecret: c.ClientSecret, TokenURL: cmp.Or(c.TokenURI, c.URI+"/v1/oauth/tokens"), Scopes: strings.Fields(cmp.Or(c.Scope, "catalog")),
+		}).Client(ctx)
+	}
+	// A redirect would take the token along, to wherever it leads.
+	client.CheckRedirect = func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	return &catalogClient{c, client}
+}
+
+// LoadTable gives the metadata, in JSON, that a catalog has for a table now.
+func (p *Places) LoadTable(ctx context.Context, location string) ([]byte, error) {
+	names := catalogNames(location)
+	if len(names) < 3 || p.catalogs[names[0]] == nil {
+		return nil, fmt.Errorf("%s is in no catalog that this node knows; an operator can add it under `attach.catalogs` in the configuration of the site's nodes", location)
+	}
+	metadata, err := p.catalogs[names[0]].loadTable(ctx, names[1:len(names)-1], names[len(names)-1])
+	if err != nil {
+		return nil, fmt.Errorf("ask for %s: %w", location, err)
+	}
+	return metadata, nil
+}
+
+func (c *catalogClient) loadTable(ctx context.Context, namespace []string, table string) ([]byte, error) {
+	var config struct{ Defaults, Overrides map[string]string }
+	query := ""
+	if c.Warehouse != "" {
+		query = "?warehouse=" + url.QueryEscape(c.Warehouse)
+	}
+	if err := c.get(ctx, "config"+query, &config); err != nil {
+		return nil, err
+	}
+	setting := func(key string) string { return cmp.Or(config.Overrides[key], config.Defaults[key]) }
+	escaped := make([]string, len(namespace))
+	for i, name := range namespace {
+		escaped[i] = url.PathEscape(name)
+	}
+	route := fmt.Sprintf("%s/namespaces/%s/tables/%s?snapshots=refs", setting("prefix"), strings.Join(escaped, cmp.Or(setting("namespace-separator"), "%1F")), url.PathEscape(table))
+	var loaded struct {
+		Metadata     json.RawMessage
+		Config       map[string]string
+		Restrictions map[string]any `json:"read-restrictions"`
+	}
+	switch err := c.get(ctx, strings.TrimPrefix(route, "/"), &loaded); {
+	case err != nil:
+		return nil, err
+	// Both are how a catalog hides rows or columns from a client, which the files would show.
+	case strings.EqualFold(cmp.Or(loaded.Config["scan-planning-mode"], setting("scan-planning-mode")), "server"):
+		return nil, fmt.Errorf("it %w: the catalog demands server-side scan planning, which braid does not implement", ErrRefused)
+	case len(loaded.Restrictions) > 0:
+		return nil, fmt.Errorf("it %w: the catalog sets read restrictions, which braid does not implement", ErrRefused)
+	}
+	return loaded.Metadata, nil
+}
+
+// get leaves all that the server says out of its errors, except the status. They go to other sites, and it may echo a secret.
+func (c *catalogClient) get(ctx context.Context, route string, into any) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, stallLimit, errStalled)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.URI+"/v1/"+route, nil)
+	if err != nil {
+		return err
+	}
+	response, err := c.http.Do(request)
+	if refused, ok := errors.AsType[*oauth2.RetrieveError](err); ok {
+		return fmt.Errorf("the request for a token got %s; check the catalog's client_id, client_secret and scope", statusOf(refused.Response))
+	} else if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	switch {
+	case response.StatusCode != http.StatusOK:
+		return fmt.Errorf("GET %s got %s", request.URL, statusOf(response))
+	case err == nil && json.Unmarshal(body, into) != nil:
+		return fmt.Errorf("GET %s got an answer that is not an Iceberg catalog's", request.URL)
+	}
+	return err
+}
+
+func statusOf(r *http.Response) string {
+	return fmt.Sprint(r.StatusCode, " ", http.StatusText(r.StatusCode))
+}
