@@ -28,6 +28,7 @@ The nodes' disks go under $TMPDIR, which is best in memory, such as /dev/shm.`,
 	flags.IntVar(&o.Loads, "loads", 1, "loads a night, for each of five tables at each site")
 	flags.IntVar(&o.Sources, "sources", 40, "input files in a load")
 	flags.IntVar(&o.Jobs, "jobs", 200, "jobs a night")
+	flags.IntVar(&o.Tonight, "tonight", 200, "jobs that are submitted at once on the last night, for the lead's memory")
 	flags.IntVar(&o.Files, "files", 240_000, "the most stand-in files to store; each takes 12 KB with its copies")
 	flags.IntVar(&o.Sites, "sites", 7, "how many sites")
 	flags.IntVar(&o.Nodes, "nodes", 8, "nodes at the largest site")
@@ -37,6 +38,7 @@ The nodes' disks go under $TMPDIR, which is best in memory, such as /dev/shm.`,
 	flags.DurationVar(&o.Outage, "outage", 2*time.Minute, "how long the largest site is dark; 0 leaves that out")
 	flags.DurationVar(&o.Patience, "patience", 2*time.Minute, "when to give up a job that has not started")
 	flags.StringVar(&o.Logs, "logs", "", "a folder that keeps the nodes' logs")
+	flags.StringVar(&o.Profiles, "profiles", "", "a folder for Go's profiles of the largest site's lead")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if o.Program, err = os.Executable(); err != nil {
 			return err

@@ -6,7 +6,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"io"
 	"net/http"
+	"os"
 	"strconv"
 	"strings"
 
@@ -37,8 +39,7 @@ func (n *Node) NewScraper() (*Scraper, error) {
 // Close ends its connection.
 func (s *Scraper) Close() { s.transport.CloseIdleConnections() }
 
-// Read gives a page's values by their series, such as `braid_site_up{site="oslo"}`.
-func (s *Scraper) Read(ctx context.Context, page string) (map[string]float64, error) {
+func (s *Scraper) get(ctx context.Context, page string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+s.node.Addr+page, nil)
 	if err != nil {
 		return nil, err
@@ -48,11 +49,35 @@ func (s *Scraper) Read(ctx context.Context, page string) (map[string]float64, er
 	if err != nil {
 		return nil, fmt.Errorf("read %s of %s: %w", page, s.node.Name, err)
 	}
-	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
+		response.Body.Close()
 		return nil, fmt.Errorf("read %s of %s: %s", page, s.node.Name, response.Status)
 	}
-	values, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	return response.Body, nil
+}
+
+// Save writes a page, such as one of Go's profiles, to a file.
+func (s *Scraper) Save(ctx context.Context, page, path string) error {
+	body, err := s.get(ctx, page)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	content, err := io.ReadAll(body)
+	if err != nil {
+		return fmt.Errorf("read %s of %s: %w", page, s.node.Name, err)
+	}
+	return os.WriteFile(path, content, 0o644)
+}
+
+// Read gives a page's values by their series, such as `braid_site_up{site="oslo"}`.
+func (s *Scraper) Read(ctx context.Context, page string) (map[string]float64, error) {
+	body, err := s.get(ctx, page)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	values, lines := map[string]float64{}, bufio.NewScanner(body)
 	for lines.Scan() {
 		line := lines.Text()
 		if space := strings.LastIndexByte(line, ' '); space > 0 && line[0] != '#' {

@@ -164,6 +164,23 @@ func (r *run) allocated(ctx context.Context, node *cluster.Node, step func() err
 	return int64(after - before), errors.Join(err, unread)
 }
 
+// profile saves one of a node's Go profiles in the background, if they are wanted.
+func (r *run) profile(ctx context.Context, node *cluster.Node, page, name string) {
+	if r.Profiles == "" {
+		return
+	}
+	r.profiling.Go(func() {
+		scraper, err := node.NewScraper()
+		if err == nil {
+			defer scraper.Close()
+			err = errors.Join(os.MkdirAll(r.Profiles, 0o755), scraper.Save(ctx, "/debug/pprof/"+page, filepath.Join(r.Profiles, name+".pprof")))
+		}
+		if err != nil {
+			r.say("no profile %s: %v", name, err)
+		}
+	})
+}
+
 // peakMemory samples the node's own process, without its tasks and its member of the ledger.
 func peakMemory(node *cluster.Node, step func() error) (peak int64, err error) {
 	done := make(chan error, 1)

@@ -15,6 +15,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -42,6 +43,8 @@ type Options struct {
 	SplitBytes int64
 	// Loads is for each table, site and night, Sources for each load, and Jobs for each night.
 	Loads, Sources, Jobs int
+	// Tonight's jobs are all submitted at once, for the lead's memory.
+	Tonight int
 	// AtOnce jobs are timed together, in each of so many Rounds.
 	AtOnce, Rounds int
 	// Files is the most stand-ins that are stored in all.
@@ -52,6 +55,8 @@ type Options struct {
 	Watch, Outage time.Duration
 	// Patience is when a job that has not started is given up.
 	Patience time.Duration
+	// Profiles, if set, is a folder for Go's profiles of the largest site's lead.
+	Profiles string
 	// Progress is told of each step.
 	Progress io.Writer
 }
@@ -86,8 +91,8 @@ type Report struct {
 	Ageing time.Duration
 	// AllNights is the time until the first task of a job over the largest table had finished.
 	AllNights time.Duration
-	// LeadMemory is the peak with all of a night's jobs submitted at once.
-	LeadMemory int64
+	// AllNightsMemory is the lead's peak meanwhile, and LeadMemory its peak just after, with all of a night's jobs submitted at once.
+	AllNightsMemory, LeadMemory int64
 	// FarLoad is the time of a load at the farthest site beside a hundred elsewhere, and FarLoads that of a hundred there.
 	FarLoad, FarLoads time.Duration
 	// TakeOver is from killing the largest site's lead until a new job's first task there had finished.
@@ -105,12 +110,13 @@ type run struct {
 	began, today time.Time
 	loaded       struct{ loads, splits, files atomic.Int64 }
 	finished     atomic.Int64 // jobs
+	profiling    sync.WaitGroup
 	report       Report
 }
 
 // Run ages a new cluster and measures it. With an error, the report has what was measured before it.
 func Run(ctx context.Context, o Options) (_ Report, err error) {
-	if o.Nights < 2 || o.Sites < 2 || o.Sites > len(sites) || min(o.Nodes, o.OtherNodes) < 2 || min(o.Loads, o.Sources, o.Jobs, o.Files, o.AtOnce, o.Rounds) < 1 || o.Scale <= 0 || o.SplitBytes < 0 {
+	if o.Nights < 2 || o.Sites < 2 || o.Sites > len(sites) || min(o.Nodes, o.OtherNodes) < 2 || min(o.Loads, o.Sources, o.Jobs, o.Tonight, o.Files, o.AtOnce, o.Rounds) < 1 || o.Scale <= 0 || o.SplitBytes < 0 {
 		return Report{}, fmt.Errorf("it takes at least 2 nights, 2 to %d sites of 2 nodes or more, and other counts above 0", len(sites))
 	}
 	r := &run{Options: o, at: map[piece.Site]*client.Client{}, began: time.Now(), today: time.Now().UTC().Truncate(24 * time.Hour), report: Report{Options: o}}
@@ -119,6 +125,7 @@ func Run(ctx context.Context, o Options) (_ Report, err error) {
 		return r.report, err
 	}
 	defer r.Close()
+	defer r.profiling.Wait()
 	for _, s := range r.sites {
 		if r.at[s.name], err = r.Client(s.name); err != nil {
 			return r.report, err
@@ -192,6 +199,8 @@ func (r *run) measure(ctx context.Context, night int, into *Night) error {
 		return err
 	}
 	cluster.Sleep(ctx, r.Watch) // for what the night has left to do
+	r.profile(ctx, lead, "heap", fmt.Sprint("heap-idle-night-", night))
+	r.profiling.Wait()
 	if into.IdleWork, err = r.allocated(ctx, lead, func() (err error) {
 		into.Idle, err = r.idle(ctx)
 		return err
@@ -215,6 +224,9 @@ func (r *run) measure(ctx context.Context, night int, into *Night) error {
 		ready, err := hasTasks(lead)
 		if err != nil {
 			return err
+		}
+		if round == 0 {
+			r.profile(ctx, lead, "profile?seconds=5", fmt.Sprint("cpu-start-night-", night))
 		}
 		work, err := r.allocated(ctx, lead, func() error {
 			took, err := r.start(ctx, ready, r.tonight(night, r.AtOnce)...)
@@ -260,8 +272,17 @@ func (r *run) idle(ctx context.Context) (idle Idle, err error) {
 	return idle, err
 }
 
-func (r *run) allNights(ctx context.Context) (err error) {
-	r.report.AllNights, err = r.start(ctx, r.hasMapped, tables[0].rollup(time.Time{}, 0))
+func (r *run) allNights(ctx context.Context) error {
+	lead, err := r.await(ctx, r.sites[0].name, "lead")
+	if err != nil {
+		return err
+	}
+	r.report.AllNightsMemory, err = peakMemory(lead, func() (err error) {
+		r.report.AllNights, err = r.start(ctx, r.hasMapped, tables[0].rollup(time.Time{}, 0))
+		return err
+	})
+	r.profile(ctx, lead, "heap", "heap-all-nights")
+	r.profiling.Wait()
 	return err
 }
 
@@ -271,10 +292,10 @@ func (r *run) wholeNight(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	jobs := make([]*api.Job, r.Jobs)
+	jobs := make([]*api.Job, r.Tonight)
 	r.report.LeadMemory, err = peakMemory(lead, func() error {
 		var all errgroup.Group
-		for i, sql := range r.tonight(r.Nights, r.Jobs) {
+		for i, sql := range r.tonight(r.Nights, r.Tonight) {
 			all.Go(func() (err error) {
 				jobs[i], err = r.at[r.sites[0].name].Submit(ctx, &api.SubmitRequest{Sql: sql})
 				return err
@@ -283,6 +304,8 @@ func (r *run) wholeNight(ctx context.Context) error {
 		defer cluster.Sleep(ctx, r.Watch)
 		return all.Wait()
 	})
+	r.profile(ctx, lead, "heap", "heap-tonight")
+	r.profiling.Wait()
 	return errors.Join(err, r.cancelAll(ctx, jobs))
 }
 

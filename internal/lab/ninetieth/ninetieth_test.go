@@ -15,7 +15,7 @@ func TestALaterNightCostsWhatTheFirstDid(t *testing.T) {
 	t.Cleanup(func() { labtest.ReviewLogs(t, logs) })
 	r, err := Run(t.Context(), Options{
 		Program: labtest.Program(t), Logs: logs, Env: labtest.Env, Progress: t.Output(), Unshaped: true,
-		Nights: 16, Sites: 2, Nodes: 4, OtherNodes: 2, Scale: 0.001, SplitBytes: 1 << 20, Loads: 1, Sources: 2, Jobs: 2, Files: 200,
+		Nights: 16, Sites: 2, Nodes: 4, OtherNodes: 2, Scale: 0.001, SplitBytes: 1 << 20, Loads: 1, Sources: 2, Jobs: 2, Tonight: 2, Files: 200,
 		AtOnce: 4, Rounds: 1, Watch: 3 * time.Second, Patience: labtest.Patience,
 	})
 	var printed strings.Builder

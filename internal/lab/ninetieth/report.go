@@ -56,6 +56,7 @@ func (r Report) Print(to io.Writer) {
 	row("  allocated by the lead, first and last night", megabytes(r.First.IdleWork)+", "+megabytes(r.Last.IdleWork), "")
 	if r.AllNights > 0 {
 		row("first task done, a job over all nights", seconds(r.AllNights), "30 s")
+		row("  the lead's memory meanwhile", megabytes(r.AllNightsMemory), "")
 	}
 	if r.LeadMemory > 0 {
 		row("the lead's memory during the night", megabytes(r.LeadMemory), "2 GB")
