@@ -421,6 +421,7 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 		table := tables[slices.IndexFunc(tables, func(t ledger.Table) bool { return strings.EqualFold(t.Name, load.Table) })]
 		same := func(l ledger.Load) bool { return l.ID == load.ID || l.Brings(load.Files) && loadedAt(l) == load.Site }
 		d := delay{table.Name, load.Site, loading, slices.DeleteFunc(slices.Clone(load.Partitions), table.SealedAt(load.Site))}
+		d.partitions = slices.DeleteFunc(d.partitions, table.Retention.HasExpired) // which took the load and the seal with it
 		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue
 		}

@@ -59,6 +59,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		"a rerun had more files":        {ledger.Table{Loads: []ledger.Load{{Site: "c", Supersedes: []piece.ID{awaited.Files}}}}, ""},
 		"the site has other files":      {ledger.Table{Loads: load(2, "region=eu/"+day)}, abandoned},
 		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03")}, unloaded},
+		"the day has expired since":     {ledger.Table{Retention: ledger.Retention{Expired: []piece.Split{{Partition: day}}}}, ""},
 		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},
 	} {
 		c.table.Name = "t"

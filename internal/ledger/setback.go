@@ -36,13 +36,13 @@ func (h head) withSetback(site piece.Site, s Setback) head {
 	return h
 }
 
-// OpenSetbacks gives each site's setback, with only the partitions that it has not made good since. A failed load is made
-// good by a seal, or by one that has a file of the same name: the next hour's files say nothing of those that failed.
+// OpenSetbacks gives each site's setback, with only the partitions that it has not made good since, and that have not expired. A failed
+// load is made good by a seal, or by one that has a file of the same name: the next hour's files say nothing of those that failed.
 func (t Table) OpenSetbacks() map[piece.Site]Setback {
 	open := map[piece.Site]Setback{}
 	for site, setback := range t.setbacks {
 		setback.Partitions = slices.DeleteFunc(slices.Clone(setback.Partitions), func(partition string) bool {
-			return !setback.Dropped && t.SealedAt(site)(partition) || slices.ContainsFunc(t.Loads, func(l Load) bool {
+			return t.Retention.HasExpired(partition) || !setback.Dropped && t.SealedAt(site)(partition) || slices.ContainsFunc(t.Loads, func(l Load) bool {
 				again := len(setback.Names) == 0 || slices.ContainsFunc(l.Names, func(name uint32) bool { return slices.Contains(setback.Names, name) })
 				return l.Site == site && l.Committed.After(setback.At) && (setback.Unread || l.has(partition) && again)
 			})
