@@ -68,6 +68,11 @@ func (l *Ledger) DropAsOf(ctx context.Context, table string, s Selection, versio
 			return err
 		}
 		now := t.drop(h, s, upTo)
+		if s == (Selection{}) && upTo == h.Version {
+			if err := t.releaseInterrupted(h); err != nil {
+				return err
+			}
+		}
 		switch _, known := h.load(s.Load); {
 		case len(t.writes) > 0:
 			dropped = now

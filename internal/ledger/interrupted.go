@@ -120,6 +120,15 @@ func (l *Ledger) ExpireInterrupted(ctx context.Context, before time.Time) error 
 	})
 }
 
+// releaseInterrupted lets go of the splits of all of a table's interrupted loads.
+func (t *txn) releaseInterrupted(h history) error {
+	all, err := t.interruptions(h.id + "/")
+	for _, kept := range all[:min(len(all), buriedAtOnce)] { // any others expire
+		t.delete(kept.key)
+	}
+	return err
+}
+
 // interruptions takes a record that cannot be read for one that has long expired.
 func (t *txn) interruptions(below string) (all []interruption, err error) {
 	kvs, err := t.list(interruptedPrefix + below)

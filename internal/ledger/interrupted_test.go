@@ -28,6 +28,14 @@ func TestAnInterruptedLoadKeepsItsSplitsForAWhileAndCannotBeCommitted(t *testing
 	ok(0, f.ExpireInterrupted(f.ctx, time.Now().Add(time.Hour)))
 	ok(0, f.InterruptLoad(f.ctx, expired.ID)) // a late repeat must not bring it back
 	f.same(life(expired), ledger.Dead)
+
+	dropped := begin(true, at(4, "day=4", "w"))
+	ok(0, f.InterruptLoad(f.ctx, dropped.ID))
+	f.add("a", plainly, at(5, "day=5", "v"))
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{Partition: "day=5"}, 0))
+	f.same(life(dropped), ledger.Alive)
+	ok(f.DropAsOf(f.ctx, "t", ledger.Selection{}, 0))
+	f.same(life(dropped), ledger.Dead)
 }
 
 func TestALoadWhoseRerunCameFirstLeavesNoWarningAndNoSplits(t *testing.T) {
