@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -41,4 +42,17 @@ func (m *Mesh) Live() (live []piece.Node) {
 		}
 	}
 	return live
+}
+
+// Away says for how long this node has known each of its site's nodes that is not Alive to be so.
+func (m *Mesh) Away() map[piece.Node]time.Duration {
+	m.view.mu.Lock()
+	defer m.view.mu.Unlock()
+	away := map[piece.Node]time.Duration{}
+	for node, entry := range m.view.roster {
+		if !entry.Alive {
+			away[node] = time.Since(entry.awaySince)
+		}
+	}
+	return away
 }

@@ -72,6 +72,8 @@ type view struct {
 type rosterEntry struct {
 	Member
 	edit uint64
+	// awaySince is when this node first knew it not to be Alive, if it is not.
+	awaySince time.Time
 }
 
 // newView starts from lists of peers. Where they differ, the later list is right.
@@ -113,7 +115,11 @@ func (v *view) putMember(member Member) {
 	member.Draining = v.decrees[string(member.Node)].Standing == Draining
 	if member.Node.Site() == v.site && !v.removed(member.Node) && v.roster[member.Node].Member != member {
 		v.edits++
-		v.roster[member.Node] = rosterEntry{member, v.edits}
+		entry := rosterEntry{Member: member, edit: v.edits}
+		if !member.Alive {
+			entry.awaySince = cmp.Or(v.roster[member.Node].awaySince, time.Now())
+		}
+		v.roster[member.Node] = entry
 		v.signal()
 	}
 }

@@ -142,6 +142,16 @@ func (m *Manager) SetRoster(roster []piece.Node) {
 	}
 }
 
+// WasAway tells a new lead for how long some nodes had been absent when its term began. Their grace
+// does not begin again, or a site whose lead changed every few minutes would never replace their copies.
+func (m *Manager) WasAway(away map[piece.Node]time.Duration) {
+	for name, before := range away {
+		if n := m.absent[name]; n != nil {
+			n.since = min(n.since, -before)
+		}
+	}
+}
+
 // SetDraining names the nodes that are leaving. Their copies are sources, and count for nothing else.
 func (m *Manager) SetDraining(names []piece.Node) {
 	if slices.Equal(names, m.draining) {

@@ -227,10 +227,20 @@ func TestAnAbsentNodeHasItsGraceButALastCopyDoesNot(t *testing.T) {
 	s.expect("after it", split, 3)
 }
 
+func TestANewLeadDoesNotBeginTheGraceAgain(t *testing.T) {
+	s := newFakeSite(t, 5)
+	split := s.store("load", 0, 0, 1, 2)
+	s.WasAway(map[piece.Node]time.Duration{name(0): DefaultGrace - time.Minute, name(1): DefaultGrace})
+	s.start(0)
+	s.expect("with a minute of the grace left", split, 2)
+	s.wait(time.Minute)
+	s.expect("after that minute", split, 3)
+}
+
 func TestANodeThatReturnsInTimeCostsNoCopy(t *testing.T) {
 	s := newFakeSite(t, 5)
 	s.store("load", 0, 0, 1, 2)
-	s.start(0) // a new lead does not know since when it has been away
+	s.start(0)
 	for range 3 {
 		s.wait(DefaultGrace / 2)
 		s.join(0)

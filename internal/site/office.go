@@ -88,6 +88,7 @@ func (o *Office) Lead(ctx context.Context) {
 		nodes:   map[piece.Node]*mesh.Stream[lead.Directive, lead.News]{},
 		drivers: map[piece.Site]*mesh.Stream[order.Update, order.Orders]{},
 	}
+	away := o.mesh.Away()
 	o.term.Store(t)
 	defer o.term.CompareAndSwap(t, nil)
 	for time.Since(t.began) < settleFor && !t.allHere() && ctx.Err() == nil {
@@ -109,6 +110,7 @@ func (o *Office) Lead(ctx context.Context) {
 	ticker := time.NewTicker(lead.Tick)
 	defer ticker.Stop()
 	changed := t.members()
+	t.with(func(l *lead.Lead) { l.Replicas.WasAway(away) })
 	for pace := lead.Tick; ; {
 		t.mu.Lock()
 		took, next := t.decide(), t.pace()
