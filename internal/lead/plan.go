@@ -18,6 +18,8 @@ type agenda struct {
 	load   time.Duration // of the wanted work, as far as its like has been timed
 	work   map[workKey]*Work
 	lists  int // made so far
+	// unlistedLoad is that of the maps which wait behind mostMapsListed others.
+	unlistedLoad time.Duration
 
 	ration   Ration
 	rationed bool // the last list lost needs for that
@@ -66,7 +68,7 @@ func (w need) load() time.Duration {
 // plan lists an attempt's work afresh, and stops the tasks that are not on the list.
 func (l *Lead) plan(a *Job) {
 	for a.dirty = true; a.dirty; { // planning may find that a batch has another run
-		a.dirty, a.needs = false, a.needs[:0]
+		a.dirty, a.needs, a.unlistedLoad = false, a.needs[:0], 0
 		for _, st := range a.stages {
 			planner{&l.catalog, a, st}.plan()
 		}
@@ -94,7 +96,7 @@ func (a *agenda) exceedsRation(n need) bool {
 
 // carryOver gives each need its history, and returns the runs of work that is wanted no more.
 func (a *Job) carryOver(now time.Duration) (unwanted []*TaskRun) {
-	a.wanted, a.sends, a.load, a.lists = a.wanted[:0], a.sends[:0], 0, a.lists+1
+	a.wanted, a.sends, a.load, a.lists = a.wanted[:0], a.sends[:0], a.unlistedLoad, a.lists+1
 	for _, n := range a.needs {
 		w := a.work[n.key]
 		if w == nil {
@@ -139,7 +141,7 @@ type planner struct {
 // before more are begun.
 func (p planner) plan() {
 	st := p.stage
-	st.progress.missing, st.effort = nil, 0
+	st.progress.missing, st.effort, st.mapsListed = nil, 0, 0
 	clear(st.wholeIsHere)
 	needed := make([]bool, len(st.made))
 	bySeq := func(a, b order.Steps) int { return cmp.Or(cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.Group, b.Group)) }

@@ -32,16 +32,17 @@ type batch struct {
 
 // A mapping is the site's share of a stage, and how far its map has come.
 type mapping struct {
-	resolved  bool   // the share has been divided
-	refusal   string // why it never will be
-	listing   uint64 // the lookup after which the catalog has all holders of its splits
-	batches   []*batch
-	meets     []map[piece.Hash]uint64 // by side and split, as Split.Meets
-	converted map[piece.Hash]bool     // the splits that were made from attached files
-	stored    int64                   // the bytes of the splits
-	widest    int64                   // the largest output, as a piece
-	mode      Mode
-	all       totals // of every batch
+	resolved   bool   // the share has been divided
+	refusal    string // why it never will be
+	listing    uint64 // the lookup after which the catalog has all holders of its splits
+	batches    []*batch
+	meets      []map[piece.Hash]uint64 // by side and split, as Split.Meets
+	converted  map[piece.Hash]bool     // the splits that were made from attached files
+	stored     int64                   // the bytes of the splits
+	widest     int64                   // the largest output, as a piece
+	mode       Mode
+	mapsListed int    // in the last list of work
+	all        totals // of every batch
 	// unlisted is the file for want of which it cannot be divided, as far as is known until then.
 	unlisted      order.Missing
 	unlistedUntil time.Duration
@@ -249,6 +250,10 @@ func (p planner) mappedLabel(i int) Label {
 func (p planner) planMap(i int) {
 	st, b := p.stage, p.stage.batches[i]
 	side := st.feed.Stage.Sides[b.side]
+	if st.mapsListed >= mostMapsListed {
+		p.attempt.unlistedLoad += need{key: workKey{op: Map}, stage: st}.load()
+		return
+	}
 	st.effort++
 	if b.present != p.catalog.era {
 		if at := slices.IndexFunc(b.splits, func(f piece.File) bool { return p.catalog.files[f.Hash] == nil }); at >= 0 {
@@ -273,6 +278,7 @@ func (p planner) planMap(i int) {
 	if b.unread != "" && st.progress.missing == nil {
 		st.progress.missing = &order.Missing{Table: side.Scan.Table, Unread: b.unread}
 	}
+	st.mapsListed++
 	p.want(workKey{op: Map, of: st.feed.ID, index: i}, append(b.splits, filesOf(parts)...), func(t *Task) {
 		t.InPlace, t.Hidden = b.inPlace, b.hidden
 		t.Side, t.Share, t.Wholes = b.side, st.share, p.wholes(side.Wholes)

@@ -232,6 +232,31 @@ func TestALeadsMemoryAndMessagesDoNotGrowWithFilesThatNoJobReads(t *testing.T) {
 	}
 }
 
+// Each split is a batch. What a lead keeps for a batch it must, but a task's record is three times that.
+func TestAJobOverAllNightsHasNoRecordForEachOfItsTasks(t *testing.T) {
+	const batches, mostEach = 200_000, 450
+	site := newTakeOver(archive{nodes: 20, nights: 1, loads: 1, splits: 100}, 0)
+	for site.maps == 0 {
+		site.step()
+	}
+	before := liveHeap()
+	owner, files, _ := site.owner(0)
+	splits := make([]piece.Split, batches)
+	for i := range splits {
+		splits[i] = piece.Split{File: storedFile(0, i%files), Rows: 16e6, Owner: owner}
+	}
+	site.lead.Ended("tonight")
+	site.lead.Ordered("a", order.Orders{Attempt: "tonight", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
+	site.lead.Resolved(lead.Resolve{Attempt: "tonight", Feed: feed}, [][]piece.Split{splits}, nil)
+	for until := site.now + 3*time.Second; site.now < until; {
+		site.step()
+	}
+	if each := (liveHeap() - before) / batches; each > mostEach || each < 50 {
+		t.Errorf("the lead holds %d bytes for each batch, and may hold %d", each, mostEach)
+	}
+	runtime.KeepAlive(site)
+}
+
 func TestALeadIsIdleOnlyWithNoJobNoAuditAndNoShortFile(t *testing.T) {
 	for absent, wantIdle := range []bool{true, false} {
 		site := newTakeOver(archive{nodes: 5, nights: 2, loads: 1, splits: 3, jobs: 1, parts: 2}, absent)

@@ -17,6 +17,9 @@ const (
 	// standsPerEffort is how long a list stands for each order.Limits.Effort tasks that were looked at
 	// for it. That is some forty times what making it takes.
 	standsPerEffort = 10 * time.Millisecond
+	// mostMapsListed bounds a stage's maps in one list. Each takes 500 bytes there, and a job over ninety nights has 700,000 at
+	// the largest site (journal/history.md). It is ten for each of that site's slots, so every node finds some that lie with it.
+	mostMapsListed = 1 << 15
 	// restfulLists is how many times as long a long list stands when nothing happens. Chosen.
 	restfulLists = 50
 	// progressEvery spaces out news of an unfinished map, which only informs. Chosen.
