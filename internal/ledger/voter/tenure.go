@@ -24,6 +24,8 @@ const (
 	hurry        = 100 * time.Millisecond
 	// reportEvery is how often a child that has no news shows that it is still running.
 	reportEvery = time.Second
+	// tellEvery is how often a member that is catching up logs how far it has come.
+	tellEvery = 10 * time.Second
 	// ledFor outlasts an election, so that clients do not leave during one.
 	ledFor = 7 * time.Second
 	// After so many short runs in a row, a member asks to be replaced.
@@ -226,6 +228,7 @@ func (t *tenure) run(ctx context.Context) error {
 func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error {
 	var saved Roll
 	var report Report
+	told := time.Now()
 	for reported := child.begin("Report", struct{}{}); ; {
 		wasLed, fresh := report.Led, false
 		select {
@@ -254,6 +257,10 @@ func (t *tenure) follow(ctx context.Context, child *process, proxy *proxy) error
 		}
 		if !fresh {
 			continue
+		}
+		if !report.Ready && time.Since(told) >= tellEvery {
+			told = time.Now()
+			t.log.Info("ledger: this node's member is catching up", "applied", report.Roll.Index, "of", roll.Index, "snapshot_bytes", t.copied.Load(), "has_leader", report.Led)
 		}
 		t.set(func() {
 			if t.leader = report.Ready && report.Leader; report.Ready {
