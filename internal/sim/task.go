@@ -38,7 +38,11 @@ func (s *shift) begin(task lead.Task) {
 	}
 	if task.Op == lead.Confirm {
 		r.awaitConfirmation(r)
-		r.then(time.Millisecond, r.confirm)
+		reading := time.Millisecond
+		if task.Durable { // a survivor reads a file at rest from its disk, where a job's new parts are still in memory
+			reading += seconds(float64(r.Bytes()) / copyRate)
+		}
+		r.then(reading, r.confirm)
 	} else if task.Op == lead.Trim {
 		r.then(time.Millisecond, r.trim)
 	} else if task.Op == lead.Reuse {

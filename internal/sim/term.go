@@ -27,6 +27,9 @@ const (
 	costOfAuditing    = 400 * time.Nanosecond
 )
 
+// costOfListing is what it takes to read one split from its load's list: 1.1 s for 722,000 in `braid lab ninetieth`. The lead decides meanwhile.
+const costOfListing = 1500 * time.Nanosecond
+
 // A term is one spell as a site's lead. It stands for site.Office.
 type term struct {
 	*process
@@ -163,7 +166,7 @@ func (t *term) decide() {
 		}
 	}
 	for _, r := range decisions.Resolve {
-		t.after(t.between(0, 20*time.Millisecond), func() { t.resolve(r) })
+		t.after(t.between(0, 20*time.Millisecond)+costOfListing*time.Duration(t.splitsOf(r)), func() { t.resolve(r) })
 	}
 	for _, found := range decisions.Found.Owners {
 		if found.Unjudged {
@@ -188,6 +191,15 @@ func (t *term) post() {
 			l.peer.send(func() { l.hear(order.Update{Bulletin: &now}) })
 		}
 	}
+}
+
+func (t *term) splitsOf(r lead.Resolve) (count int) {
+	for _, side := range r.Feed.Stage.Sides {
+		if side.Scan != nil {
+			count += len(t.tables[side.Scan.Table].pinned(r.Feed.Versions[side.Scan.Table], t.site))
+		}
+	}
+	return count
 }
 
 func (t *term) resolve(r lead.Resolve) {
