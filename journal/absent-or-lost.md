@@ -39,7 +39,7 @@ An order to delete cannot be called back: a paused node may carry it out at any 
 | **A site that was dropped may hold the file again, but never counts as a survivor** | No order to delete has ever existed for a survivor. It needs only a list in the manifest, and the ordinary sweep deletes |
 
 What this leaves: if fewer than two holders have never been dropped, a third copy stays.
-So does a copy whose sender died before naming it, which is at most a batch of 256 files for each output under way. Both go with the output.
+It goes with the output. A copy that no manifest names, as when its sender died, used to stay too. Its site now reads it, has itself named, and so makes it an ordinary surplus (`keep/adopt.go`).
 
 **That was not enough for a drain.** At first a late deletion could take a copy that had been made again, "as a failed disk could". But a drain counted such copies, so a site could be removed on the strength of two
 that were both about to go. It also ignored a drop that was on its way to the ledger, with the leaving site as one survivor. Both were found by reading, and never seen in a run.

@@ -362,11 +362,11 @@ of the same user, many of them of higher priority, and it had two more users. A 
 So the record shows a queue on starved cores, and the run counts as failed. In the same run a drain took 160 s under the faults, and waited last for a job of priority -1 whose one map ended after two minutes.
 
 **Copies that no manifest names** (1602, 1605). Three parts had been synced at a third site by the time that their job succeeded, or soon after, and the manifest named two. Nothing deletes such a copy until the output is dropped.
-It costs space and nothing else, and no document had promised otherwise, so the check's new rule was too wide. It now excuses those copies alone, and [the documents](../docs/ledger.md#keeping-outputs-at-two-sites) say that they stay. **Not fixed.**
+It costs space and nothing else, and no document had promised otherwise, so the check's new rule was too wide. It now excuses those copies alone, and [the documents](../docs/ledger.md#keeping-outputs-at-two-sites) said that they stay. They are now named, and then deleted as surplus.
 
 **Where else the check was wrong.** The expiring table first had the same dates as the late one, so a judge took a load of one for a load of the other. A column name of 7,000 equal letters did not make the manifest a file, since it is compressed;
 the judge now demands the file. Seed 1605 ran on code that keeps a failed load's splits for 12 hours, before the check shortened that time. By their owner's id, the files that stayed were those of the loser of two
-loaders that offered the same rows at once. So dropping a table does not free such files.
+loaders that offered the same rows at once. So dropping a table did not free such files. It does now.
 
 ### On separate, quiet machines
 

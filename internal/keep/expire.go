@@ -28,6 +28,10 @@ func (k *Keeper) inCharge() bool {
 // abandon gives up this site's loads that nobody renews. The ledger's write decides
 // between that and a late commit.
 func (t *term) abandon(ctx context.Context, policy Policy) error {
+	changes := t.loadChanges.Load()
+	if changes == t.noOpenLoad.changes && time.Since(t.noOpenLoad.at) < tidyEvery {
+		return nil
+	}
 	open, err := t.Ledger.Local().OpenLoads(ctx)
 	var mine []piece.Owner
 	for _, load := range open {
@@ -36,6 +40,9 @@ func (t *term) abandon(ctx context.Context, policy Policy) error {
 		}
 	}
 	now := time.Now()
+	if t.noOpenLoad = (look{}); len(mine) == 0 && err == nil {
+		t.noOpenLoad = look{changes, now}
+	}
 	t.mu.Lock()
 	t.idle = t.idle.see(now, mine)
 	idle := slices.DeleteFunc(mine, func(load piece.Owner) bool { return t.idle.length(now, load) < policy.IdleLoad })
@@ -56,13 +63,17 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 		t.replaced = nil
 		return nil
 	}
-	if err := t.Ledger.ExpireInterrupted(ctx, time.Now().Add(-policy.InterruptedLoad)); err != nil {
-		return err
+	if time.Since(t.released) >= min(tidyEvery, policy.InterruptedLoad/10) {
+		if err := t.Ledger.ExpireInterrupted(ctx, time.Now().Add(-policy.InterruptedLoad)); err != nil {
+			return err
+		}
+		t.released = time.Now()
 	}
 	// Looking goes through every record, which was measured at 40 ms with ninety nights kept. So while
 	// nothing changes it is done once a minute, or as often as the policy's shortest time calls for.
 	local, now, changes := t.Ledger.Local(), time.Now(), t.changes.Load()
-	due := now.Sub(t.tidied) >= tidyEvery || now.Sub(t.expired.at) >= min(policy.Outputs, policy.Unnamed, policy.History)
+	tidy := now.Sub(t.tidied) >= min(tidyEvery, policy.Replaced) // old rows go as promptly as old outputs
+	due := tidy || now.Sub(t.expired.at) >= min(policy.Outputs, policy.Unnamed, policy.History)
 	if !due && changes == t.expired.changes && len(t.replaced) == 0 {
 		return nil
 	}
@@ -101,7 +112,7 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 	if err := writing.Wait(); err != nil {
 		return err
 	}
-	if t.expired = (look{changes, now}); now.Sub(t.tidied) < tidyEvery {
+	if t.expired = (look{changes, now}); !tidy {
 		return nil
 	}
 	t.tidied = now

@@ -5,6 +5,7 @@
 // Policy to outputs and to the history of jobs, and keeps the ledger within its quota.
 //
 //	audit.go     which files this site should hold, and does not
+//	adopt.go     which it holds, and is not named for
 //	sites.go     which other sites are dark, which are lost, and what they lack
 //	repair.go    what to copy where, and which copies are surplus
 //	mend.go      doing that
@@ -66,20 +67,22 @@ type Keeper struct {
 // A term is one unbroken spell as the lead.
 type term struct {
 	*Keeper
-	// changes counts those to jobs' records, so that duties can rest while there are none.
-	changes   atomic.Int64
-	expired   look
-	outputs   index
-	auditor   auditor
-	holdings  atomic.Pointer[holdings]
-	watcher   watcher
-	situation atomic.Pointer[situation] // empty, and so calling for nothing, while the site has no output
-	queues    [tasks]queue
-	underWay  [trim]*semaphore.Weighted // bytes, for each kind of copy
+	// These count changes to jobs' records and to loads', so that duties can rest while there are none.
+	changes, loadChanges atomic.Int64
+	// noOpenLoad is when the site was last seen to have none.
+	expired, noOpenLoad look
+	outputs             index
+	auditor             auditor
+	adopter             adopter
+	holdings            atomic.Pointer[holdings]
+	watcher             watcher
+	situation           atomic.Pointer[situation] // empty, and so calling for nothing, while the site has no output
+	queues              [tasks]queue
+	underWay            [trim]*semaphore.Weighted // bytes, for each kind of copy
 
-	replaced  spells[ledger.JobID]
-	tidied    time.Time
-	toCompact checkpoint
+	replaced         spells[ledger.JobID]
+	tidied, released time.Time
+	toCompact        checkpoint
 
 	mu   sync.Mutex
 	idle spells[piece.Owner]
@@ -138,6 +141,7 @@ func ask[Q, A any](ctx context.Context, m *mesh.Mesh, site piece.Site, method st
 func (k *Keeper) newTerm() *term {
 	t := &term{Keeper: k}
 	t.auditor = auditor{counts: map[ledger.JobID]int{}, suspects: map[ledger.JobID]bool{}, missing: map[ledger.JobID]gap{}}
+	t.adopter.seen = map[piece.Owner]int{}
 	t.watcher.heard = map[piece.Site]holdings{}
 	t.holdings.Store(new(holdings))
 	t.situation.Store(new(situation))
@@ -156,22 +160,24 @@ func (k *Keeper) Run(ctx context.Context) {
 		return func(ctx context.Context, _ Policy) error { return t.mend(ctx, kind) }
 	}
 	var duties sync.WaitGroup
+	defer duties.Wait()
+	var calls []chan Policy
 	for name, duty := range map[string]func(context.Context, Policy) error{
-		"check this site's files": t.audit, "watch the other sites": t.watch,
+		"check this site's files": t.audit, "name this site's copies": t.adopt, "watch the other sites": t.watch,
 		"replace lost copies": mend(rescue), "replace absent copies": mend(relocate), "drop surplus copies": mend(trim),
 		"give up idle loads": t.abandon, "expire": t.expire, "free space in the ledger": t.reclaim,
 	} {
-		duties.Go(func() { k.repeat(ctx, name, duty) })
+		call := make(chan Policy)
+		calls = append(calls, call)
+		duties.Go(func() {
+			for policy := range call {
+				warn(ctx, name, duty(ctx, policy))
+			}
+		})
+		defer close(call)
 	}
-	k.Ledger.FollowFates(ctx, func(owner piece.Owner) {
-		if _, isAttempt := ledger.JobOf(owner); isAttempt {
-			t.changes.Add(1)
-		}
-	}, func() { t.changes.Add(1) })
-	duties.Wait()
-}
-
-func (k *Keeper) repeat(ctx context.Context, name string, duty func(context.Context, Policy) error) {
+	duties.Go(func() { k.Ledger.FollowFates(ctx, t.noteChange, t.noteAnyChange) })
+	// The duties share one timer and one read of the policy, since waking up is most of an idle lead's work.
 	for {
 		select {
 		case <-ctx.Done():
@@ -179,11 +185,31 @@ func (k *Keeper) repeat(ctx context.Context, name string, duty func(context.Cont
 		case <-time.After(roundEvery):
 		}
 		policy, err := ReadPolicy(ctx, k.Ledger.Local())
-		if err == nil {
-			err = duty(ctx, policy)
+		warn(ctx, "read the policy", err)
+		for i := 0; i < len(calls) && err == nil; i++ {
+			select {
+			case calls[i] <- policy:
+			default: // it is still busy with an earlier round
+			}
 		}
-		if err != nil && ctx.Err() == nil {
-			slog.Warn("keep: "+name, "err", err)
-		}
+	}
+}
+
+func (t *term) noteChange(owner piece.Owner) {
+	if _, isAttempt := ledger.JobOf(owner); isAttempt {
+		t.changes.Add(1)
+	} else {
+		t.loadChanges.Add(1)
+	}
+}
+
+func (t *term) noteAnyChange() {
+	t.changes.Add(1)
+	t.loadChanges.Add(1)
+}
+
+func warn(ctx context.Context, step string, err error) {
+	if err != nil && ctx.Err() == nil {
+		slog.Warn("keep: "+step, "err", err)
 	}
 }

@@ -146,6 +146,22 @@ func TestAWipedSiteGetsItsPartsBack(t *testing.T) {
 	awaitFiles(t, c, string(first), job.Attempt, 1)
 }
 
+func TestACopyThatNoManifestNamesIsDeleted(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	job, first, second := finish(t, c)
+	third := slices.DeleteFunc(c.SitesUp(), func(s piece.Site) bool { return s == first || s == second })[0]
+	kept := func(site piece.Site) string {
+		return filepath.Join(c.Nodes(string(site))[0].Data, "store", "kept", job.Attempt)
+	}
+	restart := c.Fault("kill: " + string(third))
+	c.Must(os.CopyFS(kept(third), os.DirFS(kept(first))))
+	restart()
+	awaitFiles(t, c, string(third), job.Attempt, 0)
+	awaitHolders(t, c, third, job, first, second)
+	awaitFiles(t, c, "", job.Attempt, 2)
+}
+
 func TestAManifestsFileIsRepairedAndNeverReadsAsEmpty(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 1))

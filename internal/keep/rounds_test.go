@@ -88,7 +88,12 @@ func (r *rig) start(site piece.Site) {
 	k := New(Config{
 		Mesh: r.meshes.Mesh(piece.Node(site + "/0")), Ledger: r.book, Locate: r.locate,
 		Links: func() map[piece.Site]order.Link { return nil }, Room: func() float64 { return 1 },
-		Stock: func() (map[piece.Owner]int, uint64) { return r.stock, r.version },
+		Stock: func() (map[piece.Owner]int, uint64) {
+			if site == "c" {
+				return nil, 1
+			}
+			return r.stock, r.version
+		},
 		Ship: func(context.Context, piece.Owner, piece.File, piece.Site, bool) error {
 			r.shipped.Add(1)
 			r.onShip()
@@ -163,6 +168,8 @@ func (r *rig) play(rounds int, sites string) string {
 		r.must(t.audit(ctx, r.policy))
 		r.must(t.watch(ctx, r.policy))
 		r.must(t.expire(ctx, r.policy))
+		r.must(t.adopt(ctx, r.policy))
+		r.must(t.abandon(ctx, r.policy))
 		for kind := range tasks {
 			r.must(t.mend(ctx, kind))
 		}
