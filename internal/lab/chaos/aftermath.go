@@ -22,7 +22,7 @@ func (r *run) aftermath(ctx context.Context, draw *rand.Rand) error {
 	for _, step := range []struct {
 		name string
 		do   func(context.Context, *analyst) error
-	}{{"restore copies", r.checkCopies}, {"lose a site", r.loseSite}, {"drop a surplus", r.dropSurplus}, {"clean up", r.checkLeftovers}} {
+	}{{"restore copies", r.checkCopies}, {"lose a site", r.loseSite}, {"drop a surplus", r.dropSurplus}, {"expire", r.checkExpiry}, {"clean up", r.checkLeftovers}} {
 		began := r.now()
 		ctx, cancel := context.WithTimeout(ctx, 2*r.Patience)
 		err := step.do(ctx, auditor)
@@ -130,7 +130,7 @@ func (r *run) loseSite(ctx context.Context, a *analyst) error {
 
 // checkLeftovers drops all that the run added, and waits for the disks to show it.
 func (r *run) checkLeftovers(ctx context.Context, a *analyst) error {
-	drops := []*api.DropRequest{{Subject: &api.DropRequest_Table{Table: "arrivals"}}}
+	drops := []*api.DropRequest{{Subject: &api.DropRequest_Table{Table: "arrivals"}}, {Subject: &api.DropRequest_Table{Table: "diary"}}}
 	for _, q := range r.keptOutputs() {
 		drops = append(drops, &api.DropRequest{Subject: &api.DropRequest_Output{Output: q.job.Id}})
 	}

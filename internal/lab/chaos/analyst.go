@@ -21,6 +21,8 @@ import (
 type query struct {
 	sql   string
 	order oracle.Order
+	// check, if it is set, judges the output in place of the oracle.
+	check func(q *question, dir string) error
 }
 
 var queries = []query{
@@ -163,7 +165,7 @@ func (a *analyst) finish(ctx context.Context, q *question) error {
 	if job.State != api.State_FINISHED {
 		return fmt.Errorf("it is %s: %s", job.State.Word(), job.Reason)
 	}
-	q.ended = a.now()
+	q.job, q.ended = job, a.now()
 	a.finished.Add(1)
 	a.kept.Store(a.name, q)
 	return nil
@@ -183,6 +185,8 @@ func (a *analyst) read(ctx context.Context, q *question, ref string) error {
 		return fmt.Errorf("get its output: %w", err)
 	case output.Job.Id != q.job.Id:
 		return fmt.Errorf("%s gives the output of job %s", ref, output.Job.Id)
+	case q.check != nil:
+		err = q.check(q, dir)
 	case q.sql == arrivalsSQL:
 		err = a.checkArrivals(q, dir)
 	default:

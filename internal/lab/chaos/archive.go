@@ -39,7 +39,7 @@ func (a *analyst) archive(ctx context.Context, name string, of query) (*question
 	if err == nil {
 		err = owner.finish(ctx, q)
 	}
-	if err != nil || of != wide {
+	if err != nil || of.sql != wide.sql {
 		return q, err
 	}
 	output, err := ask(ctx, a, "output", q.job.Id, (*client.Client).Output)

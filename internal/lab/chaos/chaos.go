@@ -60,6 +60,7 @@ type run struct {
 	firstBatch map[piece.Site][]string
 
 	arrivals arrivals
+	diary    diary
 	finished atomic.Int64 // jobs
 	kept     sync.Map     // the output that each name has now, as a *question
 	trapped  sync.Map     // processes that died at a crash point
@@ -125,7 +126,7 @@ func (r *run) load(ctx context.Context) (err error) {
 	if err := r.cluster.Load(ctx, r.data); err != nil {
 		return err
 	}
-	// Replaced outputs are then deleted among the faults, and not a minute after them. Likewise, sites
+	// Replaced outputs and expired days are then deleted among the faults, and not a minute after them. Likewise, sites
 	// that are dark for a few seconds have their outputs copied again, and leave a surplus when they return.
 	// An interrupted load's splits last long enough to be resumed, and go before the run looks for leftovers.
 	if _, err := r.cluster.Braid(ctx, r.sites[0].Name, "policy", "--replaced", "2s", "--dark-site", "1s", "--absent-node", "10s", "--interrupted-load", "20s"); err != nil {
@@ -139,6 +140,9 @@ func (r *run) load(ctx context.Context) (err error) {
 		return err
 	}
 	if err := r.noteFirstBatch(); err != nil {
+		return err
+	}
+	if err := r.openDiary(ctx); err != nil {
 		return err
 	}
 	return cluster.Each(r.cluster.Nodes(""), (*cluster.Node).Snapshot)
@@ -171,6 +175,18 @@ func (r *run) storm(ctx context.Context, rounds [][]fault) {
 	clients.Go(func() {
 		for batch := 1; !calm.Load() && working.Err() == nil; batch++ {
 			r.broke(r.turnOver(working, batch))
+		}
+	})
+	clients.Go(func() {
+		for !calm.Load() && cluster.Sleep(working, time.Second) {
+			r.broke(r.writeDay(working, r.diary.written.Load()+1))
+		}
+	})
+	historian := &analyst{run: r, name: "historian", draw: rand.New(rand.NewPCG(r.Seed, diaryStream))}
+	clients.Go(func() {
+		for !calm.Load() && cluster.Sleep(working, time.Second) {
+			_, err := historian.readDiary(working)
+			r.broke(err)
 		}
 	})
 	intern := &analyst{run: r, name: "intern", draw: rand.New(rand.NewPCG(r.Seed, mistakeStream))}

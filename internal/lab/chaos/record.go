@@ -33,6 +33,8 @@ type Summary struct {
 	Outputs int            `json:"outputs_checked"`
 	// Mistakes counts, by kind, the bad jobs that failed as they should.
 	Mistakes map[string]int `json:"mistakes"`
+	// RacesLost counts the loads that were refused because another site had offered the same file at the same time.
+	RacesLost int `json:"races_lost"`
 }
 
 // A record is the history of a run, and its verdict.
@@ -89,6 +91,12 @@ func (r *record) countMistake(kind string) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.summary.Mistakes[kind]++
+}
+
+func (r *record) countRace() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.summary.RacesLost++
 }
 
 func (r *record) countOutput() {
