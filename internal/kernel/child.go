@@ -93,8 +93,12 @@ func (c *child) start(memory int64) error {
 	// A command that is being born has the child's pipes. If one were missed above, or the child
 	// died by itself, waiting for those to close would hold up the task, and so its whole node.
 	c.cmd.WaitDelay = time.Second
-	return c.cmd.Start()
+	return proctree.WithTimerSlack(timerSlack, c.cmd.Start)
 }
+
+// timerSlack quiets the monitor thread of a child's Go runtime, which otherwise wakes every 20 µs for as long
+// as calls go in and out of DuckDB. No timer of a child's needs to be exact (journal/locality.md).
+const timerSlack = 4 * time.Millisecond
 
 // thisProgram stays the running one when an upgrade replaces its file.
 func thisProgram() (string, error) {
