@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/zeebo/xxh3"
@@ -138,7 +139,7 @@ func (s *Store) rememberSums(e *entry, sums blockSums) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if c := s.sums; e.Size >= leastSummed && s.files[e.Hash] == e && !c.Contains(e) {
-		c.Add(e, sums)
+		c.Add(e, slices.Clone(sums)) // without its spare capacity
 		for c.count += len(sums); c.count > c.limit; {
 			c.RemoveOldest()
 		}
