@@ -90,6 +90,12 @@ const (
 	Relation_KIND_UNSPECIFIED Relation_Kind = 0
 	Relation_TABLE            Relation_Kind = 1
 	Relation_OUTPUT           Relation_Kind = 2
+	// A table that CREATE TABLE made.
+	Relation_CREATED Relation_Kind = 3
+	Relation_VIEW    Relation_Kind = 4
+	Relation_MACRO   Relation_Kind = 5
+	// It has no name but its schema's. There is none for public.
+	Relation_SCHEMA Relation_Kind = 6
 )
 
 // Enum value maps for Relation_Kind.
@@ -98,11 +104,19 @@ var (
 		0: "KIND_UNSPECIFIED",
 		1: "TABLE",
 		2: "OUTPUT",
+		3: "CREATED",
+		4: "VIEW",
+		5: "MACRO",
+		6: "SCHEMA",
 	}
 	Relation_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
 		"TABLE":            1,
 		"OUTPUT":           2,
+		"CREATED":          3,
+		"VIEW":             4,
+		"MACRO":            5,
+		"SCHEMA":           6,
 	}
 )
 
@@ -207,7 +221,11 @@ type Job struct {
 	// A table of which the finished job read rows that have been dropped since, or attached files that have changed. Only a repeated Submit says so.
 	RemovedInput string `protobuf:"bytes,22,opt,name=removed_input,json=removedInput,proto3" json:"removed_input,omitempty"`
 	// Empty for UTC.
-	TimeZone      string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	TimeZone string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// Set if the SQL is not just a query, such as to CREATE VIEW. Only CREATE TABLE has an output.
+	Statement string `protobuf:"bytes,50,opt,name=statement,proto3" json:"statement,omitempty"`
+	// The table that the output is to be, with its schema unless that is public.
+	Table         string `protobuf:"bytes,51,opt,name=table,proto3" json:"table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +435,20 @@ func (x *Job) GetTimeZone() string {
 	return ""
 }
 
+func (x *Job) GetStatement() string {
+	if x != nil {
+		return x.Statement
+	}
+	return ""
+}
+
+func (x *Job) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
 // A Shortfall says that a site was behind with a table.
 type Shortfall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -485,7 +517,8 @@ type SubmitRequest struct {
 	RequestId string `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The name of the job and of its output. It may be empty.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// One SELECT in DuckDB's dialect.
+	// One SELECT in DuckDB's dialect, or one statement that creates, drops or renames a table,
+	// a view, a macro or a schema. A job of such a statement cannot have a name.
 	Sql string `protobuf:"bytes,3,opt,name=sql,proto3" json:"sql,omitempty"`
 	// Higher goes first.
 	Priority int32 `protobuf:"varint,4,opt,name=priority,proto3" json:"priority,omitempty"`
@@ -509,7 +542,9 @@ type SubmitRequest struct {
 	// None may be above the policy's.
 	Limits *Limits `protobuf:"bytes,12,opt,name=limits,proto3" json:"limits,omitempty"`
 	// The zone in which the SQL computes, such as Europe/Berlin. Empty is UTC.
-	TimeZone      string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	TimeZone string `protobuf:"bytes,40,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// The schemas in which to look for a name that has none, before public. The first that exists gets what is created.
+	SearchPath    []string `protobuf:"bytes,50,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -626,6 +661,13 @@ func (x *SubmitRequest) GetTimeZone() string {
 		return x.TimeZone
 	}
 	return ""
+}
+
+func (x *SubmitRequest) GetSearchPath() []string {
+	if x != nil {
+		return x.SearchPath
+	}
+	return nil
 }
 
 // Limits end a job that uses too much. Where neither the job nor the policy sets
@@ -1843,7 +1885,10 @@ type ExplainRequest struct {
 	//
 	//	*ExplainRequest_Job
 	//	*ExplainRequest_Sql
-	Subject       isExplainRequest_Subject `protobuf_oneof:"subject"`
+	Subject isExplainRequest_Subject `protobuf_oneof:"subject"`
+	// For sql: as in SubmitRequest.
+	SearchPath    []string `protobuf:"bytes,3,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	TimeZone      string   `protobuf:"bytes,4,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1899,6 +1944,20 @@ func (x *ExplainRequest) GetSql() string {
 		if x, ok := x.Subject.(*ExplainRequest_Sql); ok {
 			return x.Sql
 		}
+	}
+	return ""
+}
+
+func (x *ExplainRequest) GetSearchPath() []string {
+	if x != nil {
+		return x.SearchPath
+	}
+	return nil
+}
+
+func (x *ExplainRequest) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
 	}
 	return ""
 }
@@ -2675,9 +2734,14 @@ func (x *Chunk) GetData() []byte {
 
 type CatalogRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// If any are given, the answer has just these, in order, as a query would find them.
-	// That includes jobs that have not finished, and a name that is unknown is an error.
-	Names         []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// If this is set, the answer has just the tables that this query reads. That includes
+	// jobs that have not finished, and a name that is unknown is an error.
+	Sql        string   `protobuf:"bytes,2,opt,name=sql,proto3" json:"sql,omitempty"`
+	SearchPath []string `protobuf:"bytes,3,rep,name=search_path,json=searchPath,proto3" json:"search_path,omitempty"`
+	// Have the nearest voter catch up first, unless the ledger's leader is out of reach.
+	Current bool `protobuf:"varint,4,opt,name=current,proto3" json:"current,omitempty"`
+	// List only what SQL statements have made.
+	DefinedOnly   bool `protobuf:"varint,5,opt,name=defined_only,json=definedOnly,proto3" json:"defined_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2712,16 +2776,39 @@ func (*CatalogRequest) Descriptor() ([]byte, []int) {
 	return file_braid_proto_rawDescGZIP(), []int{33}
 }
 
-func (x *CatalogRequest) GetNames() []string {
+func (x *CatalogRequest) GetSql() string {
 	if x != nil {
-		return x.Names
+		return x.Sql
+	}
+	return ""
+}
+
+func (x *CatalogRequest) GetSearchPath() []string {
+	if x != nil {
+		return x.SearchPath
 	}
 	return nil
 }
 
+func (x *CatalogRequest) GetCurrent() bool {
+	if x != nil {
+		return x.Current
+	}
+	return false
+}
+
+func (x *CatalogRequest) GetDefinedOnly() bool {
+	if x != nil {
+		return x.DefinedOnly
+	}
+	return false
+}
+
 type CatalogResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Relations     []*Relation            `protobuf:"bytes,1,rep,name=relations,proto3" json:"relations,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Relations []*Relation            `protobuf:"bytes,1,rep,name=relations,proto3" json:"relations,omitempty"`
+	// The request's query without its views, macros and schemas. It reads the relations by their names alone.
+	Sql           string `protobuf:"bytes,2,opt,name=sql,proto3" json:"sql,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2763,7 +2850,14 @@ func (x *CatalogResponse) GetRelations() []*Relation {
 	return nil
 }
 
-// A Relation is anything that a query can read by name.
+func (x *CatalogResponse) GetSql() string {
+	if x != nil {
+		return x.Sql
+	}
+	return ""
+}
+
+// A Relation is anything that a query can name.
 type Relation struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Schema  string                 `protobuf:"bytes,1,opt,name=schema,proto3" json:"schema,omitempty"`
@@ -2772,9 +2866,14 @@ type Relation struct {
 	Columns []*Column              `protobuf:"bytes,4,rep,name=columns,proto3" json:"columns,omitempty"`
 	Rows    int64                  `protobuf:"varint,5,opt,name=rows,proto3" json:"rows,omitempty"`
 	Bytes   int64                  `protobuf:"varint,6,opt,name=bytes,proto3" json:"bytes,omitempty"`
-	// Of an output: its job's id and user.
-	Job           string `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
-	Owner         string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The job that made the rows of an output or a created table.
+	Job string `protobuf:"bytes,7,opt,name=job,proto3" json:"job,omitempty"`
+	// Empty for a loaded table.
+	Owner string `protobuf:"bytes,8,opt,name=owner,proto3" json:"owner,omitempty"`
+	// A view's query, or a macro's parameters and query.
+	Definition string `protobuf:"bytes,9,opt,name=definition,proto3" json:"definition,omitempty"`
+	// The job ran without some of its input.
+	Partial       bool `protobuf:"varint,10,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2863,6 +2962,20 @@ func (x *Relation) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *Relation) GetDefinition() string {
+	if x != nil {
+		return x.Definition
+	}
+	return ""
+}
+
+func (x *Relation) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type TablesRequest struct {
@@ -7054,7 +7167,7 @@ var File_braid_proto protoreflect.FileDescriptor
 const file_braid_proto_rawDesc = "" +
 	"\n" +
 	"\vbraid.proto\x12\bbraid.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x06\n" +
-	"\x04Done\"\xa8\x06\n" +
+	"\x04Done\"\xdc\x06\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x10\n" +
@@ -7083,11 +7196,13 @@ const file_braid_proto_rawDesc = "" +
 	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12#\n" +
 	"\rchanged_input\x18\x15 \x01(\tR\fchangedInput\x12#\n" +
 	"\rremoved_input\x18\x16 \x01(\tR\fremovedInput\x12\x1b\n" +
-	"\ttime_zone\x18( \x01(\tR\btimeZone\"G\n" +
+	"\ttime_zone\x18( \x01(\tR\btimeZone\x12\x1c\n" +
+	"\tstatement\x182 \x01(\tR\tstatement\x12\x14\n" +
+	"\x05table\x183 \x01(\tR\x05table\"G\n" +
 	"\tShortfall\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x10\n" +
-	"\x03why\x18\x03 \x01(\tR\x03why\"\xfd\x03\n" +
+	"\x03why\x18\x03 \x01(\tR\x03why\"\x9e\x04\n" +
 	"\rSubmitRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -7101,7 +7216,9 @@ const file_braid_proto_rawDesc = "" +
 	"\aprogram\x18\b \x01(\v2\x11.braid.v1.ProgramR\aprogram\x12#\n" +
 	"\rallow_partial\x18\x1e \x01(\bR\fallowPartial\x12(\n" +
 	"\x06limits\x18\f \x01(\v2\x10.braid.v1.LimitsR\x06limits\x12\x1b\n" +
-	"\ttime_zone\x18( \x01(\tR\btimeZone\x1a9\n" +
+	"\ttime_zone\x18( \x01(\tR\btimeZone\x12\x1f\n" +
+	"\vsearch_path\x182 \x03(\tR\n" +
+	"searchPath\x1a9\n" +
 	"\vInputsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +
@@ -7206,10 +7323,13 @@ const file_braid_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x05after\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\tR\x02to\x12\x10\n" +
-	"\x03why\x18\x04 \x01(\tR\x03why\"C\n" +
+	"\x03why\x18\x04 \x01(\tR\x03why\"\x81\x01\n" +
 	"\x0eExplainRequest\x12\x12\n" +
 	"\x03job\x18\x01 \x01(\tH\x00R\x03job\x12\x12\n" +
-	"\x03sql\x18\x02 \x01(\tH\x00R\x03sqlB\t\n" +
+	"\x03sql\x18\x02 \x01(\tH\x00R\x03sql\x12\x1f\n" +
+	"\vsearch_path\x18\x03 \x03(\tR\n" +
+	"searchPath\x12\x1b\n" +
+	"\ttime_zone\x18\x04 \x01(\tR\btimeZoneB\t\n" +
 	"\asubject\"\xb2\x02\n" +
 	"\vExplanation\x12'\n" +
 	"\x06stages\x18\x01 \x03(\v2\x0f.braid.v1.StageR\x06stages\x12*\n" +
@@ -7261,11 +7381,16 @@ const file_braid_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x05R\x05index\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"&\n" +
-	"\x0eCatalogRequest\x12\x14\n" +
-	"\x05names\x18\x01 \x03(\tR\x05names\"C\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x80\x01\n" +
+	"\x0eCatalogRequest\x12\x10\n" +
+	"\x03sql\x18\x02 \x01(\tR\x03sql\x12\x1f\n" +
+	"\vsearch_path\x18\x03 \x03(\tR\n" +
+	"searchPath\x12\x18\n" +
+	"\acurrent\x18\x04 \x01(\bR\acurrent\x12!\n" +
+	"\fdefined_only\x18\x05 \x01(\bR\vdefinedOnly\"U\n" +
 	"\x0fCatalogResponse\x120\n" +
-	"\trelations\x18\x01 \x03(\v2\x12.braid.v1.RelationR\trelations\"\x96\x02\n" +
+	"\trelations\x18\x01 \x03(\v2\x12.braid.v1.RelationR\trelations\x12\x10\n" +
+	"\x03sql\x18\x02 \x01(\tR\x03sql\"\xfe\x02\n" +
 	"\bRelation\x12\x16\n" +
 	"\x06schema\x18\x01 \x01(\tR\x06schema\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12+\n" +
@@ -7274,12 +7399,22 @@ const file_braid_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x01(\x03R\x04rows\x12\x14\n" +
 	"\x05bytes\x18\x06 \x01(\x03R\x05bytes\x12\x10\n" +
 	"\x03job\x18\a \x01(\tR\x03job\x12\x14\n" +
-	"\x05owner\x18\b \x01(\tR\x05owner\"3\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\x12\x1e\n" +
+	"\n" +
+	"definition\x18\t \x01(\tR\n" +
+	"definition\x12\x18\n" +
+	"\apartial\x18\n" +
+	" \x01(\bR\apartial\"a\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05TABLE\x10\x01\x12\n" +
 	"\n" +
-	"\x06OUTPUT\x10\x02\"\x0f\n" +
+	"\x06OUTPUT\x10\x02\x12\v\n" +
+	"\aCREATED\x10\x03\x12\b\n" +
+	"\x04VIEW\x10\x04\x12\t\n" +
+	"\x05MACRO\x10\x05\x12\n" +
+	"\n" +
+	"\x06SCHEMA\x10\x06\"\x0f\n" +
 	"\rTablesRequest\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
 	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xb5\x02\n" +

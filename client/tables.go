@@ -233,8 +233,7 @@ func (l *Load) Hold(ctx context.Context) {
 	}
 }
 
-// Catalog lists the tables and named outputs that a query can read, or describes the given ones.
-func (c *Client) Catalog(ctx context.Context, names ...string) ([]*api.Relation, error) {
-	res, err := ask(ctx, c, api.BraidClient.Catalog, &api.CatalogRequest{Names: names})
-	return res.GetRelations(), err
+// Catalog lists what a query can name, or the tables that one query reads.
+func (c *Client) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.CatalogResponse, error) {
+	return ask(ctx, c, api.BraidClient.Catalog, req)
 }

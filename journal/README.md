@@ -85,6 +85,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Attaching](attaching.md): a site's listing is recorded as loads, just before a job is pinned; Parquet stays in place under its hash, and text is converted once
 - [Iceberg and Delta](table-formats.md): the log stands in for a listing; iceberg-go reads only manifests, since the rest of it adds 47 MB and 140 ms to each start
 - [Analysts' tools](analysts.md): a job pins another's manifest as a table; Postgres is a client of the API, on the node's own port
+- [Tables in SQL, and dbt](sql-tables.md): every statement is a job; views are written out at submission; an adapter of our own, since dbt-postgres needs transactions
 - [Postgres clients](postgres.md): the catalog is our own tables in DuckDB, since 84 of 136 clients' queries fail on DuckDB's; ADBC is bound by its own CPU
 - [Confining programs](confinement.md): namespaces that braid sets up itself, input from a file, and Docker's list of system calls
 - [Joining and leaving](joining.md): the authority's key stays on few nodes; removals spread by gossip; a drain is ordinary repair

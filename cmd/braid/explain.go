@@ -1,16 +1,15 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/internal/render"
 )
 
 func explainVerb() *cobra.Command {
@@ -43,80 +42,12 @@ site, and why.`,
 		if err != nil {
 			return err
 		}
-		return s.say(explanation, "%s", strings.TrimSpace(explainRun(explanation.Run, *every)+explainPlan(explanation)))
+		return s.say(explanation, "%s", strings.TrimSpace(explainRun(explanation.Run, *every)+render.Plan(explanation)))
 	})
 }
 
 // groupsShown keeps a stage to one screen.
 const groupsShown = 16
-
-func explainPlan(plan *api.Explanation) string {
-	var text strings.Builder
-	numbers := map[string]int{}
-	for i, stage := range plan.Stages {
-		numbers[stage.Id] = i + 1
-		fmt.Fprintf(&text, "\nstage %d: %s\n", i+1, stage.Title)
-		var rows [][]string
-		add := func(step, detail string) {
-			if detail != "" {
-				rows = append(rows, []string{"", step, strings.Join(strings.Fields(detail), " ")})
-			}
-		}
-		for _, side := range stage.Sides {
-			if add("read", side.GetTable()); side.GetTable() == "" {
-				add("read", fmt.Sprint("stage ", numbers[side.GetStage()]))
-			}
-			add("map", side.Map)
-			add("combine", side.Combine)
-			add("key", strings.Join(side.Key, ", "))
-		}
-		if add("reduce", stage.Reduce); stage.Single {
-			add("groups", "one: all of these rows go to one reducer")
-		}
-		if stage.Bytes > 0 {
-			add("pieces", "about "+size(stage.Bytes)+" at all sites together, by a guess")
-		}
-		text.WriteString(align(rows))
-	}
-	if len(plan.Rules) > 0 {
-		fmt.Fprintf(&text, "\nrules: %s\n", strings.Join(plan.Rules, ", "))
-	}
-	text.WriteString(explainTraffic(plan))
-	if len(plan.Columns) > 0 {
-		fmt.Fprintf(&text, "\noutput: %s\n", columnList(plan.Columns))
-	}
-	for _, warning := range plan.Warnings {
-		fmt.Fprintf(&text, "warning: %s\n", warning)
-	}
-	return text.String()
-}
-
-// explainTraffic draws a row for each sender and a column for each receiver.
-func explainTraffic(plan *api.Explanation) string {
-	links := plan.Expected
-	if len(links) == 0 {
-		return ""
-	}
-	var sites []string
-	bytes := map[[2]string]string{}
-	for _, link := range links {
-		sites, bytes[[2]string{link.From, link.To}] = append(sites, link.From, link.To), size(link.Bytes)
-	}
-	sites = slices.Compact(slices.Sorted(slices.Values(sites)))
-	rows := [][]string{append([]string{"", "FROM \\ TO"}, sites...)}
-	for _, from := range sites {
-		row := []string{"", from}
-		for _, to := range sites {
-			row = append(row, cmp.Or(bytes[[2]string{from, to}], "-"))
-		}
-		rows = append(rows, row)
-	}
-	basis := "some links have not been measured yet, and count as typical"
-	if plan.ExpectedTime != nil {
-		basis = fmt.Sprintf("at their last measured rates, idle links would take %v", plan.ExpectedTime.AsDuration().Round(100*time.Millisecond))
-	}
-	return "\na guess at the bytes on each link, from the tables' statistics:\n" + align(rows) + "  " + basis + "\n"
-}
 
 func explainRun(run *api.JobStatus, every bool) string {
 	if run == nil {
@@ -175,12 +106,4 @@ func sum(values []int64) (total int64) {
 		total += v
 	}
 	return total
-}
-
-func columnList(columns []*api.Column) string {
-	var each []string
-	for _, c := range columns {
-		each = append(each, c.Name+" "+c.Type)
-	}
-	return strings.Join(each, ", ")
 }

@@ -8,6 +8,7 @@ import (
 
 	"braid/api"
 	"braid/internal/lab/garble"
+	"braid/internal/render"
 )
 
 // FuzzAnswers prints whatever a node says of a job.
@@ -30,7 +31,7 @@ func FuzzAnswers(f *testing.F) {
 		garble.Fields(&said, draw)
 		// Only what an encoding can say: a list has no nil in it.
 		if wire, _ = proto.Marshal(&said); proto.Unmarshal(wire, &said) == nil && said.Run != nil {
-			_ = explainPlan(&said) + explainRun(said.Run, true) + progress(said.Run)
+			_ = render.Plan(&said) + explainRun(said.Run, true) + progress(said.Run)
 		}
 	})
 }

@@ -20,7 +20,7 @@ var policyTimes = []struct {
 }{
 	{"outputs", "an output with a name, from its job's end", func(p *api.Policy) **durationpb.Duration { return &p.Outputs }},
 	{"unnamed", "an output without one", func(p *api.Policy) **durationpb.Duration { return &p.Unnamed }},
-	{"replaced", "an output whose name a newer one took", func(p *api.Policy) **durationpb.Duration { return &p.Replaced }},
+	{"replaced", "an output whose name a newer one took, or the rows of a replaced or dropped SQL table", func(p *api.Policy) **durationpb.Duration { return &p.Replaced }},
 	{"history", "the record of a job without an output, from its end", func(p *api.Policy) **durationpb.Duration { return &p.History }},
 	{"dark-site", "trust in the copies at a site that does not answer", func(p *api.Policy) **durationpb.Duration { return &p.DarkSite }},
 	{"absent-node", "trust in the copies on a node that is down", func(p *api.Policy) **durationpb.Duration { return &p.AbsentNode }},

@@ -22,6 +22,7 @@ import (
 type jobFlags struct {
 	name, requestID, placement string
 	timeZone                   string
+	searchPath                 []string
 	priority                   int32
 	deadline                   time.Duration
 	retry                      bool
@@ -38,6 +39,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 	flags.StringVar(&f.placement, "placement", "", "how reducers are chosen: priced (the default), matching, single or hash")
 	flags.StringVar(&f.requestID, "request-id", "", "the same submission with the same id gives the first one's job")
 	flags.StringVar(&f.timeZone, "time-zone", "", "the zone in which the SQL computes, such as Europe/Berlin (default UTC)")
+	flags.StringSliceVar(&f.searchPath, "search-path", nil, "the schemas in which to look for names, before public")
 	addLimitFlags(flags, &f.limits)
 	addPartialFlag(flags, &f.allowPartial)
 	f.params.addFlag(cmd)
@@ -48,7 +50,7 @@ func addJobFlags(cmd *cobra.Command) *jobFlags {
 func (f *jobFlags) request(sql, name string) *api.SubmitRequest {
 	req := &api.SubmitRequest{Sql: sql, Name: cmp.Or(f.name, name), RequestId: f.requestID, Priority: f.priority, Placement: f.placement}
 	req.Limits = api.LimitsOf(f.limits)
-	req.AllowPartial, req.TimeZone = f.allowPartial, f.timeZone
+	req.AllowPartial, req.TimeZone, req.SearchPath = f.allowPartial, f.timeZone, f.searchPath
 	if f.deadline != 0 {
 		req.Deadline = durationpb.New(f.deadline)
 	}

@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/internal/ddl"
 	"braid/internal/kernel"
+	"braid/internal/render"
 )
 
 func sqlVerb() *cobra.Command {
@@ -21,9 +24,13 @@ func sqlVerb() *cobra.Command {
 a terminal, CSV in a pipe. Ctrl-C cancels the job. Its output is dropped once it
 has been printed, unless --name is given.
 
+It also takes CREATE [OR REPLACE] TABLE ... AS, CREATE VIEW, MACRO and SCHEMA, DROP,
+ALTER ... RENAME TO, and EXPLAIN, one at a time.
+
 With no query it opens a prompt, or in a pipe reads the query from standard input.`,
 		Example: `  braid sql 'SELECT route, sum(kg) FROM shipments GROUP BY route ORDER BY 2 DESC LIMIT 5'
-  braid sql rollup.sql > rollup.csv`,
+  braid sql rollup.sql > rollup.csv
+  braid sql 'CREATE OR REPLACE TABLE heavy AS FROM shipments WHERE kg > 100'`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	q := querier{jobFlags: addJobFlags(cmd)}
@@ -79,6 +86,11 @@ func (q *querier) query(ctx context.Context, sql string) error {
 	if err != nil {
 		return err
 	}
+	if explained, err := ddl.Explained(sql); err != nil {
+		return exitError{exitRefused, err}
+	} else if explained != "" {
+		return q.explain(ctx, explained)
+	}
 	show, clear := liveProgress()
 	job, err := q.Run(ctx, req, show)
 	if clear(); err == nil {
@@ -88,6 +100,9 @@ func (q *querier) query(ctx context.Context, sql string) error {
 		return err
 	}
 	defer warnIfPartial(job) // last, so that it does not scroll away
+	if job.Statement != "" {
+		return q.reportStatement(job)
+	}
 	var d *download
 	out, err := q.Output(ctx, job.Id)
 	if err == nil && q.requestID != "" && out.Job.ReplacedInput != "" {
@@ -113,4 +128,25 @@ func (q *querier) query(ctx context.Context, sql string) error {
 		return d.export(ctx, q.format, "-")
 	}
 	return printTable(ctx, d, q.maxRows)
+}
+
+func (q *querier) explain(ctx context.Context, sql string) error {
+	explanation, err := q.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}, SearchPath: q.searchPath, TimeZone: q.timeZone})
+	if err != nil {
+		return err
+	}
+	return q.say(explanation, "%s", strings.TrimSpace(render.Plan(explanation)))
+}
+
+// reportStatement tells of a CREATE, DROP or ALTER that has been carried out.
+func (q *querier) reportStatement(job *api.Job) error {
+	if q.requestID != "" {
+		if err := checkFound(job, &api.SubmitRequest{RequestId: q.requestID, AllowPartial: job.AllowPartial}, true); err != nil {
+			return err
+		}
+	}
+	if warnOfInput(job); job.Table == "" {
+		return q.say(job, "%s", job.Statement)
+	}
+	return q.say(job, "%s %s: %s, by %s", job.Statement, job.Table, count(job.Rows, "row"), label(job))
 }

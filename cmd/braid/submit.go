@@ -113,7 +113,7 @@ func checkFound(job *api.Job, req *api.SubmitRequest, wait bool) error {
 		why = fmt.Sprintf("read rows of %s that have been dropped or changed since", job.RemovedInput)
 	case len(job.Partial) > 0 && job.State == api.State_FINISHED && !req.AllowPartial:
 		why = "is partial: " + job.Shortfalls()
-	case wait && job.State == api.State_FINISHED && job.Reason != "":
+	case wait && job.State == api.State_FINISHED && job.Reason != "" && hasOutput(job):
 		why = "has no output any more (" + job.Reason + ")"
 	case job.NameTakenBy == "":
 		return nil

@@ -11,12 +11,13 @@ import (
 	"github.com/spf13/cobra"
 
 	"braid/api"
+	"braid/internal/ddl"
 )
 
 func tablesVerb() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "tables [TABLE]",
-		Short: "List tables with their rows and bytes by site, or describe one",
+		Short: "List tables with their rows and bytes by site, and views, macros and schemas; or describe one",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
@@ -30,14 +31,60 @@ func (s *session) showTables(ctx context.Context, named []string) error {
 	if err != nil {
 		return err
 	}
+	catalog, err := s.Catalog(ctx, &api.CatalogRequest{Current: true, DefinedOnly: true})
+	if err != nil {
+		return err
+	}
+	defined := catalog.Relations
 	if len(named) == 0 {
-		return list(s, tables, tablesHeader, tableRows)
+		if err := list(s, tables, tablesHeader, tableRows); err != nil || len(defined) == 0 {
+			return err
+		}
+		if !s.json {
+			fmt.Println()
+		}
+		return list(s, defined, definedHeader, definedRows)
 	}
-	i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, named[0]) })
-	if i < 0 {
-		return exitError{exitRefused, fmt.Errorf("there is no table %s; `braid tables` lists them", named[0])}
+	if i := slices.IndexFunc(tables, func(t *api.Table) bool { return strings.EqualFold(t.Name, named[0]) }); i >= 0 {
+		return s.say(tables[i], "%s", strings.TrimSpace(describeTable(tables[i])))
 	}
-	return s.say(tables[i], "%s", strings.TrimSpace(describeTable(tables[i])))
+	if i := slices.IndexFunc(defined, func(r *api.Relation) bool { return strings.EqualFold(definedName(r), named[0]) }); i >= 0 {
+		return s.say(defined[i], "%s", strings.TrimSpace(describeDefined(defined[i])))
+	}
+	return exitError{exitRefused, fmt.Errorf("there is no table %s; `braid tables` lists them", named[0])}
+}
+
+// definedKinds names the things that SQL statements make.
+var definedKinds = map[api.Relation_Kind]string{api.Relation_CREATED: "table", api.Relation_VIEW: "view", api.Relation_MACRO: "macro", api.Relation_SCHEMA: "schema"}
+
+var definedHeader = []string{"MADE IN SQL", "KIND", "OWNER", "ROWS", "BYTES", "JOB"}
+
+func definedName(r *api.Relation) string { return ddl.Key{Schema: r.Schema, Name: r.Name}.String() }
+
+func definedRows(r *api.Relation) [][]string {
+	row := []string{definedName(r), definedKinds[r.Kind], r.Owner, "", "", ""}
+	if r.Kind == api.Relation_CREATED {
+		copy(row[3:], []string{humanize.Comma(r.Rows), size(r.Bytes), r.Job})
+	}
+	if r.Partial {
+		row[1] = "partial table"
+	}
+	return [][]string{row}
+}
+
+func describeDefined(r *api.Relation) (text string) {
+	if len(r.Columns) > 0 {
+		text = describeColumns(r.Columns) + "\n"
+	}
+	return text + align(append([][]string{definedHeader}, definedRows(r)...)) + "\n" + r.Definition
+}
+
+func describeColumns(columns []*api.Column) string {
+	rows := [][]string{{"COLUMN", "TYPE"}}
+	for _, c := range columns {
+		rows = append(rows, []string{c.Name, c.Type})
+	}
+	return align(rows)
 }
 
 var tablesHeader = []string{"TABLE", "SITE", "ROWS", "BYTES", "PARTITIONS", "SEALED", "ATTACHED"}
@@ -54,11 +101,7 @@ func tableRows(table *api.Table) (rows [][]string) {
 }
 
 func describeTable(table *api.Table) string {
-	columns := [][]string{{"COLUMN", "TYPE"}}
-	for _, c := range table.Columns {
-		columns = append(columns, []string{c.Name, c.Type})
-	}
-	text := align(columns) + "\n" + align(append([][]string{tablesHeader}, tableRows(table)...))
+	text := describeColumns(table.Columns) + "\n" + align(append([][]string{tablesHeader}, tableRows(table)...))
 	if len(table.SealBy) > 0 {
 		text += "\nJobs wait until each " + strings.Join(table.SealBy, " and ") + " is sealed by: " + strings.Join(table.DeclaredSites, ", ")
 	} else if len(table.DeclaredSites) > 0 {

@@ -42,6 +42,9 @@ func (s *session) waitFor(ctx context.Context, ref string) error {
 	if err != nil {
 		return err
 	}
+	if job.State == api.State_FINISHED && !hasOutput(job) {
+		return s.say(job, "%s", headline(&api.JobStatus{Job: job}))
+	}
 	if job.State == api.State_FINISHED || s.json {
 		err = s.say(job, "%s\nnext: `braid get %s`", headline(&api.JobStatus{Job: job}), job.Id)
 	}

@@ -2,13 +2,12 @@ package main
 
 import (
 	"fmt"
-	"strings"
-	"text/tabwriter"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"braid/api"
+	"braid/internal/render"
 )
 
 func size(bytes int64) string { return humanize.Bytes(uint64(bytes)) }
@@ -29,6 +28,9 @@ func label(job *api.Job) string {
 	return fmt.Sprintf("job %s (%s)", job.Id, job.Name)
 }
 
+// hasOutput is false for a statement that only changes definitions.
+func hasOutput(job *api.Job) bool { return job.Statement == "" || job.Table != "" }
+
 // age is how long a job took, or has taken so far.
 func age(job *api.Job) time.Duration {
 	end := time.Now()
@@ -42,16 +44,4 @@ func age(job *api.Job) time.Duration {
 	return took.Round(100 * time.Millisecond)
 }
 
-// align lays rows out in columns.
-func align(rows [][]string) string {
-	var padded, trimmed strings.Builder
-	w := tabwriter.NewWriter(&padded, 0, 0, 2, ' ', 0)
-	for _, row := range rows {
-		fmt.Fprintln(w, strings.Join(row, "\t"))
-	}
-	w.Flush()
-	for line := range strings.Lines(padded.String()) {
-		trimmed.WriteString(strings.TrimRight(line, " \n") + "\n")
-	}
-	return trimmed.String()
-}
+func align(rows [][]string) string { return render.Columns(rows) }

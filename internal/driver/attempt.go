@@ -127,7 +127,7 @@ func (a *attempt) configure(tables []ledger.Table, recall bool) (*job.Config, er
 
 // Query is what a job is planned from.
 func Query(spec ledger.Spec, tables []ledger.Table) plan.Query {
-	q := plan.Query{SQL: spec.SQL, Now: spec.Now, TimeZone: spec.TimeZone}
+	q := plan.Query{SQL: spec.Query(), Now: spec.Now, TimeZone: spec.TimeZone}
 	for _, t := range tables {
 		table := plan.Table{Name: t.Name, Columns: t.Columns}
 		for _, h := range t.Holdings() {

@@ -27,10 +27,10 @@ var layers = [][]string{
 	{"driver", "site", "keep", "wan", "load", "deal", "lists", "attach", "auth"},
 	{"plan", "job", "lead"},
 	{"ledger", "store", "kernel", "origin", "lake"},
-	{"mesh", "client"},
+	{"mesh", "client", "render"},
 	{"order", "replica", "splitlist", "permit", "await", "gauge", "place", "sample"},
 	{"pki", "api"},
-	{"piece", "period", "fair", "crash", "sqltext", "textfile"},
+	{"piece", "period", "fair", "crash", "sqltext", "ddl", "textfile"},
 }
 
 // pure packages decide: they have no clock, socket, file, goroutine or chance,

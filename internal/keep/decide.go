@@ -15,6 +15,9 @@ func (p Policy) expiry(j ledger.Job, now time.Time, replacedFor time.Duration) (
 		limit = p.Unnamed
 	}
 	switch {
+	case j.Creates != nil && replacedFor >= p.Replaced:
+		return "its table was replaced or dropped"
+	case j.Creates != nil: // a table does not expire
 	case replacedFor >= p.Replaced:
 		return fmt.Sprintf("a newer job took the name %s", j.Name)
 	case now.Sub(j.Ended) >= limit:
@@ -54,6 +57,16 @@ func (s spells[K]) length(now time.Time, thing K) time.Duration {
 func superseded(jobs []ledger.Job, names map[string]ledger.JobID) (ids []ledger.JobID) {
 	for _, j := range jobs {
 		if j.Life(j.Attempt) == ledger.Kept && j.Name != "" && names[j.Name] != j.ID {
+			ids = append(ids, j.ID)
+		}
+	}
+	return ids
+}
+
+// released lists the kept outputs that were tables, and no longer are.
+func released(jobs []ledger.Job, defined ledger.Defined) (ids []ledger.JobID) {
+	for _, j := range jobs {
+		if _, held := defined.Tables[j.ID]; j.Creates != nil && !held {
 			ids = append(ids, j.ID)
 		}
 	}

@@ -12,6 +12,7 @@ func TestExpiry(t *testing.T) {
 	ended := time.Unix(0, 0)
 	named := ledger.Job{Spec: ledger.Spec{Name: "out"}, ID: "old", State: ledger.Finished, Ended: ended}
 	unnamed := ledger.Job{State: ledger.Finished, Ended: ended}
+	table := ledger.Job{Spec: ledger.Spec{Creates: new(ledger.Target)}, State: ledger.Finished, Ended: ended}
 	for _, c := range []struct {
 		job           ledger.Job
 		age, replaced time.Duration
@@ -19,6 +20,7 @@ func TestExpiry(t *testing.T) {
 	}{
 		{named, 29 * day, time.Second, false}, {named, 31 * day, 0, true}, {named, time.Hour, time.Hour, true},
 		{unnamed, time.Hour, 0, false}, {unnamed, 2 * day, 0, true}, {unnamed, -time.Hour, 0, false},
+		{table, 3650 * day, 0, false}, {table, 3650 * day, time.Second, false}, {table, time.Hour, time.Hour, true},
 	} {
 		if reason := defaults.expiry(c.job, ended.Add(c.age), c.replaced); (reason != "") != c.goes {
 			t.Errorf("%q at %v, replaced for %v: %q", c.job.Name, c.age, c.replaced, reason)

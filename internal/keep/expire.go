@@ -89,7 +89,11 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 	if err != nil {
 		return err
 	}
-	t.replaced = t.replaced.see(now, superseded(kept, names))
+	defined, err := local.Definitions().List(ctx) // likewise
+	if err != nil {
+		return err
+	}
+	t.replaced = t.replaced.see(now, append(superseded(kept, names), released(kept, defined)...))
 	var writing errgroup.Group
 	writing.SetLimit(writesAtOnce)
 	for _, j := range kept {
@@ -115,6 +119,11 @@ func (t *term) expire(ctx context.Context, policy Policy) error {
 	if t.expired = (look{changes, now}); !tidy {
 		return nil
 	}
+	return t.tidy(ctx, now)
+}
+
+// tidy does the part of expiring that concerns loaded tables and dead owners' blobs.
+func (t *term) tidy(ctx context.Context, now time.Time) error {
 	t.tidied = now
 	if err := t.Ledger.ReleaseReplaced(ctx, now.Add(-ledger.RevertFor)); err != nil {
 		return err

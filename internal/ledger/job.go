@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"encoding/hex"
 	"fmt"
 	"slices"
@@ -58,7 +59,23 @@ type Spec struct {
 	TimeZone string `cbor:"70,keyasint,omitempty"`
 	// Warnings tell of input that seemed to be missing at submission, and is not waited for.
 	Warnings []string `cbor:"32,keyasint,omitempty"`
+	// Statement is the tag of SQL that is not just a query, such as CREATE VIEW.
+	Statement string `cbor:"80,keyasint,omitempty"`
+	// Creates is set if the output is to be a table.
+	Creates *Target `cbor:"81,keyasint,omitempty"`
+	// SearchPath has the schemas in which the SQL's names were looked for, before public.
+	SearchPath []string `cbor:"82,keyasint,omitempty"`
+	// Expanded is the query to run, if that is not the SQL itself. It has no views, macros or schemas.
+	Expanded string `cbor:"83,keyasint,omitempty"`
+	// Uses lists the definitions that the query reads.
+	Uses []Use `cbor:"84,keyasint,omitempty"`
+	// Consulted also has the names that were found to have no definition. The write that records
+	// the job checks them all, so a query sees every statement that ended before it began.
+	Consulted []Use `cbor:"-"`
 }
+
+// Query is the SELECT that the job runs.
+func (s Spec) Query() string { return cmp.Or(s.Expanded, s.SQL) }
 
 // Data describes what the job computes, for package permit.
 func (s Spec) Data() permit.Data { return permit.Data{Tables: s.Tables} }

@@ -137,6 +137,9 @@ func (l *Ledger) Story(ctx context.Context, j Job, inDetail bool) (story []byte,
 	if j.State != Finished {
 		return nil, fmt.Errorf("story of job %s (%s): %w", j.ID, j.State, ErrNotFound)
 	}
+	if j.Output.Story == (Blob{}) { // a statement that ran no query
+		return nil, nil
+	}
 	if inDetail {
 		if m, _ := l.Manifest(ctx, j); len(m.Detail) > 0 {
 			return m.Detail, nil

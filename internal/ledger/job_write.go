@@ -20,7 +20,8 @@ const maxReason = 4 << 10
 // Submit records a job, or returns the job that the same user and request id
 // made before. If ready is set the job awaits nothing, and is pinned to the
 // given tables in the same write, unless one of them has changed since it was
-// read. A job that comes back Waiting is for its driver to pin.
+// read. A job that comes back Waiting is for its driver to pin. It gives ErrChanged
+// if a definition that was consulted has changed.
 func (l *Ledger) Submit(ctx context.Context, spec Spec, driver piece.Site, tables []Table, ready bool) (Job, error) {
 	if spec.RequestID == "" {
 		return Job{}, fmt.Errorf("%w: a submission needs a request id", ErrInvalid)
@@ -78,6 +79,9 @@ func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, ap
 		if job.State == Running {
 			t.guardTables(tables)
 		}
+		for _, use := range job.Consulted {
+			t.guard(definitionKey(use.Key), use.Revision)
+		}
 		t.putJob(Job{}, job)
 		resp, err := t.commit()
 		if applied = err == nil && resp.Succeeded; applied {
@@ -92,7 +96,9 @@ func (l *Ledger) create(ctx context.Context, job Job, tables []Table) (_ Job, ap
 func (l *Ledger) submitted(ctx context.Context, job Job) (stored Job, found bool, err error) {
 	expired := false
 	stored, err = view(ctx, l.Local(), func(t *txn) (j Job, err error) {
-		j, found, expired, err = t.findJob(job.ID)
+		if j, found, expired, err = t.findJob(job.ID); !found && !expired && err == nil {
+			err = checkUses(t, job.Consulted)
+		}
 		return j, err
 	})
 	if expired || found && (stored.RequestID != job.RequestID || stored.User != job.User) {
@@ -171,6 +177,7 @@ func (l *Ledger) Claim(ctx context.Context, id JobID, epoch int64, driver piece.
 // Publish finishes a job, or gives ErrFenced. Two sites must just have confirmed
 // each part. The story is kept for Story, and the job's name passes to this
 // output unless a newer job has it. The story is the short form of the manifest's Detail.
+// A job that creates a table does so in the same write, or else comes back Failed.
 func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, m piece.Manifest, story []byte) (Job, error) {
 	if err := m.Check(l.sites()); err != nil {
 		return Job{}, fmt.Errorf("publish %s %w: %w", attempt, ErrInvalid, err)
@@ -193,6 +200,15 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 		return Job{}, err
 	}
 	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
+		finished, err := j.Publish(attempt, epoch, out, time.Now().UTC())
+		if j.Creates != nil && j.State == Running && err == nil {
+			if reason, err := j.obstacle(t); err != nil {
+				return j, err
+			} else if reason != "" {
+				return j.Fail(attempt, epoch, reason+", so this one has changed nothing", finished.Ended)
+			}
+			finished.publishTable(t, m.Columns)
+		}
 		t.writes = append(t.writes, last[:]...)
 		t.deleteProgram(j)
 		if j.Name != "" {
@@ -200,7 +216,7 @@ func (l *Ledger) Publish(ctx context.Context, attempt piece.Owner, epoch int64, 
 			newer := clientv3.Compare(clientv3.Value(key), ">", mine)
 			t.writes = append(t.writes, clientv3.OpTxn([]clientv3.Cmp{newer}, nil, []clientv3.Op{clientv3.OpPut(key, mine)}))
 		}
-		return j.Publish(attempt, epoch, out, time.Now().UTC())
+		return finished, err
 	})
 }
 
@@ -252,16 +268,22 @@ func (l *Ledger) RetryPartial(ctx context.Context, attempt piece.Owner, driver p
 
 // changeOnce keeps a write that is repeated, or late, from hitting the next attempt.
 func (l *Ledger) changeOnce(ctx context.Context, attempt piece.Owner, step func(Job) (Job, error)) (Job, error) {
-	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
+	return l.changeAttempt(ctx, attempt, func(t *txn, j Job) (Job, error) {
 		if j.Attempt != attempt && j.State != Finished {
 			return j, nil
 		}
-		return step(j)
+		after, err := step(j)
+		if err == nil && j.State.Ended() && !after.State.Ended() { // one that is still open has held on to its inputs
+			if err := after.checkRetry(t); err != nil {
+				return j, err
+			}
+		}
+		return after, err
 	})
 }
 
 // DropOutput removes a finished job's output, and frees its name. The job stays
-// in the history, with the reason. It is refused while a running job reads it.
+// in the history, with the reason. It is refused while a running job reads it, or it is a table.
 func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, error) {
 	return l.change(ctx, id, func(t *txn, j Job) (Job, error) {
 		if j.State != Finished {
@@ -269,6 +291,9 @@ func (l *Ledger) DropOutput(ctx context.Context, id JobID, reason string) (Job, 
 		}
 		if j.Output.Dropped != "" {
 			return j, nil
+		}
+		if err := j.refuseIfTable(t); err != nil {
+			return j, err
 		}
 		if err := t.refuseIfRead(j); err != nil {
 			return j, err

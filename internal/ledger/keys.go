@@ -19,6 +19,7 @@ import (
 //	named/..., ended/...           indexes of jobs; see job_index.go
 //	name/<name>                    the newest job that published under a name
 //	read/<job>                     the manifest that the latest pin of a job's output took
+//	defined/<schema>/...           a schema, and its tables, views and macros; see definition.go
 //	version/<table>                written by every change to a table; its revision is the table's version
 //	table/<table>                  a table's head; written by every change but those that commute
 //	turn/<table>/<ticket>          a writer that waits for its turn; see turn.go
@@ -44,6 +45,7 @@ const (
 	rivalPrefix   = "rival/"
 	turnPrefix    = "turn/"
 	namePrefix    = "name/"
+	definedPrefix = "defined/"
 	readPrefix    = "read/"
 	tablePrefix   = "table/"
 	revisedPrefix = "revised/"

@@ -86,6 +86,7 @@ type Ledger struct {
 	sums    *statSums
 	kept    *digest[Job, []Job]
 	names   *digest[JobID, map[string]JobID]
+	defined *digest[Definition, Defined]
 	proven  *lru.Cache[pki.Statement, struct{}]
 }
 
@@ -96,7 +97,7 @@ func New(voters Voters, self *pki.Identity, files Files, sites func() int) *Ledg
 	proven, _ := lru.New[pki.Statement, struct{}](cachedProofs)
 	return &Ledger{
 		voters: voters, self: self, files: files, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
-		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(),
+		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(), defined: newDefined(),
 	}
 }
 

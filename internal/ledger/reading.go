@@ -121,7 +121,7 @@ func (t *txn) refuseIfRead(output Job) error {
 	if err != nil {
 		return err
 	}
-	if t.guard(key, kvs[0].GetModRevision()); kvs[0] == nil && output.Name == "" {
+	if t.guard(key, kvs[0].GetModRevision()); kvs[0] == nil && output.Name == "" && output.Creates == nil {
 		return nil // as after every interactive query
 	}
 	t.delete(key)

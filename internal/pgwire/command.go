@@ -20,6 +20,10 @@ type command struct {
 	givesRows bool
 	// query is the SELECT that it is or holds, if any.
 	query string
+	// inner is the query inside an EXPLAIN or a CREATE TABLE, whose rows the client does not get.
+	inner string
+	// changes is the tag of a statement that changes a definition.
+	changes string
 }
 
 // A result is what a command has done, or has yet to send.
@@ -55,6 +59,9 @@ func parseCommand(sql string) (command, error) {
 		return does("", nothing), nil
 	}
 	verb := syntax.Fold(p.words[0].text)
+	if c, ok, err := parseDefinition(sql); ok {
+		return c, err
+	}
 	if commands[verb] == nil { // the planner refuses, by name, what is no query
 		return queryCommand(sql), nil
 	}

@@ -6,9 +6,10 @@
 // A statement takes one of three ways. One that belongs to the session, such as SET or FETCH,
 // is carried out here (command.go). A query that reads no table, or only the catalog, is
 // answered on this node by package catalog. Any other query is a job, in DuckDB's dialect,
-// whose output is dropped once it has been sent (query.go, rows.go). Package value converts
-// parameters and results. There are no transactions: BEGIN bounds the life of cursors and
-// settings as it does in Postgres, but each query pins its own input.
+// whose output is dropped once it has been sent (query.go, rows.go). CREATE, DROP and
+// ALTER are jobs too (define.go). Package value converts parameters and results. There are no
+// transactions: BEGIN bounds the life of cursors and settings as it does in Postgres, but each
+// query pins its own input, and nothing can be changed between BEGIN and COMMIT.
 package pgwire
 
 import (

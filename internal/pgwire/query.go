@@ -1,9 +1,11 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"time"
 
 	"braid/api"
@@ -35,9 +37,27 @@ func (s *session) query(ctx context.Context, sql string) (*rows, error) {
 		return heldRows(value.Columns(answer.Columns), answer.Rows), nil
 	case err == nil, errors.As(err, new(*kernel.Breakdown)): // too many rows or too much work, for which there are jobs
 		return s.runJob(ctx, sql)
+	case !mayCallMacro(err):
+		return nil, err
+	}
+	switch expanded, failure := s.localQuery(ctx, sql, catalog.Reads{Source: catalog.Tables}); {
+	case failure != nil:
+		return nil, failure
+	case len(expanded.Relations) > 0:
+		return s.runJob(ctx, sql)
+	case expanded.SQL != sql:
+		return s.query(ctx, expanded.SQL)
 	}
 	return nil, err
 }
+
+// mayCallMacro reports whether the node could not answer a query because of a function
+// that it does not know. That may be a macro, and only the API knows those.
+func mayCallMacro(err error) bool {
+	return kernel.ClassOf(err) == kernel.Query && unknownFunction.MatchString(err.Error())
+}
+
+var unknownFunction = regexp.MustCompile(`^Catalog Error: .*Function with name|^a job may not call`)
 
 // inspect checks the token first, since a query that stays on the node may never show it to the API.
 func (s *session) inspect(ctx context.Context, sql string) (catalog.Reads, error) {
@@ -49,23 +69,37 @@ func (s *session) inspect(ctx context.Context, sql string) (catalog.Reads, error
 
 // localQuery gathers what package catalog needs to run or describe a query.
 func (s *session) localQuery(ctx context.Context, sql string, reads catalog.Reads) (catalog.Query, error) {
-	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone()}
-	if reads.Source == catalog.Nothing {
+	q := catalog.Query{SQL: sql, User: s.user, Process: s.process, Settings: s.settings, TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
+	req := &api.CatalogRequest{Current: !s.caughtUp}
+	switch reads.Source {
+	case catalog.Nothing:
 		return q, nil
+	case catalog.Tables:
+		req.Sql, req.SearchPath = sql, q.SearchPath
 	}
-	relations, err := s.client.Catalog(ctx, reads.Tables...)
-	for _, r := range relations {
-		shown := catalog.Relation{Schema: r.Schema, Name: r.Name, Kind: catalog.Table, Owner: r.Owner, Columns: api.Columns(r.Columns)}
+	res, err := s.client.Catalog(ctx, req)
+	if err != nil {
+		return q, err
+	}
+	s.caughtUp, q.SQL = true, cmp.Or(res.Sql, sql)
+	for _, r := range res.Relations {
+		shown := catalog.Relation{Schema: r.Schema, Name: r.Name, Kind: cmp.Or(kinds[r.Kind], catalog.Table), Owner: r.Owner, Definition: r.Definition, Columns: api.Columns(r.Columns)}
 		if reads.Source == catalog.Catalog { // a description is cached, and does not depend on these
 			shown.Rows, shown.Bytes = r.Rows, r.Bytes
 		}
-		if r.Kind == api.Relation_OUTPUT {
+		if r.Job != "" {
 			shown.Comment = "The output of job " + r.Job
+		}
+		if r.Partial {
+			shown.Comment += ", which is partial"
 		}
 		q.Relations = append(q.Relations, shown)
 	}
-	return q, err
+	return q, nil
 }
+
+// kinds has those of the API that are not shown as tables.
+var kinds = map[api.Relation_Kind]catalog.RelationKind{api.Relation_VIEW: catalog.View, api.Relation_MACRO: catalog.Macro, api.Relation_SCHEMA: catalog.Schema}
 
 func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error) {
 	answer, err := catalog.Run(ctx, s.pool, q)
@@ -81,8 +115,10 @@ func (s *session) askCatalog(ctx context.Context, q catalog.Query) (*rows, error
 	return heldRows(value.Columns(answer.Columns), answer.Rows), err
 }
 
-func (s *session) runJob(ctx context.Context, sql string) (*rows, error) {
-	job, err := s.client.Run(ctx, &api.SubmitRequest{Sql: sql, AllowPartial: s.settings[partialSetting] == "on", TimeZone: s.settings.zone()}, nil)
+// finishJob runs a job, and passes on its warnings.
+func (s *session) finishJob(ctx context.Context, sql string) (*api.Job, error) {
+	req := &api.SubmitRequest{Sql: sql, AllowPartial: s.settings[partialSetting] == "on", TimeZone: s.settings.zone(), SearchPath: s.settings.searchPath()}
+	job, err := s.client.Run(ctx, req, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +130,14 @@ func (s *session) runJob(ctx context.Context, sql string) (*rows, error) {
 	}
 	for _, text := range job.Warnings {
 		s.wire.warn(text, "")
+	}
+	return job, nil
+}
+
+func (s *session) runJob(ctx context.Context, sql string) (*rows, error) {
+	job, err := s.finishJob(ctx, sql)
+	if err != nil {
+		return nil, err
 	}
 	out, err := s.client.Output(ctx, job.Id)
 	if err != nil {

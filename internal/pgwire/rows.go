@@ -29,10 +29,13 @@ func heldRows(columns []value.Column, block *lane.Block) *rows {
 	return &rows{columns: columns, block: block, release: func() {}, more: func(context.Context) (*lane.Block, error) { return nil, nil }}
 }
 
-func oneValue(name, text string) *rows {
+// textRows is a result of one column.
+func textRows(name string, values ...string) *rows {
 	block := lane.NewBlock([]lane.Kind{lane.Flag, lane.Bytes})
-	block.Rows = 1
-	block.Lanes[1].Add([]byte(text))
+	block.Rows = len(values)
+	for _, text := range values {
+		block.Lanes[1].Add([]byte(text))
+	}
 	return heldRows(value.Columns([]piece.Column{{Name: name, Type: "VARCHAR"}}), block)
 }
 

@@ -29,6 +29,7 @@ type session struct {
 	settings, defaults, reported settings
 	transaction                  *transaction // nil outside one
 	skipping                     bool         // after an error, until the next Sync
+	caughtUp                     bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
 	stop                         atomic.Pointer[context.CancelFunc]
 }
 
@@ -149,10 +150,13 @@ func (s *session) simple(ctx context.Context, sql string) error {
 	if rest != "" || len(statements) == 0 {
 		statements = append(statements, rest)
 	}
-	for _, text := range statements {
+	for i, text := range statements {
 		c, err := parseCommand(text)
 		if err != nil {
 			return err
+		}
+		if c.changes != "" && i < len(statements)-1 { // in Postgres, an error in a later one would undo it
+			return errorf(inTransaction, "%s must be the last statement of its message, since braid could not roll it back; send it by itself", c.changes)
 		}
 		p := &portal{command: c}
 		err = s.timed(ctx, func(ctx context.Context) error {

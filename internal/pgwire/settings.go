@@ -29,10 +29,11 @@ type definition struct {
 }
 
 const (
-	partialSetting = "braid.allow_partial"
-	zoneSetting    = "TimeZone"
-	timeoutSetting = "statement_timeout"
-	maxSetting     = 256
+	partialSetting  = "braid.allow_partial"
+	zoneSetting     = "TimeZone"
+	timeoutSetting  = "statement_timeout"
+	readOnlySetting = "default_transaction_read_only"
+	maxSetting      = 256
 )
 
 var definitions = []definition{
@@ -45,12 +46,12 @@ var definitions = []definition{
 	{"DateStyle", "ISO, MDY", true, oneOf("dates are read and written only as in 2027-01-31; use ISO", "ISO, MDY", "ISO", "ISO, DMY", "ISO, YMD")},
 	{"default_transaction_isolation", "read committed", false, oneOf(errIsolation.Error(), "read committed", "read uncommitted")},
 	{"transaction_isolation", "read committed", false, oneOf(errIsolation.Error(), "read committed", "read uncommitted")},
-	{"default_transaction_read_only", "off", true, onOrOff}, // nothing can be written either way
-	{"transaction_read_only", "off", false, onOrOff},
-	{"extra_float_digits", "1", false, anything}, // a float always has the digits that give it back
+	{readOnlySetting, "off", true, onOrOff},
+	{"transaction_read_only", "off", false, onOrOff}, // nothing can be written in a transaction either way
+	{"extra_float_digits", "1", false, anything},     // a float always has the digits that give it back
 	{"jit", "off", false, onOrOff},
 	{"lock_timeout", "0", false, duration}, // there are no locks
-	{"search_path", syntax.Schema, false, searchPath},
+	{"search_path", syntax.Schema, false, anything},
 	{"bytea_output", "hex", false, nil},
 	{"default_table_access_method", "parquet", false, nil},
 	{"idle_in_transaction_session_timeout", "0", false, nil},
@@ -67,7 +68,7 @@ var definitions = []definition{
 }
 
 var errIsolation = errors.New("each query reads the tables as they are when it starts, so the only isolation level is READ COMMITTED; " +
-	"to read one state twice, keep it with `braid submit --name`")
+	"to read one state twice, keep it with CREATE TABLE ... AS")
 
 func define(name string) (definition, error) {
 	for _, d := range definitions {
@@ -156,11 +157,9 @@ func duration(value string) (string, error) {
 	}
 }
 
-func searchPath(value string) (string, error) {
-	if !slices.Contains(strings.FieldsFunc(value, func(r rune) bool { return strings.ContainsRune(`, "'`, r) }), syntax.Schema) {
-		return "", fmt.Errorf("all tables are in the schema %s; name that, or leave it out", syntax.Schema)
-	}
-	return value, nil
+// searchPath lists the schemas of the setting of that name. One that does not exist is passed over, as in Postgres.
+func (s settings) searchPath() []string {
+	return strings.FieldsFunc(s["search_path"], func(r rune) bool { return strings.ContainsRune(`, "'`, r) })
 }
 
 var (
@@ -298,6 +297,6 @@ func parseShow(p *parser) command {
 		if err != nil {
 			return nil, err
 		}
-		return &result{tag: "SHOW", rows: oneValue(d.name, s.settings[d.name]), left: all}, nil
+		return &result{tag: "SHOW", rows: textRows(d.name, s.settings[d.name]), left: all}, nil
 	}}
 }

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -97,7 +98,9 @@ func (s *session) describeStatement(ctx context.Context, name string) error {
 		return err
 	}
 	columns, err := s.infer(ctx, st, c)
-	if err == nil && c.givesRows && c.query == "" { // as for SHOW and FETCH, which change nothing until their rows are taken
+	if c.inner != "" {
+		columns = planRows().columns
+	} else if err == nil && c.givesRows && c.query == "" { // as for SHOW and FETCH, which change nothing until their rows are taken
 		p := &portal{command: c}
 		defer p.close()
 		if err = s.open(ctx, p); err == nil {
@@ -122,19 +125,25 @@ func (s *session) describeStatement(ctx context.Context, name string) error {
 
 // infer settles the types of a statement's parameters, and gives the columns of the query in it, if it has one.
 func (s *session) infer(ctx context.Context, st *statement, c command) ([]value.Column, error) {
-	if c.query == "" {
+	query := cmp.Or(c.query, c.inner)
+	if query == "" {
 		st.inferred = slices.Repeat([]uint32{pgtype.TextOID}, len(st.declared))
 		return nil, nil
 	}
-	reads, err := s.inspect(ctx, c.query)
+	reads, err := s.inspect(ctx, query)
 	if err != nil {
 		return nil, err
 	}
-	q, err := s.localQuery(ctx, c.query, reads)
+	q, err := s.localQuery(ctx, query, reads)
 	if err != nil {
 		return nil, err
 	}
 	d, err := catalog.Describe(ctx, s.pool, q, st.declared)
+	if reads.Source == catalog.Nothing && mayCallMacro(err) {
+		if q, err = s.localQuery(ctx, query, catalog.Reads{Source: catalog.Tables}); err == nil {
+			d, err = catalog.Describe(ctx, s.pool, q, st.declared)
+		}
+	}
 	if err == nil && st.inferred == nil { // the client may go on sending values of the types that it was first told
 		st.inferred = d.Parameters
 	}

@@ -2,7 +2,7 @@ package pgwire
 
 import "slices"
 
-// A transaction is what is left of one where nothing can be written. It bounds the life
+// A transaction is what is left of one in which nothing can be written (see define). It bounds the life
 // of cursors, and undoes settings. It gives no snapshot, so isolation that needs one is refused.
 type transaction struct {
 	// lasting are the settings that COMMIT keeps: those in force, less what SET LOCAL did.

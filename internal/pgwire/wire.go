@@ -89,6 +89,8 @@ const (
 	unsupported     = "0A000"
 	badData         = "22000"
 	badSetting      = "22023"
+	inTransaction   = "25001"
+	readOnly        = "25006"
 	noTransaction   = "25P01"
 	noStatement     = "26000"
 	invalidPassword = "28P01"
@@ -98,6 +100,7 @@ const (
 	forbidden       = "42501"
 	badSyntax       = "42601"
 	noSuchObject    = "42704"
+	noSchema        = "3F000"
 	noTable         = "42P01"
 	cursorExists    = "42P03"
 	overLimit       = "54000"
@@ -119,7 +122,8 @@ var errChangedColumns = errorf(unsupported, "cached plan must not change result 
 
 // duckCodes gives codes to the errors of DuckDB and the planner, by how they begin.
 var duckCodes = [][2]string{
-	{"Parser Error", badSyntax}, {"Catalog Error: Table with name", noTable},
+	{"Parser Error", badSyntax}, {"Catalog Error: Table with name", noTable}, {"Catalog Error: View with name", noTable},
+	{"Catalog Error: Schema with name", noSchema},
 	{"Conversion Error", badData}, {"Out of Range Error", badData}, {"Invalid Input Error", badData},
 }
 

@@ -162,16 +162,21 @@ func columnNames(tables []Table) map[string]bool {
 	return names
 }
 
+// emptyViews is a script that makes a stand-in for each table.
+func emptyViews(tables []Table) string {
+	var script strings.Builder
+	for _, t := range tables {
+		fmt.Fprintf(&script, "CREATE OR REPLACE VIEW %s;", emptyView(sqltext.Name(t.Name), t.Columns))
+	}
+	return script.String()
+}
+
 var lineLabel = regexp.MustCompile(`(?m)^LINE \d+:`)
 
 // describe has DuckDB bind the query as the user wrote it, over empty tables.
 // That gives the output's names and types, or DuckDB's own complaint.
 func describe(d *duck, sql string, tables []Table) (columns []piece.Column, err error) {
-	var script strings.Builder
-	for _, t := range tables {
-		fmt.Fprintf(&script, "CREATE OR REPLACE VIEW %s;", emptyView(sqltext.Name(t.Name), t.Columns))
-	}
-	rows, err := d.askAfter(script.String(), "DESCRIBE\n"+sql)
+	rows, err := d.askAfter(emptyViews(tables), "DESCRIBE\n"+sql)
 	if err != nil {
 		return nil, &Refusal{Reason: lineLabel.ReplaceAllStringFunc(err.Error(), func(label string) string {
 			line, _ := strconv.Atoi(label[len("LINE ") : len(label)-1])

@@ -3,11 +3,11 @@ package service
 import (
 	"context"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 
 	"braid/api"
+	"braid/internal/ddl"
 	"braid/internal/ledger"
 	"braid/internal/plan"
 	"braid/internal/plan/syntax"
@@ -19,11 +19,22 @@ const cachedOutputs = 20_000
 // Catalog lists what a query can read. It asks only the nearest voter, because a BI tool
 // asks dozens of times for one page, and a round trip to the ledger's leader may take 200 ms.
 func (s *Service) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.CatalogResponse, error) {
-	if len(req.Names) > 0 {
-		return s.lookUp(ctx, req.Names)
+	if req.Current {
+		catchUp(ctx, s.Ledger)
+	}
+	if req.Sql != "" {
+		return s.lookUp(ctx, ledger.Spec{SQL: req.Sql, SearchPath: req.SearchPath})
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
+	defined, err := s.Ledger.Local().Definitions().List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	res := &api.CatalogResponse{Relations: each(defined.All, definedRelation)}
+	if req.DefinedOnly {
+		return res, nil
+	}
 	tables, err := s.Ledger.Local().Tables(ctx)
 	if err != nil {
 		return nil, err
@@ -32,7 +43,6 @@ func (s *Service) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Ca
 	if err != nil {
 		return nil, err
 	}
-	res := new(api.CatalogResponse)
 	for _, table := range tables {
 		res.Relations = append(res.Relations, relationOf(table, ledger.Job{}))
 	}
@@ -45,6 +55,27 @@ func (s *Service) Catalog(ctx context.Context, req *api.CatalogRequest) (*api.Ca
 		}
 	}
 	return res, nil
+}
+
+// catchUp returns once the nearest voter has every write that had ended, or has failed to
+// reach the leader. A site that is cut off should still be able to list what it knows.
+func catchUp(ctx context.Context, l *ledger.Ledger) {
+	ctx, cancel := context.WithTimeout(ctx, askPatience)
+	defer cancel()
+	_, _ = l.Definitions().Find(ctx, ddl.Key{Schema: ddl.Public})
+}
+
+var definedKinds = map[ddl.Kind]api.Relation_Kind{
+	ddl.Table: api.Relation_CREATED, ddl.View: api.Relation_VIEW, ddl.Macro: api.Relation_MACRO, ddl.Schema: api.Relation_SCHEMA,
+}
+
+func definedRelation(d ledger.Definition) *api.Relation {
+	r := &api.Relation{Schema: d.Schema, Name: d.Name, Kind: definedKinds[d.Kind], Owner: d.Owner, Columns: each(d.Columns, columnOf),
+		Job: string(d.Job), Rows: d.Rows, Bytes: d.Bytes, Partial: d.Partial, Definition: d.Query}
+	if d.Kind == ddl.Macro {
+		r.Definition = d.Signature() + " AS " + d.Body(d.Query)
+	}
+	return r
 }
 
 // outputRelation remembers, since an output never changes, and its columns are in its manifest.
@@ -65,21 +96,27 @@ func (s *Service) outputRelation(ctx context.Context, name string, id ledger.Job
 	return relation, nil
 }
 
-// lookUp finds names as a query's submission would.
-func (s *Service) lookUp(ctx context.Context, names []string) (*api.CatalogResponse, error) {
-	p, res := &preparer{s, s.Ledger.Local(), maxForesight}, new(api.CatalogResponse)
-	for _, name := range names {
-		table, j, err := p.resolve(ctx, syntax.Fold(name), "")
-		if err == nil && j.ID != "" {
-			table, err = p.foresee(ctx, name, j)
+// lookUp finds a query's tables as its submission would. The query may have parameters.
+func (s *Service) lookUp(ctx context.Context, spec ledger.Spec) (*api.CatalogResponse, error) {
+	query, err := withPreparer(ctx, s, &spec, func(p *preparer) (prepared, error) {
+		if err := p.expand(ctx, &spec, nil); err != nil {
+			return prepared{}, err
 		}
+		names, err := plan.Names(ctx, s.Pool, spec.Query())
 		if err != nil {
-			return nil, err
+			return prepared{}, err
 		}
-		if len(table.Columns) == 0 {
-			return nil, &plan.Refusal{Reason: fmt.Sprintf("the columns of %s are not known yet; ask again once it has been loaded or made", name)}
+		return p.read(ctx, spec, names)
+	})
+	if err != nil {
+		return nil, err
+	}
+	res := &api.CatalogResponse{Sql: spec.Query()}
+	for i, table := range query.tables {
+		if lacksColumns(table) {
+			return nil, refuse("the columns of %s are not known yet; ask again once it has been loaded or made", query.names[i])
 		}
-		res.Relations = append(res.Relations, relationOf(table, j))
+		res.Relations = append(res.Relations, relationOf(table, ledger.Job{}))
 	}
 	return res, nil
 }

@@ -34,7 +34,12 @@ func timeOf(t time.Time) *timestamppb.Timestamp {
 }
 
 func jobOf(j ledger.Job) *api.Job {
+	var table string
+	if j.Creates != nil {
+		table = j.Creates.Found.Key.String()
+	}
 	return &api.Job{
+		Statement: j.Statement, Table: table,
 		Id: string(j.ID), Name: j.Name, Sql: j.SQL, User: j.User, RequestId: j.RequestID,
 		State:  api.State(api.State_value[strings.ToUpper(string(j.State))]),
 		Reason: legible(j.Reason + j.Output.Dropped), Priority: int32(j.Priority), Placement: j.Placement,

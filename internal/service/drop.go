@@ -24,7 +24,12 @@ func (s *Service) Drop(ctx context.Context, req *api.DropRequest) (*api.Done, er
 	switch {
 	case err != nil:
 	case req.Column == "":
-		_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), rows, req.Version)
+		if rows == (ledger.Selection{}) {
+			err = reserveForLoads(ctx, s.Ledger, req.GetTable())
+		}
+		if err == nil {
+			_, err = s.Ledger.DropAsOf(ctx, req.GetTable(), rows, req.Version)
+		}
 	case rows != ledger.Selection{}:
 		err = invalid("a column is dropped from the whole table, not from a partition, a site or a load")
 	default:

@@ -17,18 +17,18 @@ import (
 // Explain gives the plan of a query or of a job that has not begun, and
 // otherwise the job's run.
 func (s *Service) Explain(ctx context.Context, req *api.ExplainRequest) (*api.Explanation, error) {
-	explanation, spec := new(api.Explanation), ledger.Spec{SQL: req.GetSql(), Now: time.Now().UTC()}
+	explanation, spec := new(api.Explanation), ledger.Spec{SQL: req.GetSql(), Now: time.Now().UTC(), SearchPath: req.SearchPath, TimeZone: req.TimeZone}
 	if req.GetJob() != "" {
 		j, err := s.find(ctx, req.GetJob())
 		if err != nil {
 			return nil, err
 		}
-		if explanation.Run, err = s.status(ctx, j, true); err != nil || len(explanation.Run.Stages) > 0 || explanation.Run.Job.IsProgram {
+		if explanation.Run, err = s.status(ctx, j, true); err != nil || len(explanation.Run.Stages) > 0 || explanation.Run.Job.IsProgram || j.Statement != "" && j.Creates == nil {
 			return explanation, err
 		}
 		spec = j.Spec
 	}
-	query, err := s.prepare(ctx, spec)
+	query, err := s.prepare(ctx, &spec, req.GetJob() == "")
 	switch {
 	case isRefusal(err) && explanation.Run != nil:
 		explanation.Warnings = []string{"its SQL would now be refused: " + err.Error()}

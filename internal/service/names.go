@@ -1,11 +1,13 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
 	"unicode/utf8"
 
+	"braid/internal/ddl"
 	"braid/internal/ledger"
 	"braid/internal/plan"
 )
@@ -21,9 +23,9 @@ func checkName(what, name string) error {
 	return nil
 }
 
-// Tables and jobs share one set of names, since a query reads either by its name.
-// Whichever comes second is refused. The two checks are not one write, so both
-// may pass if they race; refuseAmbiguous then refuses the queries.
+// Loaded tables, jobs, and the tables and views that are created in the schema public share one set of
+// names, since a query reads each by its name. Whichever comes second is refused. The checks are not
+// one write, so two may pass if they race; refuseAmbiguous and refuseShadowed then refuse the queries.
 
 // checkTableName refuses a new table whose name is that of a job which has an
 // output or may yet have one.
@@ -36,9 +38,14 @@ func (s *Service) checkTableName(ctx context.Context, name string) error {
 	if exists, err := s.Ledger.Local().HasTable(ctx, name); exists || err != nil {
 		return err
 	}
+	if d, err := definedInPublic(ctx, s.Ledger, name); d.Exists() || err != nil {
+		return cmp.Or(err, invalid("%s is a %s that was made in SQL, and nothing can be loaded into it; choose another name", name, d.Kind))
+	}
 	j, found, err := newestNamed(ctx, s.Ledger, name, mayHaveOutput)
-	if !found {
+	if err != nil {
 		return err
+	} else if !found {
+		return mayLoadAs(ctx, s.Ledger, name)
 	}
 	remedy := "cancel"
 	if j.State == ledger.Finished {
@@ -56,11 +63,46 @@ func (s *Service) checkJobName(ctx context.Context, name string) error {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
 	for _, from := range []*ledger.Ledger{s.Ledger.Local(), s.Ledger} {
-		if exists, err := from.HasTable(ctx, name); !exists || err != nil {
+		d, err := definedInPublic(ctx, from, name)
+		exists := d.Exists()
+		if !exists && err == nil {
+			exists, err = from.HasTable(ctx, name)
+		}
+		if !exists || err != nil {
 			return err
 		}
 	}
 	return &plan.Refusal{Reason: fmt.Sprintf("table %s would hide the output of a job of that name from queries; submit the job under another name", name)}
+}
+
+func definedInPublic(ctx context.Context, from *ledger.Ledger, name string) (ledger.Definition, error) {
+	found, err := from.Definitions().Find(ctx, ddl.KeyOf(ddl.Table, ddl.Public, name))
+	if err != nil {
+		return ledger.Definition{}, err
+	}
+	return found[0], nil
+}
+
+func isLoadedOrJob(ctx context.Context, from *ledger.Ledger, name string) (taken bool, err error) {
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	if taken, err = from.HasTable(ctx, name); !taken && err == nil {
+		_, taken, err = newestNamed(ctx, from, name, mayHaveOutput)
+	}
+	return taken, err
+}
+
+// refuseShadowed refuses a query that reads a created table or a view whose name a loaded table or an output has too.
+func refuseShadowed(ctx context.Context, from *ledger.Ledger, d ledger.Definition) error {
+	key := d.Key()
+	if key.Schema != ddl.Public || key.Macro {
+		return nil
+	}
+	taken, err := isLoadedOrJob(ctx, from, key.Name)
+	if taken {
+		return refuse("%s is both a %s that was made in SQL, and a loaded table or a job; rename or drop the %[2]s", key, d.Kind)
+	}
+	return err
 }
 
 // refuseAmbiguous refuses a query that reads a table whose name an output has too.

@@ -67,7 +67,8 @@ func (s *Service) remarkOnInput(ctx context.Context, j ledger.Job, job *api.Job)
 type inputTest func(ctx context.Context, j ledger.Job, pin ledger.Pin, now ledger.Table) (bool, error)
 
 // findInput names a table that passes the test, among those that the job read itself or through
-// other jobs' outputs. Tables and jobs that have been dropped are passed over.
+// other jobs' outputs. Tables and jobs that have been dropped are passed over. A created table
+// passes any test once it has been replaced, unless by the very job that read it.
 func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inputTest) (name string, err error) {
 	jobs := []ledger.Job{j}
 	for i := 0; i < len(jobs); i++ {
@@ -79,9 +80,11 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 				if table, err = from.Table(ctx, pin.Table); err == nil {
 					passes, err = test(ctx, jobs[i], pin, table)
 				}
-			} else if !slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) {
+			} else if !slices.ContainsFunc(jobs, func(seen ledger.Job) bool { return seen.ID == id }) && jobOf(jobs[i]).Table != pin.Table {
 				var input ledger.Job
-				input, err = from.Job(ctx, id)
+				if input, err = from.Job(ctx, id); err == nil && input.Creates != nil && jobs[i].State == ledger.Finished {
+					passes, err = tableWasReplaced(ctx, from, input)
+				}
 				jobs = append(jobs, input)
 			}
 			if passes {
@@ -92,6 +95,12 @@ func findInput(ctx context.Context, from *ledger.Ledger, j ledger.Job, test inpu
 		}
 	}
 	return "", nil
+}
+
+// tableWasReplaced reports whether a later job has made the table that this one made.
+func tableWasReplaced(ctx context.Context, from *ledger.Ledger, j ledger.Job) (bool, error) {
+	now, err := from.Definitions().Find(ctx, j.Creates.Found.Key)
+	return err == nil && now[0].Job != "" && now[0].Job != j.ID, err
 }
 
 // hasChanged also counts changes to partitions that the job did not read.

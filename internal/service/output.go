@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 
 	"braid/api"
 	"braid/internal/crash"
+	"braid/internal/ddl"
 	"braid/internal/ledger"
 	"braid/internal/piece"
 	"braid/internal/store"
@@ -56,6 +58,9 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 		}
 		return j, err
 	}
+	if j, isTable, err := findTable(ctx, from, ref); isTable || err != nil {
+		return j, err
+	}
 	if lastFinished {
 		if j, err := from.Output(ctx, ref); !errors.Is(err, ledger.ErrNotFound) {
 			return j, err
@@ -83,6 +88,28 @@ func findOutput(ctx context.Context, from *ledger.Ledger, ref string, lastFinish
 			ref, why, older.Ended.Format(time.DateTime+" MST"), older.ID)
 	}
 	return newest, noOutput("%s", why)
+}
+
+// findTable reads the job whose output is the created table of a name, such as t or schema.t.
+func findTable(ctx context.Context, from *ledger.Ledger, ref string) (_ ledger.Job, isTable bool, err error) {
+	schema, name, qualified := strings.Cut(ref, ".")
+	if !qualified {
+		schema, name = ddl.Public, ref
+	}
+	found, err := from.Definitions().Find(ctx, ddl.KeyOf(ddl.Table, schema, name))
+	if err != nil || !found[0].Exists() || name == "" {
+		return ledger.Job{}, false, err
+	}
+	switch other, taken, err := newestNamed(ctx, from, ref, mayHaveOutput); {
+	case err != nil:
+		return ledger.Job{}, false, err
+	case taken:
+		return ledger.Job{}, false, noOutput("%s is both a %s and job %s; give the job's id, or use `braid sql`", ref, found[0].Kind, other.ID)
+	case found[0].Kind == ddl.View:
+		return ledger.Job{}, false, noOutput("%s is a view, which keeps no rows; read it with `braid sql`", ref)
+	}
+	j, err := from.Job(ctx, found[0].Job)
+	return j, true, err
 }
 
 func whyUnfinished(j ledger.Job) string {

@@ -35,22 +35,62 @@ type preparer struct {
 	foresight int
 }
 
-func (s *Service) prepare(ctx context.Context, spec ledger.Spec) (prepared, error) {
-	if len(spec.SQL) > maxSQL {
-		return prepared{}, invalid("the SQL has %d bytes, and the limit is %d; load long lists as a table", len(spec.SQL), maxSQL)
+// prepare checks a job's query. A new job's spec is given what the query's names stand for, and one that has been recorded keeps that.
+func (s *Service) prepare(ctx context.Context, spec *ledger.Spec, isNew bool) (prepared, error) {
+	return withPreparer(ctx, s, spec, func(p *preparer) (prepared, error) {
+		if isNew {
+			if err := p.expand(ctx, spec, nil); err != nil {
+				return prepared{}, err
+			}
+		}
+		return p.prepare(ctx, *spec)
+	})
+}
+
+// withPreparer takes a step by what the nearest voter knows. If the step is refused it is taken again by
+// what the leader knows, since a column or a definition may be newer than that voter.
+func withPreparer(ctx context.Context, s *Service, spec *ledger.Spec, step func(*preparer) (prepared, error)) (prepared, error) {
+	if err := checkLength(spec.SQL); err != nil {
+		return prepared{}, err
 	}
-	query, err := (&preparer{s, s.Ledger.Local(), maxForesight}).prepare(ctx, spec)
-	// A column may be newer than the nearest voter.
-	if isRefusal(err) && len(query.tables) > 0 && !errors.As(err, new(*plan.Breakdown)) {
-		return (&preparer{s, s.Ledger, maxForesight}).prepare(ctx, spec)
+	given := *spec
+	query, err := step(&preparer{s, s.Ledger.Local(), maxForesight})
+	if isRefusal(err) && len(query.tables)+len(spec.Consulted) > 0 && !errors.As(err, new(*plan.Breakdown)) && ctx.Err() == nil {
+		*spec = given
+		return step(&preparer{s, s.Ledger, maxForesight})
 	}
 	return query, err
 }
 
-func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepared, err error) {
-	if query.names, err = plan.Tables(ctx, p.Pool, spec.SQL); err != nil {
-		return query, err
+func checkLength(sql string) error {
+	if len(sql) > maxSQL {
+		return invalid("the SQL has %d bytes, and the limit is %d; load long lists as a table", len(sql), maxSQL)
 	}
+	return nil
+}
+
+func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (prepared, error) {
+	query, err := p.gather(ctx, spec)
+	if err == nil && !slices.ContainsFunc(query.tables, lacksColumns) {
+		query.plan, err = plan.Make(ctx, p.Pool, driver.Query(spec, query.tables))
+	}
+	return query, err
+}
+
+func lacksColumns(t ledger.Table) bool { return len(t.Columns) == 0 }
+
+// gather is prepare without the plan.
+func (p *preparer) gather(ctx context.Context, spec ledger.Spec) (prepared, error) {
+	names, err := plan.Tables(ctx, p.Pool, spec.Query())
+	if err != nil {
+		return prepared{}, err
+	}
+	return p.read(ctx, spec, names)
+}
+
+// read finds the tables of some names.
+func (p *preparer) read(ctx context.Context, spec ledger.Spec, names []string) (query prepared, err error) {
+	query.names = names
 	query.inputs = map[string]ledger.JobID{}
 	for _, name := range query.names {
 		if id, given := spec.Inputs[name]; given && id == "" {
@@ -67,14 +107,7 @@ func (p *preparer) prepare(ctx context.Context, spec ledger.Spec) (query prepare
 		query.tables = append(query.tables, table)
 	}
 	loaded := slices.DeleteFunc(slices.Clone(query.names), func(name string) bool { return query.inputs[name] != "" })
-	if err := refuseAmbiguous(ctx, p.from, loaded); err != nil {
-		return query, err
-	}
-	if slices.ContainsFunc(query.tables, func(t ledger.Table) bool { return len(t.Columns) == 0 }) {
-		return query, nil
-	}
-	query.plan, err = plan.Make(ctx, p.Pool, driver.Query(spec, query.tables))
-	return query, err
+	return query, refuseAmbiguous(ctx, p.from, loaded)
 }
 
 // resolve finds what a name in a query means: the job that was given for it, or

@@ -41,11 +41,48 @@ func (s *Service) claimName(ctx context.Context, name string) error {
 	if err != nil || owner == user.Name {
 		return err
 	}
-	if !user.May(auth.Administer) {
+	return useAnothers(ctx, name, owner)
+}
+
+// useAnothers lets only an administrator through, and records either outcome.
+func useAnothers(ctx context.Context, name, owner string) (err error) {
+	if user := auth.From(ctx); !user.May(auth.Administer) {
 		err = fmt.Errorf("%w: the name %s is %s's; choose another, or have an administrator run `braid user give %s %[2]s`", auth.ErrForbidden, name, owner, user.Name)
 	}
 	auth.Audit(ctx, "use another user's name", err, "name", name, "owner", owner)
 	return err
+}
+
+// nameToOwn gives the name under which a job's output will be read, as owners has it.
+func nameToOwn(spec ledger.Spec) string {
+	if spec.Creates != nil {
+		return claimOf(spec.Creates.Found.Key)
+	}
+	return spec.Name
+}
+
+// loadedTable stands in owners for all who may load. No user has such a name.
+const loadedTable = "a loaded table"
+
+// reserveForLoads comes before a loaded table is dropped. It keeps the name from users' jobs
+// and statements, whose rows the table's readers would get until it is loaded again.
+func reserveForLoads(ctx context.Context, l *ledger.Ledger, table string) error {
+	if exists, err := l.HasTable(ctx, table); !exists || err != nil {
+		return err
+	}
+	return owners(l).Put(ctx, syntax.Fold(table), loadedTable)
+}
+
+// mayLoadAs refuses a new loaded table whose name is another user's.
+func mayLoadAs(ctx context.Context, l *ledger.Ledger, name string) error {
+	owner, err := owners(l).Get(ctx, syntax.Fold(name))
+	switch user := auth.From(ctx); {
+	case errors.Is(err, ledger.ErrNotFound), owner == loadedTable, owner == user.Name:
+		return nil
+	case err != nil:
+		return err
+	}
+	return useAnothers(ctx, name, owner)
 }
 
 // mayUseName is claimName for a name that is known to be taken, and leaves no trace.
@@ -129,14 +166,14 @@ func (s *Service) checkRetry(ctx context.Context, j ledger.Job) error {
 	} else if allowed != j.Priority {
 		return fmt.Errorf("%w: job %s has a priority above your cap of %d; submit it again", auth.ErrForbidden, j.ID, allowed)
 	}
-	return s.claimName(ctx, j.Name)
+	return s.claimName(ctx, nameToOwn(j.Spec))
 }
 
 // auditInputs records that the caller has had a job read its tables, which may be other jobs' outputs.
 // After an error the job may exist all the same, so that is recorded too.
 func auditInputs(ctx context.Context, spec ledger.Spec, err error) {
 	if len(spec.Tables) > 0 {
-		auth.Audit(ctx, "read tables", err, "job", ledger.IDOf(spec.User, spec.RequestID), "tables", spec.Tables, "outputs", spec.Inputs)
+		auth.Audit(ctx, "read tables", err, "job", ledger.IDOf(spec.User, spec.RequestID), "tables", spec.Tables, "outputs", spec.Inputs, "definitions", each(spec.Uses, func(use ledger.Use) string { return use.Key.String() }))
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"math"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,6 +16,7 @@ import (
 	"braid/api"
 	"braid/internal/auth"
 	"braid/internal/crash"
+	"braid/internal/ddl"
 	"braid/internal/driver"
 	"braid/internal/keep"
 	"braid/internal/permit"
@@ -27,7 +29,7 @@ import (
 	"braid/internal/sqltext"
 )
 
-const maxRequestID = 256
+const maxRequestID, maxSearchPath = 256, 256
 
 // zoneName is the form of a time zone's name. The planner finds out whether there is such a zone.
 var zoneName = regexp.MustCompile(`^[A-Za-z][\w/+-]{0,63}$`)
@@ -92,8 +94,8 @@ func checkRepeat(first ledger.Job, spec ledger.Spec, program *piece.Program) err
 		other = "another program"
 	case sqltext.OneLine(first.SQL) != sqltext.OneLine(spec.SQL):
 		other = "other SQL or parameters"
-	case first.TimeZone != spec.TimeZone:
-		other = "another time zone"
+	case first.TimeZone != spec.TimeZone || !slices.Equal(first.SearchPath, spec.SearchPath):
+		other = "another time zone or search path"
 	case first.State == ledger.Failed && (first.Limits != spec.Limits || timeAllowed(first) < timeAllowed(ledger.Job{Spec: spec})):
 		other = "other limits or a shorter deadline, which a retry would keep"
 	case other == "":
@@ -143,7 +145,32 @@ func (s *Service) recordRefusal(ctx context.Context, spec ledger.Spec, first led
 	return s.Ledger.RecordRefusal(ctx, spec, s.site, refusal.Error())
 }
 
+// mostTries ends a submission whose tables or views are replaced, again and again, between its reading them and its write.
+const mostTries = 20
+
 func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
+	if err := checkLength(spec.SQL); err != nil {
+		return j, err
+	}
+	statement, err := ddl.Parse(spec.SQL)
+	if err != nil {
+		return j, invalid("%v", err)
+	}
+	for range mostTries {
+		if statement == nil {
+			j, err = s.submitQuery(ctx, spec, program)
+		} else {
+			j, err = (&definer{s, new(*statement), spec}).run(fair.For(ctx, spec.User, 0))
+		}
+		if !errors.Is(err, ledger.ErrChanged) {
+			break
+		}
+	}
+	return j, err
+}
+
+// submitQuery records a job that has an output.
+func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *piece.Program) (j ledger.Job, err error) {
 	if spec.Priority, err = s.allowedPriority(ctx, spec.Priority); err != nil {
 		return j, err
 	}
@@ -157,9 +184,12 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	if err := s.checkJobName(ctx, spec.Name); err != nil {
 		return j, err
 	}
-	query, err := s.prepare(ctx, spec)
+	query, err := s.prepare(ctx, &spec, true)
 	if err != nil {
 		return j, err
+	}
+	if program != nil && spec.Expanded != "" {
+		return j, invalid("a program reads only a table in the schema public; copy its input there with CREATE TABLE ... AS")
 	}
 	// Attached files must be listed, and all columns be known, before the input can be judged.
 	var late driver.Verdict
@@ -171,7 +201,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 	}
 	// Claiming a new name takes a round too. An administrator cannot be refused it, so need not wait.
 	var naming errgroup.Group
-	naming.Go(func() error { return s.claimName(ctx, spec.Name) })
+	naming.Go(func() error { return s.claimName(ctx, nameToOwn(spec)) })
 	if !auth.From(ctx).May(auth.Administer) {
 		if err := naming.Wait(); err != nil {
 			return j, err
@@ -216,7 +246,7 @@ func (s *Service) checkLimits(ctx context.Context, own piece.Limits) error {
 func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 	spec := ledger.Spec{RequestID: req.RequestId, User: user, Name: req.Name, SQL: req.Sql,
 		Priority: int(req.Priority), Placement: req.Placement, Now: time.Now().UTC(), Inputs: map[string]ledger.JobID{}}
-	spec.AllowPartial, spec.TimeZone = req.AllowPartial, req.TimeZone
+	spec.AllowPartial, spec.TimeZone, spec.SearchPath = req.AllowPartial, req.TimeZone, req.SearchPath
 	if req.Deadline != nil {
 		spec.Deadline = spec.Now.Add(req.Deadline.AsDuration())
 	}
@@ -236,6 +266,8 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 		return spec, invalid("the deadline must be in the future")
 	case req.TimeZone != "" && (req.Program != nil || !zoneName.MatchString(req.TimeZone)):
 		return spec, invalid("only SQL can have a time zone, which is a name such as Europe/Berlin")
+	case len(strings.Join(req.SearchPath, ",")) > maxSearchPath:
+		return spec, invalid("a search path may have %d bytes", maxSearchPath)
 	case isJobID(req.Name):
 		return spec, invalid("the name %s would be taken for a job's id; choose another", req.Name)
 	case req.Name != "":

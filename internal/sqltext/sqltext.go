@@ -150,6 +150,16 @@ func List(values []string) string {
 // Name is a quoted identifier.
 func Name(name string) string { return `"` + strings.ReplaceAll(name, `"`, `""`) + `"` }
 
+// Fold is the form in which DuckDB compares names: it ignores case in ASCII only.
+func Fold(name string) string {
+	return strings.Map(func(r rune) rune {
+		if 'A' <= r && r <= 'Z' {
+			return r + 'a' - 'A'
+		}
+		return r
+	}, name)
+}
+
 var number = regexp.MustCompile(`^-?(0|[1-9]\d*)(\.\d+)?$`)
 
 // Guess is the literal for a value of no stated type: a number if it is written

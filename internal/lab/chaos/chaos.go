@@ -189,6 +189,10 @@ func (r *run) storm(ctx context.Context, rounds [][]fault) {
 			r.broke(err)
 		}
 	})
+	clients.Go(func() {
+		m := &modeller{analyst: &analyst{run: r, name: "modeller", draw: rand.New(rand.NewPCG(r.Seed, modelStream))}}
+		r.broke(m.work(working, &calm))
+	})
 	intern := &analyst{run: r, name: "intern", draw: rand.New(rand.NewPCG(r.Seed, mistakeStream))}
 	clients.Go(func() {
 		for !calm.Load() && working.Err() == nil {

@@ -31,6 +31,8 @@ type Entry struct {
 type Summary struct {
 	Faults  map[string]int `json:"faults"`
 	Outputs int            `json:"outputs_checked"`
+	// Statements counts the changes to tables and views that were made, and then seen by a query.
+	Statements int `json:"statements_checked"`
 	// Mistakes counts, by kind, the bad jobs that failed as they should.
 	Mistakes map[string]int `json:"mistakes"`
 	// RacesLost counts the loads that were refused because another site had offered the same file at the same time.
@@ -97,6 +99,12 @@ func (r *record) countRace() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.summary.RacesLost++
+}
+
+func (r *record) countStatement() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.summary.Statements++
 }
 
 func (r *record) countOutput() {

@@ -27,12 +27,13 @@ import (
 	"braid/internal/plan/syntax"
 )
 
-// A Relation is anything that a query can read by name. The catalog has a schema for each one that is named here.
+// A Relation is anything that a query can name. A schema other than public must be listed too.
 type Relation struct {
 	Schema, Name string
 	Kind         RelationKind
 	Owner        string // empty if it is nobody's
 	Comment      string
+	Definition   string // of a view
 	Columns      []piece.Column
 	Rows, Bytes  int64
 }
@@ -44,6 +45,9 @@ type RelationKind string
 const (
 	Table RelationKind = "r"
 	View  RelationKind = "v"
+	// These two are not in pg_class. A schema has no Name.
+	Macro  RelationKind = "macro"
+	Schema RelationKind = "schema"
 )
 
 // A Source says what a query reads, and so who can answer it.
@@ -59,10 +63,7 @@ const (
 )
 
 // Reads is what Inspect finds.
-type Reads struct {
-	Source Source
-	Tables []string
-}
+type Reads struct{ Source Source }
 
 // A Query is one SELECT, and all that its answer depends on.
 type Query struct {
@@ -73,9 +74,10 @@ type Query struct {
 	// Process is the number by which the client knows its session.
 	Process uint32
 	// Settings are the session's, by the names that Postgres shows.
-	Settings map[string]string
-	TimeZone string // empty for UTC
-	Now      time.Time
+	Settings   map[string]string
+	TimeZone   string // empty for UTC
+	SearchPath []string
+	Now        time.Time
 }
 
 // An Answer is a query's result.

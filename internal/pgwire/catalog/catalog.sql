@@ -8,7 +8,7 @@ CREATE TYPE letter AS ENUM (SELECT '' UNION ALL SELECT chr(range::INTEGER) FROM 
 
 CREATE MACRO given.types_shape() AS '[{"OID": "UINTEGER", "ArrayOID": "UINTEGER", "Name": "VARCHAR", "SQLName": "VARCHAR", "Category": "VARCHAR", "Size": "SMALLINT"}]';
 CREATE MACRO given.relations_shape() AS '[{"OID": "UINTEGER", "Schema": "VARCHAR", "Name": "VARCHAR", "Kind": "VARCHAR", "Owner": "VARCHAR",
-    "Comment": "VARCHAR", "Columns": "SMALLINT", "Rows": "BIGINT", "Bytes": "BIGINT"}]';
+    "Comment": "VARCHAR", "Definition": "VARCHAR", "Columns": "SMALLINT", "Rows": "BIGINT", "Bytes": "BIGINT"}]';
 CREATE MACRO given.columns_shape() AS '[{"Relation": "UINTEGER", "Type": "UINTEGER", "Number": "SMALLINT", "Name": "VARCHAR", "Comment": "VARCHAR", "Modifier": "INTEGER"}]';
 
 -- What braid has. The role 10, braid, owns all that is no user's. The schemas 11 and 2200 are pg_catalog and public.
@@ -33,6 +33,7 @@ CREATE TABLE pg.pg_type (oid UINTEGER, typname VARCHAR, typnamespace UINTEGER DE
     typcollation UINTEGER DEFAULT 0, typdefault VARCHAR, typacl VARCHAR[]);
 CREATE TABLE pg.pg_description (objoid UINTEGER, classoid UINTEGER, objsubid INTEGER, description VARCHAR);
 CREATE TABLE given.owners (oid UINTEGER, name VARCHAR);
+CREATE TABLE given.macros (oid UINTEGER, name VARCHAR, namespace UINTEGER, owner UINTEGER);
 
 CREATE TABLE pg.pg_database AS SELECT 5::UINTEGER AS oid, 'braid' AS datname, 10::UINTEGER AS datdba, 6 AS encoding, 'c'::letter AS datlocprovider,
     false AS datistemplate, true AS datallowconn, -1 AS datconnlimit, 1663::UINTEGER AS dattablespace, 'C' AS datcollate, 'C' AS datctype,
@@ -49,11 +50,12 @@ CREATE VIEW pg.pg_user AS SELECT rolname AS usename, oid AS usesysid, rolcreated
 CREATE VIEW pg.pg_settings AS SELECT entry.key AS name, entry.value AS setting
     FROM (SELECT unnest(map_entries(getvariable('settings')::MAP(VARCHAR, VARCHAR))) AS entry);
 CREATE VIEW pg.pg_timezone_names AS SELECT name, abbrev, utc_offset, is_dst FROM pg_timezone_names();
--- DuckDB's functions, by name only.
+-- DuckDB's functions and users' macros, by name only.
 CREATE VIEW pg.pg_proc AS SELECT (20000 + row_number() OVER (ORDER BY function_name))::UINTEGER AS oid, function_name AS proname,
     11::UINTEGER AS pronamespace, 10::UINTEGER AS proowner, if(bool_or(function_type = 'aggregate'), 'a', 'f')::letter AS prokind,
     25::UINTEGER AS prorettype, NULL::UINTEGER[] AS proargtypes, NULL::UINTEGER[] AS proallargtypes, NULL::letter[] AS proargmodes, NULL::VARCHAR[] AS proargnames
-    FROM duckdb_functions() WHERE internal AND function_type IN ('scalar', 'aggregate', 'macro') GROUP BY function_name;
+    FROM duckdb_functions() WHERE internal AND function_type IN ('scalar', 'aggregate', 'macro') GROUP BY function_name
+    UNION ALL SELECT oid, name, namespace, owner, 'f'::letter, 25::UINTEGER, NULL, NULL, NULL, NULL FROM given.macros;
 
 -- What braid has none of.
 
@@ -92,8 +94,8 @@ CREATE TABLE info.referential_constraints (constraint_catalog VARCHAR, constrain
 CREATE MACRO pg.current_user() AS getvariable('user_name')::VARCHAR;
 CREATE MACRO pg.pg_backend_pid() AS getvariable('process')::INTEGER;
 CREATE MACRO pg.current_database() AS 'braid';
-CREATE MACRO pg.current_schema() AS 'public';
-CREATE MACRO pg.current_schemas(implicit) AS if(implicit, ['pg_catalog', 'public'], ['public']);
+CREATE MACRO pg.current_schemas(implicit) AS (getvariable('searched')::VARCHAR[])[if(implicit, 1, 2):];
+CREATE MACRO pg.current_schema() AS pg.current_schemas(false)[1];
 CREATE MACRO given.setting(name) AS list_filter(map_entries(getvariable('settings')::MAP(VARCHAR, VARCHAR)), lambda entry: lower(entry.key) = lower(name))[1].value;
 CREATE MACRO pg.current_setting(name, missing_ok := false) AS
     coalesce(given.setting(name), if(missing_ok, NULL, error('unrecognized configuration parameter "' || name || '"')));
@@ -112,7 +114,7 @@ CREATE TABLE given.entries (entry_kind VARCHAR, entry_key VARCHAR, entry_value V
 -- The key has a SELECT of its own: in a WHERE, one that holds another lookup makes DuckDB try every pair.
 CREATE MACRO given.look(kind, key) AS
     (SELECT entry_value FROM (SELECT key::VARCHAR AS entry_key) JOIN given.entries USING (entry_key) WHERE entry_kind = kind);
-CREATE MACRO given.plain(name) AS regexp_replace(lower(replace(name::VARCHAR, '"', '')), '^(braid\.)?(pg_catalog|public)\.|\(.*\)', '', 'g');
+CREATE MACRO given.plain(name) AS regexp_replace(lower(replace(name::VARCHAR, '"', '')), '^braid\.|\(.*\)', '', 'g');
 CREATE MACRO given.number(kind, name) AS coalesce(TRY_CAST(name AS UINTEGER), given.look(kind, given.plain(name))::UINTEGER);
 CREATE MACRO given.need(kind, name, what) AS
     CASE WHEN name IS NOT NULL THEN coalesce(given.number(kind, name), error(what || ' "' || name || '" does not exist')) END;
@@ -133,7 +135,8 @@ CREATE MACRO pg.quote_literal(text) AS '''' || replace(text::VARCHAR, '''', ''''
 
 -- Relations.
 
-CREATE MACRO pg.pg_table_is_visible(id) AS NOT contains(given.look('class_names', id), 'information_schema.');
+CREATE MACRO pg.pg_table_is_visible(id) AS given.look('visible', id)::BOOLEAN;
+CREATE MACRO pg.pg_get_viewdef(name, pretty := false) AS given.look('definitions', pg.regclass(name::VARCHAR));
 CREATE MACRO pg.pg_table_size(name) AS given.look('sizes', pg.regclass(name::VARCHAR))::BIGINT;
 CREATE MACRO pg.pg_relation_size(name) AS pg.pg_table_size(name);
 CREATE MACRO pg.pg_total_relation_size(name) AS pg.pg_table_size(name);
@@ -144,9 +147,11 @@ CREATE MACRO pg.shobj_description(id, catalog) AS NULL::VARCHAR;
 CREATE MACRO pg.pg_tablespace_location(id) AS '';
 CREATE MACRO pg.pg_relation_is_publishable(id) AS false;
 
--- Whoever can connect may read every table's definition, and nobody may change one in SQL.
+-- Whoever can connect may read every table's definition, and nobody may change its rows in SQL.
+-- Whether one may create something depends on roles and on the owners of names, which the catalog lacks.
 
-CREATE MACRO given.only_reads(privilege) AS regexp_matches(privilege, 'select|usage|connect', 'i');
+CREATE MACRO given.only_reads(privilege) AS CASE WHEN regexp_matches(privilege, 'select|usage|connect', 'i') THEN true
+    WHEN privilege ILIKE '%create%' THEN error('braid''s catalog does not know who may create what; try the statement') ELSE false END;
 CREATE MACRO pg.has_table_privilege(name, privilege) AS given.only_reads(privilege), (who, name, privilege) AS given.only_reads(privilege);
 CREATE MACRO pg.has_any_column_privilege(name, privilege) AS given.only_reads(privilege), (who, name, privilege) AS given.only_reads(privilege);
 CREATE MACRO pg.has_schema_privilege(name, privilege) AS given.only_reads(privilege), (who, name, privilege) AS given.only_reads(privilege);
@@ -159,7 +164,6 @@ CREATE MACRO pg.pg_get_constraintdef(id, pretty := false) AS NULL::VARCHAR;
 CREATE MACRO pg.pg_get_indexdef(id, number := 0, pretty := false) AS NULL::VARCHAR;
 CREATE MACRO pg.pg_get_serial_sequence(name, column_name) AS NULL::VARCHAR;
 CREATE MACRO pg.pg_get_statisticsobjdef_columns(id) AS NULL::VARCHAR;
-CREATE MACRO pg.pg_get_viewdef(id, pretty := false) AS NULL::VARCHAR;
 CREATE MACRO pg.pg_get_function_result(id) AS NULL::VARCHAR;
 CREATE MACRO pg.pg_get_function_arguments(id) AS NULL::VARCHAR;
 

@@ -43,7 +43,7 @@ func TestTheCatalogFollowsItsRelations(t *testing.T) {
 		JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname NOT IN ('pg_catalog', 'information_schema')`
 	const oid = "SELECT 'public.output_1'::regclass::oid::text"
 	two := manyOutputs(2)
-	later := []Relation{two[1], {Schema: "staging", Name: "Report", Kind: View, Columns: two[1].Columns}}
+	later := []Relation{two[1], {Schema: "staging", Kind: Schema}, {Schema: "staging", Name: "Report", Kind: View, Columns: two[1].Columns}}
 	if got := ask(t, pool, two, listing); got != "output_0:r output_1:r" {
 		t.Errorf("at first: %s", got)
 	}

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"braid/internal/ddl"
 	"braid/internal/kernel"
 	"braid/internal/pgwire/value"
 	"braid/internal/piece"
@@ -43,6 +44,7 @@ type database struct {
 	*kernel.Sandbox
 	own       []Relation // the catalog's own; nil until it has been defined
 	shown     []Relation
+	path      []string // by which names were last made visible
 	filled    bool
 	session   string // the script that set the variables and the time zone
 	templates map[string]syntax.Node
@@ -61,8 +63,9 @@ func open(db *kernel.Database, q Query, withCatalog bool) (d *database, err erro
 		kept = &database{Sandbox: sandbox, templates: map[string]syntax.Node{}}
 	}
 	d = kept
-	if withCatalog && (!d.filled || !slices.EqualFunc(d.shown, q.Relations, Relation.equal)) {
-		if err := d.fill(q.Relations); err != nil {
+	path := ddl.SearchPath(q.SearchPath)
+	if withCatalog && (!d.filled || !slices.Equal(d.path, path) || !slices.EqualFunc(d.shown, q.Relations, Relation.equal)) {
+		if err := d.fill(q.Relations, path); err != nil {
 			return nil, fmt.Errorf("fill the catalog: %v", err) // which is no fault of the query's
 		}
 	}
@@ -83,7 +86,7 @@ func open(db *kernel.Database, q Query, withCatalog bool) (d *database, err erro
 
 func (r Relation) equal(o Relation) bool {
 	return r.Schema == o.Schema && r.Name == o.Name && r.Kind == o.Kind && r.Owner == o.Owner && r.Comment == o.Comment &&
-		r.Rows == o.Rows && r.Bytes == o.Bytes && slices.Equal(r.Columns, o.Columns)
+		r.Definition == o.Definition && r.Rows == o.Rows && r.Bytes == o.Bytes && slices.Equal(r.Columns, o.Columns)
 }
 
 func (d *database) define() error {
@@ -135,7 +138,7 @@ func insert[Row any](d *database, table string, rows []Row) error {
 	return nil
 }
 
-func (d *database) fill(relations []Relation) error {
+func (d *database) fill(relations []Relation, path []string) error {
 	if d.filled = false; d.own == nil {
 		if err := d.define(); err != nil {
 			return err
@@ -162,10 +165,11 @@ func (d *database) fill(relations []Relation) error {
 			columns = append(columns, column{oid, c.OID(), i + 1, c.Name, remark(r.Columns[i].Type, c), c.Modifier})
 		}
 	}
-	if err := cmp.Or(insert(d, "relations", rows), insert(d, "columns", columns), d.Exec(refresh)); err != nil {
+	setPath := "SET VARIABLE search_path = " + sqltext.List(append([]string{"pg_catalog"}, path...))
+	if err := cmp.Or(insert(d, "relations", rows), insert(d, "columns", columns), d.Exec(setPath), d.Exec(refresh)); err != nil {
 		return err
 	}
-	d.shown, d.filled = relations, true
+	d.shown, d.path, d.filled = relations, path, true
 	return nil
 }
 

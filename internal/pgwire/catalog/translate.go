@@ -36,23 +36,23 @@ var (
 func findReads(tree syntax.Node) (reads Reads, err error) {
 	syntax.RenameSchema(tree)
 	var own string
+	var tables []string
 	freeTables(tree, func(ref syntax.Node) {
 		name := syntax.Fold(ref.Text("table_name"))
 		switch home := homeOf(ref); {
 		case home == "":
-			reads.Tables = append(reads.Tables, name)
+			tables = append(tables, name)
 		case defined[""][home+"."+name]:
 			own = name
 		default:
 			err = refuse("Catalog Error: Table with name %s does not exist in braid's %s", name, ref.Text("schema_name"))
 		}
 	})
-	slices.Sort(reads.Tables)
 	taken := aliases(tree)
-	switch reads.Tables = slices.Compact(reads.Tables); {
-	case own != "" && len(reads.Tables) > 0:
-		err = cmp.Or(err, refuse("one query cannot read both the catalog's %s and %s, which is not in the catalog; ask for each by itself", own, reads.Tables[0]))
-	case len(reads.Tables) > 0:
+	switch {
+	case own != "" && len(tables) > 0:
+		err = cmp.Or(err, refuse("one query cannot read both the catalog's %s and %s, which is not in the catalog; ask for each by itself", own, tables[0]))
+	case len(tables) > 0:
 		reads.Source = Tables
 	case own != "" || tree.Any(func(n syntax.Node) bool { return isPostgres(n, taken) }):
 		reads.Source = Catalog

@@ -36,6 +36,9 @@ var clocksOfOne = map[string]string{
 // clockWords read the clock without brackets, unless a column has their name.
 var clockWords = Set("current_timestamp current_date current_time localtimestamp localtime")
 
+// IsClockWord reports whether a folded name reads the clock, unless a column has it.
+func IsClockWord(name string) bool { return clockWords[name] }
+
 // FixClock replaces every reading of the clock by its value at now. Columns
 // holds the folded names of all columns of the query's tables. The zone is empty for UTC.
 func FixClock(ask Ask, query Node, now time.Time, zone string, columns map[string]bool) error {

@@ -9,11 +9,11 @@ import (
 
 // remedies says what to use in place of each statement that is not a query, by its first word.
 var remedies = byWord(map[string]string{
-	"INSERT COPY IMPORT":           "add rows with `braid load`, and save a query's rows with `braid get` or, from a Postgres client, COPY ... TO STDOUT",
-	"UPDATE DELETE MERGE TRUNCATE": "replace a partition's rows with `braid load --replace`, or remove them with `braid drop`",
-	"CREATE REFRESH":               "keep a query's rows under a name with `braid submit --name`, or make a table with `braid load`",
-	"DROP ALTER":                   "remove an output, a table or a column with `braid drop`; a load adds the columns that a table lacks",
-	"EXPLAIN":                      "use `braid explain`",
+	"INSERT COPY IMPORT":           "add rows with `braid load` or CREATE OR REPLACE TABLE ... AS, and save a query's rows with `braid get` or, from a Postgres client, COPY ... TO STDOUT",
+	"UPDATE DELETE MERGE TRUNCATE": "replace a partition's rows with `braid load --replace`, or remove them with `braid drop`; make a query's table again with CREATE OR REPLACE TABLE ... AS",
+	"CREATE REFRESH":               "keep a query's rows with CREATE OR REPLACE TABLE ... AS, or make a table of files with `braid load`; views, macros and schemas can be created too",
+	"DROP ALTER":                   "only tables, views, macros and schemas can be dropped, and tables and views renamed; for loaded tables and outputs, use `braid drop`",
+	"EXPLAIN":                      "use `braid explain`, or send it by itself with `braid sql` or from a Postgres client",
 	"GRANT REVOKE REASSIGN":        "roles are for all tables, and `braid user add` gives them",
 	"ATTACH DETACH":                "read files where they lie with `braid attach`",
 	"EXPORT":                       "save an output with `braid get`",
@@ -55,5 +55,5 @@ func refuseStatement(sql string) error {
 	if len(name) == 0 || remedies[name[0]] == "" {
 		return nil
 	}
-	return &Refusal{fmt.Sprintf("%s is not supported, as a job is one SELECT; %s", strings.Join(name, " "), remedies[name[0]])}
+	return &Refusal{fmt.Sprintf("%s is not supported; %s", strings.Join(name, " "), remedies[name[0]])}
 }

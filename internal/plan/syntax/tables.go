@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"braid/internal/ddl"
 )
 
 // FreeTables visits each reference to a table that the query does not define
@@ -50,11 +52,10 @@ func Redirect(ref Node, table string) {
 // KeepNames comes before Redirect. DuckDB names a column after its SQL, so one
 // whose SQL names a table is given that name as an alias.
 func KeepNames(ask Ask, query Node) (err error) {
-	isMany := func(n Node) bool { return n.Flag("columns") || len(n.List("replace_list")) > 0 }
 	query.Any(func(n Node) bool {
 		for _, item := range n.Children("select_list") {
-			if err == nil && item.Text("alias") == "" && item.Any(namesTable) && !item.Any(isMany) {
-				item["alias"], err = printExpression(ask, item)
+			if err == nil && item.Any(namesTable) && IsNamedBySQL(item) {
+				item["alias"], err = PrintExpression(ask, item)
 			}
 		}
 		return err != nil
@@ -64,7 +65,14 @@ func KeepNames(ask Ask, query Node) (err error) {
 
 func namesTable(n Node) bool { return n.Text("type") == "BASE_TABLE" }
 
-func printExpression(ask Ask, e Node) (string, error) {
+// IsNamedBySQL reports whether an item of a select list is one column, whose name is the item's own text.
+func IsNamedBySQL(item Node) bool {
+	isMany := func(n Node) bool { return n.Flag("columns") || len(n.List("replace_list")) > 0 }
+	return item.Text("alias") == "" && item.Text("class") != "COLUMN_REF" && !item.Any(isMany)
+}
+
+// PrintExpression turns an expression back into SQL.
+func PrintExpression(ask Ask, e Node) (string, error) {
 	query, err := Parse(ask, "SELECT 1")
 	if err != nil {
 		return "", err
@@ -123,7 +131,7 @@ func Mentions(query Node) func(table, column string) bool {
 }
 
 // Tables lie in Database.Schema. Those are the names that Postgres clients are shown.
-const Database, Schema = "braid", "public"
+const Database, Schema = ddl.Database, ddl.Public
 
 // RenameSchema turns public.t and braid.public.t into main.t, which is where DuckDB
 // keeps tables, and does the same in columns' names. It reports whether it changed anything.

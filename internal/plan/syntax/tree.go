@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"braid/internal/sqltext"
 )
 
 // Ask runs a statement in an empty DuckDB, and gives its rows as text.
@@ -170,15 +172,8 @@ func point(sql string, position any) string {
 	return "\n\n" + label + line + "\n" + strings.Repeat(" ", len([]rune(label+sql[start:at]))) + "^"
 }
 
-// Fold is the form in which DuckDB compares names: it ignores case in ASCII only.
-func Fold(name string) string {
-	return strings.Map(func(r rune) rune {
-		if 'A' <= r && r <= 'Z' {
-			return r + 'a' - 'A'
-		}
-		return r
-	}, name)
-}
+// Fold is the form in which DuckDB compares names.
+func Fold(name string) string { return sqltext.Fold(name) }
 
 // Set makes a set of the words in a text.
 func Set(words string) map[string]bool {

@@ -1,0 +1,5 @@
+sources:
+  - name: logs
+    schema: public
+    tables:
+      - name: shipments

@@ -1,0 +1,64 @@
+package pgwire
+
+import (
+	"context"
+	"strings"
+
+	"braid/api"
+	"braid/internal/ddl"
+	"braid/internal/render"
+)
+
+// parseDefinition makes the command for a CREATE, DROP, ALTER or EXPLAIN. It gives false for other SQL.
+func parseDefinition(sql string) (_ command, ok bool, err error) {
+	explained, err := ddl.Explained(sql)
+	if explained != "" {
+		return explainCommand(withDuckLiterals(explained)), true, nil
+	}
+	var statement *ddl.Statement
+	if err == nil {
+		statement, err = ddl.Parse(sql)
+	}
+	if err != nil {
+		return command{}, true, errorf(unsupported, "%v", err)
+	} else if statement == nil {
+		return command{}, false, nil
+	}
+	c := command{changes: statement.Tag(), run: func(s *session, ctx context.Context) (*result, error) {
+		return s.define(ctx, statement.Tag(), withDuckLiterals(sql))
+	}}
+	if statement.Kind == ddl.Table && !statement.Lenient { // which may do nothing, and then needs none of its tables
+		c.inner = withDuckLiterals(statement.Query)
+	}
+	return c, true, nil
+}
+
+// define carries out a statement that takes effect at once, and for good. So it is refused wherever
+// Postgres would promise to undo it, as Postgres itself refuses CREATE DATABASE there.
+func (s *session) define(ctx context.Context, tag, sql string) (*result, error) {
+	switch {
+	case s.transaction != nil:
+		return nil, errorf(inTransaction, "%s cannot run inside a transaction block, since braid could not roll it back; "+
+			"end the block, or turn on your driver's autocommit. For dbt, use the adapter dbt-braid", tag)
+	case s.settings[readOnlySetting] == "on":
+		return nil, errorf(readOnly, "%s cannot run while %s is on", tag, readOnlySetting)
+	}
+	s.caughtUp = false
+	job, err := s.finishJob(ctx, sql)
+	if err != nil {
+		return nil, err
+	}
+	return &result{tag: job.Statement}, nil
+}
+
+func explainCommand(sql string) command {
+	return command{givesRows: true, inner: sql, run: func(s *session, ctx context.Context) (*result, error) {
+		plan, err := s.client.Explain(ctx, &api.ExplainRequest{Subject: &api.ExplainRequest_Sql{Sql: sql}, SearchPath: s.settings.searchPath(), TimeZone: s.settings.zone()})
+		if err != nil {
+			return nil, err
+		}
+		return &result{tag: "EXPLAIN", rows: planRows(strings.Split(strings.TrimSpace(render.Plan(plan)), "\n")...), left: all}, nil
+	}}
+}
+
+func planRows(lines ...string) *rows { return textRows("QUERY PLAN", lines...) }
