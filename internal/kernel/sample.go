@@ -32,6 +32,8 @@ type sampler struct {
 	// A key is kept if its priority reaches the bar, which rises.
 	kept []piece.Mark
 	bar  float64
+	// heaviest has the keys with the most rows, in order, whatever their lots.
+	heaviest []piece.Mark
 	// trial has the first rows that the Map gave.
 	trial *lane.Block
 }
@@ -70,11 +72,24 @@ func (s *sampler) count(key []byte, rows int64) {
 		return
 	}
 	s.keys++
-	if lot := lotOf(lane.Hash(key)); float64(rows) >= s.bar*(float64(lot)+1) {
-		s.kept = append(s.kept, piece.Mark{Key: bytes.Clone(key[:min(len(key), maxMarkKey)]), Side: s.side, Lot: lot, Rows: rows})
-		if len(s.kept) >= 2*maxMarks {
+	lot := lotOf(lane.Hash(key))
+	mark := func() piece.Mark {
+		return piece.Mark{Key: bytes.Clone(key[:min(len(key), maxMarkKey)]), Side: s.side, Lot: lot, Rows: rows}
+	}
+	if float64(rows) >= s.bar*(float64(lot)+1) {
+		if s.kept = append(s.kept, mark()); len(s.kept) >= 2*maxMarks {
 			s.trim(maxMarks)
 		}
+	}
+	if rows < piece.LeastHeavy {
+		return
+	}
+	at := len(s.heaviest)
+	for at > 0 && s.heaviest[at-1].Rows < rows {
+		at--
+	}
+	if at < piece.MostHeavy {
+		s.heaviest = slices.Insert(s.heaviest[:min(len(s.heaviest), piece.MostHeavy-1)], at, mark())
 	}
 }
 
@@ -117,5 +132,10 @@ func (s *sampler) finish() (marks []piece.Mark, tight int64) {
 	saved := math.Log2(max(float64(s.keys)/float64(trialKeys), 1)) / 8 * float64(s.keys) / float64(s.rows)
 	tight = int64(math.Ceil(max(rowBytes-saved, rowBytes/2) * float64(s.rows)))
 	s.trim(marksFor(float64(tight)))
+	for _, m := range s.heaviest {
+		if m.Heavy = !slices.ContainsFunc(s.kept, func(k piece.Mark) bool { return bytes.Equal(k.Key, m.Key) }); m.Heavy {
+			s.kept = append(s.kept, m)
+		}
+	}
 	return s.kept, tight
 }

@@ -36,6 +36,26 @@ func TestSampleHasTheKeysOfGreatestPriority(t *testing.T) {
 	equal(t, s.kept, want[:maxMarks])
 }
 
+// Each of the commonest keys has too few rows for its lot to be sure to put it in the sample.
+func TestSampleAlsoHasTheCommonestKeys(t *testing.T) {
+	r := newRig(t, Config{})
+	rows := "SELECT range AS k FROM range(100, 100000) UNION ALL SELECT k FROM range(40) t(k), range(k + 2)"
+	var counts []int64
+	heavy := 0
+	for _, m := range r.run(Task{Op: Map, Stage: r.literal(rows, piece.KeyTerm{Expr: "k"})}).Sample {
+		if counts = append(counts, m.Rows); m.Heavy {
+			heavy++
+		}
+	}
+	slices.Sort(counts)
+	for i, rows := range counts[len(counts)-piece.MostHeavy:] {
+		equal(t, rows, int64(42-piece.MostHeavy+i))
+	}
+	if heavy == 0 {
+		t.Error("all were in the sample by their lots")
+	}
+}
+
 func TestFingerprintsAddUpAndSeeEveryChange(t *testing.T) {
 	r := newRig(t, Config{})
 	sum := func(rows string) piece.Fingerprint {

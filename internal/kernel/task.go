@@ -69,6 +69,7 @@ type Result struct {
 	Outputs []Output
 	// Sample, from Map, has the keys with the greatest Rows/(Lot+1): one for each
 	// 16 KiB of Tight, but at least 32 and at most 1,024, or all if fewer.
+	// After those come any of the commonest keys that their lots left out, marked Heavy.
 	Sample []piece.Mark
 	// Tight, from Map, estimates the size of its rows as a piece.
 	Tight int64
