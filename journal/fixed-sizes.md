@@ -13,7 +13,7 @@ that the reference night does not reach or can bear. Unless a row names a test o
 | A lead keeps 32 marks of a batch | A key of 2 GB is mostly not in the sample | The commonest keys are always in it (`6fea525`; `TestAKeyIsHotByItsBytesWhateverItsLot`) |
 | A plan has at most 16 MiB | It lists the hot keys, and there can be 8,000. With long keys the job would fail | The heaviest 256 (`6fea525`) |
 | A slot's memory | It had to hold all values of a key's quantile | [They are sorted](cliffs.md#quantiles) (`2b50e54`; `TestOneKeyNeedNotFitInMemory`) |
-| A message has at most 64 MiB | A sample of 2 TB with long keys was larger | A sample's keys, and a layout's, take at most 8 MiB (`4cc02cc`; `TestLongKeysInTerabytesStillFitInAMessage`) |
+| A message has at most 64 MiB | A sample of 2 TB with long keys was larger | A sample's keys, and a layout's, take at most 8 MiB, and those of all a stage's sides 16 (`4cc02cc`; `TestLongKeysInTerabytesStillFitInAMessage`) |
 | A new driver waits 3 s for layouts | They are megabytes, and a miss throws the exchange away | It waits up to 2 minutes for the first, and adopts open ones (`afecbfe`; transcripts `slow-recall`, `late-takeover`) |
 | A set of sites is one word | With a 65th site, no reducer was chosen | A job uses 64 of the cluster's sites, and is refused with the reason if its input lies at more (`afecbfe`; `TestAJobInAClusterOfSeventySites`) |
 | A small job has under 16 MiB | Every job was large | Ranks are seconds of this cluster (`TestAJobIsRankedByWhatItCostsOnThisCluster`); but see [small jobs](small-jobs-at-size.md) |
@@ -24,7 +24,7 @@ that the reference night does not reach or can bear. Unless a row names a test o
 |---|---|---|
 | A filter has at most 2 billion keys | Twice the reference night's disputed payments | It is read by ranges, at 4 to 7 times the CPU |
 | A broadcast has at most 8 million rows or 128 MB | A table that large, joined to rows that mostly have partners | The other input is sorted within its site. Below the limit, each task builds its own table of the broadcast |
-| A message has at most 64 MiB | One job has eight sides or stages under way, each with 8 MiB of keys: 2 TB each, or 260 GB with keys of 250 bytes in a sample | The stream to that site, which all jobs share, breaks again and again until the job is cancelled |
+| A message has at most 64 MiB | A site reconnects while one job has four samples of 16 MiB to report, or eight layouts of 8 MiB. With keys of 250 bytes, that is four stages of 500 GB at one site, or eight of 2 TB | The stream to that site, which all jobs share, breaks again and again until the job is cancelled |
 | One stream carries all jobs' orders | A sample of 8 MiB on a link of 40 Mbps | Other jobs' reports wait 2 s or more |
 | A key is sampled by its first 1 KiB | Very many keys agree in those | They are one group |
 | A driving site runs 32 jobs, and 16 more that look small | More are submitted at one site | The rest queue. The predictor leaves this out |

@@ -126,7 +126,7 @@ func sameMissing(a, b *order.Missing) bool {
 func (st *Stage) sample() sample.Share {
 	share := make(sample.Share, len(st.feed.Stage.Sides))
 	for s, side := range st.feed.Stage.Sides {
-		share[s] = sample.Merge(sampled(st.batchesOf(s)), side.Combine != "")
+		share[s] = sample.Merge(sampled(st.batchesOf(s)), side.Combine != "", len(share))
 	}
 	return share
 }

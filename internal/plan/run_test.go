@@ -217,7 +217,7 @@ func (r *run) mapStage(stage *piece.Stage) {
 				}
 				r.copyWholes(side.Wholes, site)
 			}
-			m.samples[site] = append(m.samples[site], sample.Merge(files, side.Combine != ""))
+			m.samples[site] = append(m.samples[site], sample.Merge(files, side.Combine != "", len(stage.Sides)))
 		}
 		for _, key := range slices.Sorted(maps.Keys(weights)) {
 			if m.keys = append(m.keys, piece.Key(key)); weights[key] > sum.Rows/10 && len(side.Key) > 0 {

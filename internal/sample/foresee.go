@@ -30,7 +30,7 @@ func Glimpse(files []File, batches int, combines bool) (Side, bool) {
 	if len(files) < batches && !steady(files) {
 		return Side{}, false
 	}
-	side := Share{merge(files, combines)}.Times(float64(batches) / float64(max(len(files), 1)))[0]
+	side := Share{merge(files, combines, mostKeyBytes)}.Times(float64(batches) / float64(max(len(files), 1)))[0]
 	side.Marks = slices.DeleteFunc(side.Marks, func(m Mark) bool {
 		share := float64(m.Rows) / float64(max(side.Rows, 1))
 		return !side.isHeavy(m) && (share*rarest < 1 || share*float64(side.Bytes) < lightest)

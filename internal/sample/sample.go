@@ -52,10 +52,10 @@ func priority(rows int64, lot uint32) float64 {
 	return float64(rows) * (1 << 32) / (float64(lot) + 1)
 }
 
-// Merge sums up a side's files. If the side combines, a key that has one row in
-// each file will have one row in all.
-func Merge(files []File, combines bool) Side {
-	side := merge(files, combines)
+// Merge sums up the files of one of a stage's sides, of which there are so many. If the side
+// combines, a key that has one row in each file will have one row in all.
+func Merge(files []File, combines bool, sides int) Side {
+	side := merge(files, combines, min(mostKeyBytes, 2*mostKeyBytes/sides))
 	side.Marks = slices.DeleteFunc(side.Marks, func(m Mark) bool { return m.Bytes == 0 && m.Rows > 1 && !side.isHeavy(m) })
 	return side
 }
@@ -65,7 +65,8 @@ func (s Side) isHeavy(m Mark) bool {
 	return m.Rows > 1 && float64(m.Rows)*float64(s.Bytes) >= heavyBytes*float64(s.Rows)
 }
 
-func merge(files []File, combines bool) Side {
+// merge has room for so many bytes of marks.
+func merge(files []File, combines bool, room int) Side {
 	var side Side
 	var mappedRows int64
 	for _, f := range files {
@@ -94,7 +95,7 @@ func merge(files []File, combines bool) Side {
 	}
 	side.Bytes = int64(float64(side.Mapped) * float64(side.Rows) / float64(mappedRows))
 
-	if n := marksFor(side.Bytes, keys); len(keys) > n {
+	if n := marksFor(side.Bytes, keys, room); len(keys) > n {
 		keys, unlucky, floor = keys[:n], append(unlucky, keys[n:]...), priority(keys[n].Rows, keys[n].Lot)
 	}
 	var total float64
@@ -132,9 +133,9 @@ func Thin(marks []piece.Mark, n int) []piece.Mark {
 }
 
 // marksFor is how many of these keys, from the first, should describe so many bytes.
-func marksFor(size int64, keys []tally) (n int) {
+func marksFor(size int64, keys []tally, room int) (n int) {
 	wanted := min(len(keys), int(max(leastMarks, min(size/bytesPerMark, usualMarks), size/(largest/marksPerGroup))))
-	for room := mostKeyBytes; n < wanted && room > 0; n++ {
+	for ; n < wanted && room > 0; n++ {
 		room -= len(keys[n].Key) + markBytes
 	}
 	return n

@@ -53,8 +53,8 @@ func near(t *testing.T, what string, got, want int64, share float64) {
 
 func TestMergeForeseesWhatCombiningSaves(t *testing.T) {
 	files := []sample.File{span(0, 40_000), span(20_000, 60_000), span(0, 60_000)}
-	near(t, "rows once combined", sample.Merge(files, true).Rows, 60_000, 0.1)
-	near(t, "rows if only gathered", sample.Merge(files, false).Rows, 140_000, 0)
+	near(t, "rows once combined", sample.Merge(files, true, 1).Rows, 60_000, 0.1)
+	near(t, "rows if only gathered", sample.Merge(files, false, 1).Rows, 140_000, 0)
 }
 
 func TestANarrowHotRangeBecomesManyGroups(t *testing.T) {
@@ -63,7 +63,7 @@ func TestANarrowHotRangeBecomesManyGroups(t *testing.T) {
 	for range 140_000 {
 		rows[random.Uint64()] = 1
 	}
-	share := sample.Share{sample.Merge([]sample.File{mapped(rows), span(hot, hot+60_000)}, true)}
+	share := sample.Share{sample.Merge([]sample.File{mapped(rows), span(hot, hot+60_000)}, true, 1)}
 	bounds, held := cutEvenly(share, 20)
 	near(t, "groups in the hot 30%", int64(bounds.Group(key(hot+60_000))-bounds.Group(key(hot))), 6, 0.2)
 	for _, h := range held[:len(held)-1] {
@@ -86,7 +86,7 @@ func TestFewMarksToAGroupDoNotSwellTheLast(t *testing.T) {
 
 func TestOverlapsShowWhichSharesHaveKeysInCommon(t *testing.T) {
 	stage := &piece.Stage{Sides: []piece.Side{{Combine: "some"}}}
-	shares := []sample.Share{{sample.Merge([]sample.File{span(0, 150_000)}, true)}, {sample.Merge([]sample.File{span(100_000, 200_000)}, true)}}
+	shares := []sample.Share{{sample.Merge([]sample.File{span(0, 150_000)}, true, 1)}, {sample.Merge([]sample.File{span(100_000, 200_000)}, true, 1)}}
 	want := map[piece.Cover]int64{0b01: 100_000, 0b10: 50_000, 0b11: 50_000}
 	overlaps := sample.Overlaps(stage, shares)
 	if len(overlaps) != len(want) {
@@ -98,7 +98,7 @@ func TestOverlapsShowWhichSharesHaveKeysInCommon(t *testing.T) {
 }
 
 func TestOnlyAKeyThatOverfillsAGroupIsHot(t *testing.T) {
-	share := sample.Share{sample.Merge([]sample.File{span(0, 100_000), mapped(map[uint64]int64{7: 50_000, 8: 500})}, false)}
+	share := sample.Share{sample.Merge([]sample.File{span(0, 100_000), mapped(map[uint64]int64{7: 50_000, 8: 500})}, false, 1)}
 	hot := sample.Observe(1, []sample.Share{share})[0].Hot
 	if len(hot) != 1 || !slices.Equal(hot[0].Key, key(7)) {
 		t.Errorf("hot keys are %+v, want only 7", hot)
@@ -136,7 +136,7 @@ func TestAKeyIsHotByItsBytesWhateverItsLot(t *testing.T) {
 			f.Bytes, f.Marks = bytes/20, sample.Thin(f.Marks, 32)
 			files = append(files, f)
 		}
-		side := sample.Merge(files, false)
+		side := sample.Merge(files, false, 1)
 		var total int64
 		for _, m := range side.Marks {
 			total += m.Bytes
@@ -159,9 +159,12 @@ func TestLongKeysInTerabytesStillFitInAMessage(t *testing.T) {
 	for k := range uint64(keys) {
 		file.Marks = append(file.Marks, piece.Mark{Key: append(make(piece.Key, keyBytes-8), key(k)...), Lot: uint32(k * 2654435761), Rows: 1})
 	}
-	side := sample.Merge([]sample.File{file}, false)
+	side := sample.Merge([]sample.File{file}, false, 1)
 	if size := len(side.Marks) * keyBytes; size > 8<<20 || size < 4<<20 {
 		t.Errorf("the sample's keys take %d bytes, want nearly 8 MiB", size)
+	}
+	if size := 30 * len(sample.Merge([]sample.File{file}, false, 30).Marks) * keyBytes; size > 16<<20 {
+		t.Errorf("the keys of a union's 30 sides take %d bytes, want at most 16 MiB", size)
 	}
 	// Other sites have other keys, so there are marks enough for far more bounds.
 	var shares []sample.Share

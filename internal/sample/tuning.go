@@ -21,7 +21,8 @@ const (
 	// least leastMarks. Beyond usualMarks, it has marksPerGroup for each group of the largest size.
 	bytesPerMark, leastMarks, usualMarks, marksPerGroup = 24 << 10, 8, 1536, 8
 	// mostKeyBytes bounds the keys in one side's sample, and those in a layout's bounds, with markBytes for the rest
-	// of each mark. Several of either must fit in one message of 64 MiB, on a stream that all jobs share. It takes
+	// of each mark. All of a share's sides together have twice that.
+	// Several of either must fit in one message of 64 MiB, on a stream that all jobs share. It takes
 	// terabytes with long keys to reach it, and their groups then grow beyond the largest size.
 	mostKeyBytes, markBytes = 8 << 20, 16
 )

@@ -62,7 +62,7 @@ func TestSamplesForetellThePieces(t *testing.T) {
 		for _, m := range mapped {
 			files = append(files, sample.File{Rows: m.Rows, Bytes: m.Tight, Marks: m.Sample})
 		}
-		shares = append(shares, sample.Share{sample.Merge(files, true)})
+		shares = append(shares, sample.Share{sample.Merge(files, true, 1)})
 		about(t, "a site's sample", shares[share].Bytes(), 100e6)
 
 		bounds := sample.Cut(shares[:1], 2)
