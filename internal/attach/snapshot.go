@@ -26,6 +26,10 @@ import (
 // statsAtOnce is how many new files are asked for their versions at a time. At 20 ms each, a night's 33,000 take 10 s.
 const statsAtOnce = 64
 
+// mostPartitions keeps a first listing, which is one record in the ledger and is read by every job, to a few megabytes.
+// It is over five years of hours.
+const mostPartitions = 50_000
+
 // checkFormat finds what kind of table a new attachment is, if any, and refuses the flags that do not suit it.
 func (d *desk) checkFormat(ctx context.Context, at *ledger.Attachment) error {
 	format, err := d.Places.FormatAt(ctx, at.Location)
@@ -148,10 +152,13 @@ func (l *lister) newFinder(ctx context.Context, records []record, afresh bool) (
 func (f *finder) run(ctx context.Context, location string, snapshot *lake.Snapshot) error {
 	all, looking := errgroup.WithContext(ctx)
 	all.SetLimit(statsAtOnce)
-	seen := map[string]bool{}
+	seen, partitions := map[string]bool{}, map[string]bool{}
 	err := snapshot.Files(looking, func(from lake.File) error {
 		if seen[from.Name] {
 			return refusal{fmt.Errorf("%s lists the file %s twice, so its rows would count twice; take one of the two out of the table", location, from.Name)}
+		}
+		if partitions[from.Partition] = true; len(partitions) > mostPartitions {
+			return refusal{fmt.Errorf("%s has more than %d partitions, such as %s, which is the most that braid keeps track of; partition it more coarsely", location, mostPartitions, from.Partition)}
 		}
 		if seen[from.Name] = true; len(seen)%1000 == 0 {
 			f.tell(fmt.Sprintf("reading the log of %s: %d files so far", location, len(seen)))

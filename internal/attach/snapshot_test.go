@@ -141,6 +141,7 @@ func TestIcebergAndDeltaTables(t *testing.T) {
 			"at two sites":                lakeWorld.joinsSites,
 			"odd files":                   lakeWorld.failsOnOddFiles,
 			"beside loaded rows":          lakeWorld.joinsLoadedRows,
+			"NaN in plain files":          lakeWorld.keepsNaN,
 			"refusals":                    lakeWorld.refusesByName,
 		} {
 			t.Run(name, func(t *testing.T) {
@@ -194,6 +195,7 @@ func (w lakeWorld) readsSparksTables() {
 		w.Must(errors.Join(err, os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)))
 		w.s3.Put(w.t, f.Name, path)
 	}
+	w.s3.Put(w.t, "spark/iceberg_v1/metadata/12345678-0000-4000-8000-000000000000.metadata.json", "testdata/spark.py") // a writer's draft
 	for _, table := range []string{"delta_parts", "delta_names", "delta_ids", "delta_legacy", "iceberg_v1", "iceberg_positions", "iceberg_vectors"} {
 		w.Do("a", "attach", table, "s3://logs/spark/"+table)
 		rows, _ := filepath.Glob(filepath.Join(dir, "rows", table, "*"))
@@ -312,7 +314,7 @@ func (w lakeWorld) refusesByName() {
 
 	// What a failed commit leaves is not read through the catalog, and is a doubt without it.
 	newest := w.py("tables['odd_ice'].table.metadata_location")
-	w.Must(os.WriteFile(newest[:len(ice+"/metadata/00000")]+"-failed.metadata.json", []byte("{}"), 0o644))
+	w.Must(os.WriteFile(newest[:len(ice+"/metadata/00000")]+"-00000000-0000-4000-8000-000000000000.metadata.json", []byte("{}"), 0o644))
 	w.refused("b", "either of .* may be the table's present state", "attach", "guessed", ice, "--trust-newest")
 	w.expect("odd_ice", "odd_ice")
 	w.checkAll("odd_ice", "FROM @")
@@ -332,6 +334,16 @@ func (w lakeWorld) failsOnOddFiles() {
 	} {
 		w.py("[(t.table.delete(), %s) for t in [tables['imports']]]", c.change)
 		w.refused("c", "/imports/.*parquet: "+c.refusal, "sql", "FROM imports")
+	}
+}
+
+// keepsNaN is here because it needs pyarrow, which leaves NaN out of a file's statistics.
+func (w lakeWorld) keepsNaN() {
+	w.Must(os.Mkdir(w.shared+"/plain", 0o755))
+	w.py("pq.write_table(rows(0).select(['ratio']), %q)", w.shared+"/plain/a.parquet")
+	w.Do("b", "attach", "plain", w.shared+"/plain")
+	if got := w.Do("c", "sql", "SELECT count(*) AS n FROM plain WHERE ratio > 1000"); got != "n\n5\n" {
+		w.t.Errorf("got %q, want the 5 that are NaN", got)
 	}
 }
 

@@ -39,7 +39,8 @@ func noRows(columns []piece.Column) string {
 }
 
 // readParquet reads files as the columns. Each file is cast by itself, so a
-// value never depends on which other files are read with it.
+// value never depends on which other files are read with it. Most writers leave NaN out of
+// a row group's bounds, and DuckDB, which sorts it above all numbers, must be told not to skip by those.
 func readParquet(paths []string, columns []piece.Column) string {
 	if len(paths) == 0 {
 		return noRows(columns)
@@ -47,7 +48,7 @@ func readParquet(paths []string, columns []piece.Column) string {
 	schema := join(columns, func(_ int, c piece.Column) string {
 		return fmt.Sprintf("%s: {name: %[1]s, type: %s, default_value: NULL}", sqltext.Quote(c.Name), sqltext.Quote(c.Type))
 	})
-	return fmt.Sprintf("FROM read_parquet(%s, hive_partitioning = false, schema = MAP {%s})", sqltext.List(paths), schema)
+	return fmt.Sprintf("FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true, schema = MAP {%s})", sqltext.List(paths), schema)
 }
 
 // described reads the rows that DESCRIBE gives.

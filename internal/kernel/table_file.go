@@ -97,7 +97,7 @@ func (e *engine) readTableFiles(files []Plain, columns []piece.Column) (reads []
 			last, alike, reads = next, nil, append(reads, "")
 		}
 		alike = append(alike, cells[0])
-		// Most writers leave NaN out of a row group's bounds, and DuckDB sorts it above all numbers.
+		// For can_have_nan, see readParquet.
 		reads[len(reads)-1] = fmt.Sprintf("SELECT %s FROM read_parquet(%s, hive_partitioning = false, can_have_nan = true) AS stored(%s)%s", last.selected, sqltext.List(alike), last.aliases, last.where)
 	}
 	return reads, nil

@@ -96,8 +96,9 @@ func (r Reader) findMetadata(ctx context.Context, location string) (*icebergMeta
 	return parseMetadata(location, data)
 }
 
-// metadataName matches the two ways to number metadata files: v3, and 00003-UUID.
-var metadataName = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[^.]*)(?:\.gz)?\.metadata\.json(?:\.gz)?$`)
+// metadataName matches the two ways to number metadata files: v3, and 00003-UUID. It does not match a draft, which is
+// named by a UUID alone, though that may begin with digits.
+var metadataName = regexp.MustCompile(`^(?:v(\d+)|(\d+)-[0-9a-f-]{36})(?:\.gz)?\.metadata\.json(?:\.gz)?$`)
 
 // metadataIn reads the metadata file with the highest number.
 //

@@ -222,6 +222,14 @@ def iceberg_life(name, location):
     t.map_names()
     t.add_file(rows(302, count=4).drop_columns(["day", "box", "fragile", "nothing"]), Record(MARCH_1))
     yield "other partitions, and an imported file"
+    for fields in (dict.fromkeys(("id", "at", "local", "kg", "price", "ratio"), "identity"), {"at": "hour", "local": "month"}, {"at": "year", "id": "truncate[2]"}):
+        with t.table.update_spec() as spec:
+            for column, transform in fields.items():
+                spec.add_field(column, transforms.parse_transform(transform))
+        t.append(rows(401, count=2))
+        with t.table.update_spec() as spec:
+            for field in t.table.spec().fields[1:]:
+                spec.remove_field(field.name)
     with t.table.update_schema() as schema:
         schema.rename_column("note", "was_note").rename_column("box.w", "was_w").rename_column("stops.element.city", "town").rename_column("tags.value.v", "u")
         schema.delete_column("seal").delete_column("fragile").update_column("id", types.LongType())
