@@ -34,7 +34,7 @@ func (e *engine) combineSide(t *Task, side int, runs [][]lane.Extent, files []*l
 	}
 	out := &pieceWriter{side: side, files: files, bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
 	sorted := e.newSorter(t, f)
-	defer sorted.removeSpills()
+	defer sorted.close()
 	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil
 	if f.merges {
 		err = sorted.merge(runs, out.add)
@@ -105,19 +105,11 @@ func (w *pieceWriter) add(rows lane.Sorted) error {
 			}
 			w.group = g
 		}
-		n := min(few, len(rows.Order))
-		for w.folder.Folds != nil && n < min(len(rows.Order), lane.MaxRows-blockRows) && rows.Tied[n] {
-			n++ // so that the key becomes one row
-		}
+		n := len(rows.Order)
 		if w.group < len(w.bounds) {
 			n = sort.Search(n, func(i int) bool { return bytes.Compare(rows.Key(i), w.bounds[w.group]) >= 0 })
 		}
-		var some lane.Sorted
-		if some, rows = rows.Split(n); w.folder.Folds != nil {
-			w.folder.Fold(w.pending, some)
-		} else {
-			w.pending.Gather(some.Block, some.Order)
-		}
+		rows = w.folder.Take(w.pending, rows, min(n, few))
 	}
 	return nil
 }

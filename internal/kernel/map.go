@@ -13,8 +13,9 @@ func (e *engine) mapSide(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	f.folds = nil // the SQL has grouped its rows, and the file must hold just those that the fingerprint sums up
 	sorted, counts, sample := e.newSorter(t, f), counted(side.Columns, f.types), newSampler(t.Side, f)
-	defer sorted.removeSpills()
+	defer sorted.close()
 	var sum uint64
 	if side.Scan != nil || len(t.Inputs) > 0 {
 		err = e.mapRows(t, side, f, func(b *lane.Block) error {
@@ -26,7 +27,8 @@ func (e *engine) mapSide(t *Task) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	out := &sortedWriter{file: lane.NewWriter(t.output(0), nil), tag: t.Side, pending: f.newKeyedBlock(), see: sample.add}
+	out := f.newSortedWriter(t.output(0))
+	out.tag, out.see = t.Side, sample.add
 	if err := sorted.finish(out.add); err != nil {
 		return Result{}, err
 	}

@@ -183,11 +183,16 @@ func TestMoreRunsThanMemoryHoldsAreMergedInPasses(t *testing.T) {
 	check(t, err)
 	f, err := r.engine().formOf(&stage.Sides[0])
 	check(t, err)
-	m, count := r.engine().newMerger(&Task{Dir: r.folder()}, f), 0
+	m, count := r.engine().newMerger(&Task{Dir: r.folder()}, f), int64(0)
 	m.memory = 100 << 10
-	check(t, m.merge(runsOf(files, 0), func(rows lane.Sorted) error { count += len(rows.Order); return nil }))
+	check(t, m.merge(runsOf(files, 0), func(rows lane.Sorted) error {
+		for _, row := range rows.Order {
+			count += rows.Block.Lanes[3].Ints[row] // n, which the earlier passes have summed
+		}
+		return nil
+	}))
 	if count != 20*5000 || len(m.spills) < 3 {
-		t.Errorf("%d rows came through %d files", count, len(m.spills))
+		t.Errorf("%d rows were counted, through %d files", count, len(m.spills))
 	}
 }
 

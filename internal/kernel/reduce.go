@@ -21,37 +21,71 @@ func (e *engine) reduce(t *Task) (Result, error) {
 		return Result{}, err
 	}
 	label, _ := json.Marshal(columns) // strings and booleans cannot fail
-	file, coding := lane.NewWriter(t.output(0), label), lane.Tight
-	if t.Publish || t.Stage.Filter != nil { // the file is only read back
-		coding = lane.Quick
+	part := &partWriter{file: lane.NewWriter(t.output(0), label), coding: lane.Tight}
+	if t.Publish {
+		part.coding, part.room = lane.Quick, runBytes(e.memory)
+	} else if t.Stage.Filter != nil { // the file is only read back
+		part.coding = lane.Quick
 	}
 	block, counts := lane.NewBlock(duck.Kinds(types...)), counted(columns, types)
-	var sum uint64
+	out := Output{Path: part.file.Path}
 	err = s.fill(shaped(columns, t.Stage.Reduce), types, block, func() error {
-		defer block.Reset()
-		sum += block.Sum(counts)
-		return file.Write(0, block, coding)
+		out.Rows, out.Sum = out.Rows+int64(block.Rows), out.Sum+piece.Fingerprint(block.Sum(counts))
+		return part.take(block)
 	})
 	if err == nil {
-		err = file.Close()
+		err = part.file.Close()
 	}
 	if err == nil && t.Stage.Filter != nil {
-		err = replaceWithFilter(file.Path, t.Stage.Filter)
+		err = replaceWithFilter(part.file.Path, t.Stage.Filter)
 	}
-	out := Output{file.Path, file.Rows, piece.Fingerprint(sum)}
 	if err == nil && t.Publish {
-		out.Path, err = t.part(), e.publishFile(file.Path, types, t)
+		out.Path, err = t.part(), e.publishRows(part, types, t)
 	}
 	return Result{Outputs: []Output{out}}, err
 }
 
-func (e *engine) publishFile(path string, types []*duck.Type, t *Task) error {
-	defer os.Remove(path)
-	file, err := lane.Open(path)
+// A partWriter takes a reduce's rows. Those that will be published stay in memory, as far as it has room.
+type partWriter struct {
+	held   []*lane.Block
+	room   int
+	file   *lane.Writer // has the rest
+	coding lane.Coding
+}
+
+// take leaves the block empty.
+func (w *partWriter) take(b *lane.Block) error {
+	if w.room -= b.Size(); w.room < 0 {
+		defer b.Reset()
+		return w.file.Write(0, b, w.coding)
+	}
+	w.held = append(w.held, new(*b))
+	*b = *lane.NewBlock(b.Kinds())
+	return nil
+}
+
+func (e *engine) publishRows(part *partWriter, types []*duck.Type, t *Task) error {
+	defer os.Remove(part.file.Path)
+	file, err := lane.Open(part.file.Path)
 	if err != nil {
 		return err
 	}
-	return e.publish(newSource(types, file.Blocks), t.Stage.Columns, t.part())
+	source := newSource(types, file.Blocks)
+	openFile := source.Open
+	for _, b := range part.held {
+		source.Rows += int64(b.Rows)
+	}
+	source.Open = func(wanted []bool) func() (*lane.Block, error) {
+		held, rest := part.held, openFile(wanted)
+		return func() (b *lane.Block, err error) {
+			if len(held) == 0 {
+				return rest()
+			}
+			b, held = held[0], held[1:]
+			return b, nil
+		}
+	}
+	return e.publish(source, t.Stage.Columns, t.part())
 }
 
 func (e *engine) reduceScope(t *Task) (*scope, error) {

@@ -2,46 +2,73 @@ package kernel
 
 import (
 	"os"
+	"slices"
 
 	"braid/internal/kernel/lane"
 )
 
-// A sorter orders keyed rows, in runs on disk if they are many.
+// A sorter orders keyed rows. It sorts a window's worth at a time, while those are in the processor's cache,
+// and merges these short runs in the end. If the rows are too many for memory, it makes longer runs on disk.
 type sorter struct {
 	merger
+	unsorted *lane.Block
+	// rows has the short runs, one after another.
 	rows     *lane.Block
-	runBytes int // are sorted at once
+	runs     []*run
+	runBytes int // the most of rows
 	spilled  [][]lane.Extent
 }
 
+// newSorter's caller must call close.
 func (e *engine) newSorter(t *Task, f form) *sorter {
-	return &sorter{merger: e.newMerger(t, f), rows: f.newKeyedBlock(), runBytes: runBytes(e.memory)}
+	return &sorter{merger: e.newMerger(t, f), unsorted: f.newKeyedBlock(), runBytes: runBytes(e.memory)}
+}
+
+func (s *sorter) close() {
+	if s.removeSpills(); s.rows != nil {
+		s.rows.Recycle()
+	}
 }
 
 func (s *sorter) add(b *lane.Block) error {
-	const perRow = 37 // in lane.Sorter
-	if s.rows.Append(b, 0, b.Rows); s.rows.Size()+perRow*s.rows.Rows < s.runBytes {
+	if s.unsorted.Append(b, 0, b.Rows); s.unsorted.Rows < windowRows && s.unsorted.Size() < windowBytes {
+		return nil
+	}
+	if s.endRun(); s.rows.Size() < s.runBytes {
 		return nil
 	}
 	return s.spillRows()
 }
 
+func (s *sorter) endRun() {
+	if s.rows == nil {
+		s.rows = lane.NewRecycledBlock(s.unsorted.Kinds())
+	}
+	start := s.rows.Rows
+	s.rows.Gather(s.unsorted, s.order.Sort(s.unsorted).Order)
+	s.runs = append(s.runs, &run{block: &lane.Block{Rows: s.rows.Rows, Lanes: s.rows.Lanes}, row: start})
+	s.unsorted.Reset()
+}
+
 func (s *sorter) spillRows() error {
-	defer s.rows.Reset()
-	run, err := s.spill(func(each func(lane.Sorted) error) error { return each(s.order.Sort(s.rows)) })
-	s.spilled = append(s.spilled, run)
+	run, err := s.spill(func(each func(lane.Sorted) error) error { return s.sweep(s.runs, each) })
+	s.spilled, s.runs = append(s.spilled, run), nil
+	s.rows.Reset()
 	return err
 }
 
 // finish gives all rows in order, some at a time.
 func (s *sorter) finish(each func(lane.Sorted) error) error {
-	if s.spilled == nil {
-		return each(s.order.Sort(s.rows))
+	if s.rows == nil {
+		return each(s.order.Sort(s.unsorted))
+	}
+	if s.endRun(); s.spilled == nil {
+		return s.sweep(s.runs, each)
 	}
 	if err := s.spillRows(); err != nil {
 		return err
 	}
-	s.rows = nil
+	s.rows.Recycle()
 	return s.merge(s.spilled, each)
 }
 
@@ -53,19 +80,29 @@ type sortedWriter struct {
 	pending *lane.Block
 	// withKeys stores each row's key beside it.
 	withKeys bool
+	// folder, if it has Folds, makes one row of those that share a key.
+	folder lane.Folder
 	// see, if it is set, is shown each block, with its keys.
 	see func(*lane.Block)
 }
 
 const sortedRows, sortedBytes = 1024, 128 << 10
 
+func (f form) newSortedWriter(path string) *sortedWriter {
+	w := &sortedWriter{file: lane.NewWriter(path, nil), pending: f.newKeyedBlock()}
+	if f.folds != nil {
+		key := lane.Fold{Op: lane.Keep, Field: lane.Field{Lane: len(w.pending.Lanes) - 2, Lanes: 2}}
+		w.folder.Folds = append(slices.Clip(f.folds), key)
+	}
+	return w
+}
+
 func (w *sortedWriter) add(rows lane.Sorted) error {
 	// Rows may be of any width, so the bytes are counted after every few.
 	few := min(sortedRows, 1+sortedBytes/2*rows.Block.Rows/(rows.Block.Size()+1))
 	for len(rows.Order) > 0 {
-		var some lane.Sorted
-		some, rows = rows.Split(min(len(rows.Order), few, sortedRows-w.pending.Rows))
-		if w.pending.Gather(some.Block, some.Order); w.pending.Rows == sortedRows || w.pending.Size() >= sortedBytes {
+		rows = w.folder.Take(w.pending, rows, min(few, max(sortedRows-w.pending.Rows, sortedRows/8)))
+		if w.pending.Rows >= sortedRows || w.pending.Size() >= sortedBytes {
 			if err := w.flush(); err != nil {
 				return err
 			}
@@ -100,7 +137,8 @@ func (w *sortedWriter) close() error {
 func (m *merger) spill(give func(each func(lane.Sorted) error) error) ([]lane.Extent, error) {
 	path := m.spillPath()
 	m.spills = append(m.spills, path)
-	w := &sortedWriter{file: lane.NewWriter(path, nil), pending: m.newKeyedBlock(), withKeys: m.key == nil}
+	w := m.newSortedWriter(path)
+	w.withKeys = m.key == nil
 	if err := give(w.add); err != nil {
 		return nil, err
 	}

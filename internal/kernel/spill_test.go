@@ -35,7 +35,7 @@ func TestGroupLargerThanMemorySpills(t *testing.T) {
 
 func TestRowsSortedInRunsStayInOrder(t *testing.T) {
 	r := newRig(t, Config{Memory: 128 << 20})
-	rows := fmt.Sprintf("SELECT if(range %% 3 = 0, 7, hash(range) %% 100000) AS k, range AS v FROM range(%d)", runBytes(r.pool.config.Memory)/25)
+	rows := fmt.Sprintf("SELECT if(range %% 3 = 0, 7, hash(range) %% 100000) AS k, range AS v FROM range(%d)", runBytes(r.pool.config.Memory)/12)
 	part := paths(r.through(r.literal(rows, piece.KeyTerm{Expr: "k", Descending: true}), true))[0]
 	equal(t, r.rows("SELECT count(*), sum(hash(k, v)), count_if(k > before) FROM (SELECT *, lag(k) OVER () AS before FROM '%s')", part),
 		r.rows("SELECT count(*), sum(hash(k, v)), 0 FROM (%s)", rows))

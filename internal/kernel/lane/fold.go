@@ -31,7 +31,7 @@ type Fold struct {
 
 // A Folder folds sorted rows. It keeps its buffers for the next call.
 type Folder struct {
-	// Folds are for all of a row's columns, in order.
+	// Folds are for all of a row's columns, in order. If there are none, it only copies rows.
 	Folds []Fold
 
 	firsts, picks []int32
@@ -41,11 +41,26 @@ type Folder struct {
 // A repeat is a row whose key an earlier one has, and that key's place among the folded rows.
 type repeat struct{ row, into int32 }
 
-// Fold appends one row for each key to a block of the columns' lanes. A row whose key occurs once is only copied.
+// Take appends the first n rows to a block, or all if they are fewer, and returns the rest. If it folds, it
+// goes on to the end of the last one's key, as far as a block of half MaxRows has room for unfolded rows.
+func (f *Folder) Take(to *Block, rows Sorted, n int) (rest Sorted) {
+	n = min(n, len(rows.Order))
+	for f.Folds != nil && n < min(len(rows.Order), MaxRows/2) && rows.Tied[n] {
+		n++
+	}
+	if rows, rest = rows.Split(n); f.Folds == nil {
+		to.Gather(rows.Block, rows.Order)
+	} else {
+		f.fold(to, rows)
+	}
+	return rest
+}
+
+// fold appends one row for each key. A row whose key occurs once is only copied.
 //
 // If a sum would overflow, it appends all the rows as they are. Folding is never needed for a right
 // answer, so this leaves it to DuckDB, in the end, to say whether the total is an error.
-func (f *Folder) Fold(to *Block, rows Sorted) {
+func (f *Folder) fold(to *Block, rows Sorted) {
 	firsts, repeats := resize(&f.firsts, len(rows.Order)+1), resize(&f.repeats, len(rows.Order)+1)
 	var keys, again int
 	for i, row := range rows.Order { // without branches, which would be mispredicted

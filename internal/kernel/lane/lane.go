@@ -7,7 +7,10 @@
 // wraps ErrCorrupt, never a panic.
 package lane
 
-import "slices"
+import (
+	"slices"
+	"sync"
+)
 
 // A Kind says what a lane holds.
 type Kind byte
@@ -93,6 +96,34 @@ func NewBlock(kinds []Kind) *Block {
 	return b
 }
 
+// recycled has the memory of large blocks, by the kind of lane. Growing one afresh for each task would
+// copy it over and over, and take its pages from the system again.
+var recycled [Flag]sync.Pool
+
+// NewRecycledBlock is NewBlock with memory that Recycle has given up, if the collector has not taken it.
+func NewRecycledBlock(kinds []Kind) *Block {
+	b := NewBlock(kinds)
+	for i, kind := range kinds {
+		if kind == Flag {
+			continue
+		}
+		if l, ok := recycled[kind].Get().(*Lane); ok {
+			b.Lanes[i] = *l
+		}
+	}
+	return b
+}
+
+// Recycle drops the rows and gives up their memory, which nothing else may still use.
+func (b *Block) Recycle() {
+	b.Reset()
+	for i, l := range b.Lanes {
+		if b.Lanes[i] = (Lane{Kind: l.Kind}); l.Kind != Flag && cap(l.Ints)+cap(l.Ends) > 0 {
+			recycled[l.Kind].Put(&l)
+		}
+	}
+}
+
 // Kinds lists the kind of each lane.
 func (b *Block) Kinds() []Kind {
 	kinds := make([]Kind, len(b.Lanes))
@@ -117,15 +148,6 @@ func (b *Block) Size() (size int) {
 		size += 8*len(l.Ints) + 4*len(l.Ends) + len(l.Data)
 	}
 	return size
-}
-
-// Expect makes room for so many rows in all, like those that the block has.
-func (b *Block) Expect(rows int) {
-	for i := 0; i < len(b.Lanes) && rows > b.Rows && b.Rows > 0; i++ {
-		l, more := &b.Lanes[i], rows-b.Rows
-		l.Ints = grow(l.Ints, len(l.Ints)/b.Rows*more)
-		l.Reserve(len(l.Ends)/b.Rows*more, (len(l.Data)+b.Rows-1)/b.Rows*more)
-	}
 }
 
 // Append copies the rows from lo up to hi of src, whose first lanes are like b's.

@@ -3,12 +3,14 @@ package lane
 import (
 	"encoding/binary"
 	"math/bits"
+	"slices"
 )
 
 const (
 	// maxTieLanes bounds the lanes that part rows of one key. Each saves less than the last.
 	maxTieLanes = 3
-	radixBits   = 11
+	// radixBits give a window of rows about a bucket each.
+	radixBits = 15
 	// fewRows are sorted by insertion.
 	fewRows = 32
 )
@@ -29,6 +31,7 @@ type Sorter struct {
 
 	items, spare []item
 	order        []int32
+	buckets      []int32 // a stack, with those of each pass under way
 	tied         []bool
 	keys         *Lane
 	ties         []*Lane
@@ -169,8 +172,10 @@ func (s *Sorter) byWord(items []item) {
 		return
 	}
 	shift := max(bits.Len64(hi-lo)-min(radixBits, bits.Len(uint(len(items)))), 0)
-	var room [1 << radixBits]int32
-	next := room[:(hi-lo)>>shift+1]
+	below, count := len(s.buckets), int((hi-lo)>>shift)+1
+	s.buckets = slices.Grow(s.buckets, count)[:below+count]
+	next := s.buckets[below:]
+	clear(next)
 	for _, it := range items {
 		next[(it.word-lo)>>shift]++
 	}
@@ -186,11 +191,13 @@ func (s *Sorter) byWord(items []item) {
 	copy(items, s.spare)
 	start = 0
 	for _, end := range next {
-		if end-start > 1 && shift > 0 {
+		if end-start > fewRows && shift > 0 {
 			s.byWord(items[start:end])
 		}
 		start = end
 	}
+	s.buckets = s.buckets[:below]
+	insertionSort(items) // of the small buckets, in one pass
 }
 
 func insertionSort(items []item) {
