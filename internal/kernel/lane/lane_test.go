@@ -176,3 +176,36 @@ func FuzzUnpack(f *testing.F) {
 		}
 	})
 }
+
+func TestQuickIsWithinAFewBytesOfTheEntropy(t *testing.T) {
+	const rows = 1024
+	for _, c := range columns {
+		// It makes no lists of wide numbers, and looks at no other lane.
+		if slices.Contains([]string{"near the lane before", "few and wide", "edges", "odd floats", "binary"}, c.name) {
+			continue
+		}
+		if got := 8 * float64(len(roundTrip(t, makeBlock(rand.New(rand.NewPCG(1, 2)), rows, c), Quick))) / rows; got > c.bits+16 {
+			t.Errorf("%s: %.2f bits a row, and the entropy is %.1f", c.name, got, c.bits)
+		}
+	}
+}
+
+// FuzzReadIndex checks that whatever has an index gives an excerpt of the size that it announces.
+func FuzzReadIndex(f *testing.F) {
+	w := NewWriter(filepath.Join(f.TempDir(), "rows"), nil)
+	b := makeBlock(rand.New(rand.NewPCG(1, 2)), 3, columns[0])
+	if err := errors.Join(w.WriteSorted(0, b, []byte("a"), []byte("b")), w.WriteSorted(0, b, []byte("b"), []byte("d")), w.Close()); err != nil {
+		f.Fatal(err)
+	}
+	data, _ := os.ReadFile(w.Path)
+	f.Add(data, []byte("c"))
+	f.Fuzz(func(t *testing.T, data, from []byte) {
+		if index, err := ReadIndex(bytes.NewReader(data), int64(len(data))); err == nil {
+			var out bytes.Buffer
+			excerpt := index.Excerpt(from, nil, nil)
+			if err := excerpt.Copy(&out, bytes.NewReader(data)); err != nil || int64(out.Len()) != excerpt.Size() {
+				t.Errorf("it wrote %d of %d bytes: %v", out.Len(), excerpt.Size(), err)
+			}
+		}
+	})
+}
