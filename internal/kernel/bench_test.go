@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -180,15 +181,22 @@ func BenchmarkSplitSize(b *testing.B) {
 		splits, err := maker.pool.Convert(b.Context(), Conversion{Sources: []Source{source}, Columns: maker.columns("FROM '" + source.Path + "'"), Dir: maker.folder(), SplitBytes: splitBytes})
 		check(b, err)
 		task := Task{Op: Map, Stage: stage}
+		size := 0
 		for _, split := range splits {
-			task.Inputs = append(task.Inputs, split.Path)
+			task.Inputs, size = append(task.Inputs, split.Path), size+len(maker.read(split.Path))
 		}
 		for _, c := range [][2]string{{"all", "true"}, {"one-32nd", "t < TIMESTAMP '2027-01-04 06:00'"}} {
 			b.Run(fmt.Sprintf("%s/%d-splits", c[0], len(splits)), func(b *testing.B) {
 				r, side := newRig(b, Config{Memory: 256 << 20}), &stage.Sides[0]
 				side.Map = fmt.Sprintf("SELECT %s FROM input WHERE %s GROUP BY %s", shapes[2].mapSQL, c[1], shapes[2].key)
 				for b.Loop() {
-					b.ReportMetric(r.run(task).CPU.Seconds(), "cpu-s")
+					result, read := r.run(task), int64(0)
+					for _, span := range slices.Concat(result.Read...) {
+						read += span.Before - span.From
+					}
+					b.ReportMetric(result.CPU.Seconds(), "cpu-s")
+					b.ReportMetric(float64(read)/1e6, "read-MB")
+					b.ReportMetric(float64(size)/1e6, "input-MB")
 				}
 				status := string(r.read(fmt.Sprintf("/proc/%d/status", r.pool.idle[0].cmd.Process.Pid)))
 				_, peak, _ := strings.Cut(status, "VmHWM:")
