@@ -77,6 +77,8 @@ const (
 	BraidDetachProcedure = "/braid.v1.Braid/Detach"
 	// BraidAnnounceLoadProcedure is the fully-qualified name of the Braid's AnnounceLoad RPC.
 	BraidAnnounceLoadProcedure = "/braid.v1.Braid/AnnounceLoad"
+	// BraidSettleLoadProcedure is the fully-qualified name of the Braid's SettleLoad RPC.
+	BraidSettleLoadProcedure = "/braid.v1.Braid/SettleLoad"
 	// BraidBeginLoadProcedure is the fully-qualified name of the Braid's BeginLoad RPC.
 	BraidBeginLoadProcedure = "/braid.v1.Braid/BeginLoad"
 	// BraidPutSplitProcedure is the fully-qualified name of the Braid's PutSplit RPC.
@@ -169,6 +171,8 @@ type BraidClient interface {
 	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
 	// over: with keep_splits if it has failed. The id is empty if no job would wait.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
+	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs are no longer warned of that.
+	SettleLoad(context.Context, *SettleLoadRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
 	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
@@ -353,6 +357,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
 			connect.WithClientOptions(opts...),
 		),
+		settleLoad: connect.NewClient[SettleLoadRequest, Done](
+			httpClient,
+			baseURL+BraidSettleLoadProcedure,
+			connect.WithSchema(braidMethods.ByName("SettleLoad")),
+			connect.WithClientOptions(opts...),
+		),
 		beginLoad: connect.NewClient[BeginLoadRequest, BeginLoadResponse](
 			httpClient,
 			baseURL+BraidBeginLoadProcedure,
@@ -511,6 +521,7 @@ type braidClient struct {
 	attach       *connect.Client[AttachRequest, AttachResponse]
 	detach       *connect.Client[DetachRequest, Done]
 	announceLoad *connect.Client[AnnounceLoadRequest, Load]
+	settleLoad   *connect.Client[SettleLoadRequest, Done]
 	beginLoad    *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit     *connect.Client[PutSplitRequest, PutSplitResponse]
 	reuseSplits  *connect.Client[ReuseSplitsRequest, ReuseSplitsResponse]
@@ -706,6 +717,15 @@ func (c *braidClient) Detach(ctx context.Context, req *DetachRequest) (*Done, er
 // AnnounceLoad calls braid.v1.Braid.AnnounceLoad.
 func (c *braidClient) AnnounceLoad(ctx context.Context, req *AnnounceLoadRequest) (*Load, error) {
 	response, err := c.announceLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// SettleLoad calls braid.v1.Braid.SettleLoad.
+func (c *braidClient) SettleLoad(ctx context.Context, req *SettleLoadRequest) (*Done, error) {
+	response, err := c.settleLoad.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -948,6 +968,8 @@ type BraidHandler interface {
 	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
 	// over: with keep_splits if it has failed. The id is empty if no job would wait.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
+	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs are no longer warned of that.
+	SettleLoad(context.Context, *SettleLoadRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
 	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
@@ -1128,6 +1150,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("AnnounceLoad")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidSettleLoadHandler := connect.NewUnaryHandlerSimple(
+		BraidSettleLoadProcedure,
+		svc.SettleLoad,
+		connect.WithSchema(braidMethods.ByName("SettleLoad")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidBeginLoadHandler := connect.NewUnaryHandlerSimple(
 		BraidBeginLoadProcedure,
 		svc.BeginLoad,
@@ -1304,6 +1332,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidDetachHandler.ServeHTTP(w, r)
 		case BraidAnnounceLoadProcedure:
 			braidAnnounceLoadHandler.ServeHTTP(w, r)
+		case BraidSettleLoadProcedure:
+			braidSettleLoadHandler.ServeHTTP(w, r)
 		case BraidBeginLoadProcedure:
 			braidBeginLoadHandler.ServeHTTP(w, r)
 		case BraidPutSplitProcedure:
@@ -1439,6 +1469,10 @@ func (UnimplementedBraidHandler) Detach(context.Context, *DetachRequest) (*Done,
 
 func (UnimplementedBraidHandler) AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.AnnounceLoad is not implemented"))
+}
+
+func (UnimplementedBraidHandler) SettleLoad(context.Context, *SettleLoadRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.SettleLoad is not implemented"))
 }
 
 func (UnimplementedBraidHandler) BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error) {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	"braid/api"
 )
@@ -176,12 +177,18 @@ func (l *Load) Abort(ctx context.Context) error { return l.client.AbortLoad(ctx,
 
 // AnnounceLoad makes jobs wait for a load into some partitions, while its files are read for BeginLoad. Hold the result until
 // that load is over, and then Abort it, or Interrupt it if the load has failed. It is nil if no job would wait.
-func (c *Client) AnnounceLoad(ctx context.Context, table string, partitions []string) (*Load, error) {
-	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, &api.AnnounceLoadRequest{Table: table, Site: c.site, Partitions: partitions})
+func (c *Client) AnnounceLoad(ctx context.Context, table string, partitions []string, roots []uint32) (*Load, error) {
+	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, &api.AnnounceLoadRequest{Table: table, Site: c.site, Partitions: partitions, Roots: roots})
 	if err != nil || load.Id == "" {
 		return nil, err
 	}
 	return &Load{&api.BeginLoadResponse{Load: load}, c}, nil
+}
+
+// SettleLoad says that all the files which were found in some paths are loaded.
+func (c *Client) SettleLoad(ctx context.Context, table string, paths, names []uint32, began time.Time) error {
+	_, err := ask(ctx, c, api.BraidClient.SettleLoad, &api.SettleLoadRequest{Table: table, Site: c.site, Paths: paths, Names: names, Took: durationpb.New(time.Since(began))})
+	return err
 }
 
 // AbortLoad does the same for a load at the client's site that is open or was interrupted, given its id.

@@ -124,6 +124,36 @@ var mistakes = map[string]func(o operator){
 		o.says("declare failed --sites c --seal-by dy", `which --seal-by "dy" does not fit; check its spelling`)
 		o.answer("SELECT sum(n) FROM failed WHERE day <= '2024-03-02'", "3")
 	},
+	"failures that a repeat must clear, and nothing less": func(o operator) {
+		warns := func(want bool) {
+			o.t.Helper()
+			if job := o.Submit("a", "FROM marks"); strings.Contains(fmt.Sprint(job.Warnings), "failed") != want {
+				o.t.Fatalf("a job was warned of %q", job.Warnings)
+			}
+		}
+		o.write("in/"+firstDay+"/good.csv", numbers(1, 1), "in/"+firstDay+"/bad.csv", "n\n1,2\n")
+		o.says("load marks ./in", "line 2")
+		o.says("load marks ./in/"+firstDay+"/good.csv", "^loaded 1 row")
+		warns(true)
+		o.Must(os.Remove(o.dir + "/in/" + firstDay + "/bad.csv"))
+		o.says("load marks ./in", "^nothing to load")
+		warns(false)
+
+		o.write("in/README.txt", "")
+		o.says("load marks ./in", "does not say its format")
+		warns(true)
+		o.Must(os.Remove(o.dir + "/in/README.txt"))
+		o.says("load marks ./in", "^nothing to load")
+
+		o.write("copy/"+firstDay+"/good.csv", numbers(1, 1))
+		o.says("load marks ./copy", "has the same bytes as")
+		warns(false)
+		o.write("copy/"+firstDay+"/new.csv", numbers(5, 5))
+		o.says("load marks ./copy", "has the same bytes as")
+		warns(true)
+		o.says("load marks ./copy --skip-loaded", "^loaded 1 row")
+		warns(false)
+	},
 	"the same rows again, in another order": func(o operator) {
 		for name, order := range map[string]string{"first": "n", "again": "n DESC"} {
 			o.Must(oracle.Write(o.dir+"/"+name+"/"+firstDay+"/"+name+".parquet", "FROM range(9000) t(n) ORDER BY "+order))

@@ -50,9 +50,6 @@ func (c *Calendar) halfLoaded(site history, p period.Period, filter filter) (dou
 	if !site.isFilling(p) {
 		return nil
 	}
-	if site.Dark && !site.activeIn(p.End, c.now) {
-		doubts = append(doubts, fmt.Sprintf("site %s was out of reach, and has not sealed %s", site.Name, p.Name))
-	}
 	if missing, late := c.missingLabels(site, p, filter); !late {
 		for _, labels := range missing {
 			doubts = append(doubts, fmt.Sprintf("site %s usually has %s, but not in %s", site.Name, labels, p.Name))

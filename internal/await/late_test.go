@@ -210,9 +210,6 @@ var doubtful = []story{
 	{"c has one of its two regions", punctual, loaded(days(date+"/region=eu", 1, 4), days(date+"/region=us", 1, 3), days(date+"/region=rare", 3, 3)), map[string]string{
 		"day = '2027-01-04'": "site c usually has region=us, but not in day=2027-01-04", "day = '2027-01-04' AND region = 'eu'": "", "day = '2027-01-03'": "",
 	}},
-	{"c is dark", punctual, await.Site{Loaded: days(date, 1, 4), Dark: true}, map[string]string{
-		"day = '2027-01-04'": "site c was out of reach, and has not sealed day=2027-01-04", "day = '2027-01-03'": "",
-	}},
 	{"every site skipped a day", loaded(days(date, 1, 2), days(date, 4, 4)), loaded(days(date, 1, 2), days(date, 4, 4)), map[string]string{
 		"day = '2027-01-03'": "no site has loaded day=2027-01-03", "day >= '2027-01-01'": "",
 	}},

@@ -151,9 +151,7 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 				}
 				if v.add(table, unloaded, calendar.Late(passed)); !bySeals {
 					v.add(table, partly, calendar.LateLabels(passed))
-					if !in.Spec.AllowPartial { // which would leave out all the rows that such a site has
-						v.add(table, unreached, calendar.Unreached(passed))
-					}
+					v.noteUnreached(table, calendar.Unreached(passed), in.Spec.AllowPartial)
 					gaps[table.Name] = calendar.Gaps(passed)
 					v.doubt(table, calendar.Doubts(passed))
 				}
@@ -260,6 +258,19 @@ func (v *Verdict) noteExpired(table ledger.Table, passed plan.PartitionAnswer, b
 			return
 		}
 	}
+}
+
+// noteUnreached only warns a job that may be partial, which would otherwise go without all the rows that those sites have.
+func (v *Verdict) noteUnreached(table ledger.Table, bySite map[piece.Site][]string, allowPartial bool) {
+	if !allowPartial {
+		v.add(table, unreached, bySite)
+		return
+	}
+	var doubts []string
+	for _, site := range slices.Sorted(maps.Keys(bySite)) {
+		doubts = append(doubts, fmt.Sprintf("site %s was out of reach, and has not sealed %s", site, bySite[site][0]))
+	}
+	v.doubt(table, doubts)
 }
 
 // isHopeless reports whether the job lacks rows that no wait would bring.

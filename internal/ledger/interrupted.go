@@ -82,7 +82,7 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 		for _, p := range load.Partitions {
 			partitions = append(partitions, p.Name)
 		}
-		t.extend(h.withSetback(load.Site, Setback{At: load.Began, Partitions: partitions, Names: load.Names, Unread: load.Announces}))
+		t.extend(h.withSetback(load.Site, Setback{At: load.Began, Partitions: partitions, Command: load.Command}))
 		return nil
 	})
 }

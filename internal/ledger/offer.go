@@ -41,6 +41,8 @@ type Offer struct {
 	// Present has the hashed paths of all the files, offered or not, in the sources' Folders.
 	// If it is empty, no loaded file is taken to have gone.
 	Present []uint64
+	// Roots has a hash of each path that the loader was given.
+	Roots []uint32
 	// Lost says which partitions of some loads have a split that no live node holds.
 	// If it is nil, nothing is healed.
 	Lost func(context.Context, []Load) ([]LoadPartition, error)
@@ -418,12 +420,13 @@ func (c *comparison) changed(s *Source, f *loadedFile, how string) string {
 }
 
 // versionElsewhere finds an earlier version of a file at another site. Sites may well have rows in
-// common, so it takes a second sign: the same path, a replacement that finds nothing to replace here, or the
-// same name and very nearly the same rows.
+// common, so it takes a second sign: the same path, a replacement that finds nothing to replace here, or very
+// nearly the same rows in a replacement or under the same name.
 func (c *comparison) versionElsewhere(s *Source) *loadedFile {
 	for _, clue := range cluesOf(*s) {
 		for _, f := range c.elsewhere[clue] {
-			sign := s.sharesPath(f.Source) || len(c.Replace) > 0 && len(c.replacing) == 0 || s.Fingerprint.isNamesakeOf(f.Fingerprint)
+			sign := s.sharesPath(f.Source) || len(c.Replace) > 0 && len(c.replacing) == 0 ||
+				(len(c.Replace) > 0 || s.Fingerprint.Name == f.Fingerprint.Name) && s.Fingerprint.hasNearlyAllRowsOf(f.Fingerprint)
 			if sign && s.Fingerprint.SharesRows(f.Fingerprint) {
 				return f
 			}
@@ -502,7 +505,7 @@ func (c *comparison) equalBytes(s *Source, f *loadedFile) string {
 		if f.Partition != "" {
 			drop += " --partition " + f.Partition
 		}
-		doubt += fmt.Sprintf("\n  If that load was the mistake: first `%s`, which drops all the files that it put there.\n"+
+		doubt += fmt.Sprintf("\n  If that load was the mistake: first `%s`, which drops all the files that it put there; load those again that did belong.\n"+
 			"  If that load is lost: heal it at its own site, from folders that name its own partition.", drop)
 	}
 	return doubt

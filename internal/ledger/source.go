@@ -87,10 +87,10 @@ func (f Fingerprint) hasOutlineOf(g Fingerprint) bool {
 	return f.Outline != 0 && f.Outline == g.Outline
 }
 
-// isNamesakeOf reports whether two files have one name, and three quarters of their samples in common.
-func (f Fingerprint) isNamesakeOf(g Fingerprint) bool {
+// hasNearlyAllRowsOf reports whether two files have three quarters of their samples in common.
+func (f Fingerprint) hasNearlyAllRowsOf(g Fingerprint) bool {
 	shared := len(slices.DeleteFunc(slices.Clone(f.Sample), func(hash uint64) bool { return !slices.Contains(g.Sample, hash) }))
-	return f.Name == g.Name && 4*shared >= 3*SampleRows && f.hasManyRows()
+	return 4*shared >= 3*SampleRows && f.hasManyRows()
 }
 
 // hasManyRows estimates whether a file has over 32 distinct rows. Files with fewer, such as one column of codes, may well be alike by chance.
@@ -128,14 +128,4 @@ func marksOf(sources []Source) (marks []uint32) {
 	slices.Sort(marks)
 	marks = slices.Compact(marks)
 	return slices.Clone(marks[:min(len(marks), mostMarks)])
-}
-
-// namesOf gives the value of Load.Names. Two loads of mostly the same files are all but sure to share one of eight.
-func namesOf(sources []Source) (names []uint32) {
-	const most = 8
-	for _, s := range sources {
-		names = append(names, uint32(s.Fingerprint.Name))
-	}
-	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	return slices.Clone(names[:min(len(names), most)])
 }

@@ -86,8 +86,8 @@ type Load struct {
 	Options string `cbor:",omitempty"`
 	// Marks has the lowest few hashes of its files' contents and paths, to find it without reading Sources.
 	Marks []uint32 `cbor:",omitempty"`
-	// Names has the lowest few hashes of its files' names, by which a later try at a failed load is known.
-	Names []uint32 `cbor:",omitempty"`
+	// Command has no Roots once it is committed.
+	Command
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
 	First int64 `cbor:",omitempty"`
 	// Healed says that it stands for lost splits, and is no new data.

@@ -1,8 +1,14 @@
 package load
 
+// This file tells the site how a command is going, so that no job takes a date for complete
+// while its files are still being read, or after they have failed to load.
+
 import (
 	"context"
 	"slices"
+	"time"
+
+	"connectrpc.com/connect"
 
 	"braid/client"
 )
@@ -14,45 +20,67 @@ const announcedFrom = 32 << 20
 // fileCost is what it costs to open a file on a file server, in bytes that could be read meanwhile.
 const fileCost = 64 << 10
 
-// announce makes jobs wait while a large load's files are fingerprinted, and until withdraw is called.
-func announce(ctx context.Context, c *client.Client, table string, sources []*source) (withdraw func(failed bool), err error) {
+// A notice speaks for one command.
+type notice struct {
+	client  *client.Client
+	table   string
+	found   *finder
+	began   time.Time
+	open    *client.Load // its announcement, if it has one
+	release context.CancelFunc
+	// offered says that the files have been read, so that the site itself knows of any failure.
+	offered bool
+}
+
+// announceIfLarge makes jobs wait until end is called.
+func (n *notice) announceIfLarge(ctx context.Context) (err error) {
 	var size int64
-	for _, s := range sources {
+	for _, s := range n.found.sources {
 		size += s.weight() + fileCost
 	}
-	var open *client.Load
 	if size >= announcedFrom {
-		open, err = c.AnnounceLoad(ctx, table, partitionsOf(sources))
+		err = n.announce(ctx)
 	}
-	if open == nil {
-		return func(bool) {}, err
+	if n.open != nil {
+		ctx, n.release = context.WithCancel(ctx)
+		go n.open.Hold(ctx)
 	}
-	holding, release := context.WithCancel(ctx)
-	go open.Hold(holding)
-	return func(failed bool) {
-		release()
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
-		defer cancel()
-		if failed {
-			_ = open.Interrupt(ctx) // or else the site does the same
-		} else {
-			_ = open.Abort(ctx)
-		}
-	}, nil
+	return err
 }
 
-// noteFailure tells the site of a load that failed before it could begin, so that jobs on those dates are warned.
-func noteFailure(ctx context.Context, c *client.Client, table string, partitions ...string) {
-	ctx, cancel := context.WithTimeout(ctx, abortLimit)
-	defer cancel()
-	if open, _ := c.AnnounceLoad(ctx, table, partitions); open != nil { // the load's own error is the one to tell
-		_ = open.Interrupt(ctx)
-	}
-}
-
-func partitionsOf(sources []*source) (partitions []string) {
-	for _, s := range sources {
+func (n *notice) announce(ctx context.Context) (err error) {
+	partitions := slices.Clone(n.found.unreadable)
+	for _, s := range n.found.sources {
 		partitions = append(partitions, s.partition)
 	}
-	return slices.Compact(slices.Sorted(slices.Values(partitions)))
+	if len(partitions) > 0 {
+		n.open, err = n.client.AnnounceLoad(ctx, n.table, slices.Compact(slices.Sorted(slices.Values(partitions))), n.found.roots)
+	}
+	return err
+}
+
+// end gives no error, since the command's own outcome is the one to tell. At worst the site gives the announcement up, and warns jobs.
+func (n *notice) end(ctx context.Context, failure error) {
+	if n.release != nil {
+		n.release()
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
+	defer cancel()
+	if failure != nil && n.open == nil && !n.offered {
+		_ = n.announce(ctx)
+	}
+	if failure == nil {
+		var names []uint32
+		for _, s := range n.found.sources {
+			names = append(names, uint32(s.fingerprint.Name))
+		}
+		_ = n.client.SettleLoad(ctx, n.table, slices.Concat(n.found.roots, n.found.folders), names, n.began)
+	}
+	switch {
+	case n.open == nil:
+	case failure == nil, n.offered && connect.CodeOf(failure) == connect.CodeInvalidArgument: // the site has noted what it lacks, if anything
+		_ = n.open.Abort(ctx)
+	default:
+		_ = n.open.Interrupt(ctx)
+	}
 }

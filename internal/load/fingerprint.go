@@ -292,8 +292,12 @@ func likenesses(sources []*source) []string {
 	sampleOf := func(s *source) ledger.Fingerprint {
 		return ledger.Fingerprint{FirstRow: s.fingerprint.FirstRow, Sample: s.fingerprint.Sample}
 	}
+	stems := map[string]*source{}
 	for _, s := range sources {
-		var other *source
+		plain := UncompressedName(s.path)
+		stem := strings.TrimSuffix(plain, filepath.Ext(plain))
+		other := stems[stem] // in another format, whose rows are spelled otherwise
+		stems[stem] = s
 		for _, row := range append([]uint64{s.fingerprint.FirstRow}, s.fingerprint.Sample...) {
 			if earlier := first[clue{s.partition, row}]; earlier == nil {
 				first[clue{s.partition, row}] = s
@@ -308,5 +312,5 @@ func likenesses(sources []*source) []string {
 	if alike == 0 {
 		return nil
 	}
-	return []string{fmt.Sprintf("all files of a load count, though %d of these had the rows of another, or most of them, such as %s", alike, example)}
+	return []string{fmt.Sprintf("all files of a load count, though %d of these had the rows of another, or most of them, or its name in another format, such as %s", alike, example)}
 }

@@ -92,9 +92,10 @@ type Progress struct {
 // convert, it does, as many at once as the pool has slots. What it has healed is in the result even with an error.
 func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (_ Progress, err error) {
 	var found finder
+	notice := &notice{client: c, table: spec.Table, found: &found, began: time.Now()}
+	defer func() { notice.end(ctx, err) }()
 	sources, err := found.find(spec.Paths)
 	if err != nil {
-		noteFailure(ctx, c, spec.Table, found.reached)
 		return Progress{}, err
 	}
 	if spec.Replace {
@@ -102,12 +103,10 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 			return Progress{}, err
 		}
 	}
-	withdraw, err := announce(ctx, c, spec.Table, sources)
-	if err != nil {
+	if err := notice.announceIfLarge(ctx); err != nil {
 		return Progress{}, err
 	}
-	defer func() { withdraw(err != nil) }()
-	cmd := &command{Spec: spec, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
+	cmd := &command{Spec: spec, roots: found.roots, client: c, pool: pool, receipts: openReceipts(spec, c.Site()), extent: textfile.Sample}
 	if slices.ContainsFunc(cmd.receipts.read(), func(r receipt) bool { return r.Whole }) {
 		cmd.extent = textfile.Whole
 	}
@@ -115,12 +114,12 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 		return Progress{}, err
 	}
 	if err := cmd.describe(ctx, sources); err != nil {
-		noteFailure(ctx, c, spec.Table, partitionsOf(sources)...)
 		return Progress{}, err
 	}
 	if err := refuseTwins(sources); err != nil {
 		return Progress{}, err
 	}
+	notice.offered = true
 	done, err := cmd.load(ctx, sources, Progress{Skipped: len(sources), Notes: found.notes()})
 	if err == nil {
 		cmd.receipts.settle(ctx, c)
@@ -137,6 +136,7 @@ type command struct {
 	crew     *crew
 	receipts *receiptBook
 	extent   textfile.Extent
+	roots    []uint32
 }
 
 func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
@@ -207,7 +207,7 @@ type loader struct {
 
 func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	offer := l.offer(all)
-	offer.Resumable = l.receipts.resumable()
+	offer.Resumable, offer.Roots = l.receipts.resumable(), l.roots
 	if offer.Present, err = presentBeside(all); err != nil {
 		return err
 	}

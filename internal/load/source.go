@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -47,7 +48,11 @@ type finder struct {
 	tables  origin.TableGuard
 	hidden  []string // what was passed over, and may hold rows
 	sources []*source
-	reached string // the partition of the last path that existed
+	// roots has a hash of each path that was given, and folders of each that was searched.
+	roots, folders []uint32
+	// The search goes on after a file of no known format, to find which partitions the load would have had.
+	unloadable error
+	unreadable []string // the partitions of such files
 }
 
 // A route is the first path that led to a file or a folder, and the partitions on it.
@@ -64,14 +69,17 @@ func (f *finder) find(paths []string) ([]*source, error) {
 		if err != nil {
 			return nil, err
 		}
-		if hidesArgument(path, len(paths) == 1) {
+		if f.roots = append(f.roots, uint32(PathHash(path))); hidesArgument(path, len(paths) == 1) {
 			err = f.passOver(path)
 		} else {
 			err = f.add(path, partitionsAbove(path))
 		}
 		if err != nil {
-			return nil, err
+			return nil, cmp.Or(f.unloadable, err)
 		}
+	}
+	if f.unloadable != nil {
+		return nil, f.unloadable
 	}
 	if len(f.sources) == 0 {
 		return nil, errors.New(strings.Join(append([]string{"there are no files in " + strings.Join(paths, ", ")}, f.notes()...), "; "))
@@ -132,7 +140,6 @@ func (f *finder) add(path string, partitions []string) error {
 	if name := filepath.Base(path); info.IsDir() && IsPartition(name) {
 		partitions = append(slices.Clip(partitions), name)
 	}
-	f.reached = strings.Join(partitions, "/")
 	if first, seen := f.seen[real]; seen {
 		// A link such as "latest" adds nothing to the partitions that the first path gave, and neither does one back up the tree.
 		if len(partitions) <= len(first.partitions) && slices.Equal(partitions, first.partitions[:len(partitions)]) || strings.HasPrefix(path+"/", first.path+"/") {
@@ -148,7 +155,8 @@ func (f *finder) add(path string, partitions []string) error {
 		return f.addFolder(path, partitions)
 	}
 	if !kernel.Loadable(path) {
-		return Unloadable(path)
+		f.unloadable, f.unreadable = cmp.Or(f.unloadable, Unloadable(path)), append(f.unreadable, strings.Join(partitions, "/"))
+		return nil
 	}
 	if !info.Mode().IsRegular() { // opening a pipe could hang, and a file is read more than once
 		return fmt.Errorf("%s is a pipe or a device; write its rows to a plain file, or move it away", path)
@@ -171,6 +179,7 @@ func (f *finder) refuseTables(isFolder bool, paths ...string) error {
 }
 
 func (f *finder) addFolder(path string, partitions []string) error {
+	f.folders = append(f.folders, uint32(PathHash(path)))
 	entries, err := os.ReadDir(path)
 	if err != nil {
 		return err

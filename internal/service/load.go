@@ -44,7 +44,7 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 	ctx, cancel := context.WithTimeout(ctx, ledgerPatience+verifyFor+time.Duration(len(sources))*patiencePerEntry)
 	defer cancel()
 	// A site that is leaving may still heal, since it can hand over only rows that it has.
-	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Lost: s.lostHere}
+	offer := ledger.Offer{Sources: sources, Intent: intent, Resumable: req.Resumable, OnlyHeal: s.checkTakesRows(req.Table), Present: req.Present, Roots: req.Roots, Lost: s.lostHere}
 	begun, err := s.Ledger.BeginLoad(ctx, req.Table, s.Mesh.Self(), offer)
 	if err != nil || begun.ID == "" {
 		return new(api.BeginLoadResponse), err
@@ -70,8 +70,18 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	id, err := s.Ledger.Announce(ctx, req.Table, s.Mesh.Self(), req.Partitions)
+	id, err := s.Ledger.Announce(ctx, req.Table, s.Mesh.Self(), req.Partitions, req.Roots)
 	return &api.Load{Id: string(id), Table: req.Table, Site: req.Site}, err
+}
+
+// SettleLoad ends what earlier tries at a command have left.
+func (s *Service) SettleLoad(ctx context.Context, req *api.SettleLoadRequest) (*api.Done, error) {
+	if err := s.checkSite(req.Site); err != nil {
+		return nil, err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	return new(api.Done), s.Ledger.Settle(ctx, req.Table, s.site, ledger.Command{Roots: req.Paths, Names: req.Names}, time.Now().Add(-req.Took.AsDuration()))
 }
 
 // maxOptions, in bytes, allows a --type for each of a thousand columns. Every job reads the record that holds it.

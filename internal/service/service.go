@@ -124,6 +124,7 @@ var roles = map[string]auth.Role{
 	api.BraidRetryProcedure:        auth.Submit,
 	api.BraidDropProcedure:         auth.Submit, // of a table: Administer
 	api.BraidAnnounceLoadProcedure: auth.Load,
+	api.BraidSettleLoadProcedure:   auth.Load,
 	api.BraidBeginLoadProcedure:    auth.Load,
 	api.BraidPutSplitProcedure:     auth.Load,
 	api.BraidReuseSplitsProcedure:  auth.Load,
