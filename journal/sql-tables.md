@@ -2,7 +2,7 @@
 
 **Conclusion.** Every `CREATE`, `DROP` and `ALTER` is a job. A created table is a record that points to a job's output, and the write that publishes the output moves
 the pointer. Views and macros are written out when a job is submitted, so nothing after that knows of them. dbt has an adapter of its own, because dbt-postgres
-cannot replace a table safely without a transaction. Only the chosen design was built; the others below were judged by reading or by small experiments, which are named.
+cannot replace a table safely without a transaction. Unless figures are given, only the chosen design was built; the others were judged by reading or by small experiments, which are named.
 
 ## The problem
 
@@ -42,6 +42,17 @@ Remembering the last request in the table's record does not survive a second sta
 A submission plans from the nearest voter, and costs one round of consensus. Reading definitions from the leader would add a round to every small job. One version
 number for all definitions would make dbt's eight threads fail each other's submissions. So the job's write compares each key that the query looked up, including those that were absent.
 That also settles rule 6: no job can come to read a table's old output after the table has left it. A query that uses no definition pays one more call to the planner's child and one read of the nearest voter.
+
+At first (`cef5073`) a statement read its definitions from the leader, one after another, and a query did so for the job of each created table. Since the write checks them
+anyway, both now ask the nearest voter, and only a refusal is confirmed. On the tutorial's three sites (120 to 240 ms apart), with `braid submit --wait`, the median of three at each site:
+
+| Seconds, from the best site to the worst | From the leader | From the nearest voter |
+|---|---|---|
+| `CREATE OR REPLACE VIEW` | 0.96 to 2.43 | 0.22 to 0.45 |
+| A count through a view of two created tables, less a count of a loaded table | 0.23 to 0.88 | 0.02 to 0.32 |
+
+These are rough: the machine was overloaded, and each run's cluster elected its own leader. On the second cluster, a project of 200 tiny table models in five layers took
+66 s with eight threads, and 66 s again when it replaced them all.
 
 The Postgres catalog still comes from the nearest voter, since psql's `\d+` asks eight questions. A connection has that voter catch up before its first question, and after each change of its own.
 

@@ -5,6 +5,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -18,10 +19,11 @@ import (
 	"braid/internal/plan/syntax"
 )
 
-// A definer carries out one statement. It decides from current definitions, and notes each in
-// the spec's Consulted, so that the statement's write fails if one has changed meanwhile.
+// A definer carries out one statement. It notes each definition that it goes by in the
+// spec's Consulted, so that the statement's write fails if one is not current.
 type definer struct {
 	service *Service
+	from    *ledger.Ledger
 	*ddl.Statement
 	spec ledger.Spec
 }
@@ -30,12 +32,24 @@ func refuse(format string, args ...any) error {
 	return &plan.Refusal{Reason: fmt.Sprintf(format, args...)}
 }
 
+// define goes by the nearest voter, as a query does, and has only a refusal confirmed by the leader.
+func define(ctx context.Context, s *Service, statement ddl.Statement, spec ledger.Spec) (j ledger.Job, err error) {
+	var d *definer
+	for _, from := range []*ledger.Ledger{s.Ledger.Local(), s.Ledger} {
+		d = &definer{s, from, new(statement), spec}
+		if j, err = d.run(ctx); !isRefusal(err) || errors.As(err, new(*plan.Breakdown)) {
+			break
+		}
+	}
+	if !errors.Is(err, ledger.ErrChanged) { // which is tried again
+		auth.Audit(ctx, strings.ToLower(d.Tag()), err, "job", ledger.IDOf(spec.User, spec.RequestID), "schema", d.Schema, "name", d.Name,
+			"replace", d.Replace, "cascade", d.Cascade, "to", d.NewName)
+	}
+	return j, err
+}
+
 func (d *definer) run(ctx context.Context) (j ledger.Job, err error) {
 	d.spec.Statement = d.Tag()
-	defer func() {
-		auth.Audit(ctx, strings.ToLower(d.Tag()), err, "job", ledger.IDOf(d.spec.User, d.spec.RequestID), "schema", d.Schema, "name", d.Name,
-			"replace", d.Replace, "cascade", d.Cascade, "to", d.NewName)
-	}()
 	if d.spec.Name != "" {
 		return j, refuse("%s cannot be a named job or part of a folder, since no other job would wait for it; "+
 			"run it with `braid sql`, and use dbt for statements that depend on each other", d.Tag())
@@ -75,7 +89,7 @@ func claimOf(key ddl.Key) string {
 func (d *definer) find(ctx context.Context, keys ...ddl.Key) ([]ledger.Definition, error) {
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	found, err := d.service.Ledger.Definitions().Find(ctx, keys...)
+	found, err := d.from.Definitions().Find(ctx, keys...)
 	for i, definition := range found {
 		d.spec.Consulted = append(d.spec.Consulted, definition.Use(keys[i]))
 	}
@@ -205,13 +219,14 @@ func (d *definer) check(ctx context.Context, made *ledger.Definition) error {
 	if d.Kind == ddl.Schema {
 		return nil
 	}
-	spec, p := d.spec, &preparer{d.service, d.service.Ledger, maxForesight}
+	spec, p := d.spec, &preparer{d.service, d.from, maxForesight}
 	if d.Kind == ddl.View {
 		spec.SearchPath = append([]string{d.Schema}, spec.SearchPath...)
 	}
 	if err := p.expand(ctx, &spec, d.Parameters); err != nil {
 		return err
 	}
+	d.spec.Consulted = spec.Consulted
 	if slices.ContainsFunc(spec.Uses, func(use ledger.Use) bool { return use.Key == d.Key() }) {
 		return refuse("%s %s would be defined in terms of itself; give the new one another name", d.Kind, d.Key())
 	}

@@ -124,6 +124,11 @@ func (p *preparer) resolve(ctx context.Context, name string, given ledger.JobID)
 			return table, j, err
 		}
 	}
+	if given != "" { // the job's write will show whether a created table is still current
+		if j, err = p.from.Job(ctx, given); err == nil && j.Creates != nil && j.State == ledger.Finished {
+			return table, j, nil
+		}
+	}
 	j, err = p.findWhere(ctx, cmp.Or(string(given), name), func(other string) bool { return syntax.Fold(other) == name })
 	if errors.Is(err, ledger.ErrNotFound) {
 		err = &plan.Refusal{Reason: fmt.Sprintf("Catalog Error: Table with name %s does not exist! `braid tables` lists those that do", name)}

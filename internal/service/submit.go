@@ -160,7 +160,7 @@ func (s *Service) submit(ctx context.Context, spec ledger.Spec, program *piece.P
 		if statement == nil {
 			j, err = s.submitQuery(ctx, spec, program)
 		} else {
-			j, err = (&definer{s, new(*statement), spec}).run(fair.For(ctx, spec.User, 0))
+			j, err = define(fair.For(ctx, spec.User, 0), s, *statement, spec)
 		}
 		if !errors.Is(err, ledger.ErrChanged) {
 			break
