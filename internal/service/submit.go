@@ -201,7 +201,8 @@ func (s *Service) submitQuery(ctx context.Context, spec ledger.Spec, program *pi
 	}
 	// Claiming a new name takes a round too. An administrator cannot be refused it, so need not wait.
 	var naming errgroup.Group
-	naming.Go(func() error { return s.claimName(ctx, nameToOwn(spec)) })
+	name := nameToOwn(spec)
+	naming.Go(func() error { return s.claimName(ctx, name) })
 	if !auth.From(ctx).May(auth.Administer) {
 		if err := naming.Wait(); err != nil {
 			return j, err
