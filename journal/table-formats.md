@@ -50,6 +50,23 @@ DuckDB matches Parquet columns by field ID, but its option has one entry for eac
 reads each file's footer and writes a projection for it, which is the bare column wherever nothing has changed. Loads only ever add columns to a table; a snapshot's
 schema replaces them, or the old name of a renamed column would give NULLs in silence.
 
+## At size
+
+`go test ./internal/attach -run - -bench Snapshots -benchtime 1x`: 90 days of 1,000 files, with statistics of 20 columns, in a folder. Nodes have one slot, and share
+three cores of a busy machine, so the seconds are rough. The last two rows time a whole query that reads no file.
+
+| | Iceberg, at 26109c2 and 96d67e2 | now | Delta, at the same two | now |
+|---|---|---|---|---|
+| First attach | 8.8, 10.7 | 10.1 | 10.8, 12.6 | 9.2 |
+| A job, with the snapshot unchanged | 0.6, 0.7 | 0.6 | 0.5, 0.7 | 0.7 |
+| A job, after a commit of one file | 4.9, 6.3 | 4.1 | 7.8, 8.7 | 4.8 |
+
+The change between them is that statistics are decoded only for files that the ledger lacks.
+
+**Not solved:** a listing's cost still follows the table's size, and not the commit's. An unchanged snapshot reads no manifest, but braid reads its own lists to see that
+none is lost; a changed one reads every manifest, or the checkpoint. In proportion, three million files would be 20 s and 150 s, for all the jobs that wait together, and a first attach holds all
+their statistics in the lead's memory. That size was not run. Remembering which manifests a listing had would mend it for Iceberg.
+
 ## What was found on the way
 
 - **Delta's statistics are not bounds.** delta-rs wrote 12345678901234567890.12 as the double 1.234567890123457e19, and a greatest time of .123456 as .123. Strings are cut too.
@@ -57,7 +74,8 @@ schema replaces them, or the old name of a renamed column would give NULLs in si
 - **My wrong guess** was that the protocol decides. It makes an empty partition value NULL, and delta-rs reads an empty string. Braid follows the library.
 - pyiceberg reads a NULL list or map of structs as an empty one. There braid follows the files, and the tests avoid the case.
 - When a name is used again, pyiceberg's name mapping can give two columns of an imported file one ID. Braid picked one and pyiceberg the other. It is now refused.
-- DuckDB skips row groups by bounds that leave NaN out, so `ratio > 1000` lost rows, in the oracle. These files are read with `can_have_nan`.
+- DuckDB skips row groups by bounds that leave NaN out, so `ratio > 1000` lost rows in the oracle. It did in braid too, for plain attached files
+  from pyarrow: 0 rows where a load gave 5. All splits are now read with `can_have_nan`.
 - Warnings of a site that seems to have stopped were given only at submission, which cannot judge an attached table. So no job on one ever had them. The driver now gives them.
 
 Equality deletes are refused. pyiceberg refuses them too, so there would be nothing to test against, and each data file would have to be joined with every later delete file of its partition.

@@ -186,13 +186,17 @@ func (f *finder) add(ctx context.Context, from lake.File) error {
 	// A file is another source when it is to be read otherwise, as after a delete or a change of the schema.
 	reading := piece.Name(from.Name, version, from.Partition, from.Schema.Version, from.Rows, from.Values, from.Deletes)
 	split := piece.Split{
-		File: piece.File{Hash: sha256.Sum256(reading[:]), Size: from.Size}, Rows: from.EstimatedRows(), Partition: from.Partition, Stats: from.Stats,
-		Origin: &piece.Origin{Name: from.Name, Version: version, InPlace: true, Table: &from.TableFile},
+		File: piece.File{Hash: sha256.Sum256(reading[:]), Size: from.Size}, Rows: from.EstimatedRows(), Partition: from.Partition,
+		Origin: &piece.Origin{Name: from.Name, Version: version, InPlace: true, Table: new(from.TableFile)},
+	}
+	id := sourceOf(split)
+	if !f.known[id] {
+		split.Stats = from.Stats()
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.listed = append(f.listed, file{origin.File{Name: from.Name, Version: split.Hash.String(), Size: from.Size}, from.Partition})
-	if id := sourceOf(split); !f.known[id] {
+	if !f.known[id] {
 		f.splits[id] = split
 	}
 	return nil

@@ -173,34 +173,17 @@ func (t *deltaTable) field(name string, typ *deltaType) (f piece.Field, err erro
 	return f, nil
 }
 
-type deltaStats struct {
-	NumRecords                      *int64
-	MinValues, MaxValues, NullCount map[string]json.RawMessage
-}
-
 func (t *deltaTable) file(name string, add *fileAction) (File, error) {
 	file := File{Name: name, Size: add.Size, TableFile: piece.TableFile{Schema: t.schema, Rows: -1}}
-	var stats deltaStats
-	if json.Unmarshal([]byte(cmp.Or(add.Stats, string(add.StatsParsed))), &stats) == nil && stats.NumRecords != nil {
-		file.Rows = *stats.NumRecords
+	stats := []byte(cmp.Or(add.Stats, string(add.StatsParsed)))
+	file.readStats = func(file *File) { t.readStats(file, stats) }
+	var counted struct{ NumRecords *int64 }
+	if json.Unmarshal(stats, &counted) == nil && counted.NumRecords != nil {
+		file.Rows = *counted.NumRecords
 	}
 	for _, i := range t.partitionedBy {
 		if err := t.partition(&file, t.schema.Fields[i], add.PartitionValues, t.keys[i]); err != nil {
 			return file, err
-		}
-	}
-	for i, f := range t.schema.Fields {
-		// With a deletion vector this may count the deleted rows or not. Either way none means none, and all means all.
-		nulls, err := strconv.ParseInt(string(stats.NullCount[t.keys[i]]), 10, 64)
-		if err != nil || file.Rows < 0 || slices.Contains(t.partitionedBy, i) {
-			continue
-		}
-		low, hasLow := deltaBound(stats.MinValues[t.keys[i]], f.Type, -1)
-		high, hasHigh := deltaBound(stats.MaxValues[t.keys[i]], f.Type, +1)
-		if hasLow && hasHigh && nulls < file.Rows {
-			file.bound(f, low, high, nulls, 0)
-		} else if nulls == file.Rows {
-			file.bound(f, "", "", nulls, 0)
 		}
 	}
 	if add.DeletionVector == nil {
@@ -209,6 +192,26 @@ func (t *deltaTable) file(name string, add *fileAction) (File, error) {
 	vector, err := t.vector(add.DeletionVector)
 	file.Deletes = []piece.Deletes{vector}
 	return file, err
+}
+
+func (t *deltaTable) readStats(file *File, text []byte) {
+	var stats struct{ MinValues, MaxValues, NullCount map[string]json.RawMessage }
+	known := json.Unmarshal(text, &stats) == nil && file.Rows >= 0
+	for i, f := range t.schema.Fields {
+		// With a deletion vector this may count the deleted rows or not. Either way none means none, and all means all.
+		nulls, err := strconv.ParseInt(string(stats.NullCount[t.keys[i]]), 10, 64)
+		low, hasLow := deltaBound(stats.MinValues[t.keys[i]], f.Type, -1)
+		high, hasHigh := deltaBound(stats.MaxValues[t.keys[i]], f.Type, +1)
+		switch {
+		case slices.Contains(t.partitionedBy, i):
+			file.boundByPartition(f)
+		case !known || err != nil:
+		case nulls == file.Rows:
+			file.bound(f, "", "", nulls, 0)
+		case nulls < file.Rows && hasLow && hasHigh:
+			file.bound(f, low, high, nulls, 0)
+		}
+	}
 }
 
 func (t *deltaTable) partition(file *File, f piece.Field, values map[string]*string, key string) error {
@@ -224,7 +227,6 @@ func (t *deltaTable) partition(file *File, f piece.Field, values map[string]*str
 		return unimplemented(t.location, fmt.Sprintf("a value for the partition column %q that is missing, or is no usual %s (in %s)", f.Name, f.Type, file.Name), "")
 	}
 	file.partition(f.Name, value, isNull)
-	file.boundByPartition(f)
 	return nil
 }
 

@@ -222,6 +222,11 @@ func (t *icebergTable) file(spec partitionSpec, entry iceberg.ManifestEntry) (fi
 		return file, err
 	}
 	constant, err := t.partition(&file, spec, from.Partition())
+	file.readStats = func(file *File) { t.readStats(file, from, constant) }
+	return file, err
+}
+
+func (t *icebergTable) readStats(file *File, from iceberg.DataFile, constant map[int]bool) {
 	nulls, lower, upper, sizes := from.NullValueCounts(), from.LowerBoundValues(), from.UpperBoundValues(), from.ColumnSizes()
 	for _, f := range t.schema.Fields {
 		low, hasLow := icebergBound(lower[f.ID], f.Type)
@@ -235,7 +240,6 @@ func (t *icebergTable) file(spec partitionSpec, entry iceberg.ManifestEntry) (fi
 			file.bound(f, low, high, count, sizes[f.ID])
 		}
 	}
-	return file, err
 }
 
 // partition names the file's partition, and gives it the values of the fields that it is partitioned by as they are.

@@ -49,8 +49,16 @@ type File struct {
 	piece.TableFile
 	// Partition is named as a Hive folder would be.
 	Partition string
-	// Stats are of all the rows that the file has. Deleting some leaves them true of the rest.
-	Stats []piece.Stats
+
+	stats     []piece.Stats
+	readStats func(*File)
+}
+
+// Stats are of all the rows that the file has. Deleting some leaves them true of the rest. They are
+// decoded only when asked for, since most files of a snapshot are known from the one before.
+func (f File) Stats() []piece.Stats {
+	f.readStats(&f)
+	return f.stats
 }
 
 // bytesPerRow is a guess for a file whose rows were not counted. It only sizes tasks and plans.

@@ -50,7 +50,7 @@ func (file *File) bound(f piece.Field, low, high string, nulls, bytes int64) {
 	if runes := []rune(high); f.Type == "VARCHAR" && len(runes) > longestBound {
 		high = string(runes[:longestBound]) + above
 	}
-	file.Stats = append(file.Stats, piece.Stats{Column: f.Name, Min: low, Max: high, Nulls: nulls, Bytes: bytes})
+	file.stats = append(file.stats, piece.Stats{Column: f.Name, Min: low, Max: high, Nulls: nulls, Bytes: bytes})
 }
 
 // boundByPartition gives the statistics of a column that has one value, or NULL, throughout the file.
