@@ -154,12 +154,7 @@ func TestIcebergAndDeltaTables(t *testing.T) {
 	for _, format := range []string{"Iceberg", "Delta"} {
 		t.Run(format+" under a job", func(t *testing.T) { w.in(t).pinsOneSnapshot(format) })
 	}
-	// A site that has lost its disks lists the table again.
-	restart := w.Fault("kill: a")
-	w.Must(os.RemoveAll(filepath.Join(w.Nodes("a")[0].Data, "store")))
-	restart()
-	w.expect("ice", "ice")
-	w.checkAll("ice", "FROM @")
+	t.Run("lost disks", func(t *testing.T) { w.in(t).listsAgainAfterLosingItsDisks() })
 	w.keepsItsSecret(w.secret)
 }
 
@@ -441,4 +436,15 @@ func (w lakeWorld) racesCommits(table string) {
 			w.t.Errorf("the job after commit %d found %d rows, from %d to %d (%v)", i+1, rows, low, high, err)
 		}
 	}
+}
+
+func (w lakeWorld) listsAgainAfterLosingItsDisks() {
+	w.create("Iceberg", "lost", "s3://logs/lost")
+	w.py("tables['lost'].append(few(0))")
+	w.Do("a", "attach", "lost", inCatalog+"lost")
+	restart := w.Fault("kill: a")
+	w.Must(os.RemoveAll(filepath.Join(w.Nodes("a")[0].Data, "store")))
+	restart()
+	w.expect("lost", "lost")
+	w.checkAll("lost", "FROM @")
 }
