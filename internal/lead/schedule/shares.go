@@ -58,13 +58,14 @@ type shares struct {
 	pools       []*pool // the highest priority first
 	byKey       map[poolKey]*pool
 	forStarving quota
+	slots       int
 }
 
 // advance sorts the jobs, which are in order of rank, into their pools, and charges
 // everyone for the time since the last decision.
 func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 	before := s.byKey
-	s.pools, s.byKey = s.pools[:0], make(map[poolKey]*pool, len(before))
+	s.pools, s.byKey, s.slots = s.pools[:0], make(map[poolKey]*pool, len(before)), slots
 	for _, a := range jobs {
 		key := poolKey{a.Rank().Priority, a.Rank().User}
 		if a.pool = s.byKey[key]; a.pool == nil {

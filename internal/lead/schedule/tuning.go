@@ -14,6 +14,8 @@ import (
 const (
 	// linksShare of a user's slots is for large jobs, to keep the links full (night-order.md).
 	linksShare = 2.0 / 3
+	// longQueue is the large jobs' work for each slot from which brief jobs go before that share (small-jobs-at-size.md).
+	longQueue = 20 * time.Second
 	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled jobs
 	// take turns with it, since one that never ends would be the oldest for ever. Chosen.
 	starvingShare = 1.0 / 16

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"slices"
+	"time"
 
 	"braid/internal/piece"
 )
@@ -14,6 +15,9 @@ import (
 
 // isSmall reports whether the job is over in a moment.
 func (a *job) isSmall() bool { return a.Rank().Work <= piece.SmallWork }
+
+// isBrief reports whether the job has less than a second of the whole cluster's work left.
+func (a *job) isBrief() bool { return a.Rank().Work <= piece.LongWork && !a.isStalled() }
 
 // wantsLinks reports whether the job can keep links busy.
 func (a *job) wantsLinks() bool { return a.Rank().Work >= piece.LongWork }
@@ -48,7 +52,7 @@ func (d *dispatcher) turns() iter.Seq[*turn] {
 		for pools := d.shares.pools; serve(lines, yield) && len(pools) > 0; {
 			lines = lines[:0]
 			for priority := pools[0].priority; len(pools) > 0 && pools[0].priority == priority; pools = pools[1:] {
-				lines = append(lines, line{&pools[0].usage, pools[0].turns()})
+				lines = append(lines, line{&pools[0].usage, pools[0].turns(d.shares.slots)})
 			}
 		}
 	}
@@ -114,7 +118,7 @@ func waitingAmong(jobs []*job) []*job {
 	return slices.DeleteFunc(slices.Clone(jobs), func(a *job) bool { return !a.wantsSlots() })
 }
 
-func (p *pool) turns() (turns []turn) {
+func (p *pool) turns(slots int) (turns []turn) {
 	waiting := waitingAmong(p.jobs)
 	slices.SortStableFunc(waiting, compareUrgency)
 	for len(waiting) > 0 {
@@ -122,26 +126,40 @@ func (p *pool) turns() (turns []turn) {
 		for n < len(waiting) && compareUrgency(waiting[n], waiting[0]) == 0 {
 			n++
 		}
-		turns, waiting = append(turns, p.turnsAmong(waiting[:n])...), waiting[n:]
+		turns, waiting = append(turns, p.turnsAmong(waiting[:n], slots)...), waiting[n:]
 	}
 	return turns
 }
 
 // turnsAmong orders jobs that are equally urgent. The links' quota goes to the largest job.
 // Every lead sees the same ranks, so all work on the same one. Overdue jobs follow, the oldest first, and then the rest by rank.
-func (p *pool) turnsAmong(peers []*job) (turns []turn) {
+//
+// What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones
+// last. So where that is long, they go before it. Where it is not, they lose little, and the links would lose a larger part of the night.
+func (p *pool) turnsAmong(peers []*job, slots int) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
+	}
+	overdue := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.isOverdue() })
+	slices.SortStableFunc(overdue, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
+	var queued time.Duration
+	for _, a := range peers {
+		if !a.isBrief() {
+			queued += a.Load()
+		}
+	}
+	var after []turn
+	for _, a := range append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...) {
+		if a.isBrief() && queued >= longQueue*time.Duration(slots) {
+			turns = append(turns, turn{job: a})
+		} else {
+			after = append(after, turn{job: a})
+		}
 	}
 	large := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.wantsLinks() || a.isStalled() })
 	slices.SortStableFunc(large, func(a, b *job) int { return b.Rank().Work - a.Rank().Work })
 	for _, a := range large {
 		turns = append(turns, turn{job: a, quota: &p.forLinks})
 	}
-	overdue := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.isOverdue() })
-	slices.SortStableFunc(overdue, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
-	for _, a := range append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...) {
-		turns = append(turns, turn{job: a})
-	}
-	return turns
+	return append(turns, after...)
 }
