@@ -44,6 +44,9 @@ type pool struct {
 	usage
 	jobs     []*job // by rank
 	forLinks quota
+	// forBrief goes before that, while large jobs have a long spell of work.
+	forBrief    quota
+	inLongSpell bool
 }
 
 type poolKey struct {
@@ -58,14 +61,13 @@ type shares struct {
 	pools       []*pool // the highest priority first
 	byKey       map[poolKey]*pool
 	forStarving quota
-	slots       int
 }
 
 // advance sorts the jobs, which are in order of rank, into their pools, and charges
 // everyone for the time since the last decision.
 func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 	before := s.byKey
-	s.pools, s.byKey, s.slots = s.pools[:0], make(map[poolKey]*pool, len(before)), slots
+	s.pools, s.byKey = s.pools[:0], make(map[poolKey]*pool, len(before))
 	for _, a := range jobs {
 		key := poolKey{a.Rank().Priority, a.Rank().User}
 		if a.pool = s.byKey[key]; a.pool == nil {
@@ -88,7 +90,10 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 	}
 	for _, p := range s.pools {
 		p.advance(elapsed)
-		p.forLinks.accrue(linksShare*float64(slots)/float64(max(users[p.priority], 1)), elapsed)
+		own := float64(slots) / float64(max(users[p.priority], 1))
+		p.forLinks.accrue(linksShare*own, elapsed)
+		p.forBrief.accrue(briefShare*own, elapsed)
+		p.watchSpell(own)
 	}
 	s.forStarving.accrue(starvingShare*float64(slots), elapsed)
 }

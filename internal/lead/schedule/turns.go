@@ -52,7 +52,7 @@ func (d *dispatcher) turns() iter.Seq[*turn] {
 		for pools := d.shares.pools; serve(lines, yield) && len(pools) > 0; {
 			lines = lines[:0]
 			for priority := pools[0].priority; len(pools) > 0 && pools[0].priority == priority; pools = pools[1:] {
-				lines = append(lines, line{&pools[0].usage, pools[0].turns(d.shares.slots)})
+				lines = append(lines, line{&pools[0].usage, pools[0].turns()})
 			}
 		}
 	}
@@ -118,7 +118,7 @@ func waitingAmong(jobs []*job) []*job {
 	return slices.DeleteFunc(slices.Clone(jobs), func(a *job) bool { return !a.wantsSlots() })
 }
 
-func (p *pool) turns(slots int) (turns []turn) {
+func (p *pool) turns() (turns []turn) {
 	waiting := waitingAmong(p.jobs)
 	slices.SortStableFunc(waiting, compareUrgency)
 	for len(waiting) > 0 {
@@ -126,7 +126,7 @@ func (p *pool) turns(slots int) (turns []turn) {
 		for n < len(waiting) && compareUrgency(waiting[n], waiting[0]) == 0 {
 			n++
 		}
-		turns, waiting = append(turns, p.turnsAmong(waiting[:n], slots)...), waiting[n:]
+		turns, waiting = append(turns, p.turnsAmong(waiting[:n])...), waiting[n:]
 	}
 	return turns
 }
@@ -134,26 +134,18 @@ func (p *pool) turns(slots int) (turns []turn) {
 // turnsAmong orders jobs that are equally urgent. The links' quota goes to the largest job.
 // Every lead sees the same ranks, so all work on the same one. Overdue jobs follow, the oldest first, and then the rest by rank.
 //
-// What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones
-// last. So where that is long, they go before it. Where it is not, they lose little, and the links would lose a larger part of the night.
-func (p *pool) turnsAmong(peers []*job, slots int) (turns []turn) {
+// What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones last.
+// So in a long spell of large work they have a quota that goes first. In a short one they lose little by waiting, and the links would lose much.
+func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	if peers[0].isStalled() {
 		slices.SortStableFunc(peers, func(a, b *job) int { return a.compare(b.usage) })
 	}
 	overdue := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.isOverdue() })
 	slices.SortStableFunc(overdue, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
-	var queued time.Duration
-	for _, a := range peers {
-		if !a.isBrief() {
-			queued += a.Load()
-		}
-	}
-	var after []turn
-	for _, a := range append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...) {
-		if a.isBrief() && queued >= longQueue*time.Duration(slots) {
-			turns = append(turns, turn{job: a})
-		} else {
-			after = append(after, turn{job: a})
+	inOrder := append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...)
+	for _, a := range inOrder {
+		if p.inLongSpell && a.isBrief() {
+			turns = append(turns, turn{job: a, quota: &p.forBrief})
 		}
 	}
 	large := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.wantsLinks() || a.isStalled() })
@@ -161,5 +153,21 @@ func (p *pool) turnsAmong(peers []*job, slots int) (turns []turn) {
 	for _, a := range large {
 		turns = append(turns, turn{job: a, quota: &p.forLinks})
 	}
-	return append(turns, after...)
+	for _, a := range inOrder {
+		turns = append(turns, turn{job: a})
+	}
+	return turns
+}
+
+// watchSpell notes when large jobs' work has become long, and when it is over. Between
+// their stages and their sites' turns the queue dips, which does not end the spell.
+func (p *pool) watchSpell(slots float64) {
+	var queued time.Duration
+	large := false
+	for _, a := range p.jobs {
+		if a.Rank().Work > piece.LongWork {
+			queued, large = queued+a.Load(), true
+		}
+	}
+	p.inLongSpell = large && (p.inLongSpell || queued.Seconds() >= longSpell.Seconds()*slots)
 }
