@@ -169,10 +169,18 @@ func TestTheLargestJobHasItsShareOfAnySite(t *testing.T) {
 		r := newRace(slots)
 		r.enter("small", piece.Rank{Work: 22, Seq: 1}, lead.Tick)
 		r.enter("medium", piece.Rank{Work: 25, Seq: 2}, lead.Tick)
-		r.enter("large", piece.Rank{Work: 28, Seq: 3}, time.Second)
-		r.enter("largest", piece.Rank{Work: 31, Seq: 4}, time.Second)
+		r.enterWith("large", piece.Rank{Work: 28, Seq: 3}, time.Second, slots)
+		r.enterWith("largest", piece.Rank{Work: 31, Seq: 4}, time.Second, 3*slots)
 		r.expect(t, map[piece.Owner]float64{"small": 1.0 / 3, "largest": 2.0 / 3})
 	}
+}
+
+func TestBriefJobsGoFirstInALongSpellOfLargeWork(t *testing.T) {
+	r := newRace(20)
+	r.enter("large", piece.Rank{Work: 31, Seq: 1}, time.Second)
+	r.run(2 * time.Second) // until its maps have been timed
+	r.enter("brief", piece.Rank{Work: piece.LongWork, Seq: 2}, time.Second)
+	r.expect(t, map[piece.Owner]float64{"brief": 0.9, "large": 0.1})
 }
 
 func TestAJobBeginsWithProbesFromAllOverItsShare(t *testing.T) {
