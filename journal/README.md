@@ -30,6 +30,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Sending less](sending-less.md): what sieves, copies, bars and the rest each save; hope for a sieve, never for a copy
 - [What each saving costs](cost-of-savings.md): bytes against CPU time, and the link rate at which they break even; bars and late columns now go by the rate
 - [Savings at 60 TB](savings-at-size.md): a copy too large for a task is read by ranges; and the planner had counted one split's keys for a whole site's
+- [No cliffs in the planner](cliffs.md): a Bloom filter that gets coarser, hot keys by bytes, and quantiles by sorting; a test of the plans at every size
 - [Keys left at home](keys-at-home.md): 31% fewer bytes and 15 s slower, since the largest site must send its rows once either way; removed
 - [A small table, once](small-tables.md): a finished job's copies stay on a shelf, and senders ask by hash
 - [Pieces as lanes](lanes.md): braid's own codec in place of Parquet, which keeps every type and is 3 to 70% smaller
@@ -38,6 +39,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 ## The night, and its size
 
 - [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
+- [Small jobs at size](small-jobs-at-size.md): the links' quota starved them for minutes; now they go first in a long spell, which costs the night some time
+- [Every fixed size and timeout](fixed-sizes.md): what each does at 60 TB; nine broke, and six limits remain
 - [Stored files](stored-files.md): the lead knows only the files in use, and audits the rest a page at a time; absence and loss; a connection fences the deleting of surplus copies
 - [What an idle node spends](idle.md): wake-ups, not work; leads and members of the ledger now wait for news, and still miss the target of 1%
 - [Sharing the disks](scratch.md): reserve by estimate, but let the first job evict the others; fail a job only on what was measured; rank by cost

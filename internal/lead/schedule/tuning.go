@@ -16,7 +16,7 @@ const (
 	linksShare = 2.0 / 3
 	// briefShare of them goes before that, to brief jobs, once large ones have queued longSpell of work for each slot (small-jobs-at-size.md).
 	briefShare = 0.9
-	longSpell  = 10 * time.Second
+	longSpell  = 14 * time.Second
 	// starvingShare of the site's slots is for the oldest job, whatever its rank. Stalled jobs
 	// take turns with it, since one that never ends would be the oldest for ever. Chosen.
 	starvingShare = 1.0 / 16
