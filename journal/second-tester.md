@@ -120,3 +120,20 @@ These still give other rows than the user meant, with exit code 0. For most, the
 | 38 | A column was dropped and is back in only some rows | Nothing at the job | Such a job should warn |
 | 21 | A folder's job reads an earlier night's output after its upstream file was renamed | Nothing | Refuse a `--param` that no query uses |
 | 18, 24, 25 | A flag is given that does not fit the files | The load says what it did | Acceptable |
+
+## What the authors did after that
+
+Findings 45 and 32 were fixed after the tester had left, and have tests on real processes: a later listing's equal files fail the job, and a filter on a
+second date makes it wait. A folder whose queries leave a `--param` unused now says so (21). The rest stay as they are, and docs/reloading.md lists them as what braid cannot see.
+
+| | Why it stays |
+|---|---|
+| 12 | A load that fails leaves the table unchanged, and a query of that table must still run. The job warns, and the date cannot be sealed without a flag. An operator who wants more declares `--seal-by` |
+| 17, 2 | A daily snapshot has yesterday's name and nearly yesterday's rows, every night. Refusing that would fail a correct nightly load, to catch a rare mistake that the rows' own dates show |
+| 16 | Sites may well hold nearly the same rows. Without a second sign, braid would be guessing |
+| 31 | An attached table is its files as they are listed. Half of an overwrite cannot be told from a deletion, unless the writer marks it |
+| 38 | It is what `DROP COLUMN` and `ADD COLUMN` give in any database, and the drop says so |
+
+**Wrong guesses.** We had held that a warning was all that braid could give for a dozen cases, and the tester showed for seven that it knew enough. Our first fix for failed loads tied
+the mark to file names, which both cleared too soon and could be impossible to clear (40 to 44). It now goes by the paths that the command was given.
+Writing a test for 9 found one more, which nobody had reported: `WHERE hour = 6` was taken to name each six o'clock up to tomorrow's, and waited for them.

@@ -107,6 +107,10 @@ var mistakes = map[string]func(o operator){
 		o.says("load odd ./in", "^loaded 2 rows")
 	},
 	"parameters that would be ignored": func(o operator) {
+		o.write("night/alone.sql", "SELECT 1")
+		if said, _ := o.Command(o.Context(), "c", "submit", o.dir+"/night", "--param", "day=1").CombinedOutput(); !strings.Contains(string(said), "uses $day") {
+			o.t.Errorf("a folder that ignores its parameter said %q", said)
+		}
 		o.says("submit t --mapper cat --reducer cat --param day=1", "--param is for SQL")
 		o.says("sql SELECT($day) --param day=1 --param day=2", "--param day is given twice")
 	},
@@ -153,6 +157,18 @@ var mistakes = map[string]func(o operator){
 		warns(true)
 		o.says("load marks ./copy --skip-loaded", "^loaded 1 row")
 		warns(false)
+	},
+	"a filter on the second of two dates": func(o operator) {
+		const first = "/ordered=2024-01-01/loaded=2024-03-0"
+		o.write("a"+first+"1/x.csv", numbers(1, 1), "a"+first+"2/x.csv", numbers(2, 2), "c"+first+"1/x.csv", numbers(3, 3))
+		o.Do("a", "load", "twice", o.dir+"/a")
+		o.says("load twice ./c", "^loaded 1 row")
+		o.answer("SELECT sum(n) FROM twice WHERE loaded = '2024-03-01'", "4")
+		job := o.Submit("a", "SELECT sum(n) FROM twice WHERE loaded = '2024-03-02'")
+		o.awaitStatus(job.Id, "braid seal twice loaded=2024-03-02")
+		o.says("seal twice loaded=2024-03-02", "^sealed")
+		o.says("wait "+job.Id, "finished")
+		o.says("get "+job.Id+" -", "\n2\n")
 	},
 	"the same rows again, in another order": func(o operator) {
 		for name, order := range map[string]string{"first": "n", "again": "n DESC"} {

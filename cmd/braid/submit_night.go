@@ -54,6 +54,7 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 	if n.entries, err = readNight(dir, flags); err != nil {
 		return err
 	}
+	warnOfUnusedParams(dir, flags.params)
 	if err := n.link(ctx); err != nil {
 		return err
 	}
@@ -68,6 +69,23 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 		return cmp.Or(ctx.Err(), error(bad))
 	}
 	return nil
+}
+
+// warnOfUnusedParams may show that the file which took tonight's date has left the folder, so that its readers get an earlier night's rows.
+func warnOfUnusedParams(dir string, given params) {
+	var all []byte
+	files, _ := os.ReadDir(dir) // readNight has told of any error
+	for _, file := range files {
+		if isJobFile(file.Name()) {
+			sql, _ := os.ReadFile(filepath.Join(dir, file.Name()))
+			all = append(all, sql...)
+		}
+	}
+	for _, pair := range given {
+		if name, _, _ := strings.Cut(pair, "="); !strings.Contains(string(all), "$"+name) {
+			fmt.Fprintf(os.Stderr, "braid: warning: no query in %s uses $%s; is one of its files missing?\n", dir, name)
+		}
+	}
 }
 
 func isJobFile(name string) bool {

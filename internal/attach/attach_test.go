@@ -168,6 +168,7 @@ func TestEachJobReadsTheFilesAsTheyAreWhenItIsSubmitted(t *testing.T) {
 	w.put("scans/day=2027-01-06/twin.parquet", rows(6))
 	w.put("scans/day=2027-01-06/twin2.parquet", rows(6))
 	w.remove(parquet)
+	w.Do("a", "attach", "scans", "s3://logs/scans", "--append") // for the twins
 	w.Must(oracle.Write(filepath.Join(w.shared, "scans/day=2027-01-04/x.parquet"), rows(7)))
 	w.check("scans", byDay)
 	w.check("scans", "SELECT note, count(*) FROM scans GROUP BY note")

@@ -62,6 +62,9 @@ func (l *lister) refuseDoubles(listed []file, records []record) error {
 			l.New = append(l.New, s)
 		}
 	}
+	if one, other := ledger.EqualFiles(l.New); other != "" {
+		l.notes = append(l.notes, fmt.Sprintf("all files of a first listing count, though %s and %s seem to have the same rows", one, other))
+	}
 	return nil
 }
 

@@ -177,7 +177,9 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	}
 	w.write(day+"hour=5/a.csv", text(1, 100))
 	w.write(day+"hour=5/equal.csv", text(1, 100)) // as in one load, both count
-	w.Do("a", "attach", "t", "s3://logs/t")
+	if said := w.Do("a", "attach", "t", "s3://logs/t"); !strings.Contains(said, "equal.csv seem to have the same rows") {
+		t.Errorf("attach printed %q", said)
+	}
 	for key, c := range map[string]struct{ content, how string }{
 		day + "hour=5/a copy.csv":              {text(1, 100), "has the same bytes as"},
 		day + "hour=05/a.csv":                  {text(1, 100), "has the same bytes as"},
@@ -224,6 +226,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 
 	w.sameFileAtTwoSites(text)
 	w.sealedFilesVanish(text)
+	w.twinsComeTogether(text)
 }
 
 func (w *world) sealedFilesVanish(text func(from, to int) string) {
@@ -234,6 +237,14 @@ func (w *world) sealedFilesVanish(text func(from, to int) string) {
 	w.Do("a", "seal", "v", "day=2024-03-02")
 	w.s3.Remove(w.t, "sealed/day=2024-03-02/x.csv")
 	w.waits(w.Submit("c", "FROM v WHERE day = '2024-03-02'"), "site a has not loaded day=2024-03-02")
+}
+
+func (w *world) twinsComeTogether(text func(from, to int) string) {
+	w.write("twins/x.csv", text(1, 1))
+	w.Do("a", "attach", "w", "s3://logs/twins")
+	w.write("twins/p.csv", text(100, 200))
+	w.write("twins/q.csv", text(100, 200))
+	w.refused("c", "p.csv and .*q.csv seem to have the same rows", "sql", "FROM w")
 }
 
 // The two sites list the file at the same time.

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"braid/internal/period"
@@ -49,6 +50,25 @@ type Site struct {
 	Excused bool
 	// Dark says that it is out of reach, so that a load there could not even begin.
 	Dark bool
+}
+
+// BySecondDate takes the date that a Calendar goes by out of each partition, which leaves any other, as in
+// order_date=.../load_date=... A filter may name that one instead.
+func BySecondDate(sites []Site) []Site {
+	rest := func(partitions []string) (others []string) {
+		for _, name := range partitions {
+			if first, dated := period.Parse(name); dated && first.Name != name {
+				terms := strings.Split(first.Name, "/")
+				others = append(others, strings.Join(slices.DeleteFunc(strings.Split(name, "/"), func(term string) bool { return slices.Contains(terms, term) }), "/"))
+			}
+		}
+		return others
+	}
+	sites = slices.Clone(sites)
+	for i := range sites {
+		sites[i].Loaded, sites[i].Empty = rest(sites[i].Loaded), rest(sites[i].Empty)
+	}
+	return sites
 }
 
 // A Calendar is a table's partitions, in time.

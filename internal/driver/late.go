@@ -140,7 +140,8 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 		}
 		// This holds under seals too, which alone know nothing of a date that no site has begun.
 		var bounded []bool // by scan: its filter has a lower bound on the date
-		if calendar, dated := await.NewCalendar(in.sitesOf(table), in.Now); dated {
+		sites := in.sitesOf(table)
+		if calendar, dated := await.NewCalendar(sites, in.Now); dated {
 			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()})
 			judges = append(judges, func(passed plan.PartitionAnswer) {
 				for _, scan := range passed {
@@ -155,6 +156,12 @@ func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table)
 					gaps[table.Name] = calendar.Gaps(passed)
 					v.doubt(table, calendar.Doubts(passed))
 				}
+			})
+		}
+		if calendar, dated := await.NewCalendar(await.BySecondDate(sites), in.Now); dated && !table.Irregular {
+			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()})
+			judges = append(judges, func(passed plan.PartitionAnswer) {
+				v.add(table, unloaded, calendar.Late(slices.DeleteFunc(passed, func(scan []string) bool { return !calendar.HasLowerBound(scan) })))
 			})
 		}
 		if setbacks := table.OpenSetbacks(); len(setbacks) > 0 {

@@ -1,7 +1,7 @@
 package ledger
 
 // This file keeps a file's rows from counting both as an attached one's and in some other way. A listing is treated as a
-// load is: its new files are compared with those that the table has, and not with each other.
+// load is: its new files are compared with those that the table has, and with each other only for being equal.
 
 import (
 	"context"
@@ -124,6 +124,11 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 	for _, s := range listing.Old {
 		files = append(files, &loadedFile{Source: s, load: own})
 	}
+	// Nobody is there to be told of a later listing's equal files, as a load's user is. A first listing's all count.
+	if one, other := EqualFiles(listing.New); other != "" && listing.Since != 0 {
+		return fmt.Errorf("%w: %s and %s seem to have the same rows.\n  If one is a copy: move it away.\n"+
+			"  If both should count: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, one, other, site)
+	}
 	has := newLikeness(site, files)
 	for _, s := range listing.New {
 		f, how := has.find(s, true, listing.Since == 0)
@@ -143,6 +148,25 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 			"  If all its rows are new: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, s.Path, how, t.describeFile(f), remedy, site)
 	}
 	return err
+}
+
+// EqualFiles finds two files of many rows in one partition that have the same bytes or the same outline.
+func EqualFiles(sources []Source) (one, other string) {
+	seen := map[identity]string{}
+	for _, s := range sources {
+		if !s.Fingerprint.hasManyRows() {
+			continue
+		}
+		key := placeOf(s.plainly())
+		if s.Fingerprint.Outline != 0 {
+			key.id, key.path = piece.ID{}, s.Fingerprint.Outline
+		}
+		if seen[key] != "" {
+			return seen[key], s.Path
+		}
+		seen[key] = s.Path
+	}
+	return "", ""
 }
 
 // uncompared lists the loads, other than the listing's own site's attached ones, that its new files have yet to be compared with.

@@ -106,18 +106,25 @@ func (t Table) checkSeal(partition string) (string, error) {
 		return name, nil
 	}
 	var example period.Period
+	var terms []string
 	for _, load := range t.Loads {
 		if p, ok := period.Parse(load.Partitions[len(load.Partitions)-1].Name); ok {
-			example = p
+			example, terms = p, strings.Split(load.Partitions[len(load.Partitions)-1].Name, "/")
 		}
 	}
 	if example.Name == "" {
 		return "", fmt.Errorf("%w: table %s is not partitioned by date; to seal it, first declare its sites and partition columns", ErrInvalid, t.Name)
 	}
 	p, ok := period.Parse(partition)
+	dates := "/" + example.Name
+	for _, term := range terms { // a partition may have a second date
+		if _, dated := period.Parse(term); dated {
+			dates += "/" + term
+		}
+	}
 	for term := range strings.SplitSeq(partition, "/") {
 		column, _, _ := strings.Cut(term, "=")
-		ok = ok && strings.Contains(strings.ToLower("/"+example.Name), strings.ToLower("/"+column+"="))
+		ok = ok && strings.Contains(strings.ToLower(dates), strings.ToLower("/"+column+"="))
 	}
 	if !ok || p.Name != partition {
 		return "", fmt.Errorf("%w: table %s is sealed by its date alone; write the partition as in %s", ErrInvalid, t.Name, example.Name)
