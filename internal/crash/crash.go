@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"syscall"
+	"time"
 )
 
 // DirEnv names the environment variable that turns crash points on.
@@ -31,6 +32,7 @@ func (p Point) Reach() {
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {
 		if armed := p.file(dir, signal); os.Rename(armed, fmt.Sprint(armed, ".", os.Getpid())) == nil {
 			syscall.Kill(os.Getpid(), signal)
+			time.Sleep(time.Second) // another thread may take the signal, and this one must not get past the point meanwhile
 		}
 	}
 }
