@@ -49,7 +49,7 @@ which these runs are too small to show. Neither has been measured at size, and n
 **Problem.** A key had to have 5% of its side, which at full size is 95 GB in one task. Lowering the threshold would not have been enough. All nodes draw the same lot
 for a key, and a lead keeps as few as 32 marks of a batch, so a key with a thousandth of the rows is in the sample about one time in thirty.
 
-**Changed** (`6fea525`). Beside its sample, a file reports its 16 commonest keys. They stand for no bytes, so cuts and overlaps are estimated as before. A key of 1 GiB
+**Changed** (`6fea525`, `b0e3786`). Beside its sample, a file reports its 16 commonest keys. They stand for no bytes, so cuts and overlaps are estimated as before. A key of 1 GiB
 is hot: a join keeps its rows at home, and its distinct values and quantiles are spread. The first batches show it, as they do a key of 5%.
 
 Two other choices looked at hot keys: reusing a shuffle by a part of its key, and the partitioned broadcast. Their alternative is to shuffle all rows again, which

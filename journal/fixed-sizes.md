@@ -10,10 +10,10 @@ that the reference night does not reach or can bear. Unless a row names a test o
 |---|---|---|
 | A filter has at most 8 million keys | The night has a billion. All of the other input was sorted | [It gets coarser](cliffs.md#the-filter) (`08f1b03`) |
 | A key is hot at 5% | 95 GB in one task | Or at 1 GiB (`6fea525`) |
-| A lead keeps 32 marks of a batch | A key of 2 GB is mostly not in the sample | The commonest keys are always in it (`6fea525`; `TestAKeyIsHotByItsBytesWhateverItsLot`) |
+| A lead keeps 32 marks of a batch | A key of 2 GB is mostly not in the sample | The commonest keys are always in it (`6fea525`, `b0e3786`; `TestAKeyIsHotByItsBytesWhateverItsLot`) |
 | A plan has at most 16 MiB | It lists the hot keys, and there can be 8,000. With long keys the job would fail | The heaviest 256 (`6fea525`) |
 | A slot's memory | It had to hold all values of a key's quantile | [They are sorted](cliffs.md#quantiles) (`2b50e54`; `TestOneKeyNeedNotFitInMemory`) |
-| A message has at most 64 MiB | A sample of 2 TB with long keys was larger | A sample's keys, and a layout's, take at most 8 MiB, and those of all a stage's sides 16 (`4cc02cc`; `TestLongKeysInTerabytesStillFitInAMessage`) |
+| A message has at most 64 MiB | A sample of 2 TB with long keys was larger | A sample's keys, and a layout's, take at most 8 MiB, and those of all a stage's sides 16 (`4cc02cc`, `ce0b589`; `TestLongKeysInTerabytesStillFitInAMessage`) |
 | A new driver waits 3 s for layouts | They are megabytes, and a miss throws the exchange away | It waits up to 2 minutes for the first, and adopts open ones (`afecbfe`; transcripts `slow-recall`, `late-takeover`) |
 | A set of sites is one word | With a 65th site, no reducer was chosen | A job uses 64 of the cluster's sites, and is refused with the reason if its input lies at more (`afecbfe`; `TestAJobInAClusterOfSeventySites`) |
 | A small job has under 16 MiB | Every job was large | Ranks are seconds of this cluster (`TestAJobIsRankedByWhatItCostsOnThisCluster`); but see [small jobs](small-jobs-at-size.md) |

@@ -56,3 +56,5 @@ against 18.9. The stages were the same and its maps took longer on less CPU, so 
 
 **Left.** An exact quantile of one key still ends at one reducer. For the median that takes about a 64th of the key's values, and for any other quantile all of them, in
 memory. A key with thousands of millions of values would need a second round of brackets.
+
+**Since then,** sieves have become Bloom filters that need no ranges, and quantiles no longer have to fit in memory ([cliffs.md](cliffs.md)).
