@@ -137,12 +137,14 @@ func (st *Stage) batchParts(side int, source *order.Source) {
 // batcher returns a function that finds the batch for a side's next so many rows.
 // Batches grow with the side's total, so that their number hardly does.
 func (st *Stage) batcher(side int, total int64) func(rows int64) *batch {
-	enough := min(max(batchRows, total/int64(st.feed.Limited().Batches)), mostBatchRows)
+	each := total / int64(st.feed.Limited().Batches)
+	most := max(mostBatchRows, each/mostBatchesFactor)
+	enough := min(max(batchRows, each), most)
 	var open *batch
 	filled := enough
 	return func(rows int64) *batch {
 		// Two of the largest splits would make a task twice as long as any should be.
-		if filled >= enough || filled+rows > mostBatchRows*3/2 {
+		if filled >= enough || filled+rows > most*3/2 {
 			open, filled = &batch{side: side}, 0
 			st.batches = append(st.batches, open)
 		}

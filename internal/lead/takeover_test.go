@@ -246,6 +246,9 @@ func TestAJobOverAllNightsHasNoRecordForEachOfItsTasks(t *testing.T) {
 		splits[i] = piece.Split{File: storedFile(0, i%files), Rows: 16e6, Owner: owner}
 	}
 	site.lead.Ended("tonight")
+	feed := new(*feed)
+	feed.Limits = feed.Limited()
+	feed.Limits.Batches = batches
 	site.lead.Ordered("a", order.Orders{Attempt: "tonight", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
 	site.lead.Resolved(lead.Resolve{Attempt: "tonight", Feed: feed}, [][]piece.Split{splits}, nil)
 	for until := site.now + 3*time.Second; site.now < until; {

@@ -62,6 +62,10 @@ const (
 	// homeRows is the least that one node must have of a share to get batches of its own. Fetching
 	// fewer, which take about a megabyte, costs no more than another task would (journal/locality.md).
 	homeRows = batchRows / 4
+	// mostBatchesFactor times order.Limits.Batches is as many as a side may have, even if they must then pass mostBatchRows.
+	// Every combine names every batch and reads at least a block of it. At 16,384 that is a megabyte of names, and less
+	// than twice its band's bytes (journal/shuffle.md). The reference night's largest table has a third as many.
+	mostBatchesFactor = 4
 	// inPlaceRows is the cost of a request to a store, so that many small files make several tasks. Chosen.
 	inPlaceRows = batchRows / 64
 	// wideRow is the stored bytes for which a row counts once. Chosen.

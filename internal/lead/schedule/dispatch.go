@@ -14,6 +14,8 @@ type dispatcher struct {
 	*site
 	shares shares
 	memos  memos
+	// named counts the inputs of the tasks that this decision has started.
+	named int
 }
 
 // dispatch starts every send, fills free slots by turns, races stragglers on the slots that
@@ -21,6 +23,7 @@ type dispatcher struct {
 func (d *dispatcher) dispatch(elapsed time.Duration) {
 	var free []*lead.Node
 	slots := 0
+	d.named = 0
 	for n := range d.Nodes().All() {
 		slots += n.Slots()
 		if d.isFree(n) {
@@ -81,7 +84,7 @@ func (d *dispatcher) offer(to *turn, choose func(*work) *lead.Node) *task {
 		if !w.offered {
 			w.offered, w.offeredAt = true, d.now
 		}
-		if d.now < w.notBefore || d.reuse(w) {
+		if d.now < w.notBefore || d.named > mostNamed && w.Inputs().Len() > fewInputs || d.reuse(w) {
 			continue
 		}
 		paused := w.pausedTask()
@@ -116,6 +119,7 @@ func (d *dispatcher) start(w *work, n *lead.Node, way lead.Way) *task {
 	if r == nil {
 		return nil
 	}
+	d.named += w.Inputs().Len()
 	if r.Note = (&task{TaskRun: r, work: w}); r.Op().Computes() {
 		w.job.longestTask = max(w.job.longestTask, w.least())
 	}

@@ -60,6 +60,9 @@ const (
 	// resendAfter is how long a delivery may go unseen by the driver before it is offered
 	// again, since the receiver may have died with it. Chosen: ten of the longest round trips.
 	resendAfter = 4 * time.Second
+	// A decision starts no more tasks of over fewInputs once its tasks have mostNamed inputs. A combine names every batch, so
+	// filling a large site at once would stall its lead for seconds, and take a gigabyte (journal/shuffle.md). This is some 10 MB.
+	mostNamed, fewInputs = 1 << 17, 256
 	// memosKept bounds each of the two generations of recipes whose nodes are remembered. Chosen: a few megabytes.
 	memosKept = 1 << 15
 )
