@@ -54,7 +54,9 @@ func (l *Lead) startWork(w *Work, n *Node, way Way) *TaskRun {
 		a.failForBug(w.stage, "a "+task.Op.String(), err)
 		return nil
 	}
-	if recipe := w.recipe(); recipe != (piece.ID{}) {
+	// What follows the task's end must not refer to it, or the lead would hold every running combine's list of inputs.
+	recipe := w.recipe()
+	if recipe != (piece.ID{}) {
 		task.Recipe = &recipe
 	}
 	if way == FromMemory {
@@ -63,8 +65,8 @@ func (l *Lead) startWork(w *Work, n *Node, way Way) *TaskRun {
 	task.Again = w.started > 0 || l.familiar(&task)
 	r := l.start(n, task, a, func(r *TaskRun, o Outcome) {
 		w.runs = slices.DeleteFunc(w.runs, func(s *TaskRun) bool { return s == r })
-		if o.Remembered && task.Recipe != nil {
-			l.Scheduler.Hear(RecipeKnown{n, *task.Recipe})
+		if o.Remembered && recipe != (piece.ID{}) {
+			l.Scheduler.Hear(RecipeKnown{n, recipe})
 		}
 		if !r.cancelled {
 			need.judge(r, o, l.now)

@@ -156,7 +156,8 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 		if r.Excerpt != nil {
 			size = r.Bytes() / int64(len(r.Inputs))
 		}
-		if r.disk[in.File.Hash] != nil && (r.Op != lead.Copy || r.verify(in.File.Hash)) {
+		// A copy and an excerpt are checked as they are read; all else when the task has run.
+		if r.disk[in.File.Hash] != nil && (r.Op != lead.Copy && r.Excerpt == nil || r.verify(in.File.Hash)) {
 			wait = max(wait, r.read(r.node, size, isSplit))
 			continue
 		}
@@ -175,7 +176,7 @@ func (r *run) gather() (wait time.Duration, fault lead.Fault) {
 		wait = max(wait, r.read(r.nodes[in.From[from]], size, isSplit))
 		if i >= len(r.Inputs) {
 			r.hold(r.Owner, in.File, false)
-		} else {
+		} else if r.Excerpt == nil {
 			r.fetched[in.File.Hash] = true
 		}
 	}
@@ -197,7 +198,7 @@ func (r *run) duration() time.Duration {
 func (r *run) work() {
 	good := true
 	for _, in := range r.allInputs() {
-		good = (r.fetched[in.File.Hash] || r.verify(in.File.Hash)) && good
+		good = (r.Excerpt != nil || r.fetched[in.File.Hash] || r.verify(in.File.Hash)) && good
 	}
 	switch {
 	case !good:
