@@ -54,4 +54,6 @@ type Load struct {
 	Rank    piece.Rank
 	Sites   []piece.Site
 	KiB     [][]int64 // by sender, then receiver
+	Left    time.Duration
+	Prices  [][]float64
 }

@@ -8,6 +8,7 @@ type Gate struct {
 	net     *network
 	horizon float64
 	uses    []use
+	Weight  func(from, to int) float64
 }
 
 // NewGate opens a gate on the problem's links, behind their Backlog.
@@ -35,6 +36,9 @@ func (g *Gate) Admit(group Group, route Route) bool {
 	for _, u := range g.uses {
 		if r := u.resource; net.isLink(r) {
 			seconds := u.bytes * net.pace[r]
+			if g.Weight != nil {
+				seconds *= g.Weight(r/net.n, r%net.n)
+			}
 			queue += seconds * net.busy(r, 0)
 			weight += seconds
 		}

@@ -81,7 +81,7 @@ func (g *graft) move(s int) (moved bool) {
 
 // sent is the bytes that a relay passes on: the bundle merged, if that is worth a task.
 func (b *bundle) sent() float64 {
-	if size := b.size(); size < worthMerging*b.all.bytes {
+	if size := b.size(); size < WorthMerging*b.all.bytes {
 		return size
 	}
 	return b.all.bytes

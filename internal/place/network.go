@@ -58,6 +58,8 @@ type network struct {
 
 	pace    []float64 // by resource: seconds a byte; 0 if it has no limit
 	backlog []float64 // by resource, in bytes
+	tolls   []float64 // by resource, in seconds a byte
+	prices  [][]float64
 
 	straight []*tree // by root, made on demand
 	scratch  []stream
@@ -72,7 +74,7 @@ func newNetwork(p *Problem) *network {
 	net := &network{
 		Problem: p, n: n, live: make([]siteSet, n),
 		pace: make([]float64, n*(n+1)), backlog: make([]float64, n*(n+1)),
-		straight: make([]*tree, n), scratch: make([]stream, n),
+		tolls: make([]float64, n*(n+1)), straight: make([]*tree, n), scratch: make([]stream, n),
 	}
 	for s, site := range p.Sites {
 		if site.Up {
@@ -85,13 +87,15 @@ func newNetwork(p *Problem) *network {
 			net.leaving |= only(s)
 		}
 		net.pace[net.compute(s)] = 1 / max(site.Compute, 1)
-		net.backlog[net.compute(s)] = site.Queue.Seconds() * site.Compute
+		net.backlog[net.compute(s)] = site.Queue.Seconds()*site.Compute + float64(site.Backlog)
+		net.tolls[net.compute(s)] = site.Toll
 	}
 	for from := range net.up.all() {
 		for to := range (net.up &^ net.barred &^ only(from)).all() {
 			if l := p.Links[from][to]; l.Rate > 0 {
 				net.live[from] |= only(to)
 				net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
+				net.tolls[net.link(from, to)] = l.Toll
 				net.backlog[net.link(from, to)] = float64(max(l.Backlog, 0))
 			}
 		}

@@ -1,6 +1,7 @@
 package place
 
 import (
+	"braid/internal/x"
 	"cmp"
 	"math"
 )
@@ -35,6 +36,23 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 		}
 		priced.Seats = append(priced.Seats, seats)
 	}
+	if x.On("DEAL") {
+		reducers := make([]int, len(demands))
+		for i, k := range m.kinds {
+			dealt := make([]float64, net.n)
+			for _, g := range k.members {
+				s := k.choices.least(func(s int) float64 { return (dealt[s] + 0.5) / float64(priced.Seats[i][s]) })
+				reducers[g] = s
+				dealt[s]++
+			}
+		}
+		for g := range demands {
+			if demands[g].choices == 0 {
+				reducers[g] = -1
+			}
+		}
+		return m.deal(reducers), priced
+	}
 	return m.deal(priced.match(net.n)), cmp.Or(market, priced)
 }
 
@@ -52,6 +70,9 @@ func (m *model) crowded() bool {
 func (m *model) solve(demands []demand) *Market {
 	m.relax()
 	market := m.market(demands)
+	if m.switching != forbidden {
+		m.prices = m.delays()
+	}
 	for _, k := range m.kinds {
 		m.round(k)
 	}

@@ -74,7 +74,9 @@ type Site struct {
 	Barred  bool
 	Compute float64 // bytes of pieces that it reduces in a second
 	// Queue is how much longer than other sites it needs for the tasks that it has already.
-	Queue time.Duration
+	Queue   time.Duration
+	Backlog int64
+	Toll    float64
 }
 
 // A Link with no Rate is cut.
@@ -82,6 +84,8 @@ type Link struct {
 	Rate    float64       // bytes a second
 	Backlog int64         // bytes of other work that it must carry first, or alongside
 	Delay   time.Duration // one way
+	// Toll is the seconds by which each byte on it delays other work, weighed against the problem's own seconds.
+	Toll float64
 	// Plain says that it is too fast for a copy to be worth packing.
 	Plain bool
 	// Shaky says that it keeps being cut. It gets work only if there is no other way.
@@ -110,8 +114,12 @@ type Placement struct {
 	// Order lists the groups so that every stretch of it loads the links in the
 	// same proportions as the whole. Work is committed in this order.
 	Order []int
-	Load  [][]int64     // the bytes that it puts on each link
+	Load  [][]int64 // the bytes that it puts on each link
+	Work  []int64
 	Time  time.Duration // expected, backlog included
+	// Prices is, by sender and receiver, the seconds that each byte of other work on a link would add to Time.
+	// It is nil where prices played no part.
+	Prices [][]float64
 	// Market is what the matching went by. It is nil under Single and Hash.
 	Market *Market
 }

@@ -45,7 +45,7 @@ func (net *network) choose(demands []demand) (ways []way, market *Market) {
 
 // describe fits each way to its group, and sums up the load.
 func (net *network) describe(demands []demand, ways []way, market *Market) Placement {
-	p := Placement{Routes: make([]Route, len(demands)), Order: net.order(demands, ways), Market: market}
+	p := Placement{Routes: make([]Route, len(demands)), Order: net.order(demands, ways), Market: market, Prices: net.prices}
 	load := make([]float64, len(net.pace))
 	for g, w := range ways {
 		route := &p.Routes[g]
@@ -70,6 +70,9 @@ func (net *network) describe(demands []demand, ways []way, market *Market) Place
 	}
 	p.Time = time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
 	p.Load = perLink(net, func(from, to int) int64 { return int64(math.Round(load[net.link(from, to)])) })
+	for s := range net.n {
+		p.Work = append(p.Work, int64(load[net.compute(s)]))
+	}
 	return p
 }
 

@@ -17,10 +17,11 @@ type model struct {
 	load  []float64 // by resource, in bytes
 	price []float64 // by resource: the strain of one more byte
 
-	steep int     // the steep part of a price is fullness to the power 2^steep
-	scale float64 // 1 over the seconds at which a resource counts as full
-	toll  float64 // for a byte on any link, so that none is sent for nothing
-	fee   float64 // for a byte of a group that changes its reducer
+	steep  int     // the steep part of a price is fullness to the power 2^steep
+	scale  float64 // 1 over the seconds at which a resource counts as full
+	toll   float64 // for a byte on any link, so that none is sent for nothing
+	second float64 // the strain that a second of delay stands for
+	fee    float64 // for a byte of a group that changes its reducer
 
 	switching float64 // the fee, as a share of what a typical byte costs
 
@@ -45,7 +46,7 @@ func (m *model) slope(r int, load float64) (price, rise float64) {
 	steep := m.power(x)
 	price = (steep + gentle*x*x) * unit
 	rise = (steep*float64(int(1)<<m.steep) + 2*gentle*x*x) * unit / max(m.backlog[r]+load, crumb)
-	if m.isLink(r) {
+	if price += m.second * m.tolls[r]; m.isLink(r) {
 		price += m.toll
 	}
 	return price, rise
@@ -65,7 +66,7 @@ func (m *model) lump(r int, bytes float64) float64 {
 	} else {
 		strain += (to*m.power(to) - from*m.power(from)) / (exponent + 1)
 	}
-	if m.isLink(r) {
+	if strain += m.second * m.tolls[r] * bytes; m.isLink(r) {
 		strain += m.toll * bytes
 	}
 	return strain
@@ -74,7 +75,7 @@ func (m *model) lump(r int, bytes float64) float64 {
 // sharpen sets how steep strain is, and fits its scale to the present load.
 func (m *model) sharpen(steep int) {
 	span := max(m.span(m.load), 1e-9)
-	m.steep, m.scale, m.toll = steep, 1/span, 0
+	m.steep, m.scale, m.toll, m.second = steep, 1/span, 0, 0
 	var sum float64
 	for r, bytes := range m.load {
 		if bytes >= crumb {
@@ -89,7 +90,39 @@ func (m *model) sharpen(steep int) {
 	relaying := min(1, 2*relaySeconds/span) + 0.5/m.groups
 	m.toll = (thrift + relaying) * level / m.weight
 	m.fee = m.switching * level / m.weight
+	m.second = m.perSecond()
 	m.reprice()
+}
+
+// perSecond is the strain of one more second's work on every resource in use.
+func (m *model) perSecond() (strain float64) {
+	for r, bytes := range m.load {
+		if bytes >= crumb {
+			strain += m.price[r] / m.pace[r]
+		}
+	}
+	return strain
+}
+
+// delays gives the seconds that a byte of other work on each link would add to the load's time.
+func (m *model) delays() [][]float64 {
+	toll, second := m.toll, m.second
+	m.toll, m.second = 0, 0
+	m.reprice()
+	perSecond := m.perSecond()
+	var dearest float64
+	for r, bytes := range m.load {
+		if bytes >= crumb {
+			dearest = max(dearest, m.price[r])
+		}
+	}
+	prices := perLink(m.network, func(from, to int) float64 { return min(dearest, m.price[m.link(from, to)]) / perSecond })
+	for s := range m.up.all() {
+		prices[s][s] = min(dearest, m.price[m.compute(s)]) / perSecond
+	}
+	m.toll, m.second = toll, second
+	m.reprice()
+	return prices
 }
 
 // bill is what the whole load costs at the present prices.

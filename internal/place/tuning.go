@@ -19,9 +19,9 @@ const (
 	// worthMoving is the share of its time that a job must save by new seats. Rounding alone makes one
 	// solution differ from the next by nearly as much. Source: journal/flapping.md.
 	worthMoving = 0.01
-	// worthMerging is the largest share of its input that a merge may leave. A smaller saving is within
+	// WorthMerging is the largest share of its input that a merge may leave. A smaller saving is within
 	// the sample's error, and does not pay for the wait. Source: by hand.
-	worthMerging = 0.93
+	WorthMerging = 0.93
 	// thrift is the share of its time that a job gives to halve its bytes. Source: by hand.
 	thrift = 0.02
 	// gentle is the weight of the part of a price that is felt well short of full. Source: by hand.

@@ -92,7 +92,7 @@ func (net *network) flow(d *demand, w way) []stream {
 		at, next := &streams[s], &streams[w.next[s]]
 		at.sent = d.held[s] + at.received
 		if w.merges {
-			if size := at.size(); size < worthMerging*at.sent {
+			if size := at.size(); size < WorthMerging*at.sent {
 				at.sent, at.merged = size, true
 			}
 			next.add(&at.bundle)

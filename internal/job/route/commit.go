@@ -1,10 +1,12 @@
 package route
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"braid/internal/place"
+	"braid/internal/x"
 )
 
 // This file binds groups to routes as late as it can: only enough are committed
@@ -17,7 +19,7 @@ func (r *Router) commit(st *stage) {
 	}
 	m, whole := &st.matching, st.Whole()
 	st.commitAt = r.view.Now() + time.Duration(len(m.queue)/longQueue)*queueRest
-	admit := r.gate(min(max(horizon, m.left/horizonShare), longestHorizon))
+	admit := r.gate(st, min(max(horizon, m.left/time.Duration(x.F("HS", horizonShare))), time.Duration(x.F("HL", 12))*time.Second))
 	// A few groups are committed before their pieces exist, to save a round trip.
 	few := st.HasFewGroups()
 	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
@@ -28,7 +30,7 @@ func (r *Router) commit(st *stage) {
 		switch {
 		case !g.uncommitted():
 			return true
-		case coverOf(g.offer.tiles) != whole:
+		case g.offer.awaited != 0:
 			return false
 		case g.Seen() != whole && !few && !st.WasFinal(): // room on the links goes to groups that can use it at once
 			return false
@@ -42,13 +44,19 @@ func (r *Router) commit(st *stage) {
 
 // gate returns a function that admits offers until the job's own committed bytes
 // fill their links for so long. It costs nothing unless it is asked.
-func (r *Router) gate(ahead time.Duration) (admit func(*offer) bool) {
+func (r *Router) gate(st *stage, ahead time.Duration) (admit func(*offer) bool) {
 	var gate *place.Gate
 	return func(o *offer) bool {
 		if gate == nil {
 			net := r.network()
 			links := net.linksWith(func(from, to int, _ int64) int64 { return r.owed[from][to] })
 			gate = place.NewGate(place.Problem{Sites: net.sites, Links: links}, ahead)
+			if k := x.F("GK", 0); k > 0 {
+				gate.Weight = func(from, to int) float64 {
+					l := net.links[from][to]
+					return math.Pow(float64(l.Backlog+r.owed[from][to]+st.matching.plannedFor(from, to)+1)/l.Rate, k)
+				}
+			}
 		}
 		return gate.Admit(o.group, o.Route)
 	}
@@ -57,15 +65,15 @@ func (r *Router) gate(ahead time.Duration) (admit func(*offer) bool) {
 // bind commits a group to an offer, unless a link on the way has been cut since.
 func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	net := r.network()
-	hops := o.hops(st, g, net)
+	way := o.spell(st, g, net, ^o.awaited)
+	way.cover = coverOf(o.tiles)
+	hops := way.hops
 	var copying []hop
 	if to := o.Copy; to >= 0 {
-		h := net.hop(o.Reducer, to, 0, st.sizes.part(g))
-		h.Packed, h.Bases = r.packs(st, h), st.basesOf(g, hops, to, o.Reducer)
-		copying = append(copying, st.weigh(g, h))
+		copying = append(copying, st.weigh(g, r.delivery(st, g, hops, o.Reducer, to)))
 	}
 	all := slices.Concat(hops, copying)
-	if !r.isLive(o.Reducer) || slices.ContainsFunc(all, func(h hop) bool { return h.rate == 0 }) {
+	if !r.isLive(o.Reducer) && o.awaited == 0 || slices.ContainsFunc(all, func(h hop) bool { return h.rate == 0 }) {
 		return false
 	}
 	for _, h := range all {
@@ -73,7 +81,7 @@ func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	}
 	r.committed++
 	g.seq, g.committed = r.committed, r.view.Now()
-	g.route, g.spread, g.toward, g.offer = &route{coverOf(o.tiles), hops}, copying, o.Reducer, nil
+	g.route, g.spread, g.toward, g.offer = &way, copying, o.Reducer, nil
 	if g.reducing() {
 		r.assign(g, o)
 	}

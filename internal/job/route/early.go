@@ -8,6 +8,7 @@ import (
 	"braid/internal/piece"
 	"braid/internal/place"
 	"braid/internal/sample"
+	"braid/internal/x"
 )
 
 // This file keeps the links from waiting for a site that is dark or far behind. The stage
@@ -78,15 +79,71 @@ func (r *Router) commitEarly(st *stage) {
 	if late == 0 || st.HasFewGroups() || !r.eager(st) {
 		return
 	}
-	admit, whole := r.gate(horizon), st.Whole()
+	admit, whole := r.gate(st, horizon), st.Whole()
 	st.matching.queue = slices.DeleteFunc(st.matching.queue, func(g *group) bool {
-		cover := g.Seen() & coverOf(g.offer.tiles)
-		if cover == whole || cover|late != whole || g.gathered.Contains(cover) {
+		cover := g.Seen() & coverOf(liveTiles(g.offer.tiles, g.offer.awaited))
+		if cover == whole || cover|late|coverOf(g.offer.tiles)&^coverOf(liveTiles(g.offer.tiles, g.offer.awaited)) != whole || g.gathered.Contains(cover) {
 			return false
 		}
-		some := r.narrow(g.offer, cover)
-		return len(some.hops(st, g, r.network())) > 0 && admit(some) && r.bind(st, g, some)
+		deferred, some := r.deferred(st, g), r.narrow(st, g, cover)
+		if !admit(some) || !r.bind(st, g, some) {
+			return false
+		}
+		g.deferred = deferred
+		return true
 	})
+}
+
+func liveTiles(tiles []tile, dark rules.SiteSet) []tile {
+	return slices.DeleteFunc(slices.Clone(tiles), func(t tile) bool { return dark.Has(t.site) })
+}
+
+// darkShares returns the dark sites that have a share of the stage.
+func (r *Router) darkShares(st *stage) (dark rules.SiteSet) {
+	for _, sh := range st.Shares() {
+		dark |= 1 << sh.Site
+	}
+	return dark &^ r.view.Live()
+}
+
+// tilesAhead picks a group's tiles as if the dark sites were back, if the others have any left to send ahead.
+func (r *Router) tilesAhead(st *stage, g *group, dark rules.SiteSet) (tiles []tile, ok bool) {
+	if dark == 0 || st.HasFewGroups() || !r.eager(st) {
+		return nil, false
+	}
+	tiles, ok = st.tiles(g, r.view.Live()|dark)
+	return tiles, ok && !g.gathered.Contains(coverOf(liveTiles(tiles, dark)))
+}
+
+// networkAhead is the network that the groups which wait for dark sites are matched on. It has those sites' links,
+// behind what the groups that have gone ahead will need of them.
+func (r *Router) networkAhead(st *stage, dark rules.SiteSet) *network {
+	net := r.newNetwork(dark)
+	for _, g := range st.groups {
+		for _, h := range g.deferred {
+			if g.Holders() == 0 {
+				net.links[h.From][h.To].Backlog += h.size
+			}
+		}
+	}
+	for from, links := range net.links {
+		for to := range links {
+			if dark.Has(from) || dark.Has(to) {
+				links[to].Rate /= x.F("DARK", 1)
+			}
+		}
+	}
+	return net
+}
+
+// deferred returns the hops of a group's offer that lead to or from the sites that it awaits.
+func (r *Router) deferred(st *stage, g *group) []hop {
+	o, net := g.offer, r.network()
+	hops := o.spell(st, g, net, ^rules.SiteSet(0)).hops
+	if o.Copy >= 0 {
+		hops = append(hops, st.weigh(g, r.delivery(st, g, hops, o.Reducer, o.Copy)))
+	}
+	return slices.DeleteFunc(hops, func(h hop) bool { return !o.awaited.Has(h.From) && !o.awaited.Has(h.To) })
 }
 
 // lateShares returns the shares that are far behind or dark.
@@ -103,9 +160,10 @@ func (r *Router) lateShares(st *stage) piece.Cover {
 }
 
 // narrow returns the offer for only the tiles within a cover. They make no part, so no copy.
-func (r *Router) narrow(o *offer, cover piece.Cover) *offer {
+func (r *Router) narrow(st *stage, g *group, cover piece.Cover) *offer {
+	o := g.offer
 	tiles := slices.DeleteFunc(slices.Clone(o.tiles), func(t tile) bool { return !cover.Contains(t.cover) })
-	some := &offer{tiles: tiles, group: place.Group{Held: r.bySite(tiles)}, Route: o.Route}
+	some := &offer{tiles: tiles, group: place.Group{Held: st.heldBySite(g, tiles, len(r.sites))}, Route: o.Route, awaited: o.awaited}
 	some.Copy = -1
 	return some
 }

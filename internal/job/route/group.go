@@ -35,6 +35,7 @@ type intentions struct {
 	reducer   int           // of the latest route for the whole group, or -1
 	toward    int           // where the latest route of any sort led, or -1
 	gathered  piece.Cover   // by the last route that went early
+	deferred  []hop         // the rest of that route's tree, which waits for a dark site
 	seq       int64         // its place among the job's groups, from when it was last committed
 	committed time.Duration // when that was
 }

@@ -1,10 +1,13 @@
 package route
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"braid/internal/job/rules"
 	"braid/internal/place"
+	"braid/internal/x"
 )
 
 // A matching is what package place last proposed for a stage's uncommitted groups.
@@ -13,12 +16,14 @@ type matching struct {
 	queue   []*group      // that have an offer, in the order to commit them
 	planned matrix        // their bytes
 	left    time.Duration // until the stage is expected to end
+	prices  [][]float64
+	work    []int64
 	due     time.Duration // when to match again
 	windows int           // taken so far
 	market  *Market       // of the first matching
 }
 
-func (m *matching) clear() { m.queue, m.planned, m.left = nil, nil, 0 }
+func (m *matching) clear() { m.queue, m.planned, m.left, m.work = nil, nil, 0, nil }
 
 // plannedFor is the bytes that uncommitted groups are to send over a link.
 func (m *matching) plannedFor(from, to int) int64 {
@@ -41,17 +46,76 @@ func (r *Router) match(st *stage) {
 	}
 }
 
-// rematch makes new offers to the uncommitted groups, or to a window of them.
+// rematch makes new offers to the uncommitted groups, or to a window of them. Those that
+// need a dark site are matched apart from the others, as if it were back.
 func (r *Router) rematch(st *stage) {
-	problem, groups := r.problem(st)
-	m := &st.matching
-	m.clear()
-	if len(groups) == 0 {
-		return
+	window, standsFor := st.window()
+	live, dark := r.view.Live(), r.darkShares(st)
+	var ready, waiting []*group
+	for _, g := range window {
+		if tiles, ok := st.tiles(g, live); ok {
+			ready = append(ready, r.propose(st, g, tiles, 0))
+		} else if tiles, ok := r.tilesAhead(st, g, dark); ok {
+			waiting = append(waiting, r.propose(st, g, tiles, dark))
+		}
 	}
-	placement := place.Solve(problem)
-	m.planned, m.left = placement.Load, placement.Time
-	if m.market == nil && placement.Market != nil {
+	st.matching.clear()
+	if len(ready) > 0 {
+		r.solve(st, ready, standsFor, r.network())
+	}
+	if len(waiting) > 0 {
+		r.solve(st, waiting, standsFor, r.networkAhead(st, dark))
+	}
+}
+
+// propose leaves a group with an offer that lacks only its route.
+func (r *Router) propose(st *stage, g *group, tiles []tile, awaited rules.SiteSet) *group {
+	want := place.Group{Held: st.heldBySite(g, tiles, len(r.sites)), Out: st.sizes.part(g), Was: g.toward}
+	if g.offer != nil && g.toward < 0 {
+		want.Was = g.offer.Reducer
+	}
+	g.offer = &offer{tiles: tiles, group: want, awaited: awaited}
+	return g
+}
+
+// solve gives routes to some groups' offers, and adds them to the stage's matching.
+func (r *Router) solve(st *stage, groups []*group, standsFor float64, net *network) {
+	problem := r.problem(st, groups, standsFor, net)
+	m, placement := &st.matching, place.Solve(problem)
+	if x.On("LOG") && len(groups) > 1 {
+		red := make([]int, 7)
+		for _, ro := range placement.Routes {
+			if ro.Reducer >= 0 {
+				red[ro.Reducer]++
+			}
+		}
+		var to, ti, bo, bi, ro, ri, po, pi float64
+		for i := range 7 {
+			a, b := problem.Links[1][i], problem.Links[i][1]
+			to += a.Toll * a.Rate
+			ti += b.Toll * b.Rate
+			bo += float64(a.Backlog)
+			bi += float64(b.Backlog)
+			ro += a.Rate
+			ri += b.Rate
+			if placement.Prices != nil {
+				po += placement.Prices[1][i] * a.Rate
+				pi += placement.Prices[i][1] * b.Rate
+			}
+		}
+		println(fmt.Sprintf("M %.1f %-26.26s w%d n=%d MB=%d left=%.1f red=%v toll %.2f %.2f price %.2f %.2f backlog %.1f %.1f q=%v", r.view.Now().Seconds()-3, st.Spec().Title, r.rank.Work, len(groups), st.sizes.total>>20, placement.Time.Seconds(), red, to, ti, po, pi, bo/ro, bi/ri, problem.Sites[1].Queue))
+	}
+	m.work = placement.Work
+	m.planned, m.left = m.planned.plus(placement.Load), max(m.left, placement.Time)
+	if placement.Prices != nil {
+		for i := range m.prices {
+			for j, was := range m.prices[i] {
+				placement.Prices[i][j] += (was - placement.Prices[i][j]) * x.F("SMOOTH", 0.8)
+			}
+		}
+		m.prices = placement.Prices
+	}
+	if m.market == nil && placement.Market != nil && groups[0].offer.awaited == 0 {
 		m.market = newMarket(placement, groups, len(st.groups))
 	}
 	for i, g := range groups {
@@ -64,43 +128,21 @@ func (r *Router) rematch(st *stage) {
 	}
 }
 
-// problem puts the stage to package place, and lists the groups that it has put.
-// Each of them is left with an offer that lacks only its route.
-func (r *Router) problem(st *stage) (p place.Problem, groups []*group) {
-	p = place.Problem{Rule: r.config.Rule, Without: r.config.Without, Copy: st.IsOutput() && r.view.Copies() > 1, Home: r.view.Number(r.config.Self)}
-	window, standsFor := st.window()
-	for _, g := range window {
-		tiles, ok := r.tiles(st, g)
-		if !ok {
-			continue
-		}
-		want := place.Group{Held: r.bySite(tiles), Out: st.sizes.part(g), Was: g.toward}
+// problem puts some groups' offers to package place.
+func (r *Router) problem(st *stage, groups []*group, standsFor float64, net *network) place.Problem {
+	p := place.Problem{Rule: r.config.Rule, Without: r.config.Without, Copy: st.IsOutput() && r.view.Copies() > 1, Home: r.view.Number(r.config.Self)}
+	for _, g := range groups {
+		want := &g.offer.group
 		if p.Copy && !r.config.Unpacked && want.Out > packAbove {
 			packed := st.sizes.packed.of(want.Out)
 			p.Packed, p.Loose, p.Rebate = true, float64(want.Out)/float64(packed), st.rebate()
 			want.Out = packed
 		}
-		if g.offer != nil && g.toward < 0 {
-			want.Was = g.offer.Reducer
-		}
-		g.offer = &offer{tiles: tiles, group: want}
-		groups, p.Groups = append(groups, g), append(p.Groups, enlarged(want, standsFor))
+		p.Groups = append(p.Groups, enlarged(*want, standsFor))
 	}
-	if len(groups) == 0 {
-		return p, nil
-	}
-	p.Overlap, p.Sites = st.sizes.presences(st.Shares()), r.behindChores(st)
-	p.Links = r.network().linksWith(func(from, to int, others int64) int64 { return others + r.owed[from][to] })
-	return p, groups
-}
-
-// bySite adds up the tiles' bytes.
-func (r *Router) bySite(tiles []tile) []int64 {
-	held := make([]int64, len(r.sites))
-	for _, t := range tiles {
-		held[t.site] += t.size
-	}
-	return held
+	p.Overlap, p.Sites = st.sizes.presences(st.Shares()), r.behindChores(st, net)
+	p.Links = net.linksWith(func(from, to int, others int64) int64 { return others + r.owed[from][to] })
+	return p
 }
 
 // window picks the uncommitted groups to match, and says for how many each stands.
@@ -136,8 +178,8 @@ func enlarged(g place.Group, times float64) place.Group {
 // behindChores returns the sites with queues as long as the stage's chores will make them.
 // A small site on good links is everyone's choice to merge and reduce, and by the time
 // that its lead reports a queue, seconds more are on their way to it.
-func (r *Router) behindChores(st *stage) []place.Site {
-	sites := slices.Clone(r.network().sites)
+func (r *Router) behindChores(st *stage, net *network) []place.Site {
+	sites := slices.Clone(net.sites)
 	for i, size := range r.chores(st) {
 		if s := &sites[i]; s.Compute > 0 {
 			s.Queue = max(s.Queue, time.Duration(float64(size)/s.Compute*float64(time.Second)))

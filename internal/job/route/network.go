@@ -9,6 +9,7 @@ import (
 	"braid/internal/order"
 	"braid/internal/piece"
 	"braid/internal/place"
+	"braid/internal/x"
 )
 
 // A cluster is the sites and links as one job can use them.
@@ -35,23 +36,25 @@ type network struct {
 // network is made only if something has to be routed, and then once for each decision.
 func (c *cluster) network() *network {
 	if c.net == nil {
-		c.net = c.newNetwork()
+		c.net = c.newNetwork(0)
 	}
 	return c.net
 }
 
-func (c *cluster) newNetwork() *network {
+// newNetwork shows the awaited sites as they were before they went dark.
+func (c *cluster) newNetwork(awaited rules.SiteSet) *network {
 	n, usualQueue := &network{}, c.usualQueue()
 	var measured []float64
 	for from, name := range c.sites {
 		b := c.bulletin(from)
-		site := place.Site{Up: c.isLive(from), Leaving: c.LastResort.Has(from), Barred: c.view.Barred().Has(from)}
+		site := place.Site{Up: c.isLive(from) || awaited.Has(from), Leaving: c.LastResort.Has(from), Barred: c.view.Barred().Has(from)}
 		if c.HasRoom(from) && !c.shunned.Has(from) {
-			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate, max(0, b.Queue-usualQueue)
+			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate*x.F("SLOT", 1), max(0, b.Queue-usualQueue)
 		}
 		links := make([]place.Link, len(c.sites))
 		for j, to := range c.sites {
 			links[j].Rate, links[j].Shaky = c.config.Atlas.Rate(c.view.Now(), name, to)
+			links[j].Shaky = links[j].Shaky && !awaited.Has(from) && !awaited.Has(j)
 			links[j].Delay = b.Links[to].RTT / 2
 			if links[j].Rate > 0 {
 				measured = append(measured, links[j].Rate)
@@ -65,21 +68,24 @@ func (c *cluster) newNetwork() *network {
 	}
 	for from, links := range n.links {
 		for to := range links {
-			if links[to].Rate = cmp.Or(links[to].Rate, guess); !c.canSend(from, to) {
+			if links[to].Rate = cmp.Or(links[to].Rate, guess); !c.canSend(from, to, awaited) {
 				links[to] = place.Link{}
 			}
-			slots := min(n.sites[from].Compute, n.sites[to].Compute) / slotRate
+			slots := min(n.sites[from].Compute, n.sites[to].Compute) / slotRate / x.F("SLOT", 1)
 			links[to].Plain = links[to].Rate >= slots*packRate
 		}
 	}
 	for site := range c.view.Live().All() {
 		c.addBacklog(n, c.bulletin(site).Loads)
 	}
+	c.addTolls(n)
 	return n
 }
 
-func (c *cluster) canSend(from, to int) bool {
-	return from != to && c.isLive(from) && c.isLive(to) && !c.view.Barred().Has(to) && !c.bulletin(from).Links[c.sites[to]].Down && c.HasRoom(to)
+func (c *cluster) canSend(from, to int, awaited rules.SiteSet) bool {
+	up := c.view.Live() | awaited
+	cut := c.bulletin(from).Links[c.sites[to]].Down && !awaited.Has(from) && !awaited.Has(to)
+	return from != to && up.Has(from) && up.Has(to) && !cut && !c.view.Barred().Has(to) && c.HasRoom(to)
 }
 
 // HasRoom reports whether a site can take more of the job's files.
@@ -130,7 +136,7 @@ func (c *cluster) slots() (slots int) {
 // one. Far larger jobs only get what it leaves.
 func (c *cluster) addBacklog(n *network, loads []order.Load) {
 	near := c.rank
-	near.Work += nearWork
+	near.Work += int(x.F("NEAR", nearWork))
 	for _, load := range loads {
 		if load.Attempt == c.config.Attempt || load.Rank.Compare(near) > 0 {
 			continue
@@ -138,6 +144,10 @@ func (c *cluster) addBacklog(n *network, loads []order.Load) {
 		for a, row := range load.KiB {
 			for b, kib := range row {
 				if i, j := c.view.Number(load.Sites[a]), c.view.Number(load.Sites[b]); kib > 0 && i >= 0 && j >= 0 {
+					if i == j {
+						n.sites[i].Backlog += kib << 10
+						continue
+					}
 					n.links[i][j].Backlog += kib << 10
 				}
 			}
@@ -145,8 +155,46 @@ func (c *cluster) addBacklog(n *network, loads []order.Load) {
 	}
 }
 
+func (c *cluster) addTolls(n *network) {
+	var last order.Load
+	for site := range c.view.Live().All() {
+		for _, load := range c.bulletin(site).Loads {
+			if load.Prices != nil && (last.Prices == nil || cmp.Or(cmp.Compare(load.Rank.Work, last.Rank.Work), cmp.Compare(load.Left, last.Left)) > 0) {
+				last = load
+			}
+		}
+	}
+	if last.Attempt == c.config.Attempt || last.Rank.Work < c.rank.Work {
+		return
+	}
+	for a, row := range last.Prices {
+		for b, price := range row {
+			if i, j := c.view.Number(last.Sites[a]), c.view.Number(last.Sites[b]); i >= 0 && j >= 0 {
+				if i == j {
+					n.sites[i].Toll = price * x.F("BETA", 0) * x.F("CTOLL", 0)
+					continue
+				}
+				n.links[i][j].Toll = price * x.F("BETA", 0)
+			}
+		}
+	}
+}
+
 // A matrix has bytes by sender, then receiver.
 type matrix [][]int64
+
+// plus adds another matrix to this one, which may be nil, and returns the sum.
+func (m matrix) plus(other matrix) matrix {
+	if m == nil {
+		return other
+	}
+	for from, row := range other {
+		for to, size := range row {
+			m[from][to] += size
+		}
+	}
+	return m
+}
 
 func newMatrix(n int) matrix {
 	m := make(matrix, n)

@@ -20,20 +20,35 @@ func (st *stage) rebate() float64 {
 	return 0
 }
 
-// basesOf lists the pieces that a route brings straight from a site to its reducer,
-// and those that went that way early.
-func (st *stage) basesOf(g *group, hops []hop, from, reducer int) (bases []piece.Cover) {
+// delivery is the hop of a group's part from one site to another, once its pieces have made these hops.
+func (r *Router) delivery(st *stage, g *group, hops []hop, from, to int) hop {
+	h := r.network().hop(from, to, 0, st.sizes.part(g))
+	if h.Packed = r.packs(st, h); h.Packed {
+		h.Bases = st.basesOf(g, hops, from, to)
+	}
+	return h
+}
+
+// basesOf picks disjoint pieces that two sites will both have after these hops, the widest first.
+// It does not matter which route brought them, so a group that is matched again keeps its rebate.
+func (st *stage) basesOf(g *group, hops []hop, one, other int) (bases []piece.Cover) {
 	if st.rebate() == 0 {
 		return nil
 	}
-	var known piece.Cover
-	for _, h := range hops {
-		if h.From == from && h.To == reducer {
-			bases, known = append(bases, h.Cover), known|h.Cover
+	at := func(site int) []piece.Cover {
+		covers := g.covers(site)
+		for _, h := range hops {
+			if h.From == site || h.To == site {
+				covers = append(covers, h.Cover)
+			}
 		}
+		return covers
 	}
-	for _, cover := range g.covers(reducer) {
-		if cover&known == 0 && g.gathered.Contains(cover) && slices.Contains(g.covers(from), cover) {
+	here, there := at(one), at(other)
+	slices.SortStableFunc(here, func(a, b piece.Cover) int { return b.Len() - a.Len() })
+	var known piece.Cover
+	for _, cover := range here {
+		if cover != 0 && cover&known == 0 && slices.Contains(there, cover) {
 			bases, known = append(bases, cover), known|cover
 		}
 	}

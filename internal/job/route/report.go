@@ -18,7 +18,7 @@ func (r *Router) Report() Report { return Report{r} }
 
 // Network is the sites and links as the router would see them now. A link's Backlog is other jobs' alone.
 func (r Report) Network() ([]place.Site, [][]place.Link) {
-	net := r.of.newNetwork()
+	net := r.of.newNetwork(0)
 	return net.sites, net.links
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"braid/internal/job/rules"
+	"braid/internal/x"
 )
 
 // wanted says where later stages need a group's part.
@@ -42,12 +43,11 @@ func (r *Router) spread(st *stage, g *group) (hops []hop) {
 	}
 	arrival := make([]float64, len(r.sites))
 	for !enough() {
-		h, at, ok := r.soonestHop(st, st.sizes.part(g), reached, arrival)
+		h, at, ok := r.soonestHop(st, g, reached, arrival)
 		if !ok {
 			break
 		}
-		h.Packed = r.packs(st, h)
-		hops, reached, arrival[h.To] = append(hops, st.weigh(g, h)), reached|1<<h.To, at
+		hops, reached, arrival[h.To] = append(hops, h), reached|1<<h.To, at
 	}
 	if st.IsOutput() {
 		return hops
@@ -57,7 +57,7 @@ func (r *Router) spread(st *stage, g *group) (hops []hop) {
 
 // soonestHop finds the new site that a part can reach first, and in how many
 // seconds, given when it arrives at those that it has reached.
-func (r *Router) soonestHop(st *stage, size int64, reached rules.SiteSet, arrival []float64) (best hop, soonest float64, ok bool) {
+func (r *Router) soonestHop(st *stage, g *group, reached rules.SiteSet, arrival []float64) (best hop, soonest float64, ok bool) {
 	const lastResort = 1e9 // more seconds than any link needs
 	net := r.network()
 	for from, links := range net.links {
@@ -65,12 +65,13 @@ func (r *Router) soonestHop(st *stage, size int64, reached rules.SiteSet, arriva
 			if !reached.Has(from) || reached.Has(to) || link.Rate == 0 {
 				continue
 			}
-			at := arrival[from] + link.Delay.Seconds() + float64(link.Backlog+r.owed[from][to]+size)/link.Rate
+			h := st.weigh(g, r.delivery(st, g, g.owes, from, to))
+			at := arrival[from] + link.Delay.Seconds() + float64(link.Backlog+r.owed[from][to]+h.size)/link.Rate + link.Toll*float64(h.size)*x.F("CT", 0)
 			if st.IsOutput() && net.sites[to].Leaving {
 				at += lastResort
 			}
 			if !ok || at < soonest {
-				best, soonest, ok = net.hop(from, to, 0, size), at, true
+				best, soonest, ok = h, at, true
 			}
 		}
 	}

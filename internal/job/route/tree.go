@@ -7,6 +7,7 @@ import (
 	"braid/internal/job/rules"
 	"braid/internal/piece"
 	"braid/internal/place"
+	"braid/internal/x"
 )
 
 // A hop is one file over one link, with what it was expected to cost.
@@ -25,6 +26,7 @@ func (n *network) hop(from, to int, cover piece.Cover, size int64) hop {
 type route struct {
 	cover piece.Cover
 	hops  []hop
+	ends  []tile // where the pieces come to rest
 }
 
 // A tile is a piece that a route starts from.
@@ -39,6 +41,8 @@ type offer struct {
 	tiles []tile
 	group place.Group
 	place.Route
+	// awaited are the dark sites that it counts on. It can be followed only as far as it does not need them.
+	awaited rules.SiteSet
 }
 
 func coverOf(tiles []tile) (cover piece.Cover) {
@@ -48,11 +52,11 @@ func coverOf(tiles []tile) (cover piece.Cover) {
 	return cover
 }
 
-// tiles picks pieces that add up to all of the group that live sites have, preferring
-// those that have come furthest. A live site can always make its own pieces again.
-func (r *Router) tiles(st *stage, g *group) (tiles []tile, ok bool) {
+// tiles picks pieces that add up to all of the group, from among those at some sites, and prefers those
+// that have come furthest. A site can always make its own pieces again.
+func (st *stage) tiles(g *group, at rules.SiteSet) (tiles []tile, ok bool) {
 	var all []tile
-	for i := range r.view.Live().All() {
+	for i := range at.All() {
 		for p := range g.Pieces(i) {
 			all = append(all, tile{i, p.Cover, max(p.Size, 1)})
 		}
@@ -61,55 +65,89 @@ func (r *Router) tiles(st *stage, g *group) (tiles []tile, ok bool) {
 	slices.SortStableFunc(all, func(a, b tile) int {
 		return cmp.Or(b.cover.Len()-a.cover.Len(), count(b.site == g.toward)-count(a.site == g.toward), count(atOrigin(a))-count(atOrigin(b)))
 	})
-	for i := range r.view.Live().All() {
+	for i := range at.All() {
 		if own := st.Own(i); own != 0 {
 			all = append(all, tile{i, own, st.sizes.apart(g, own)})
 		}
 	}
-	covers, reach := make([]piece.Cover, len(all)), coverOf(all)&st.Whole()
+	covers := make([]piece.Cover, len(all))
 	for i, t := range all {
 		covers[i] = t.cover
 	}
-	mayGoEarly := !g.gathered.Contains(reach) && !st.HasFewGroups() && r.eager(st)
-	if reach != st.Whole() && !mayGoEarly {
-		return nil, false
-	}
-	picked, ok := reach.Tile(covers)
+	picked, ok := st.Whole().Tile(covers)
 	for _, i := range picked {
 		tiles = append(tiles, all[i])
 	}
 	return tiles, ok
 }
 
-// hops spells out an offer's tree, from its leaves to the reducer.
-func (o *offer) hops(st *stage, g *group, net *network) (hops []hop) {
-	var gather func(site int) []tile
-	gather = func(site int) (carried []tile) {
-		for _, t := range o.tiles {
-			if t.site == site {
-				carried = append(carried, t)
-			}
+// tilesAt returns those of the tiles that are at a site.
+func tilesAt(tiles []tile, site int) []tile {
+	return slices.DeleteFunc(slices.Clone(tiles), func(t tile) bool { return t.site != site })
+}
+
+// toSend is the bytes that some tiles at one site would leave it as, and whether they are merged for that.
+// Package place sees one amount for each site, so it cannot tell that those have keys in common.
+func (st *stage) toSend(g *group, tiles []tile) (size int64, merge bool) {
+	for _, t := range tiles {
+		size += t.size
+	}
+	if len(tiles) > 1 && x.On("MERGE") {
+		if merged := st.sizes.merged(g, coverOf(tiles)); float64(merged) < place.WorthMerging*float64(size) {
+			return merged, true
 		}
+	}
+	return size, false
+}
+
+// heldBySite is what each of so many sites would send of the tiles.
+func (st *stage) heldBySite(g *group, tiles []tile, sites int) []int64 {
+	held := make([]int64, sites)
+	for _, t := range tiles {
+		if held[t.site] > 0 {
+			held[t.site], _ = st.toSend(g, tilesAt(tiles, t.site))
+		} else {
+			held[t.site] = t.size
+		}
+	}
+	return held
+}
+
+// spell follows an offer's tree from its leaves to the reducer. Pieces stop short of any site that is not open.
+func (o *offer) spell(st *stage, g *group, net *network, open rules.SiteSet) (spelt route) {
+	var gather func(site int) []tile
+	gather = func(site int) []tile {
+		carried := tilesAt(o.tiles, site)
+		_, merge := st.toSend(g, carried)
 		for from, to := range o.Next {
 			if to != site {
 				continue
 			}
 			for _, t := range gather(from) {
-				hops = append(hops, net.hop(from, site, t.cover, t.size))
-				carried = append(carried, t)
+				if !open.Has(site) {
+					spelt.ends = append(spelt.ends, t)
+					continue
+				}
+				spelt.hops = append(spelt.hops, net.hop(from, site, t.cover, t.size))
+				carried = append(carried, tile{site, t.cover, t.size})
 			}
 		}
-		if len(carried) < 2 || !rules.SiteSet(o.Merge).Has(site) {
+		if !open.Has(site) {
+			return nil
+		}
+		if len(carried) < 2 || !merge && !rules.SiteSet(o.Merge).Has(site) {
 			return carried
 		}
 		cover := coverOf(carried)
 		return []tile{{site, cover, st.sizes.merged(g, cover)}}
 	}
-	gather(o.Reducer)
-	return hops
+	if arrived := gather(o.Reducer); len(arrived) > 0 {
+		spelt.ends = append(spelt.ends, tile{site: o.Reducer, cover: coverOf(arrived)})
+	}
+	return spelt
 }
 
-// unmade walks a route back from its reducer, and returns the hops that it still
+// unmade walks a route back from its ends, and returns the hops that it still
 // needs. It is sound if they can all be made.
 func (r *Router) unmade(st *stage, g *group) (hops []hop, sound bool) {
 	var supply func(site int, cover piece.Cover) bool
@@ -138,7 +176,7 @@ func (r *Router) unmade(st *stage, g *group) (hops []hop, sound bool) {
 		}
 		return ok
 	}
-	if !supply(g.toward, g.route.cover) {
+	if slices.ContainsFunc(g.route.ends, func(end tile) bool { return !supply(end.site, end.cover) }) {
 		return nil, false
 	}
 	slices.SortFunc(hops, func(a, b hop) int { return cmp.Compare(a.Cover, b.Cover) })
