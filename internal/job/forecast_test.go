@@ -64,7 +64,7 @@ func TestTheOutlookNamesWhatIsSlowest(t *testing.T) {
 	whole := sample.Share{{Rows: 1e6, Bytes: 50e6, Marks: []sample.Mark{{Key: piece.Key("k"), Rows: 1, Bytes: 50e6}}}}
 	d.Reported("c", order.Report{Progress: []order.Progress{{Feed: feed, Mapped: 40, Batches: 40, Sample: whole}}})
 	d.Decide(10 * time.Second)
-	if o := d.Outlook(); o.Left.Round(time.Second) != 50*time.Second || o.Pace != "it waits most for the link from c to a, which has 50 MB of it to carry at 8 Mbit/s" {
+	if o := d.Outlook(); o.Left.Round(time.Second) != 51*time.Second || o.Pace != "it waits most for the link from c to a, which has 50 MB of it to carry at 8 Mbit/s" {
 		t.Errorf("while sending: %+v", o)
 	}
 }

@@ -69,7 +69,7 @@ func newConversation() *conversation {
 
 // bulletin gives b the slowest links, and leaves out those to the sites that are cut.
 func (c *conversation) bulletin(site piece.Site, cut ...string) order.Bulletin {
-	b := order.Bulletin{Slots: 1, Links: map[piece.Site]order.Link{}}
+	b := order.Bulletin{Slots: 2, Links: map[piece.Site]order.Link{}}
 	for _, to := range sites {
 		link := order.Link{Rate: 10e6, RTT: 50 * time.Millisecond, Down: slices.Contains(cut, string(to))}
 		if site == "b" || to == "b" {

@@ -53,7 +53,9 @@ type Load struct {
 	Attempt piece.Owner
 	Rank    piece.Rank
 	Sites   []piece.Site
-	KiB     [][]int64 // by sender, then receiver
-	Left    time.Duration
-	Prices  [][]float64
+	// KiB is by sender, then receiver. From a site to itself, it is what its processors are to be given.
+	KiB [][]int64
+	// Delays is laid out alike, and has the seconds by which each byte of another job's would delay this one.
+	// Only a job that knows of none with more to send gives it.
+	Delays [][]float32 `cbor:",omitempty"`
 }

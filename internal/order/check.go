@@ -3,6 +3,7 @@ package order
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"braid/internal/piece"
@@ -18,9 +19,8 @@ func (o Orders) Check() error { return o.Memo.check() }
 func (u Update) Check() error {
 	if u.Bulletin != nil {
 		for _, load := range u.Bulletin.Loads {
-			n := len(load.Sites)
-			if len(load.KiB) != n || slices.ContainsFunc(load.KiB, func(row []int64) bool { return len(row) != n }) {
-				return fmt.Errorf("the load of %s does not match its %d sites", load.Attempt, n)
+			if err := load.check(); err != nil {
+				return err
 			}
 		}
 	}
@@ -28,6 +28,22 @@ func (u Update) Check() error {
 		return u.Report.Recalled.check()
 	}
 	return nil
+}
+
+func (l Load) check() error {
+	if n := len(l.Sites); !isSquare(l.KiB, n) || l.Delays != nil && !isSquare(l.Delays, n) {
+		return fmt.Errorf("the load of %s does not match its %d sites", l.Attempt, n)
+	}
+	for _, delay := range slices.Concat(l.Delays...) {
+		if !(delay >= 0 && delay <= math.MaxFloat32) {
+			return fmt.Errorf("the load of %s has a delay of %v", l.Attempt, delay)
+		}
+	}
+	return nil
+}
+
+func isSquare[T any](rows [][]T, n int) bool {
+	return len(rows) == n && !slices.ContainsFunc(rows, func(row []T) bool { return len(row) != n })
 }
 
 func (m Memo) check() error {

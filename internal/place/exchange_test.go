@@ -52,7 +52,7 @@ func (e *exchange) run() float64 {
 func (e *exchange) commit() {
 	placement := Solve(e.Problem)
 	keep(e.Problem, placement)
-	gate := NewGate(e.Problem, e.horizon)
+	gate := NewGate(e.Problem, e.horizon, func(from, to int) int64 { return placement.Load[from][to] })
 	for _, g := range placement.Order {
 		if gate.Admit(e.Groups[g], placement.Routes[g]) {
 			e.start(placement.Routes[g], &e.Groups[g])

@@ -59,7 +59,6 @@ type network struct {
 	pace    []float64 // by resource: seconds a byte; 0 if it has no limit
 	backlog []float64 // by resource, in bytes
 	tolls   []float64 // by resource, in seconds a byte
-	prices  [][]float64
 
 	straight []*tree // by root, made on demand
 	scratch  []stream
@@ -73,8 +72,8 @@ func newNetwork(p *Problem) *network {
 	n := len(p.Sites)
 	net := &network{
 		Problem: p, n: n, live: make([]siteSet, n),
-		pace: make([]float64, n*(n+1)), backlog: make([]float64, n*(n+1)),
-		tolls: make([]float64, n*(n+1)), straight: make([]*tree, n), scratch: make([]stream, n),
+		pace: make([]float64, n*(n+1)), backlog: make([]float64, n*(n+1)), tolls: make([]float64, n*(n+1)),
+		straight: make([]*tree, n), scratch: make([]stream, n),
 	}
 	for s, site := range p.Sites {
 		if site.Up {
@@ -87,7 +86,7 @@ func newNetwork(p *Problem) *network {
 			net.leaving |= only(s)
 		}
 		net.pace[net.compute(s)] = 1 / max(site.Compute, 1)
-		net.backlog[net.compute(s)] = site.Queue.Seconds()*site.Compute + float64(site.Backlog)
+		net.backlog[net.compute(s)] = site.Queue.Seconds()*site.Compute + float64(max(site.Backlog, 0))
 		net.tolls[net.compute(s)] = site.Toll
 	}
 	for from := range net.up.all() {
@@ -95,8 +94,8 @@ func newNetwork(p *Problem) *network {
 			if l := p.Links[from][to]; l.Rate > 0 {
 				net.live[from] |= only(to)
 				net.pace[net.link(from, to)] = 1 / max(l.Rate, 1)
-				net.tolls[net.link(from, to)] = l.Toll
 				net.backlog[net.link(from, to)] = float64(max(l.Backlog, 0))
+				net.tolls[net.link(from, to)] = l.Toll
 			}
 		}
 	}

@@ -1,14 +1,13 @@
 package place
 
 import (
-	"braid/internal/x"
 	"cmp"
 	"math"
 )
 
 // priced takes seats and prices from the model, matches the groups to the seats,
 // and gives each group one of the model's ways to its reducer.
-func (net *network) priced(demands []demand) (ways []way, market *Market) {
+func (net *network) priced(demands []demand) (ways []way, market *Market, delays [][]float64) {
 	if net.Without.Prices {
 		market = net.plainMarket(demands)
 		for g, site := range market.match(net.n) {
@@ -19,13 +18,16 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 	}
 	m := newModel(net, demands)
 	if len(m.kinds) == 0 {
-		return make([]way, len(demands)), newMarket(len(demands), net.n)
+		return make([]way, len(demands)), newMarket(len(demands), net.n), nil
 	}
-	priced := m.solve(demands)
+	m.relax()
+	delays = m.delays()
+	priced := m.seat(demands)
 	if m.moves() && !m.crowded() {
 		still := newModel(net, demands)
 		still.switching = forbidden
-		if market := still.solve(demands); still.span(still.load) <= (1+worthMoving)*m.span(m.load) {
+		still.relax()
+		if market := still.seat(demands); still.span(still.load) <= (1+worthMoving)*m.span(m.load) {
 			m, priced = still, market
 		}
 	}
@@ -36,24 +38,7 @@ func (net *network) priced(demands []demand) (ways []way, market *Market) {
 		}
 		priced.Seats = append(priced.Seats, seats)
 	}
-	if x.On("DEAL") {
-		reducers := make([]int, len(demands))
-		for i, k := range m.kinds {
-			dealt := make([]float64, net.n)
-			for _, g := range k.members {
-				s := k.choices.least(func(s int) float64 { return (dealt[s] + 0.5) / float64(priced.Seats[i][s]) })
-				reducers[g] = s
-				dealt[s]++
-			}
-		}
-		for g := range demands {
-			if demands[g].choices == 0 {
-				reducers[g] = -1
-			}
-		}
-		return m.deal(reducers), priced
-	}
-	return m.deal(priced.match(net.n)), cmp.Or(market, priced)
+	return m.deal(priced.match(net.n)), cmp.Or(market, priced), delays
 }
 
 // crowded reports whether much of what the links have to carry is other work. A
@@ -66,13 +51,9 @@ func (m *model) crowded() bool {
 	return 2*others > own
 }
 
-// solve seats every member, and returns the bids at the prices that led there.
-func (m *model) solve(demands []demand) *Market {
-	m.relax()
+// seat gives every member of a relaxed model a seat, and returns the bids at the prices that led there.
+func (m *model) seat(demands []demand) *Market {
 	market := m.market(demands)
-	if m.switching != forbidden {
-		m.prices = m.delays()
-	}
 	for _, k := range m.kinds {
 		m.round(k)
 	}

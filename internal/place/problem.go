@@ -12,6 +12,8 @@
 // byte would then cost a link is its price. It rounds the result to whole seats at
 // each site (round.go). Last, the groups bid for those seats at those prices, and are
 // matched to them (market.go). The other rules are yardsticks (plain.go).
+//
+// Jobs share one market through those prices: one's Delays are the others' Tolls.
 package place
 
 import "time"
@@ -74,7 +76,8 @@ type Site struct {
 	Barred  bool
 	Compute float64 // bytes of pieces that it reduces in a second
 	// Queue is how much longer than other sites it needs for the tasks that it has already.
-	Queue   time.Duration
+	Queue time.Duration
+	// Backlog and Toll are as for a Link, but of its processors.
 	Backlog int64
 	Toll    float64
 }
@@ -84,7 +87,8 @@ type Link struct {
 	Rate    float64       // bytes a second
 	Backlog int64         // bytes of other work that it must carry first, or alongside
 	Delay   time.Duration // one way
-	// Toll is the seconds by which each byte on it delays other work, weighed against the problem's own seconds.
+	// Toll is what each byte on it costs other work, in seconds that are worth as much as the problem's own.
+	// Only the Priced rule heeds it, and not for a lone group.
 	Toll float64
 	// Plain says that it is too fast for a copy to be worth packing.
 	Plain bool
@@ -114,12 +118,12 @@ type Placement struct {
 	// Order lists the groups so that every stretch of it loads the links in the
 	// same proportions as the whole. Work is committed in this order.
 	Order []int
-	Load  [][]int64 // the bytes that it puts on each link
-	Work  []int64
+	Load  [][]int64     // the bytes that it puts on each link
+	Work  []int64       // and those that it has each site merge, reduce, pack or unpack
 	Time  time.Duration // expected, backlog included
-	// Prices is, by sender and receiver, the seconds that each byte of other work on a link would add to Time.
-	// It is nil where prices played no part.
-	Prices [][]float64
+	// Delays is, by sender and receiver, the seconds that each byte of other work on a link would add to Time.
+	// From a site to itself, it is that of a byte on its processors. It is nil where prices played no part.
+	Delays [][]float64
 	// Market is what the matching went by. It is nil under Single and Hash.
 	Market *Market
 }

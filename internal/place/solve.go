@@ -20,10 +20,17 @@ func Solve(p Problem) Placement {
 	net := newNetwork(&p)
 	net.shunShaky()
 	demands := net.demands()
+	if p.Rule == Priced && len(demands) > 1 {
+		ways, market, delays := net.priced(demands)
+		placement := net.describe(demands, ways, market)
+		placement.Delays = delays
+		return placement
+	}
 	ways, market := net.choose(demands)
 	return net.describe(demands, ways, market)
 }
 
+// choose places groups by any rule that needs no model.
 func (net *network) choose(demands []demand) (ways []way, market *Market) {
 	reducers := slices.Repeat([]int{-1}, len(demands))
 	switch {
@@ -34,8 +41,6 @@ func (net *network) choose(demands []demand) (ways []way, market *Market) {
 	case net.Rule == Priced && len(demands) == 1:
 		w, market := net.lone(&demands[0])
 		return []way{w}, market
-	case net.Rule == Priced && len(demands) > 1:
-		return net.priced(demands)
 	default:
 		market = net.plainMarket(demands)
 		reducers = market.match(net.n)
@@ -45,7 +50,7 @@ func (net *network) choose(demands []demand) (ways []way, market *Market) {
 
 // describe fits each way to its group, and sums up the load.
 func (net *network) describe(demands []demand, ways []way, market *Market) Placement {
-	p := Placement{Routes: make([]Route, len(demands)), Order: net.order(demands, ways), Market: market, Prices: net.prices}
+	p := Placement{Routes: make([]Route, len(demands)), Order: net.order(demands, ways), Market: market}
 	load := make([]float64, len(net.pace))
 	for g, w := range ways {
 		route := &p.Routes[g]
@@ -71,7 +76,7 @@ func (net *network) describe(demands []demand, ways []way, market *Market) Place
 	p.Time = time.Duration(min(seconds, longest.Seconds()) * float64(time.Second))
 	p.Load = perLink(net, func(from, to int) int64 { return int64(math.Round(load[net.link(from, to)])) })
 	for s := range net.n {
-		p.Work = append(p.Work, int64(load[net.compute(s)]))
+		p.Work = append(p.Work, int64(math.Round(load[net.compute(s)])))
 	}
 	return p
 }

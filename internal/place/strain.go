@@ -17,11 +17,12 @@ type model struct {
 	load  []float64 // by resource, in bytes
 	price []float64 // by resource: the strain of one more byte
 
-	steep  int     // the steep part of a price is fullness to the power 2^steep
-	scale  float64 // 1 over the seconds at which a resource counts as full
-	toll   float64 // for a byte on any link, so that none is sent for nothing
-	second float64 // the strain that a second of delay stands for
-	fee    float64 // for a byte of a group that changes its reducer
+	steep int     // the steep part of a price is fullness to the power 2^steep
+	scale float64 // 1 over the seconds at which a resource counts as full
+	toll  float64 // for a byte on any link, so that none is sent for nothing
+	fee   float64 // for a byte of a group that changes its reducer
+	// second is the strain that a second's delay stands for. It turns the problem's Tolls into prices.
+	second float64
 
 	switching float64 // the fee, as a share of what a typical byte costs
 
@@ -46,10 +47,15 @@ func (m *model) slope(r int, load float64) (price, rise float64) {
 	steep := m.power(x)
 	price = (steep + gentle*x*x) * unit
 	rise = (steep*float64(int(1)<<m.steep) + 2*gentle*x*x) * unit / max(m.backlog[r]+load, crumb)
-	if price += m.second * m.tolls[r]; m.isLink(r) {
-		price += m.toll
+	return price + m.levy(r), rise
+}
+
+// levy is the part of a resource's price that does not depend on its load.
+func (m *model) levy(r int) float64 {
+	if m.isLink(r) {
+		return m.second*m.tolls[r] + m.toll
 	}
-	return price, rise
+	return m.second * m.tolls[r]
 }
 
 // lump is the strain that so many more bytes would add to a resource.
@@ -66,10 +72,7 @@ func (m *model) lump(r int, bytes float64) float64 {
 	} else {
 		strain += (to*m.power(to) - from*m.power(from)) / (exponent + 1)
 	}
-	if strain += m.second * m.tolls[r] * bytes; m.isLink(r) {
-		strain += m.toll * bytes
-	}
-	return strain
+	return strain + m.levy(r)*bytes
 }
 
 // sharpen sets how steep strain is, and fits its scale to the present load.
@@ -85,44 +88,44 @@ func (m *model) sharpen(steep int) {
 	m.scale /= math.Pow(max(sum, 1), 1/float64(int(1)<<steep))
 	m.reprice()
 	level := m.bill()
+	m.second = m.strainOfASecond()
 	// A relay stores a piece before it passes it on. That costs little in a long
 	// exchange of many groups, and much in a short one of few.
 	relaying := min(1, 2*relaySeconds/span) + 0.5/m.groups
 	m.toll = (thrift + relaying) * level / m.weight
 	m.fee = m.switching * level / m.weight
-	m.second = m.perSecond()
 	m.reprice()
 }
 
-// perSecond is the strain of one more second's work on every resource in use.
-func (m *model) perSecond() (strain float64) {
+// congestion is the part of a resource's price that its load makes.
+func (m *model) congestion(r int) float64 { return max(0, m.price[r]-m.levy(r)) }
+
+// strainOfASecond is what one more second's work would add on every resource that is in use.
+func (m *model) strainOfASecond() (strain float64) {
 	for r, bytes := range m.load {
 		if bytes >= crumb {
-			strain += m.price[r] / m.pace[r]
+			strain += m.congestion(r) / m.pace[r]
 		}
 	}
 	return strain
 }
 
-// delays gives the seconds that a byte of other work on each link would add to the load's time.
+// delays is a Placement's Delays. A resource that the load does not use may be swamped by other work, and
+// then has a huge price though it delays nothing here. So none counts for more than the dearest in use.
 func (m *model) delays() [][]float64 {
-	toll, second := m.toll, m.second
-	m.toll, m.second = 0, 0
-	m.reprice()
-	perSecond := m.perSecond()
 	var dearest float64
 	for r, bytes := range m.load {
 		if bytes >= crumb {
-			dearest = max(dearest, m.price[r])
+			dearest = max(dearest, m.congestion(r))
 		}
 	}
-	prices := perLink(m.network, func(from, to int) float64 { return min(dearest, m.price[m.link(from, to)]) / perSecond })
+	seconds := inverse(m.strainOfASecond())
+	delay := func(r int) float64 { return min(dearest, m.congestion(r)) * seconds }
+	delays := perLink(m.network, func(from, to int) float64 { return delay(m.link(from, to)) })
 	for s := range m.up.all() {
-		prices[s][s] = min(dearest, m.price[m.compute(s)]) / perSecond
+		delays[s][s] = delay(m.compute(s))
 	}
-	m.toll, m.second = toll, second
-	m.reprice()
-	return prices
+	return delays
 }
 
 // bill is what the whole load costs at the present prices.

@@ -24,6 +24,8 @@ const (
 	WorthMerging = 0.93
 	// thrift is the share of its time that a job gives to halve its bytes. Source: by hand.
 	thrift = 0.02
+	// pressing is the power of a link's remaining time by which a Gate weighs it. Source: journal/one-market.md.
+	pressing = 4
 	// gentle is the weight of the part of a price that is felt well short of full. Source: by hand.
 	gentle = 0.01
 )

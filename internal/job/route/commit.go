@@ -1,12 +1,10 @@
 package route
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"braid/internal/place"
-	"braid/internal/x"
 )
 
 // This file binds groups to routes as late as it can: only enough are committed
@@ -19,7 +17,7 @@ func (r *Router) commit(st *stage) {
 	}
 	m, whole := &st.matching, st.Whole()
 	st.commitAt = r.view.Now() + time.Duration(len(m.queue)/longQueue)*queueRest
-	admit := r.gate(st, min(max(horizon, m.left/time.Duration(x.F("HS", horizonShare))), time.Duration(x.F("HL", 12))*time.Second))
+	admit := r.gate(st, min(max(horizon, m.left/horizonShare), longestHorizon))
 	// A few groups are committed before their pieces exist, to save a round trip.
 	few := st.HasFewGroups()
 	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
@@ -50,13 +48,9 @@ func (r *Router) gate(st *stage, ahead time.Duration) (admit func(*offer) bool) 
 		if gate == nil {
 			net := r.network()
 			links := net.linksWith(func(from, to int, _ int64) int64 { return r.owed[from][to] })
-			gate = place.NewGate(place.Problem{Sites: net.sites, Links: links}, ahead)
-			if k := x.F("GK", 0); k > 0 {
-				gate.Weight = func(from, to int) float64 {
-					l := net.links[from][to]
-					return math.Pow(float64(l.Backlog+r.owed[from][to]+st.matching.plannedFor(from, to)+1)/l.Rate, k)
-				}
-			}
+			gate = place.NewGate(place.Problem{Sites: net.sites, Links: links}, ahead, func(from, to int) int64 {
+				return net.links[from][to].Backlog + st.matching.plannedFor(from, to)
+			})
 		}
 		return gate.Admit(o.group, o.Route)
 	}
@@ -64,15 +58,12 @@ func (r *Router) gate(st *stage, ahead time.Duration) (admit func(*offer) bool) 
 
 // bind commits a group to an offer, unless a link on the way has been cut since.
 func (r *Router) bind(st *stage, g *group, o *offer) bool {
-	net := r.network()
-	way := o.spell(st, g, net, ^o.awaited)
-	way.cover = coverOf(o.tiles)
-	hops := way.hops
+	way := r.spell(st, g, o, o.awaited)
 	var copying []hop
 	if to := o.Copy; to >= 0 {
-		copying = append(copying, st.weigh(g, r.delivery(st, g, hops, o.Reducer, to)))
+		copying = append(copying, st.weigh(g, r.delivery(st, g, way.hops, o.Reducer, to)))
 	}
-	all := slices.Concat(hops, copying)
+	all := slices.Concat(way.hops, copying)
 	if !r.isLive(o.Reducer) && o.awaited == 0 || slices.ContainsFunc(all, func(h hop) bool { return h.rate == 0 }) {
 		return false
 	}
@@ -81,7 +72,7 @@ func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	}
 	r.committed++
 	g.seq, g.committed = r.committed, r.view.Now()
-	g.route, g.spread, g.toward, g.offer = &way, copying, o.Reducer, nil
+	g.route, g.spread, g.toward, g.offer, g.deferred = &way, copying, o.Reducer, nil, nil
 	if g.reducing() {
 		r.assign(g, o)
 	}
@@ -102,7 +93,7 @@ func (r *Router) assign(g *group, o *offer) {
 
 // uncommit sends a group back to be matched again, from wherever its pieces have got to.
 func (r *Router) uncommit(st *stage, g *group, why string) {
-	g.route, g.spread, g.Why = nil, nil, why
+	g.route, g.spread, g.deferred, g.Why = nil, nil, nil, why
 	r.owe(g, nil)
 	st.touch(g)
 	st.matching.due = min(st.matching.due, r.view.Now())

@@ -8,14 +8,17 @@ import (
 	"braid/internal/piece"
 	"braid/internal/place"
 	"braid/internal/sample"
-	"braid/internal/x"
 )
 
 // This file keeps the links from waiting for a site that is dark or far behind. The stage
 // is cut without its share, and each group takes a route for the others' pieces. The group
 // is matched again afterwards, from wherever that left them.
 //
-// That sends more bytes in all, so it is only for links that would be idle: with no
+// A dark site counts in the matching as it was before it went dark, and pieces follow their tree until
+// they would need it. Gathering them at the best of the live sites would be a detour wherever
+// the dark site is the best reducer, as the largest site often is (journal/outage.md).
+//
+// Going ahead still sends more bytes in all, so it is only for links that would be idle: with no
 // rival job, or while a dark site holds all up.
 
 // early is what a stage's shares have to do with going ahead.
@@ -73,7 +76,7 @@ func MapLeft(sh rules.Share, since time.Duration) time.Duration {
 	return since / time.Duration(sh.Mapped) * time.Duration(sh.Batches-sh.Mapped)
 }
 
-// commitEarly sends ahead the pieces of groups that lack only late shares.
+// commitEarly sends ahead the pieces of groups that lack only late shares, and those that are at dark sites.
 func (r *Router) commitEarly(st *stage) {
 	late := r.lateShares(st)
 	if late == 0 || st.HasFewGroups() || !r.eager(st) {
@@ -81,29 +84,36 @@ func (r *Router) commitEarly(st *stage) {
 	}
 	admit, whole := r.gate(st, horizon), st.Whole()
 	st.matching.queue = slices.DeleteFunc(st.matching.queue, func(g *group) bool {
-		cover := g.Seen() & coverOf(liveTiles(g.offer.tiles, g.offer.awaited))
-		if cover == whole || cover|late|coverOf(g.offer.tiles)&^coverOf(liveTiles(g.offer.tiles, g.offer.awaited)) != whole || g.gathered.Contains(cover) {
+		reached := coverOutside(g.offer.tiles, g.offer.awaited)
+		cover := g.Seen() & reached
+		if cover == whole || !(cover | late).Contains(reached) || g.gathered.Contains(cover) {
 			return false
 		}
-		deferred, some := r.deferred(st, g), r.narrow(st, g, cover)
+		offer, some := g.offer, r.narrow(st, g, cover)
 		if !admit(some) || !r.bind(st, g, some) {
 			return false
 		}
-		g.deferred = deferred
+		g.deferred = r.deferred(st, g, offer)
 		return true
 	})
 }
 
-func liveTiles(tiles []tile, dark rules.SiteSet) []tile {
-	return slices.DeleteFunc(slices.Clone(tiles), func(t tile) bool { return dark.Has(t.site) })
+// coverOutside is the cover of the tiles that are not at these sites.
+func coverOutside(tiles []tile, sites rules.SiteSet) (cover piece.Cover) {
+	for _, t := range tiles {
+		if !sites.Has(t.site) {
+			cover |= t.cover
+		}
+	}
+	return cover
 }
 
-// darkShares returns the dark sites that have a share of the stage.
-func (r *Router) darkShares(st *stage) (dark rules.SiteSet) {
+// darkSites returns those that have a share of the stage.
+func (c *cluster) darkSites(st *stage) (dark rules.SiteSet) {
 	for _, sh := range st.Shares() {
 		dark |= 1 << sh.Site
 	}
-	return dark &^ r.view.Live()
+	return dark &^ c.view.Live()
 }
 
 // tilesAhead picks a group's tiles as if the dark sites were back, if the others have any left to send ahead.
@@ -112,36 +122,26 @@ func (r *Router) tilesAhead(st *stage, g *group, dark rules.SiteSet) (tiles []ti
 		return nil, false
 	}
 	tiles, ok = st.tiles(g, r.view.Live()|dark)
-	return tiles, ok && !g.gathered.Contains(coverOf(liveTiles(tiles, dark)))
+	return tiles, ok && !g.gathered.Contains(coverOutside(tiles, dark))
 }
 
-// networkAhead is the network that the groups which wait for dark sites are matched on. It has those sites' links,
-// behind what the groups that have gone ahead will need of them.
-func (r *Router) networkAhead(st *stage, dark rules.SiteSet) *network {
-	net := r.newNetwork(dark)
+// networkAhead is the network as it may be when the dark sites are back. Their links have
+// a backlog of what the groups that have gone ahead will need of them.
+func (c *cluster) networkAhead(st *stage, dark rules.SiteSet) *network {
+	net := c.newNetwork(dark)
 	for _, g := range st.groups {
 		for _, h := range g.deferred {
-			if g.Holders() == 0 {
-				net.links[h.From][h.To].Backlog += h.size
-			}
-		}
-	}
-	for from, links := range net.links {
-		for to := range links {
-			if dark.Has(from) || dark.Has(to) {
-				links[to].Rate /= x.F("DARK", 1)
-			}
+			net.links[h.From][h.To].Backlog += h.size
 		}
 	}
 	return net
 }
 
-// deferred returns the hops of a group's offer that lead to or from the sites that it awaits.
-func (r *Router) deferred(st *stage, g *group) []hop {
-	o, net := g.offer, r.network()
-	hops := o.spell(st, g, net, ^rules.SiteSet(0)).hops
+// deferred returns the hops of an offer that lead to or from the sites that it awaits.
+func (c *cluster) deferred(st *stage, g *group, o *offer) []hop {
+	hops := c.spell(st, g, o, 0).hops
 	if o.Copy >= 0 {
-		hops = append(hops, st.weigh(g, r.delivery(st, g, hops, o.Reducer, o.Copy)))
+		hops = append(hops, st.weigh(g, c.delivery(st, g, hops, o.Reducer, o.Copy)))
 	}
 	return slices.DeleteFunc(hops, func(h hop) bool { return !o.awaited.Has(h.From) && !o.awaited.Has(h.To) })
 }
@@ -160,10 +160,10 @@ func (r *Router) lateShares(st *stage) piece.Cover {
 }
 
 // narrow returns the offer for only the tiles within a cover. They make no part, so no copy.
-func (r *Router) narrow(st *stage, g *group, cover piece.Cover) *offer {
+func (c *cluster) narrow(st *stage, g *group, cover piece.Cover) *offer {
 	o := g.offer
 	tiles := slices.DeleteFunc(slices.Clone(o.tiles), func(t tile) bool { return !cover.Contains(t.cover) })
-	some := &offer{tiles: tiles, group: place.Group{Held: st.heldBySite(g, tiles, len(r.sites))}, Route: o.Route, awaited: o.awaited}
+	some := &offer{tiles: tiles, group: place.Group{Held: c.heldBySite(st, g, tiles)}, Route: o.Route, awaited: o.awaited}
 	some.Copy = -1
 	return some
 }

@@ -1,13 +1,11 @@
 package route
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"braid/internal/job/rules"
 	"braid/internal/place"
-	"braid/internal/x"
 )
 
 // A matching is what package place last proposed for a stage's uncommitted groups.
@@ -15,15 +13,37 @@ import (
 type matching struct {
 	queue   []*group      // that have an offer, in the order to commit them
 	planned matrix        // their bytes
+	work    []int64       // by site: the bytes that they bring its processors
+	delays  [][]float64   // a moving average of the placements'
 	left    time.Duration // until the stage is expected to end
-	prices  [][]float64
-	work    []int64
 	due     time.Duration // when to match again
 	windows int           // taken so far
 	market  *Market       // of the first matching
 }
 
-func (m *matching) clear() { m.queue, m.planned, m.left, m.work = nil, nil, 0, nil }
+func (m *matching) clear() { m.queue, m.planned, m.work, m.left = nil, nil, nil, 0 }
+
+// add counts a placement of some of the groups.
+func (m *matching) add(p place.Placement) {
+	if m.planned == nil {
+		m.planned, m.work = newMatrix(len(p.Load)), make([]int64, len(p.Work))
+	}
+	for from, row := range p.Load {
+		for to, size := range row {
+			m.planned[from][to] += size
+		}
+		m.work[from] += p.Work[from]
+	}
+	m.left = max(m.left, p.Time)
+	if m.delays == nil {
+		m.delays = p.Delays
+	}
+	for from, row := range p.Delays {
+		for to, delay := range row {
+			m.delays[from][to] += (delay - m.delays[from][to]) * newDelays
+		}
+	}
+}
 
 // plannedFor is the bytes that uncommitted groups are to send over a link.
 func (m *matching) plannedFor(from, to int) int64 {
@@ -50,7 +70,7 @@ func (r *Router) match(st *stage) {
 // need a dark site are matched apart from the others, as if it were back.
 func (r *Router) rematch(st *stage) {
 	window, standsFor := st.window()
-	live, dark := r.view.Live(), r.darkShares(st)
+	live, dark := r.view.Live(), r.darkSites(st)
 	var ready, waiting []*group
 	for _, g := range window {
 		if tiles, ok := st.tiles(g, live); ok {
@@ -70,7 +90,7 @@ func (r *Router) rematch(st *stage) {
 
 // propose leaves a group with an offer that lacks only its route.
 func (r *Router) propose(st *stage, g *group, tiles []tile, awaited rules.SiteSet) *group {
-	want := place.Group{Held: st.heldBySite(g, tiles, len(r.sites)), Out: st.sizes.part(g), Was: g.toward}
+	want := place.Group{Held: r.heldBySite(st, g, tiles), Out: st.sizes.part(g), Was: g.toward}
 	if g.offer != nil && g.toward < 0 {
 		want.Was = g.offer.Reducer
 	}
@@ -80,41 +100,8 @@ func (r *Router) propose(st *stage, g *group, tiles []tile, awaited rules.SiteSe
 
 // solve gives routes to some groups' offers, and adds them to the stage's matching.
 func (r *Router) solve(st *stage, groups []*group, standsFor float64, net *network) {
-	problem := r.problem(st, groups, standsFor, net)
-	m, placement := &st.matching, place.Solve(problem)
-	if x.On("LOG") && len(groups) > 1 {
-		red := make([]int, 7)
-		for _, ro := range placement.Routes {
-			if ro.Reducer >= 0 {
-				red[ro.Reducer]++
-			}
-		}
-		var to, ti, bo, bi, ro, ri, po, pi float64
-		for i := range 7 {
-			a, b := problem.Links[1][i], problem.Links[i][1]
-			to += a.Toll * a.Rate
-			ti += b.Toll * b.Rate
-			bo += float64(a.Backlog)
-			bi += float64(b.Backlog)
-			ro += a.Rate
-			ri += b.Rate
-			if placement.Prices != nil {
-				po += placement.Prices[1][i] * a.Rate
-				pi += placement.Prices[i][1] * b.Rate
-			}
-		}
-		println(fmt.Sprintf("M %.1f %-26.26s w%d n=%d MB=%d left=%.1f red=%v toll %.2f %.2f price %.2f %.2f backlog %.1f %.1f q=%v", r.view.Now().Seconds()-3, st.Spec().Title, r.rank.Work, len(groups), st.sizes.total>>20, placement.Time.Seconds(), red, to, ti, po, pi, bo/ro, bi/ri, problem.Sites[1].Queue))
-	}
-	m.work = placement.Work
-	m.planned, m.left = m.planned.plus(placement.Load), max(m.left, placement.Time)
-	if placement.Prices != nil {
-		for i := range m.prices {
-			for j, was := range m.prices[i] {
-				placement.Prices[i][j] += (was - placement.Prices[i][j]) * x.F("SMOOTH", 0.8)
-			}
-		}
-		m.prices = placement.Prices
-	}
+	m, placement := &st.matching, place.Solve(r.problem(st, groups, standsFor, net))
+	m.add(placement)
 	if m.market == nil && placement.Market != nil && groups[0].offer.awaited == 0 {
 		m.market = newMarket(placement, groups, len(st.groups))
 	}

@@ -9,7 +9,6 @@ import (
 	"braid/internal/order"
 	"braid/internal/piece"
 	"braid/internal/place"
-	"braid/internal/x"
 )
 
 // A cluster is the sites and links as one job can use them.
@@ -24,6 +23,7 @@ type cluster struct {
 	view   *rules.View
 	sites  []piece.Site
 	rank   piece.Rank // which says whose traffic goes before the job's
+	unsent int64      // KiB that it had yet to send, as of its last Load
 	net    *network   // as the present decision sees it, once it has looked
 }
 
@@ -49,7 +49,7 @@ func (c *cluster) newNetwork(awaited rules.SiteSet) *network {
 		b := c.bulletin(from)
 		site := place.Site{Up: c.isLive(from) || awaited.Has(from), Leaving: c.LastResort.Has(from), Barred: c.view.Barred().Has(from)}
 		if c.HasRoom(from) && !c.shunned.Has(from) {
-			site.Compute, site.Queue = float64(max(b.Slots, 1))*slotRate*x.F("SLOT", 1), max(0, b.Queue-usualQueue)
+			site.Compute, site.Queue = float64(max(b.Slots, 1))*spareRate, max(0, b.Queue-usualQueue)
 		}
 		links := make([]place.Link, len(c.sites))
 		for j, to := range c.sites {
@@ -71,14 +71,11 @@ func (c *cluster) newNetwork(awaited rules.SiteSet) *network {
 			if links[to].Rate = cmp.Or(links[to].Rate, guess); !c.canSend(from, to, awaited) {
 				links[to] = place.Link{}
 			}
-			slots := min(n.sites[from].Compute, n.sites[to].Compute) / slotRate / x.F("SLOT", 1)
+			slots := min(n.sites[from].Compute, n.sites[to].Compute) / spareRate
 			links[to].Plain = links[to].Rate >= slots*packRate
 		}
 	}
-	for site := range c.view.Live().All() {
-		c.addBacklog(n, c.bulletin(site).Loads)
-	}
-	c.addTolls(n)
+	c.addOtherJobs(n)
 	return n
 }
 
@@ -131,70 +128,8 @@ func (c *cluster) slots() (slots int) {
 	return slots
 }
 
-// addBacklog counts the jobs that go before this one, and those of about its
-// size: they share the links for most of its life, so they should be placed as
-// one. Far larger jobs only get what it leaves.
-func (c *cluster) addBacklog(n *network, loads []order.Load) {
-	near := c.rank
-	near.Work += int(x.F("NEAR", nearWork))
-	for _, load := range loads {
-		if load.Attempt == c.config.Attempt || load.Rank.Compare(near) > 0 {
-			continue
-		}
-		for a, row := range load.KiB {
-			for b, kib := range row {
-				if i, j := c.view.Number(load.Sites[a]), c.view.Number(load.Sites[b]); kib > 0 && i >= 0 && j >= 0 {
-					if i == j {
-						n.sites[i].Backlog += kib << 10
-						continue
-					}
-					n.links[i][j].Backlog += kib << 10
-				}
-			}
-		}
-	}
-}
-
-func (c *cluster) addTolls(n *network) {
-	var last order.Load
-	for site := range c.view.Live().All() {
-		for _, load := range c.bulletin(site).Loads {
-			if load.Prices != nil && (last.Prices == nil || cmp.Or(cmp.Compare(load.Rank.Work, last.Rank.Work), cmp.Compare(load.Left, last.Left)) > 0) {
-				last = load
-			}
-		}
-	}
-	if last.Attempt == c.config.Attempt || last.Rank.Work < c.rank.Work {
-		return
-	}
-	for a, row := range last.Prices {
-		for b, price := range row {
-			if i, j := c.view.Number(last.Sites[a]), c.view.Number(last.Sites[b]); i >= 0 && j >= 0 {
-				if i == j {
-					n.sites[i].Toll = price * x.F("BETA", 0) * x.F("CTOLL", 0)
-					continue
-				}
-				n.links[i][j].Toll = price * x.F("BETA", 0)
-			}
-		}
-	}
-}
-
 // A matrix has bytes by sender, then receiver.
 type matrix [][]int64
-
-// plus adds another matrix to this one, which may be nil, and returns the sum.
-func (m matrix) plus(other matrix) matrix {
-	if m == nil {
-		return other
-	}
-	for from, row := range other {
-		for to, size := range row {
-			m[from][to] += size
-		}
-	}
-	return m
-}
 
 func newMatrix(n int) matrix {
 	m := make(matrix, n)

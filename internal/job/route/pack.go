@@ -7,8 +7,8 @@ import (
 )
 
 // packs reports whether a hop of the job's output is worth packing.
-func (r *Router) packs(st *stage, h hop) bool {
-	return st.IsOutput() && !r.config.Unpacked && h.size > packAbove && !r.network().links[h.From][h.To].Plain
+func (c *cluster) packs(st *stage, h hop) bool {
+	return st.IsOutput() && !c.config.Unpacked && h.size > packAbove && !c.network().links[h.From][h.To].Plain
 }
 
 // rebate is how much of a piece that the second site has need not cross again in the
@@ -21,9 +21,9 @@ func (st *stage) rebate() float64 {
 }
 
 // delivery is the hop of a group's part from one site to another, once its pieces have made these hops.
-func (r *Router) delivery(st *stage, g *group, hops []hop, from, to int) hop {
-	h := r.network().hop(from, to, 0, st.sizes.part(g))
-	if h.Packed = r.packs(st, h); h.Packed {
+func (c *cluster) delivery(st *stage, g *group, hops []hop, from, to int) hop {
+	h := c.network().hop(from, to, 0, st.sizes.part(g))
+	if h.Packed = c.packs(st, h); h.Packed {
 		h.Bases = st.basesOf(g, hops, from, to)
 	}
 	return h

@@ -7,13 +7,10 @@ import (
 
 	"braid/internal/job/atlas"
 	"braid/internal/job/rules"
-	"braid/internal/order"
 	"braid/internal/piece"
-	"braid/internal/x"
 )
 
-// This file is the job among others. Its rank orders its tasks and parcels at every
-// site, and drivers tell each other their loads so as not to choose the same links.
+// This file is the job among others. Its rank orders its tasks and parcels at every site.
 
 // A capacity is how fast the whole cluster works.
 type capacity struct {
@@ -65,34 +62,11 @@ func (r *Router) Rerank(base piece.Rank) piece.Rank {
 			bytes += float64(sh.Bytes / int64(max(sh.Mapped, 1)) * int64(sh.Batches))
 			slotSeconds += cmp.Or(sh.Took, usualBatch).Seconds() * float64(sh.Batches-sh.Mapped)
 		}
-		if x.On("GUESS") && !slices.ContainsFunc(st.Shares(), func(sh rules.Share) bool { return sh.Mapped > 0 }) {
-			bytes += float64(st.Spec().Bytes)
-		} else if !slices.ContainsFunc(st.Shares(), func(sh rules.Share) bool { return sh.Batches > 0 }) {
+		if !slices.ContainsFunc(st.Shares(), func(sh rules.Share) bool { return sh.Batches > 0 }) {
 			guessed += float64(st.Spec().Bytes)
 		}
 	}
 	seconds := leastWork + bytes/cluster.exchange + slotSeconds/cluster.slots + min(guessed/cluster.exchange, mostGuessed)
 	r.rank.Work = piece.WorkOf(seconds) - bits.Len64(uint64((r.view.Now()-r.began)/ageStep))
 	return r.rank
-}
-
-// Load returns the traffic that the attempt still plans, if it is enough for
-// other drivers to reckon with.
-func (r *Router) Load() (order.Load, bool) {
-	load := order.Load{Attempt: r.config.Attempt, Rank: r.rank, Sites: r.sites, KiB: r.Report().Unsent()}
-	for _, st := range r.stages {
-		for s, w := range st.matching.work {
-			load.KiB[s][s] += w * int64(x.F("WORK", 0))
-		}
-		if m := st.matching; m.left > load.Left {
-			load.Left, load.Prices = m.left, m.prices
-		}
-	}
-	var total int64
-	for _, row := range load.KiB {
-		for to, size := range row {
-			row[to], total = size>>10, total+size
-		}
-	}
-	return load, total > leastLoad
 }

@@ -12,6 +12,7 @@
 //	review.go   take back the groups that a link or a site would make late
 //	spread.go   send each group's part to the sites that need it
 //	rank.go     the job among other jobs
+//	market.go   what it tells other jobs of its load, and what it pays for theirs
 //	report.go   what other packages may ask of a Router
 //	tuning.go   every constant, with its unit and its source
 package route

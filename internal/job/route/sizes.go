@@ -7,7 +7,6 @@ import (
 	"braid/internal/piece"
 	"braid/internal/place"
 	"braid/internal/sample"
-	"braid/internal/x"
 )
 
 // sizes estimates a stage's pieces and parts from its sample, and corrects
@@ -39,7 +38,7 @@ func newSizes(overlaps []sample.Overlap, spec *piece.Stage) sizes {
 	if IsRollup(spec) {
 		yield = max(yield, 1)
 	}
-	s := sizes{parts: guessed(yield), packed: guessed(x.F("PACK", packedShare))}
+	s := sizes{parts: guessed(yield), packed: guessed(packedShare)}
 	s.revise(overlaps, nil, nil)
 	return s
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"braid/internal/job/rules"
-	"braid/internal/x"
 )
 
 // wanted says where later stages need a group's part.
@@ -66,7 +65,7 @@ func (r *Router) soonestHop(st *stage, g *group, reached rules.SiteSet, arrival 
 				continue
 			}
 			h := st.weigh(g, r.delivery(st, g, g.owes, from, to))
-			at := arrival[from] + link.Delay.Seconds() + float64(link.Backlog+r.owed[from][to]+h.size)/link.Rate + link.Toll*float64(h.size)*x.F("CT", 0)
+			at := arrival[from] + link.Delay.Seconds() + float64(link.Backlog+r.owed[from][to]+h.size)/link.Rate
 			if st.IsOutput() && net.sites[to].Leaving {
 				at += lastResort
 			}

@@ -7,7 +7,6 @@ import (
 	"braid/internal/job/rules"
 	"braid/internal/piece"
 	"braid/internal/place"
-	"braid/internal/x"
 )
 
 // A hop is one file over one link, with what it was expected to cost.
@@ -88,11 +87,11 @@ func tilesAt(tiles []tile, site int) []tile {
 
 // toSend is the bytes that some tiles at one site would leave it as, and whether they are merged for that.
 // Package place sees one amount for each site, so it cannot tell that those have keys in common.
-func (st *stage) toSend(g *group, tiles []tile) (size int64, merge bool) {
+func (c *cluster) toSend(st *stage, g *group, tiles []tile) (size int64, merge bool) {
 	for _, t := range tiles {
 		size += t.size
 	}
-	if len(tiles) > 1 && x.On("MERGE") {
+	if len(tiles) > 1 && c.config.Rule == place.Priced && !c.config.Without.Merging {
 		if merged := st.sizes.merged(g, coverOf(tiles)); float64(merged) < place.WorthMerging*float64(size) {
 			return merged, true
 		}
@@ -100,12 +99,12 @@ func (st *stage) toSend(g *group, tiles []tile) (size int64, merge bool) {
 	return size, false
 }
 
-// heldBySite is what each of so many sites would send of the tiles.
-func (st *stage) heldBySite(g *group, tiles []tile, sites int) []int64 {
-	held := make([]int64, sites)
+// heldBySite is what each site would send of the tiles.
+func (c *cluster) heldBySite(st *stage, g *group, tiles []tile) []int64 {
+	held := make([]int64, len(c.sites))
 	for _, t := range tiles {
 		if held[t.site] > 0 {
-			held[t.site], _ = st.toSend(g, tilesAt(tiles, t.site))
+			held[t.site], _ = c.toSend(st, g, tilesAt(tiles, t.site))
 		} else {
 			held[t.site] = t.size
 		}
@@ -113,18 +112,19 @@ func (st *stage) heldBySite(g *group, tiles []tile, sites int) []int64 {
 	return held
 }
 
-// spell follows an offer's tree from its leaves to the reducer. Pieces stop short of any site that is not open.
-func (o *offer) spell(st *stage, g *group, net *network, open rules.SiteSet) (spelt route) {
+// spell follows an offer's tree from its leaves to the reducer. Pieces come to rest before any site that is closed.
+func (c *cluster) spell(st *stage, g *group, o *offer, closed rules.SiteSet) route {
+	spelt, net := route{cover: coverOf(o.tiles)}, c.network()
 	var gather func(site int) []tile
 	gather = func(site int) []tile {
 		carried := tilesAt(o.tiles, site)
-		_, merge := st.toSend(g, carried)
+		_, merge := c.toSend(st, g, carried)
 		for from, to := range o.Next {
 			if to != site {
 				continue
 			}
 			for _, t := range gather(from) {
-				if !open.Has(site) {
+				if closed.Has(site) {
 					spelt.ends = append(spelt.ends, t)
 					continue
 				}
@@ -132,7 +132,7 @@ func (o *offer) spell(st *stage, g *group, net *network, open rules.SiteSet) (sp
 				carried = append(carried, tile{site, t.cover, t.size})
 			}
 		}
-		if !open.Has(site) {
+		if closed.Has(site) {
 			return nil
 		}
 		if len(carried) < 2 || !merge && !rules.SiteSet(o.Merge).Has(site) {

@@ -72,6 +72,9 @@ const (
 	// slotRate is the bytes of pieces that one task slot reduces in a second. Source: placement.md,
 	// where real reduces ran at 7 to 27 MB/s.
 	slotRate = 12 << 20
+	// spareRate is what a placement counts on from a slot. Each task has a fixed cost as well, and
+	// a site's cores also fetch, hash and carry what it is given. Source: one-market.md.
+	spareRate = slotRate / 2
 	// guessedRate is the bytes a second of every link, until one has been measured. Source: by hand;
 	// it is a quarter of the slowest link in the brief.
 	guessedRate = 10e6 / 8
@@ -102,8 +105,11 @@ const (
 	mostGuessed = 0.5
 	// A job counts as half as large each time that its age doubles, from ageStep on.
 	ageStep = 2 * time.Minute
-	// nearWork is the steps of piece.WorkOf, each a doubling, within which a larger job's traffic is reckoned with.
-	nearWork = 3
-	// leastLoad is the unsent bytes above which other drivers are told of a job's traffic.
+	// nightWorth is how many of its own seconds a job gives to save the largest job one. Values from 4 to 16 did alike.
+	// Source: one-market.md.
+	nightWorth = 8
+	// newDelays is the weight of each matching in the delays that a job posts. One matching's swing with every rate.
+	newDelays = 0.2
+	// leastLoad is the bytes, for links and processors together, above which other drivers are told of a job's load.
 	leastLoad = 4 << 20
 )

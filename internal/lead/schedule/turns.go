@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"braid/internal/piece"
-	"braid/internal/x"
 )
 
 // This file says who is offered slots, in what order. It follows shares.go, and then rank.
@@ -151,23 +150,6 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	}
 	large := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.wantsLinks() || a.isStalled() })
 	slices.SortStableFunc(large, func(a, b *job) int { return b.Rank().Work - a.Rank().Work })
-	if x.On("LAID") {
-		var queued int
-		for _, a := range peers {
-			queued += a.Sends().Len()
-		}
-		laid := func(a *job) int {
-			for st := range a.Stages().All() {
-				if _, few, ok := st.Exchange(); ok && !few && !st.IsResting() {
-					return 0
-				}
-			}
-			return 1
-		}
-		if float64(queued) < x.F("LAID", 0) {
-			slices.SortStableFunc(large, func(a, b *job) int { return laid(a) - laid(b) })
-		}
-	}
 	for _, a := range large {
 		turns = append(turns, turn{job: a, quota: &p.forLinks})
 	}
