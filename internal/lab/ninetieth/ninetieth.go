@@ -200,6 +200,7 @@ func (r *run) measure(ctx context.Context, night int, into *Night) error {
 	}
 	cluster.Sleep(ctx, r.Watch) // for what the night has left to do
 	r.profile(ctx, lead, "heap", fmt.Sprint("heap-idle-night-", night))
+	r.profile(ctx, lead, fmt.Sprintf("allocs?seconds=%.0f", r.Watch.Seconds()), fmt.Sprint("allocs-idle-night-", night))
 	r.profiling.Wait()
 	if into.IdleWork, err = r.allocated(ctx, lead, func() (err error) {
 		into.Idle, err = r.idle(ctx)
