@@ -192,8 +192,6 @@ func (p *Pool) take(background bool) (*child, error) {
 	}
 	if c.background = background; background {
 		proctree.Yield(c.cmd.Process.Pid)
-	} else if p.caller != nil { // the slots' children give way to the node and its planners
-		proctree.Nice(c.cmd.Process.Pid, 10)
 	}
 	p.children.Go(c.reap)
 	return c, nil

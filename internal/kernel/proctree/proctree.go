@@ -44,10 +44,8 @@ func KillChildren(pid int) {
 
 // Yield gives a process the lowest CPU priority, for good: only root could raise it again.
 // Threads and processes that it starts later inherit that.
-func Yield(pid int) { Nice(pid, 19) }
-
-// Nice is Yield to any lower priority.
-func Nice(pid, nicest int) {
+func Yield(pid int) {
+	const nicest = 19
 	// Linux keeps a priority for each thread. One may be born during a pass, of a thread that
 	// the pass has not reached yet, so the last pass is one that finds nothing new.
 	done := map[string]bool{}
