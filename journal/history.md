@@ -107,5 +107,39 @@ other tests during both measurements, so the times are rough. The other two colu
 
 `bench/run outage --seed 71601 --scale 0.25 --speed 0.5 --earlier-nights 1` at `88c52ed` copied none of 200 earlier outputs in the full half hour.
 
-**Still to do.** The lead's memory has not been profiled. It was 879 MB with 20 nights of 200 jobs, so it follows the job over all nights that runs just before, or the history. The first round of jobs is always
-the slowest. `--nodes 400` filled a machine of 32 GiB before it had measured anything, so a take-over of 400 nodes is known only from [the lead's own benchmark](stored-files.md).
+## The targets that this run missed
+
+These are single runs on a machine whose load average was 100 to 370. `--profiles DIR` saves the lead's profiles.
+
+**The lead's memory followed the job over all nights, not the night.** With 200 jobs submitted its live heap was 370 MB, and at rest 114 MB. Just after the job over all nights it was 609 MB, and the resident size stays at its peak. That job has 722,000 batches,
+and the lead made a record of a wanted task for each. It now lists 32,768 of a stage's maps at a time (`41fc91e`), which took a batch from 1,077 bytes to 371 in `TestAJobOverAllNightsHasNoRecordForEachOfItsTasks`.
+
+| `braid lab ninetieth --jobs 4 --watch 15s --outage 0 --other-nodes 2`, and | The lead's memory | A new lead, to a first task done | A job over all nights |
+|---|---|---|---|
+| `--nodes 6 --files 120000`, before; 200 jobs at once; four cores | 1,656 MB | 2.7 s, no copy | 14 s |
+| `--nodes 400 --sites 2 --unshaped --files 100000 --tonight 20`, after; all cores | 942 MB | **2.4 s, no copy** | 8.4 s |
+
+The second took 12 minutes and at most 38 GB. The rows differ in more than the change, and the full form has not been run since.
+
+**Twenty jobs in 2 s is still missed in the first round, and the cause is not proven.** The lead used 0.4 and 0.8 CPU seconds in the first 5 s of that round, on the first night and the last. The time goes to calls of the planner, seven or eight for each job at the largest site.
+Alone, such a call takes 1 to 24 ms and a planner starts in 55 ms. In a first round the calls' medians were up to 222 ms. All sites then start their planners and their tasks' processes, and in the lab they share their cores.
+
+| Tried | Result |
+|---|---|
+| Run the slots' processes at nice 10, so that planners go first | First rounds of 3.5 and 3.9 s, against 3.0 and 4.1 s (`--unshaped --nights 2 --nodes 6 --other-nodes 2 --jobs 1 --tonight 1 --files 6000 --watch 16s`). Taken out |
+| Keep planners warm for minutes | Not built. It would help this benchmark, whose pause is a minute, and save a true night 55 ms |
+
+The ratio of the last night to the first was 0.84 and 1.57 in the two runs above, so on a shared machine it is mostly noise. What the lead allocates for a round is steadier, and is 1.25 times the first night's in both.
+
+**The wiped voter's 156 s did not come again:** a run of the same shape took 17 s. A member that is catching up now logs its applied index and the bytes of its snapshot every 10 s, so a next time will show where it stands.
+
+## What is left
+
+- A load into a table without partitions reads the lists of source files of all its site's loads, and a listing of an attached table reads all of that table's lists. Both grow with the table.
+- A forgotten job leaves one key for good, 200 a night. That is meant: its request id must stay used, and its files must be known to be dead.
+
+## Expiry and crossing commits under faults
+
+`braid lab chaos` now has three sites write each day of a table at the same moment, all offering one equal file, while old days expire under jobs (`chaos/diary.go`). Its first run, seed 7201, found a bug.
+A job waited for a load that was open when it was submitted, and that load's day then expired, with the seal that would have ended the wait. The job would have waited for six hours, and failed. `e7cca49` mends that.
+The same seed then passed, with 18 loads that lost their race.

@@ -41,12 +41,23 @@ Then `braid lab ninetieth --sites 2 --nodes 6 --other-nodes 2 --unshaped --files
 The member's gain is within the noise of this second comparison. Ageing the cluster took 191 s before and 221 s after (206 s in a run that was cut short);
 the machine's load differed between them, and we did not find out whether that is the whole reason.
 
+## A second attempt
+
+The keeper's duties now share one timer and one read of the policy, and look for open loads only after a load's record has changed (`0bd6c05`). On a new cluster of seven sites of three nodes, by `schedstat` over 12 s:
+
+| | A plain node | A lead | A member: node and etcd |
+|---|---|---|---|
+| As it is now | 0.5 to 0.6% | 1.2 to 1.4% | 2.5 to 3.1% |
+| With `GOMAXPROCS=1` everywhere, as a bound on what quieting Go's scheduler could give | 0.4 to 0.5% | 1.1 to 1.2% | 2.0 to 2.6% |
+
+The second meets no more targets, so it was not built. **The lead of 400 real nodes idled at 15 to 22%** on a crowded machine, no more on the ninetieth night than on the first. It was not profiled. It has two streams
+to each node, each with two heartbeats a second both ways. That is 0.05% of a core for each node, and the plain nodes there used 0.6 to 1.1%.
+
 ## What remains, and why
 
 - Raft's heartbeat, every 300 ms, passes through two proxies and so wakes four processes each way. It sets the election time, so it stays.
 - The mark that tells an old disk is synced twice a second. That interval is part of a safety argument.
 - Etcd has two timers of 100 ms, for its backend and its watches, and the long poll adds a third. Only the backend's can be configured.
-- The keeper's eight duties each read the ledger every 3 s. With the gRPC client, that is about an eighth of what is left at a lead. They delete data, so making them wait for events needs more care than a change of pace.
 - Over half of what is left is still `sysmon` and the scheduler, which only fewer wake-ups reduce.
 
-A site has one lead and, in a cluster of five sites or more, one member, so the miss costs a site about a twentieth of a core.
+A site has one lead and, in a cluster of five sites or more, one member, so the miss costs a small site about a twentieth of a core, and one of 400 nodes a quarter.

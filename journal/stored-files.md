@@ -50,6 +50,8 @@ At a site of 400 some node is always away. When another comes back with an empty
 lead has a list of neither. It goes by time. Each absence causes a walk, and the files that this walk newly finds short are put down to that node. A
 file that is found short later cannot be its. Two events within one walk cannot be told apart, and then files that still have two copies wait out the grace.
 
+A new lead goes on with the grace of a node that it already knew to be away, or a site whose lead kept changing would never repair.
+
 An output has two copies at a site, so one absent node makes its parts urgent. That follows the rule that a last copy is repaired at once. It does mean that
 killing a lead copies that node's parts until it returns: 488 files in a small run of `braid lab ninetieth`. Three copies of outputs, or trust in the other
 site, would avoid that, at the cost of disk or of a copy over a slow link.
