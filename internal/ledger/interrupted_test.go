@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"braid/internal/ledger"
+	"braid/internal/piece"
 )
 
 func TestAnInterruptedLoadKeepsItsSplitsForAWhileAndCannotBeCommitted(t *testing.T) {
@@ -45,4 +46,23 @@ func TestALoadWhoseRerunCameFirstLeavesNoWarningAndNoSplits(t *testing.T) {
 	ok(0, f.InterruptLoad(f.ctx, killed.ID))
 	f.same(len(ok(f.Table(f.ctx, "t")).OpenSetbacks()), 0)
 	f.same(ok(f.Fate(f.ctx, killed.ID)).Life, ledger.Dead)
+}
+
+// A load that is refused at its beginning for that reason leaves no setback, so one that learns of it later must not either.
+func TestALoadThatLostARaceForItsFilesDoesNotStopTheSeal(t *testing.T) {
+	f := setUp(t)
+	const day = "day=2027-01-04"
+	seal := func(site piece.Site) error { return f.Seal(f.ctx, "t", ledger.Seal{Site: site, Partition: day}) }
+	offers := map[piece.Site][]ledger.Source{"b": {at(2, day, "x")}, "c": {at(3, day, "x"), at(4, day, "y")}}
+	var open []ledger.Loading
+	for site, sources := range offers {
+		open = append(open, ok(f.offer(site, plainly, sources...)))
+	}
+	f.add("a", plainly, at(1, day, "x"))
+	for _, load := range open {
+		ok(0, f.AbandonLoad(f.ctx, load.ID))
+		f.is(errOf(f.offer(load.Site, plainly, offers[load.Site]...)), ledger.ErrInvalid)
+	}
+	f.is(seal("b"), nil)
+	f.is(seal("c"), ledger.ErrInvalid) // the table still lacks one of its files
 }

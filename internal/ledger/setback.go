@@ -55,7 +55,12 @@ func (c Command) isRepeatedBy(later Command) bool {
 }
 
 // noteRefusal records a setback for the partitions in which a refused load had files that the table lacks.
+// If the table has them all, an earlier try that lost a race for them has left nothing undone.
 func (l *Ledger) noteRefusal(ctx context.Context, table string, c *comparison) {
+	if !slices.ContainsFunc(c.Sources, func(s Source) bool { return c.byContent[s.content()] == nil }) {
+		_ = l.Settle(ctx, table, c.site, Command{c.Roots, namesOf(c.Sources)}, time.Now()) // the refusal is the error to tell
+		return
+	}
 	lacking := slices.DeleteFunc(slices.Clone(c.Sources), func(s Source) bool {
 		_, dated := period.Parse(s.Partition)
 		return !dated || s.Fingerprint.Empty || c.byContent[s.content()] != nil || c.tombstones[tombstoneID(s)] != nil
@@ -109,13 +114,13 @@ func (h head) withSetback(site piece.Site, s Setback) head {
 	return h
 }
 
-// OpenSetbacks gives each site's setback, with only the partitions that it has not made good since. Dropped rows are made good by
-// any load. A failed load is by a seal, or by a repeat: the next hour's files say nothing of those that failed.
+// OpenSetbacks gives each site's setback, with only the partitions that it has not made good since, and that have not expired. Dropped
+// rows are made good by any load. A failed load is by a seal, or by a repeat: the next hour's files say nothing of those that failed.
 func (t Table) OpenSetbacks() map[piece.Site]Setback {
 	open := map[piece.Site]Setback{}
 	for site, setback := range t.setbacks {
 		setback.Partitions = slices.DeleteFunc(slices.Clone(setback.Partitions), func(partition string) bool {
-			return !setback.Dropped && t.SealedAt(site)(partition) || slices.ContainsFunc(t.Loads, func(l Load) bool {
+			return t.Retention.HasExpired(partition) || !setback.Dropped && t.SealedAt(site)(partition) || slices.ContainsFunc(t.Loads, func(l Load) bool {
 				return l.Site == site && l.Committed.After(setback.At) && l.has(partition) && setback.isRepeatedBy(l.Command)
 			})
 		})

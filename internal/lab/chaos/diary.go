@@ -66,16 +66,23 @@ func (r *run) writeDay(ctx context.Context, day int64) error {
 	var sites errgroup.Group
 	for i, site := range r.holders[:diarists] {
 		sites.Go(func() error {
-			var loads errgroup.Group
-			for _, page := range []int{i, commonPage} {
-				loads.Go(func() error {
-					return r.writePage(ctx, site.Name, filepath.Join(dir, fmt.Sprint(site.Name, page)), day, page)
-				})
+			// A try that a fault cut short may be given up only after the next has ended. The seal then asks for the loads again.
+			for again := true; again; {
+				var loads errgroup.Group
+				for _, page := range []int{i, commonPage} {
+					loads.Go(func() error {
+						return r.writePage(ctx, site.Name, filepath.Join(dir, fmt.Sprint(site.Name, page)), day, page)
+					})
+				}
+				again = false
+				if err := errors.Join(loads.Wait(), r.insist(ctx, site.Name, func(err error) bool {
+					again = strings.Contains(err.Error(), "load them first")
+					return again
+				}, "seal", "diary", "day="+dateOf(day))); err != nil {
+					return err
+				}
 			}
-			if err := loads.Wait(); err != nil {
-				return err
-			}
-			return r.insist(ctx, site.Name, func(error) bool { return false }, "seal", "diary", "day="+dateOf(day))
+			return nil
 		})
 	}
 	err := sites.Wait()
