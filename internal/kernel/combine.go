@@ -34,7 +34,7 @@ func (e *engine) combineSide(t *Task, side int, runs [][]lane.Extent, files []*l
 	}
 	out := &pieceWriter{side: side, files: files, bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
 	sorted := e.newSorter(t, f)
-	defer sorted.close()
+	defer sorted.removeSpills()
 	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil
 	if f.merges {
 		err = sorted.merge(runs, out.add)

@@ -15,7 +15,7 @@ func (e *engine) mapSide(t *Task) (Result, error) {
 	}
 	f.folds = nil // the SQL has grouped its rows, and the file must hold just those that the fingerprint sums up
 	sorted, counts, sample := e.newSorter(t, f), counted(side.Columns, f.types), newSampler(t.Side, f)
-	defer sorted.close()
+	defer sorted.removeSpills()
 	var sum uint64
 	if side.Scan != nil || len(t.Inputs) > 0 {
 		err = e.mapRows(t, side, f, func(b *lane.Block) error {

@@ -12,63 +12,62 @@ import (
 type sorter struct {
 	merger
 	unsorted *lane.Block
-	// rows has the short runs, one after another.
-	rows     *lane.Block
-	runs     []*run
-	runBytes int // the most of rows
-	spilled  [][]lane.Extent
+	runs     []*lane.Block
+	// size is the bytes of those runs, and runBytes the most.
+	size, runBytes int
+	spilled        [][]lane.Extent
 }
 
-// newSorter's caller must call close.
+// newSorter's caller must call removeSpills.
 func (e *engine) newSorter(t *Task, f form) *sorter {
 	return &sorter{merger: e.newMerger(t, f), unsorted: f.newKeyedBlock(), runBytes: runBytes(e.memory)}
-}
-
-func (s *sorter) close() {
-	if s.removeSpills(); s.rows != nil {
-		s.rows.Recycle()
-	}
 }
 
 func (s *sorter) add(b *lane.Block) error {
 	if s.unsorted.Append(b, 0, b.Rows); s.unsorted.Rows < windowRows && s.unsorted.Size() < windowBytes {
 		return nil
 	}
-	if s.endRun(); s.rows.Size() < s.runBytes {
+	if s.endRun(); s.size < s.runBytes {
 		return nil
 	}
-	return s.spillRows()
+	return s.spillRuns()
 }
 
 func (s *sorter) endRun() {
-	if s.rows == nil {
-		s.rows = lane.NewRecycledBlock(s.unsorted.Kinds())
-	}
-	start := s.rows.Rows
-	s.rows.Gather(s.unsorted, s.order.Sort(s.unsorted).Order)
-	s.runs = append(s.runs, &run{block: &lane.Block{Rows: s.rows.Rows, Lanes: s.rows.Lanes}, row: start})
+	run := lane.NewRecycledBlock(s.unsorted.Kinds())
+	run.Gather(s.unsorted, s.order.Sort(s.unsorted).Order)
+	s.runs, s.size = append(s.runs, run), s.size+run.Size()
 	s.unsorted.Reset()
 }
 
-func (s *sorter) spillRows() error {
-	run, err := s.spill(func(each func(lane.Sorted) error) error { return s.sweep(s.runs, each) })
-	s.spilled, s.runs = append(s.spilled, run), nil
-	s.rows.Reset()
+// drain merges the runs that are in memory.
+func (s *sorter) drain(each func(lane.Sorted) error) error {
+	runs := make([]*run, len(s.runs))
+	for i, b := range s.runs {
+		runs[i] = &run{block: b}
+		defer b.Recycle()
+	}
+	s.runs, s.size = nil, 0
+	return s.sweep(runs, each)
+}
+
+func (s *sorter) spillRuns() error {
+	run, err := s.spill(s.drain)
+	s.spilled = append(s.spilled, run)
 	return err
 }
 
 // finish gives all rows in order, some at a time.
 func (s *sorter) finish(each func(lane.Sorted) error) error {
-	if s.rows == nil {
+	if s.runs == nil && s.spilled == nil {
 		return each(s.order.Sort(s.unsorted))
 	}
 	if s.endRun(); s.spilled == nil {
-		return s.sweep(s.runs, each)
+		return s.drain(each)
 	}
-	if err := s.spillRows(); err != nil {
+	if err := s.spillRuns(); err != nil {
 		return err
 	}
-	s.rows.Recycle()
 	return s.merge(s.spilled, each)
 }
 

@@ -96,8 +96,8 @@ func NewBlock(kinds []Kind) *Block {
 	return b
 }
 
-// recycled has the memory of large blocks, by the kind of lane. Growing one afresh for each task would
-// copy it over and over, and take its pages from the system again.
+// recycled has the memory of blocks, by the kind of lane. A task that sorts holds many, and new
+// ones would have to be cleared, and their pages often taken from the system again.
 var recycled [Flag]sync.Pool
 
 // NewRecycledBlock is NewBlock with memory that Recycle has given up, if the collector has not taken it.

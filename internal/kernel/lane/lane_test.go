@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -208,4 +209,27 @@ func FuzzReadIndex(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestSortIsStableAndMarksExactlyTheEqualKeys(t *testing.T) {
+	var sorter Sorter
+	for seed := range uint64(60) {
+		r := rand.New(rand.NewPCG(seed, 0))
+		// Keys share beginnings of any length, and recur.
+		words := make([]string, 1+r.IntN(1<<r.IntN(12)))
+		for i := 1; i < len(words); i++ {
+			stem := words[r.IntN(i)]
+			words[i] = stem[:r.IntN(len(stem)+1)] + strings.Repeat(string(rune(r.IntN(1<<r.IntN(8)))%128), r.IntN(30))
+		}
+		b := makeBlock(r, 1+r.IntN(1<<r.IntN(15)), column{kind: Bytes, draw: func(r *rand.Rand, _ int, _ int64) any { return words[r.IntN(len(words))] }})
+		b.Lanes = []Lane{{Kind: Flag}, b.Lanes[0], {Kind: Bytes}}
+		b.Lanes[2].SetKeys(b, Key{{Field: Field{Lanes: 2, Form: Text}}})
+		rows := sorter.Sort(b)
+		for i := 1; i < b.Rows; i++ {
+			before, row := int(rows.Order[i-1]), int(rows.Order[i])
+			if order := bytes.Compare(b.Lanes[1].At(before), b.Lanes[1].At(row)); order > 0 || rows.Tied[i] != (order == 0) || order == 0 && before >= row {
+				t.Fatalf("seed %d: row %d, %q, follows row %d, %q; tied: %t", seed, row, b.Lanes[1].At(row), before, b.Lanes[1].At(before), rows.Tied[i])
+			}
+		}
+	}
 }

@@ -65,7 +65,7 @@ func (s *Sorter) Sort(b *Block) Sorted {
 			s.ties = append(s.ties, l)
 		}
 	}
-	s.byKey(s.items, s.keys.commonPrefix())
+	s.byKey(s.items, s.shared(s.items, 0))
 	order, tied := resize(&s.order, b.Rows), resize(&s.tied, b.Rows)
 	for i, it := range s.items {
 		order[i], tied[i] = it.row, it.tied
@@ -73,13 +73,16 @@ func (s *Sorter) Sort(b *Block) Sorted {
 	return Sorted{b, order, tied}
 }
 
-func (l *Lane) commonPrefix() int {
-	if len(l.Ends) == 0 {
-		return 0
-	}
-	common := l.At(0)
-	for row := 1; row < len(l.Ends) && len(common) > 0; row++ {
-		common = common[:sharedPrefix(common, l.At(row))]
+// shared counts the bytes from an offset on in which all the keys agree.
+func (s *Sorter) shared(items []item, offset int) int {
+	var common []byte
+	for i, it := range items {
+		key := s.keys.At(int(it.row))
+		if key = key[min(offset, len(key)):]; i == 0 {
+			common = key
+		} else if common = common[:sharedPrefix(common, key)]; len(common) == 0 {
+			break
+		}
 	}
 	return len(common)
 }
@@ -110,6 +113,7 @@ func (s *Sorter) byKey(items []item, offset int) {
 		}
 		more := longest-1 > offset+8
 		if differing == 0 && more {
+			offset += s.shared(items, offset+8) // a long key that recurs would take many passes
 			continue
 		}
 		s.byWord(items)
