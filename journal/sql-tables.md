@@ -74,5 +74,5 @@ My wrong guesses, all found by asking DuckDB:
 ## What is left
 
 - A created table has no statistics, so a filter skips none of it, and the planner guesses its columns' values. There are no incremental models.
-- A job that reads a created table waits if the site that it chose for a part goes dark, though a second site has that part. That is so for every output, but a dbt night is made of such jobs.
+- (Since mended for jobs that read only outputs, in `driver/reread.go`.) A job that reads a created table waits if the site that it chose for a part goes dark, though a second site has that part. That is so for every output, but a dbt night is made of such jobs.
 - A view's columns in the catalog are those of its creation.

@@ -37,9 +37,10 @@ type attempt struct {
 	waiting wait
 
 	// These are set once it is pinned.
-	config *job.Config
-	query  plan.Query
-	small  bool // by its first plan
+	config    *job.Config
+	query     plan.Query
+	small     bool // by its first plan
+	rereading rereading
 
 	// These are set once it is admitted.
 	driver    *job.Driver
@@ -102,6 +103,7 @@ func (a *attempt) prepare(recall bool) {
 	query.Tables = Query(a.record.Spec, tables).Tables
 	a.term.with(func() {
 		a.query, a.config, a.small = query, config, job.LooksSmall(a.term.atlas, first.Stages)
+		a.rereading = rereadingOf(a.record, tables)
 		a.waiting = wait{why: "it is queued behind other jobs", inTurn: true}
 	})
 }
@@ -178,6 +180,7 @@ func (a *attempt) decide() {
 func (a *attempt) check() {
 	a.checkedAt, a.heldUp = a.term.now(), a.driver.Stalled()
 	a.watchDeadline()
+	a.rereadIfDue()
 }
 
 // lateChecks in a row must agree, since the first estimates go by links not yet measured.
