@@ -55,7 +55,13 @@ func (r *Router) Rerank(base piece.Rank) piece.Rank {
 			continue
 		}
 		if done, all := st.Progress(); all > 0 {
-			bytes += float64(st.sizes.total / int64(all) * int64(all-done))
+			left := float64(st.sizes.total / int64(all) * int64(all-done))
+			// Where most keys are at home, little crosses. Ranked by all its bytes, such a stage would
+			// wait on the links behind the largest job, and the stages after it would then lengthen the night.
+			if !st.IsOutput() {
+				left = max(left*st.sizes.away, left/slotRate/cluster.slots*cluster.exchange)
+			}
+			bytes += left
 			continue
 		}
 		for _, sh := range st.Shares() {

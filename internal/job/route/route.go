@@ -165,6 +165,7 @@ func (st *stage) begin(was exchange) {
 	default: // it was taken over from another driver, and sites are about to say what they hold
 		guesses, st.matching.due = slices.Repeat([][]int64{st.evenly(groups)}, groups), st.FedAt()+matchEvery
 	}
+	st.sizes.away = shareAway(guesses)
 	for g := range st.Groups() {
 		st.groups = append(st.groups, newGroup(g, guesses[g.Number()]))
 	}

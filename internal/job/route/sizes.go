@@ -14,10 +14,12 @@ import (
 type sizes struct {
 	overlaps []sample.Overlap
 	total    int64 // of all shares' own pieces, by the sample
-	shrinks  map[piece.Cover]float64
-	pieces   ratio // real bytes to the sample's
-	parts    ratio // a part's bytes to its merged pieces'
-	packed   ratio // a packed part's bytes to those that its bases do not explain
+	// away is the share of those bytes that lie outside their group's largest piece, and so must cross a link.
+	away    float64
+	shrinks map[piece.Cover]float64
+	pieces  ratio // real bytes to the sample's
+	parts   ratio // a part's bytes to its merged pieces'
+	packed  ratio // a packed part's bytes to those that its bases do not explain
 }
 
 // A ratio starts as a guess, which a little evidence outweighs.
@@ -55,6 +57,20 @@ func (s *sizes) revise(overlaps []sample.Overlap, groups []*group, guesses [][]i
 			}
 		}
 	}
+	s.away = shareAway(guesses)
+}
+
+// shareAway works out a stage's away, from each group's bytes by share.
+func shareAway(guesses [][]int64) float64 {
+	var all, largest int64
+	for _, guess := range guesses {
+		var most int64 // a stage with no input has no shares
+		for _, size := range guess {
+			all, most = all+size, max(most, size)
+		}
+		largest += most
+	}
+	return float64(all-largest+1) / float64(all+1)
 }
 
 // apart is the size of these shares' own pieces together: as reported, or else as guessed.
