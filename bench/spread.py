@@ -1,12 +1,15 @@
 #!/usr/bin/env python3
 """The benchmark's night on separate machines. README.md has the steps; you run each on the machines that it names.
 
-  write DIR MACHINES     anywhere: the scenario without its data, and its cluster
-  start DIR HOST WORK    on each machine: start its nodes, with their disks and logs in WORK
-  load DIR HOST          on each machine: generate its share of its site's files, and load them
-  watch DIR HOST WORK    on each machine: do its nodes' faults from --start, and print what it uses
+  write DIR MACHINES        anywhere: the scenario without its data, and its cluster
+  generate DIR HOST WORK    on each machine: write its share of its site's files into WORK/tables
+  start DIR HOST WORK       on each machine: start its nodes, with their disks and logs in WORK
+  load DIR HOST WORK        on each machine: load those files
+  watch DIR HOST WORK       on each machine: do its nodes' faults from --start, and print what it uses
+  tally DIR HOST WORK       on each machine: print what its nodes' logs say of tasks, links and leads
 """
 import argparse
+import http.client
 import itertools
 import json
 import os
@@ -14,18 +17,22 @@ import re
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
-import tempfile
+import sys
 import threading
 import time
 from collections import Counter
+from datetime import datetime
 from pathlib import Path
 
 import yaml
 
 import make
 
-SAMPLE_S = 5
+SAMPLE_S, PROFILE_S = 2, 20
+FAULTS = ("kill", "pause", "wipe")
+SERIES = re.compile(r"^(?:braid_(?=store|task)|process_(?=cpu|resident_memory|start))(\S+) (\S+)$", re.M)
 # One link changes at a time, so that a slow shaper can keep up.
 SWING_GAP_S, SWINGS = 3, 42
 
@@ -36,10 +43,20 @@ def night(recipe):
     return scenario
 
 
-def harden(s, nodes):
-    """Gives the sites their real shares of the nodes, and replaces the events."""
-    for site, (_, lo, hi) in zip(s.sites, make.Scenario(s.seed, 1, 1).spans(nodes)):
-        site["nodes"] = hi - lo
+def steady(s, stretch):
+    """Holds each link at its middle rate, and delays every job and fault by a factor."""
+    nodes = {site["name"]: site["nodes"] for site in s.sites}
+
+    def existing(node):
+        site, number = node.split("/")
+        return f"{site}/{int(number) % nodes[site]}"
+
+    s.jobs = [(*job, round(at * stretch)) for *job, at in s.jobs]
+    s.events = [(round(at * stretch), {**what, fault: existing(what[fault])}) for at, what in s.events for fault in FAULTS if fault in what]
+
+
+def harden(s):
+    """Replaces the events by more and worse ones."""
     s.events, middle = [], dict(s.mbps)
     factor = {pair: s.rng.choice([2, .5]) for pair in middle}
     s.mbps = {pair: middle[pair] * factor[pair] for pair in middle}
@@ -58,7 +75,13 @@ def harden(s, nodes):
 def write(args):
     recipe = {"seed": args.seed, "scale": args.scale, "speed": args.speed}
     scenario = night(recipe)
-    harden(scenario, args.nodes)
+    counts = Counter(line.split()[0] for line in Path(args.machines).read_text().splitlines())
+    for site, (name, lo, hi) in zip(scenario.sites, make.Scenario(args.seed, 1, 1).spans(args.nodes)):
+        site.update(nodes=hi - lo or counts[name], cores=args.slots)
+    if args.steady:
+        steady(scenario, args.steady)
+    else:
+        harden(scenario)
     scenario.files = []
     scenario.write(args.dir)
     (args.dir / "recipe.json").write_text(json.dumps(recipe))
@@ -67,22 +90,30 @@ def write(args):
                        stdout=nodes, check=True)
 
 
-def hosts(root):
-    """Maps each node to its machine."""
-    return {node: address.rpartition(":")[0] for node, address in map(str.split, (root / "nodes.txt").read_text().splitlines())}
+def addresses(root):
+    """Maps each node to its host and port."""
+    return {node: address.rsplit(":", 1) for node, address in map(str.split, (root / "nodes.txt").read_text().splitlines())}
 
 
 def site_of(node):
     return node.split("/")[0]
 
 
+def machines(root):
+    """Maps each machine to its site, in the same order everywhere."""
+    return {host: site_of(node) for node, (host, _) in addresses(root).items()}
+
+
 class Node:
-    def __init__(self, work, name):
-        self.name, self.dir = name, work / name
+    def __init__(self, root, work, name, address):
+        self.name, self.dir, self.address = name, work / name, address
+        profile = yaml.safe_load((root / f"cluster/profiles/{site_of(name)}.yaml").read_text())
+        self.token, self.tls = profile["token"], ssl.create_default_context(cadata=profile["authority"])
 
     def start(self):
         with open(self.dir / "log", "a") as log:
-            process = subprocess.Popen(["braid", "node", "--config", self.dir / "node.yaml"], stdout=log, stderr=log, process_group=0)
+            process = subprocess.Popen(["braid", "node", "--config", self.dir / "node.yaml"], stdout=log, stderr=log, process_group=0,
+                                       env={**os.environ, "BRAID_LOG": "debug,json"})
         (self.dir / "pid").write_text(str(process.pid))
 
     def pid(self):
@@ -98,17 +129,41 @@ class Node:
             shutil.rmtree(self.dir / "data")
         self.start()
 
-    def usage(self):
-        """The node's own process, without its tasks and its voter: seconds of CPU, and megabytes."""
+    def get(self, path, timeout):
+        """Returns a page of the node's, or nothing if the node is down."""
+        connection = http.client.HTTPConnection("braid")
         try:
-            stat = Path(f"/proc/{self.pid()}/stat").read_text().split()
-        except OSError:
-            return None
-        return (int(stat[13]) + int(stat[14])) / os.sysconf("SC_CLK_TCK"), int(stat[23]) * os.sysconf("SC_PAGE_SIZE") >> 20
+            connection.sock = self.tls.wrap_socket(socket.create_connection(self.address, timeout), server_hostname="braid")
+            connection.request("GET", path, headers={"Authorization": f"Bearer {self.token}"})
+            reply = connection.getresponse()
+            return reply.read() if reply.status == 200 else b""
+        except (OSError, http.client.HTTPException):
+            return b""
+        finally:
+            connection.close()
+
+    def metrics(self):
+        return {series: float(value) for series, value in SERIES.findall(self.get("/metrics", 1).decode())}
+
+    def profile(self, at):
+        (self.dir / f"cpu-{at}.pprof").write_bytes(self.get(f"/debug/pprof/profile?seconds={PROFILE_S}", 2 * PROFILE_S))
 
 
 def own_nodes(args):
-    return [Node(args.work, name) for name, host in hosts(args.dir).items() if host == args.host]
+    return [Node(args.dir, args.work, name, address) for name, address in addresses(args.dir).items() if address[0] == args.host]
+
+
+def generate(args):
+    sites = machines(args.dir)
+    peers = [host for host, site in sites.items() if site == sites[args.host]]
+    scenario = night(json.loads((args.dir / "recipe.json").read_text()))
+    *large, routes = scenario.files
+    files = [file for file in large if file[0].startswith(f"data/{sites[args.host]}/")][peers.index(args.host)::len(peers)]
+    # The oracle needs the routes at every machine.
+    files = [("tables/" + path.split("/", 2)[2], select) for path, select in [*files, routes]]
+    if len({Path(path).parent for path, _ in files}) < len({Path(path).parent.name for path, _ in scenario.files}):
+        raise SystemExit(f"{args.host} would lack a table: raise the scale, or give its site fewer machines")
+    scenario.write_files(args.work, files)
 
 
 def start(args):
@@ -118,15 +173,12 @@ def start(args):
 
 
 def load(args):
-    placed = hosts(args.dir)
-    site = next(site_of(node) for node, host in placed.items() if host == args.host)
-    machines = sorted({host for node, host in placed.items() if site_of(node) == site})
-    scenario = night(json.loads((args.dir / "recipe.json").read_text()))
-    files = [file for file in scenario.files if file[0].startswith(f"data/{site}/")]
-    with tempfile.TemporaryDirectory() as work:
-        scenario.write_files(Path(work), files[machines.index(args.host)::len(machines)])
-        for table in Path(work).glob("data/*/*"):
-            subprocess.run(["braid", "load", "--append", table.name, table, "--profile", args.dir / f"cluster/profiles/{site}.yaml"], check=True)
+    sites = machines(args.dir)
+    for table in args.work.glob("tables/*"):
+        if table.name != "routes" or args.host == next(iter(sites)):
+            subprocess.run(["braid", "load", "--append", table.name, table, "--profile", args.dir / f"cluster/profiles/{sites[args.host]}.yaml"],
+                           stdout=sys.stderr, check=True)
+            print(json.dumps({"table": table.name, "loaded": sum(path.stat().st_size for path in table.iterdir())}))
 
 
 def acknowledged():
@@ -135,37 +187,73 @@ def acknowledged():
     return {(own, peer): int(count) for own, peer, count in re.findall(r"(\S+:\d+) +(\S+:\d+) .*?bytes_acked:(\d+)", listing)}
 
 
+def kernel_counts():
+    """The whole machine's seconds of CPU, and the bytes that its disks have written."""
+    user, nice, system, idle, waiting, hard, soft, stolen = (int(n) / os.sysconf("SC_CLK_TCK") for n in Path("/proc/stat").read_text().split()[1:9])
+    sectors = sum(int((disk.parent / "stat").read_text().split()[6]) for disk in Path("/sys/block").glob("*/device"))
+    return {"user": user + nice, "system": system + hard + soft, "idle": idle, "waiting": waiting, "stolen": stolen, "written": sectors * 512}
+
+
 def watch(args):
+    def later(at, action, *arguments):
+        threading.Timer(args.start + at - time.time(), action, arguments).start()
+
     nodes = {node.name: node for node in own_nodes(args)}
     for event in yaml.safe_load((args.dir / "scenario.yaml").read_text())["events"]:
-        for fault in ("kill", "pause", "wipe"):
+        for fault in FAULTS:
             if node := nodes.get(event.get(fault)):
-                threading.Timer(args.start + int(event["at"][:-1]) - time.time(), node.suffer, (fault, int(event["for"][:-1]))).start()
-    sites = {socket.gethostbyname(host): site_of(node) for node, host in hosts(args.dir).items()}
-    here, before = site_of(next(iter(nodes))), acknowledged()
+                later(int(event["at"][:-1]), node.suffer, fault, int(event["for"][:-1]))
+    for at, node in itertools.product(args.profile_at, nodes.values()):
+        later(at, node.profile, at)
+    sites = machines(args.dir)
+    by_address, before = {socket.gethostbyname(host): site for host, site in sites.items()}, None
     for at in range(0, args.seconds, SAMPLE_S):
         time.sleep(max(0, args.start + at - time.time()))
         now, sent = acknowledged(), Counter()
-        for ends, count in now.items():
-            sent[sites.get(ends[1].rpartition(":")[0], "clients")] += max(0, count - before.get(ends, 0))
+        for ends, count in now.items() if before is not None else ():
+            own, peer = (end.rpartition(":")[0] for end in ends)
+            if own != peer:
+                sent[by_address.get(peer, "clients")] += max(0, count - before.get(ends, 0))
         before = now
-        print(json.dumps({"t": at, "site": here, "sent": sent, "disk_mb": shutil.disk_usage(args.work).used >> 20,
-                          "load": os.getloadavg()[0], "nodes": {name: node.usage() for name, node in nodes.items()}}), flush=True)
+        print(json.dumps({"t": round(time.time() - args.start, 2), "host": args.host, "site": sites[args.host], "sent": sent, "kernel": kernel_counts(),
+                          "disk": shutil.disk_usage(args.work).used, "nodes": {name: node.metrics() for name, node in nodes.items()}}), flush=True)
+
+
+def tally(args):
+    for node in own_nodes(args):
+        cpu, names, links, warnings, led = Counter(), {}, [], Counter(), False
+        with open(node.dir / "log") as log:
+            for entry in (json.loads(line) for line in log if line.startswith('{"time"') and line.endswith("}\n")):
+                at, what = datetime.fromisoformat(entry["time"]).timestamp() - args.start, entry["msg"]
+                if what == "profile task":
+                    cpu[entry["owner"]] += entry["cpu_s"]
+                elif what.startswith("profile") and "name" in entry:
+                    names[entry["owner"]] = entry["name"]
+                elif what == "link" and at > 0:
+                    links.append([round(at, 2), entry["to"], entry["queued"], entry["delivered"]])
+                elif entry["level"] in ("WARN", "ERROR") and at > 0:
+                    warnings[what] += 1
+                led |= what == "taking the lead"
+        print(json.dumps({"node": node.name, "cpu": cpu, "names": names, "flows": links, "warnings": warnings, "led": led}))
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     verbs = parser.add_subparsers(required=True)
-    own = {verb: verbs.add_parser(verb.__name__) for verb in (write, start, load, watch)}
+    own = {verb: verbs.add_parser(verb.__name__) for verb in (write, generate, start, load, watch, tally)}
     for verb, words in own.items():
         words.set_defaults(verb=verb)
         words.add_argument("dir", type=Path)
         words.add_argument("machines" if verb is write else "host")
-    for verb in (start, watch):
-        own[verb].add_argument("work", type=Path)
-    for flag, default in {"--seed": 1, "--scale": 14.0, "--speed": 4.0, "--nodes": 1000, "--slot-memory": "2GiB"}.items():
+        if verb is not write:
+            words.add_argument("work", type=Path)
+    for flag, default in {"--seed": 1, "--scale": 14.0, "--speed": 4.0, "--slots": 1, "--slot-memory": "2GiB"}.items():
         own[write].add_argument(flag, type=type(default), default=default)
-    own[watch].add_argument("--start", type=int, required=True, help="time 0, in Unix seconds")
+    own[write].add_argument("--nodes", type=int, default=0, help="in all, shared among the sites as the data is; the default is one a machine")
+    own[write].add_argument("--steady", type=float, metavar="STRETCH", help="constant links, and the night's own jobs and four faults this many times later")
+    for verb in (watch, tally):
+        own[verb].add_argument("--start", type=int, required=True, help="time 0, in Unix seconds")
     own[watch].add_argument("--seconds", type=int, default=900)
+    own[watch].add_argument("--profile-at", type=int, nargs="*", default=[], help="when to take CPU profiles, which are left beside the logs")
     args = parser.parse_args()
     args.verb(args)

@@ -1,138 +1,200 @@
 #!/usr/bin/env python3
-"""Judges a night of spread.py. The jobs can be shared out, by name, among machines that each hold only their tables.
+"""Sums up a night of spread.py.
 
-  expect DIR GLOB...   generate the jobs' tables here, and run the jobs in single-machine DuckDB
-  sizes DIR GLOB...    after expect: print the sizes that the ideal needs
-  fetch DIR GLOB...    after the night: get the jobs' outputs
-  check DIR GLOB...    print what is wrong with each
-  sum DIR FILE...      the figures, from report.json and all that watch, sizes and check printed
+  ideal DIR           print the ideal, from the sizes of the same night at two small scales
+  sum DIR FILE...     the figures, from report.json and all that watch, tally, check and ideal printed. Exits 1 if a job is bad.
 """
 import argparse
 import json
-import subprocess
+import math
+import re
 import sys
 import tempfile
-from collections import defaultdict
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
-from fnmatch import fnmatch
 from pathlib import Path
+from statistics import median
+
+import yaml
 
 import ideal
 import judge
 import spread
-import sql
 
-# Larger outputs are compared by their digests, and not row by row.
-MOST_ROWS = 2_000_000
-# At full size these overflow one machine. They join and group by shipment, so DuckDB takes a quarter of the shipments at a time.
-BY_SHIPMENT, SLICES = ("large-last-seen", "large-disputed-trail"), 4
+SMALL_SCALES = (0.25, 0.5)
+# A link counts as fast above this rate, and as having data waiting above this many bytes.
+FAST_MBPS, WAITING = 1000, 32e6
 
 
-def chosen(root, globs):
-    return [path.stem for path in sorted(root.glob("jobs/*.sql")) if any(fnmatch(path.stem, glob) for glob in globs)]
+def sizes(recipe):
+    """The megabytes of each job's partial results at each site, and of its output (at the site None)."""
+    with tempfile.TemporaryDirectory() as folder:
+        night = spread.night(recipe)
+        night.write(Path(folder))
+        scenario = judge.Scenario(Path(folder))
+        asked = {(job, site): partials if site else [query] for job, query, partials, _ in night.jobs for site in [*scenario.sites, None]}
+        with ThreadPoolExecutor(judge.WORKERS) as pool:
+            return dict(zip(asked, pool.map(lambda key: scenario.megabytes(asked[key], key[1]), asked)))
 
 
-def digest(views, rows, columns):
-    """The count, a sum of the rows' hashes without their floats, and each float column's sum and magnitude, weighted by that hash."""
-    floats = [name for name, kind in columns if kind in ("FLOAT", "DOUBLE")]
-    hashed = "hash(" + ", ".join(["0"] + [f'"{name}"::{kind}' for name, kind in columns if name not in floats]) + ")"
-    sums = "".join(f', fsum("{name}" * (1 + {hashed} % 16)), fsum(abs("{name}") * (1 + {hashed} % 16))' for name in floats)
-    with tempfile.TemporaryDirectory() as scratch:
-        return sql.run(f"{views} SELECT count(*), sum({hashed})::VARCHAR {sums} FROM ({rows})", scratch)[0]
-
-
-def sliced_digest(views, rows, columns):
-    slices = [digest(views.replace("WHERE True;", f"WHERE hash(shipment) % {SLICES} = {n};"), rows, columns) for n in range(SLICES)]
-    return [str(sum(map(int, values))) for values in zip(*slices)]
-
-
-def expect(root, globs):
-    names, night = chosen(root, globs), spread.night(json.loads((root / "recipe.json").read_text()))
-    text = " ".join(query for name, query, *_ in night.jobs if name in names)
-    night.write_files(root, [file for file in night.files if file[0].split("/")[2] in text and not (root / file[0]).exists()])
-    scenario = judge.Scenario(root)
-    (root / "expected").mkdir(exist_ok=True)
-    for name in names:
-        query = scenario.query(name)
-        views = scenario.views(query)
-        columns = [column[:2] for column in sql.run(f"{views} DESCRIBE {query}", root)]
-        want = (sliced_digest if name in BY_SHIPMENT else digest)(views, query, columns)
-        (root / "expected" / name).write_text(json.dumps([columns, want]))
-
-
-def sizes(root, globs):
-    scenario = judge.Scenario(root)
-    for name in chosen(root, globs):
-        partials = (root / f"partials/{name}.sql").read_text().split(";\n")
-        held = {site: scenario.megabytes(partials, site) for site in scenario.sites}
-        print(json.dumps({"job": name, "held": held, "out": scenario.megabytes([scenario.query(name)])}), flush=True)
-
-
-def fetch(root, globs):
-    profile = min(root.glob("cluster/profiles/*"))
-    with ThreadPoolExecutor(judge.WORKERS) as pool:
-        pool.map(lambda name: subprocess.run(["braid", "get", name, root / "results" / name, "--profile", profile]), chosen(root, globs))
-
-
-def check(root, globs):
-    scenario = judge.Scenario(root)
-
-    def verdict(name):
-        columns, want = json.loads((root / "expected" / name).read_text())
-        parts = sorted(map(str, root.glob(f"results/{name}/*.parquet")))
-        if not parts or int(want[0]) <= MOST_ROWS and name not in BY_SHIPMENT:
-            wrong = judge.difference(scenario, name, parts)
+def print_ideal(root, spec):
+    """Each size is carried on to the true scale by the power with which it grew between the small ones."""
+    recipe = json.loads((root / "recipe.json").read_text())
+    less, more = (sizes({**recipe, "scale": scale}) for scale in SMALL_SCALES)
+    held, out = defaultdict(dict), {}
+    for (job, site), size in more.items():
+        growth = min(1, max(0, math.log(size / less[job, site], SMALL_SCALES[1] / SMALL_SCALES[0])))
+        size *= (recipe["scale"] / SMALL_SCALES[1]) ** growth
+        if site:
+            held[job][site] = size
         else:
-            got = digest("", f"FROM read_parquet({parts})", columns)
-            near = all(a == b or abs(float(a) - float(b)) <= judge.OF_COLUMN * float(size) < float("inf")
-                       for a, b, size in zip(want[2::2], got[2::2], want[3::2]))
-            wrong = None if got[:2] == want[:2] and near else f"its digest is {got}, expected {want}"
-        return {"job": name, "rows": int(want[0]), "wrong": wrong}
-
-    with ThreadPoolExecutor(2) as pool:
-        for line in pool.map(verdict, chosen(root, globs)):
-            print(json.dumps(line), flush=True)
+            out[job] = size
+    print(json.dumps({"ideal_s": ideal.ideal_seconds(spec, held, out)}))
 
 
-def busiest(samples, makespan):
-    """Yields each node's mean and highest use of a core."""
-    used = defaultdict(list)
-    for sample in sorted(samples, key=lambda sample: sample["t"]):
-        for node, usage in sample["nodes"].items():
-            if usage:
-                used[node].append(usage[0])
-    for node, seconds in used.items():
-        steps = [max(0, b - a) for a, b in zip(seconds, seconds[1:])]
-        yield round(sum(steps) / makespan, 2), round(max(steps, default=0) / spread.SAMPLE_S, 2), node
+def fault(job, lines, hosts):
+    """Says what is wrong with a job, by the lines that `check` printed for it, or returns None."""
+    if job["state"] != "finished":
+        return f"{job['state']}: {job['reason']}"
+    if wrong := [line["wrong"] for line in lines if line.get("wrong")]:
+        return wrong[0]
+    shares = [line for line in lines if "want" in line]
+    if not lines or shares and sorted(line["host"] for line in shares) != sorted(hosts):
+        return "not checked once by every machine that should"
+    want, got = ([sum(line[side][n] for line in shares) for n in (0, 1)] for side in ("want", "got"))
+    return None if want == got else f"its count and digest are {got}, expected {want}"
 
 
-def total(root, files):
+class Usage:
+    """What the machines and their nodes did, by the samples of `watch`."""
+
+    def __init__(self, samples):
+        self.counters, self.kernel, self.sent = defaultdict(Counter), defaultdict(Counter), Counter()
+        self.memory = Counter()
+        self.held, self.disks = defaultdict(dict), defaultdict(dict)
+        metrics, kernels = {}, {}
+        for sample in sorted(samples, key=lambda sample: sample["t"]):
+            site, host, tick = sample["site"], sample["host"], int(sample["t"] // spread.SAMPLE_S)
+            self.disks[tick][host] = sample["disk"]
+            for to, count in sample["sent"].items():
+                self.sent[site, to] += count
+            for name, value in sample["kernel"].items():
+                self.kernel[site][name] += value - kernels.get(host, sample["kernel"])[name]
+            kernels[host] = sample["kernel"]
+            for node, now in sample["nodes"].items():
+                if not now:  # It is down, and stays as it was last seen.
+                    continue
+                before = metrics.get(node, now)
+                restarted = abs(now["start_time_seconds"] - before["start_time_seconds"]) > 2
+                for series, value in now.items():
+                    self.counters[site][series] += value - (0 if restarted else before.get(series, 0))
+                metrics[node] = now
+                self.memory[node] = max(self.memory[node], now["resident_memory_bytes"])
+                self.held[tick][node] = now["store_held_bytes"]
+
+    @staticmethod
+    def growth(ticks):
+        """The most that the sum of all has stood above its first value."""
+        first, latest, most = {}, {}, 0
+        for _, values in sorted(ticks.items()):
+            first, latest = values | first, latest | values
+            most = max(most, sum(latest.values()) - sum(first.values()))
+        return most
+
+
+def summed(counters):
+    total = Counter()
+    for counter in counters:
+        total.update(counter)
+    return total
+
+
+def print_cpu(usage, tallies, input_bytes):
+    counters = summed(usage.counters.values())
+    print("\ntask       runs   cpu_s  input_x  fetched_x  output_x")
+    for kind in sorted({match[1] for series in counters if (match := re.search(r'kind="(\w+)"', series))}):
+        runs, cpu, *sizes = (counters[f'task_{name}_total{{kind="{kind}"}}'] for name in ("runs", "cpu_seconds", "input_bytes", "fetched_bytes", "output_bytes"))
+        print(f"{kind:<8} {runs:6.0f} {cpu:7.0f}", *(f"{size / input_bytes:9.2f}" for size in sizes))
+    print("\nsite      tasks_s  nodes_s  machines_s  of it system  busy  waiting for disk")
+    for site, kernel in usage.kernel.items():
+        tasks = sum(value for series, value in usage.counters[site].items() if series.startswith("task_cpu"))
+        busy = kernel["user"] + kernel["system"]
+        whole = busy + kernel["idle"] + kernel["waiting"] + kernel["stolen"]
+        print(f"{site:<9} {tasks:7.0f} {usage.counters[site]['cpu_seconds_total']:8.0f} {busy:11.0f} {kernel['system']:13.0f} {busy / whole:5.0%} {kernel['waiting'] / whole:5.0%}")
+    names, by_job = {owner: name for tally in tallies for owner, name in tally["names"].items()}, Counter()
+    for owner, seconds in summed(tally["cpu"] for tally in tallies).items():
+        by_job[names.get(owner, "unknown").rstrip("-0123456789")] += seconds
+    print("\njobs                       cpu_s", *(f"{job:<25} {seconds:6.0f}" for job, seconds in by_job.most_common()), sep="\n")
+
+
+def print_links(spec, tallies, usage, makespan):
+    """Prints how full each link was, and returns the fast links' median while they had data waiting.
+
+    Several gateways may carry one link, so their queues and deliveries are summed for each second.
+    """
+    queued, delivered = defaultdict(Counter), defaultdict(Counter)
+    for tally in tallies:
+        last = {}
+        for at, to, queue, count in tally["flows"]:
+            link, (then, queue_then, count_then) = (spread.site_of(tally["node"]), to), last.get(to, (0, 0, math.inf))
+            last[to] = at, queue, count
+            if count < count_then or at <= then:
+                continue
+            for second in range(int(then), int(at) + 1):
+                overlap = min(at, second + 1) - max(then, second)
+                delivered[link][second] += (count - count_then) * overlap / (at - then)
+                queued[link][second] += min(queue, queue_then) * overlap
+    print("\nlink                 Mbps     GB  used  waiting_s  used while waiting (median)")
+    fast = []
+    for mbps, ends in sorted(((link["mbps"], link["between"]) for link in spec["links"]), reverse=True):
+        for link in (tuple(ends), tuple(ends[::-1])):
+            used = [delivered[link][second] * 8e-6 / mbps for second, queue in queued[link].items() if queue > WAITING]
+            fast += used if mbps > FAST_MBPS else []
+            print(f"{'>'.join(link):<18} {mbps:6} {usage.sent[link] / 1e9:6.1f} {usage.sent[link] * 8e-6 / mbps / makespan:5.0%} {len(used):10}",
+                  f"{median(used):5.0%}" if used else "")
+    return median(fast) if fast else math.nan
+
+
+def print_sum(root, spec, files):
     lines = [json.loads(line) for file in files for line in Path(file).read_text().splitlines()]
     having = lambda field: [line for line in lines if field in line]
-    jobs, verdicts = having("jobs")[0]["jobs"], {line["job"]: line["wrong"] for line in having("wrong")}
-    faults = {job["name"]: verdicts.get(job["name"], "not checked") if job["state"] == "finished" else job["state"] for job in jobs}
+    jobs, tallies = having("jobs")[0]["jobs"], having("flows")
+    verdicts = having("wrong") + having("want")
+    faults = {job["name"]: fault(job, [line for line in verdicts if line["job"] == job["name"]], spread.machines(root)) for job in jobs}
     makespan = max(job["ended_s"] for job in jobs)
     waits = sorted(job["ended_s"] - job["submitted_s"] for job in jobs if job["name"].startswith("small"))
-    samples = [line for line in having("sent") if line["t"] < makespan + spread.SAMPLE_S]
-    spec = judge.Scenario(root).spec
-    sites = [site["name"] for site in spec["sites"]]
-    figures = {"jobs": len(jobs), "bad": sum(map(bool, faults.values())), "makespan_s": makespan,
-               "small_median_s": waits[len(waits) // 2], "small_p95_s": waits[len(waits) * 95 // 100], "small_slowest_s": waits[-1],
-               "wan_mb": sum(n for s in samples for to, n in s["sent"].items() if to in sites and to != s["site"]) / 1e6,
-               "fullest_disk_mb": max(s["disk_mb"] for s in samples), "sized_jobs": len(having("held"))}
-    if having("held"):
-        figures["ideal_s"] = ideal.ideal_seconds(spec, *({line["job"]: line[field] for line in having("held")} for field in ("held", "out")))
+    usage = Usage(line for line in having("sent") if line["t"] < makespan + spread.SAMPLE_S)
+    counters, kernel = summed(usage.counters.values()), summed(usage.kernel.values())
+    input_bytes = sum(line["loaded"] for line in having("loaded"))
+
     print(*(f"{name}: {what}" for name, what in faults.items() if what), sep="\n")
-    print("busiest nodes (mean cores, highest, name):", *sorted(busiest(samples, makespan), reverse=True)[:5])
+    print("large jobs ended at", *(f"{job['name']}={job['ended_s']:.0f}" for job in jobs if job["name"].startswith("large")))
+    print_cpu(usage, tallies, input_bytes)
+    fast_links = print_links(spec, tallies, usage, makespan)
+    print("\nleads' most memory, MB:", *(f"{tally['node']}={usage.memory[tally['node']] / 1e6:.0f}" for tally in tallies if tally["led"]))
+    print("warnings:", dict(summed(tally["warnings"] for tally in tallies).most_common()))
+    figures = {"jobs": len(jobs), "bad": sum(map(bool, faults.values())), "makespan_s": makespan}
+    for line in having("ideal_s"):
+        figures |= {"ideal_s": line["ideal_s"], "over_ideal": makespan / line["ideal_s"]}
+    over_input = {"fetched": counters["store_fetched_bytes_total"], "kernel_inside": sum(n for (site, to), n in usage.sent.items() if site == to),
+                  "written": counters["store_written_bytes_total"], "kernel_written": kernel["written"],
+                  "peak": usage.growth(usage.held), "kernel_peak": usage.growth(usage.disks)}
+    figures |= {"input_gb": input_bytes / 1e9, **{f"{name}_x": count / input_bytes for name, count in over_input.items()},
+                "wan_gb": sum(n for (site, to), n in usage.sent.items() if to not in (site, "clients")) / 1e9,
+                "cpu_s": sum(value for series, value in counters.items() if "cpu_seconds" in series), "kernel_cpu_s": kernel["user"] + kernel["system"],
+                "fast_links_used": fast_links, "small_median_s": waits[len(waits) // 2], "small_p95_s": waits[len(waits) * 95 // 100]}
     print(" ".join(f"{name}={round(value, 2)}" for name, value in figures.items()))
     sys.exit(figures["bad"] > 0)
 
 
 if __name__ == "__main__":
-    verbs = {"expect": expect, "sizes": sizes, "fetch": fetch, "check": check, "sum": total}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("verb", choices=verbs)
+    parser.add_argument("verb", choices=("ideal", "sum"))
     parser.add_argument("dir", type=Path)
-    parser.add_argument("words", nargs="+")
+    parser.add_argument("files", nargs="*")
     args = parser.parse_args()
-    verbs[args.verb](args.dir.resolve(), args.words)
+    scenario_spec = yaml.safe_load((args.dir / "scenario.yaml").read_text())
+    if args.verb == "ideal":
+        print_ideal(args.dir, scenario_spec)
+    else:
+        print_sum(args.dir, scenario_spec, args.files)

@@ -30,7 +30,7 @@ namespace for each site, and real rates and delays between them. A scenario
 folder says what to run; see docs/scenario.md. Shaping the links takes root.`,
 	}
 	return withSubverbs(cmd, labRunVerb(), labGuestVerb(), labUpVerb(), labEventVerb(), labExecVerb(), labDownVerb(), labChaosVerb(), labPredictVerb(),
-		labNinetiethVerb(), labSpreadVerb(), labPlayVerb())
+		labNinetiethVerb(), labSpreadVerb(), labPlayVerb(), labGetVerb())
 }
 
 func labRunVerb() *cobra.Command {

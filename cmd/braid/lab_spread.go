@@ -1,8 +1,11 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -82,4 +85,32 @@ func labPlayVerb() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+func labGetVerb() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "get JOB FOLDER --share I --of N",
+		Short: "Fetch every Nth part of an output that is too large for one machine",
+		Args:  cobra.ExactArgs(2),
+	}
+	share := cmd.Flags().Uint("share", 0, "the first part to fetch, from 0")
+	of := cmd.Flags().Uint("of", 1, "how many machines share the output")
+	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
+		if *share >= *of {
+			return usageError("--share must be less than --of")
+		}
+		out, err := s.Output(ctx, args[0])
+		if err != nil {
+			return err
+		}
+		if err := os.Mkdir(args[1], 0o777); err != nil {
+			return err
+		}
+		for i := int(*share); i < len(out.Parts); i += int(*of) {
+			if err := s.SavePart(ctx, out, i, filepath.Join(args[1], fmt.Sprintf("%06d.parquet", i))); err != nil {
+				return errors.Join(err, os.RemoveAll(args[1]))
+			}
+		}
+		return nil
+	})
 }
