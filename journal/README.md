@@ -103,6 +103,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A second hour of ordinary mistakes](second-tester.md): the rewritten loader held; attached tables, programs, and loads that are under way or have failed did not; a verdict on each case that had only a warning
 - [Changed fault tests](changed-tests.md): reviewed by someone who changed none; those that were weaker are strict again, and one limit is still fitted
 - [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
+- [Finished work survives a restart](restart.md): labels and layouts are written down but never synced, and nothing that is found is trusted
 - [Behind firewalls, under systemd](behind-firewalls.md): a second set-up with all the upkeep; the doctor now finds a node that should be private
 - [Attacking the claims](attacks.md): eight holes closed, and later three more; messages are checked as they arrive, and only for what a reader cannot follow
 - [Tidying](tidying.md): what was redesigned on reading it all again, and the bugs that reading found

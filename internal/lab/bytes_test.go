@@ -24,19 +24,21 @@ func rollupBytes(t *testing.T, c *labtest.Cluster, table string, rows, keys int)
 	return jobBytes(t, c, "a", "SELECT k, bit_xor(v) AS digest FROM "+table+" GROUP BY k")
 }
 
+// carried is the bytes of all links so far.
+func carried(c *labtest.Cluster) (all float64) {
+	bytes, err := c.Network.Bytes()
+	c.Must(err)
+	for _, n := range bytes {
+		all += float64(n)
+	}
+	return all
+}
+
 // jobBytes runs and checks a job, and returns what the links carried meanwhile.
 func jobBytes(t *testing.T, c *labtest.Cluster, at piece.Site, sql string) float64 {
-	carried := func() (all float64) {
-		bytes, err := c.Network.Bytes()
-		c.Must(err)
-		for _, n := range bytes {
-			all += float64(n)
-		}
-		return all
-	}
-	before, began := carried(), time.Now()
+	before, began := carried(c), time.Now()
 	job := c.Wait(c.Submit(at, sql))
-	bytes := carried() - before
+	bytes := carried(c) - before
 	t.Logf("%.2f MB in %v on %d nodes a site: %s", bytes/1e6, time.Since(began), c.Sites[0].Nodes, sql)
 	c.Check(job)
 	return bytes

@@ -22,8 +22,16 @@ func (n News) Check() error {
 			return err
 		}
 	}
+	for _, m := range n.Memos {
+		if err := m.Check(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
+
+// Check says why a driver could not follow the memo.
+func (m SavedMemo) Check() error { return m.Memo.Check() }
 
 // Check says why the product cannot be announced.
 func (p Product) Check() error {

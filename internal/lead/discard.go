@@ -13,7 +13,7 @@ import (
 // A job gives up its own scratch files once they have served: a group's pieces when the driver says that it
 // is spent, and the last stage's mapped rows when all are. The scheduler may evict all of them. To the rest of the
 // lead that is a loss like any other, so whatever turns out to be needed after all is made again.
-// No promise rests on scratch, since a restart of its node loses it too.
+// No promise rests on scratch, since a power cut may lose it too.
 
 // discard is the only place where a live owner's file is deleted. It asks only the nodes that hold it
 // unsynced, and returns them. One may have synced its copy since it last spoke, and a second lead may

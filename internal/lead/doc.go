@@ -25,6 +25,7 @@
 //	plan.go     list afresh the work that each job wants: the steps for groups under way
 //	            (steps.go, pack.go), and then what makes the site's own pieces
 //	report.go   tell each driver what has changed
+//	restart.go  have nodes save each job's feeds and layouts, for a restart of the whole cluster
 //	work.go     start, pause and stop tasks, as the scheduler proposes
 //	repair.go   copy running jobs' output that is on too few nodes; package replica does so for files at rest
 //	lookup.go   ask the nodes for the synced files that jobs are about to read
@@ -34,7 +35,8 @@
 // That is share.go and bands.go, behind planner.planShare. They say what work is wanted, and discard.go says
 // which files have served. The scheduler knows of them only through Stage.Share and the predicates of Work in
 // view.go. rules.go needs only the batches and the layout, and then verifies whatever tasks they list. A file that is
-// found again after a restart needs no new rule here, provided that it comes back with the label that it was written under.
+// found again after a restart needs no new rule, since it comes back with the label that it was written under (restart.go).
+// So a change to what a label means, such as another way to form batches, must raise mesh.WireVersion.
 //
 // To add a scheduling rule, see package schedule. Nothing here should need to change.
 package lead

@@ -61,10 +61,11 @@ type Lead struct {
 	draining []piece.Node
 	links    links
 
-	catalog catalog
-	lookups lookups
-	repairs repairs
-	shelf   shelf
+	catalog  catalog
+	lookups  lookups
+	repairs  repairs
+	shelf    shelf
+	recovery recovery
 
 	attempts  []*Job // by rank, as of the last decision
 	byOwner   map[piece.Owner]*Job
@@ -76,12 +77,13 @@ type Lead struct {
 // New returns a lead that knows of no node and no job.
 func New(c Config) *Lead {
 	l := &Lead{
-		Config:  c,
-		byOwner: map[piece.Owner]*Job{},
-		catalog: newCatalog(),
-		runs:    map[uint64]*TaskRun{},
-		repairs: repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
-		links:   links{carriers: map[piece.Site]*Node{}, measured: map[piece.Site]order.Link{}},
+		Config:   c,
+		byOwner:  map[piece.Owner]*Job{},
+		catalog:  newCatalog(),
+		runs:     map[uint64]*TaskRun{},
+		repairs:  repairs{due: map[holdKey]time.Duration{}, running: map[holdKey]bool{}},
+		recovery: recovery{memos: map[piece.Owner]*SavedMemo{}, found: map[piece.Owner]time.Duration{}},
+		links:    links{carriers: map[piece.Site]*Node{}, measured: map[piece.Site]order.Link{}},
 	}
 	l.Replicas, l.lookups = replica.New(replicaSite{l}), lookups{lead: l, uses: map[piece.Owner]*use{}, reads: map[piece.Owner][]piece.Owner{}}
 	return l
@@ -96,13 +98,15 @@ func (l *Lead) Decide(now time.Duration) Decisions {
 	slices.SortStableFunc(l.attempts, func(a, b *Job) int { return a.rank.Compare(b.rank) })
 	l.Scheduler.Admit(l.View(), Proposals{l}, elapsed)
 	for _, a := range l.attempts {
-		if a.isDue(now) {
+		if a.isDue(now) && !l.regroups(a) {
 			l.plan(a)
 			l.report(a)
 		}
+		l.saveMemo(a)
 	}
 	l.Scheduler.Dispatch(l.View(), Proposals{l}, elapsed)
 	l.repair()
+	l.discardUnclaimed()
 	l.out.Found = l.Replicas.Decide(now)
 	l.lookups.send()
 

@@ -23,7 +23,7 @@ type Node struct {
 	lastRun  uint64     // the latest to take a slot
 
 	holds     map[holdKey]bool
-	labelled  map[piece.Owner]bool // whose labels it remembers
+	labelled  map[piece.Owner]bool // whose labels or memo it remembers
 	fullUntil time.Duration
 	disk      *Disk                 // as it last said
 	scratch   int64                 // bytes of its unsynced holds
@@ -115,6 +115,7 @@ func (l *Lead) join(name piece.Node, first News) {
 		name: name, slots: first.Slots, diskSize: first.DiskSize,
 		holds: map[holdKey]bool{}, synced: map[piece.Owner]int64{}, labelled: map[piece.Owner]bool{},
 	})
+	l.hearOfRestart(l.nodes[at], first)
 	l.lookups.joined(l.nodes[at])
 	l.Replicas.Joined(name, first.Session)
 	l.markDraining()

@@ -29,6 +29,7 @@ type Job struct {
 	slotted []*TaskRun // that hold a slot, the latest to get one last
 	paused  int        // tasks
 	meter   meter
+	saving  saving
 }
 
 // A Stage is one feed and, later, its layout.
@@ -70,7 +71,7 @@ type exchange struct {
 func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	a := l.byOwner[o.Attempt]
 	if a == nil && o.Fresh {
-		a = &Job{owner: o.Attempt, agenda: agenda{work: map[workKey]*Work{}}}
+		a = &Job{owner: o.Attempt, agenda: agenda{work: map[workKey]*Work{}}, saving: saving{saveAt: l.now + saveEvery}}
 		l.byOwner[o.Attempt], l.attempts = a, append(l.attempts, a)
 		l.lookups.pin(a.owner, a.owner) // it may have made parts under another lead
 	}
@@ -78,7 +79,9 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 		return
 	}
 	if o.Fresh {
-		a.restart(from, o)
+		if a.restart(from, o); o.Recall {
+			a.report.Recalled = l.recall(a)
+		}
 	}
 	if from != a.driver || o.Epoch != a.epoch {
 		return
@@ -92,6 +95,9 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 	a.meter.ordered(o)
 	if o.Fresh || len(o.Feeds)+len(o.Layouts) > 0 {
 		a.standsUntil = 0
+	}
+	if o.Fresh || len(o.Feeds)+len(o.Layouts)+len(o.Observed) > 0 {
+		a.saving.savers = nil
 	}
 	a.observed = append(a.observed, o.Observed...)
 	for _, feed := range o.Feeds {
@@ -122,9 +128,7 @@ func (a *Job) restart(from piece.Site, o order.Orders) {
 	a.driver, a.epoch, a.confirm, a.usageTold = from, o.Epoch, nil, order.Usage{}
 	a.shortageTold = order.Enough
 	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
-	if o.Recall {
-		a.report.Recalled = a.memo()
-	} else {
+	if !o.Recall {
 		a.observed = nil
 		a.stages = slices.DeleteFunc(a.stages, func(st *Stage) bool {
 			return !slices.ContainsFunc(o.Feeds, func(f *order.Feed) bool { return f.ID == st.feed.ID })

@@ -52,6 +52,8 @@ func (l *Lead) Ended(owner piece.Owner) {
 		}
 	}
 	delete(l.catalog.labels, owner)
+	delete(l.recovery.memos, owner)
+	delete(l.recovery.found, owner)
 }
 
 // Release ends an owner that the ledger says will make nothing more, and has

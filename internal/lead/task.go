@@ -167,11 +167,15 @@ type Outcome struct {
 // News is what a node tells its lead. The first on a connection has Slots, all that the
 // node has unsynced, and the synced files that it has labels for. Each later change is told.
 type News struct {
-	Slots    int                       `cbor:",omitempty"`
-	Session  uint64                    `cbor:",omitempty"` // names this connection; only in the first
-	DiskSize int64                     `cbor:",omitempty"` // in bytes; only in the first
-	Full     bool                      `cbor:",omitempty"` // its disk is, just now
-	Recipes  []piece.ID                `cbor:",omitempty"` // that it can Reuse; only in the first
+	Slots    int         `cbor:",omitempty"`
+	Session  uint64      `cbor:",omitempty"` // names this connection; only in the first
+	DiskSize int64       `cbor:",omitempty"` // in bytes; only in the first
+	Full     bool        `cbor:",omitempty"` // its disk is, just now
+	Recipes  []piece.ID  `cbor:",omitempty"` // that it can Reuse; only in the first
+	Memos    []SavedMemo `cbor:",omitempty"` // that it has saved; only in the first
+	// Restarted says that its process is new, and has found files on its disk. It is only in the first.
+	Restarted bool `cbor:",omitempty"`
+
 	Disk     *Disk                     `cbor:",omitempty"`
 	Refused  []piece.Owner             `cbor:",omitempty"` // it had no space for a parcel of theirs
 	Gained   []Hold                    `cbor:",omitempty"`
@@ -198,7 +202,7 @@ func (n News) Empty() bool {
 	return !n.Full && n.Disk == nil && n.Slots+len(n.Refused)+len(n.Gained)+len(n.Dropped)+len(n.Answers)+len(n.Products)+len(n.Outcomes)+len(n.Links) == 0
 }
 
-// A Release ends an owner: the node forgets its labels, and drops these holds.
+// A Release ends an owner: the node forgets its labels and its memo, and drops these holds.
 type Release struct {
 	Owner piece.Owner
 	Holds []Hold
@@ -218,6 +222,8 @@ type Directive struct {
 	Questions []replica.Question `cbor:",omitempty"`
 	// Discard lists scratch files that their owners have no more use for.
 	Discard []Hold `cbor:",omitempty"`
+	// Save has memos to write to the node's disk, each in place of that attempt's last.
+	Save []SavedMemo `cbor:",omitempty"`
 	// Carry gives the node links, each with what its last carrier had learned.
 	Carry map[piece.Site]order.Link `cbor:",omitempty"`
 	// Probe asks it to measure those of its links that traffic has not, up to so many bytes a second.
@@ -227,5 +233,5 @@ type Directive struct {
 }
 
 func (d Directive) empty() bool {
-	return len(d.Start)+len(d.Cancel)+len(d.Pause)+len(d.Resume)+len(d.Release)+len(d.Discard)+len(d.Questions)+len(d.Carry) == 0 && d.Probe <= 0
+	return len(d.Start)+len(d.Cancel)+len(d.Pause)+len(d.Resume)+len(d.Release)+len(d.Discard)+len(d.Save)+len(d.Questions)+len(d.Carry) == 0 && d.Probe <= 0
 }

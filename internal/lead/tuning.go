@@ -44,6 +44,20 @@ const (
 	FullFor, fullAfterDiscard = 5 * time.Second, 500 * time.Millisecond
 )
 
+// Going on after a restart (journal/restart.md).
+const (
+	// memoCopies is how many of a site's nodes save a job's memo. Every site does so, and any one copy will do.
+	memoCopies = 2
+	// saveEvery is the least time between two saves of a job's memo, and before the first. So a job that is quick to redo saves none.
+	saveEvery = time.Second
+	// When a site restarts, its jobs wait for absent nodes until none has come back for regroupFor, and at most until
+	// the lead is longestRegrouping old. So a node that is dead for good costs them regroupFor, once. Chosen.
+	regroupFor, longestRegrouping = 5 * time.Second, 30 * time.Second
+	// unclaimedFor is how long found scratch is kept for an attempt that no driver asks for. Chosen: four times the
+	// half hour for which the reference night has a site dark.
+	unclaimedFor = 2 * time.Hour
+)
+
 // Limits on jobs.
 const (
 	// defaultTime is the whole of the longest night that braid is built for, so no job of such a night can reach it.

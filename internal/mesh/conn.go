@@ -13,12 +13,15 @@ import (
 	"braid/internal/piece"
 )
 
+// WireVersion changes whenever nodes would misunderstand each other's messages, or the labels in them.
+const WireVersion = "4"
+
 // The handshake names the service, as the TLS application protocol
 // "braid/<wire version>/<service>". The caller also offers two refusals, so
 // that a node of any version can say what it lacks.
 const (
 	anyVersion  = "braid/"
-	thisVersion = anyVersion + "4/"
+	thisVersion = anyVersion + WireVersion + "/"
 	noService   = anyVersion + "no-service"
 	noVersion   = anyVersion + "no-version"
 )

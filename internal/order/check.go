@@ -13,7 +13,7 @@ import (
 // could not follow. They do not ask whether a message is true.
 
 // Check says why a lead cannot follow the orders.
-func (o Orders) Check() error { return o.Memo.check() }
+func (o Orders) Check() error { return o.Memo.Check() }
 
 // Check says why a driver cannot take the update.
 func (u Update) Check() error {
@@ -25,7 +25,7 @@ func (u Update) Check() error {
 		}
 	}
 	if u.Report != nil && u.Report.Recalled != nil {
-		return u.Report.Recalled.check()
+		return u.Report.Recalled.Check()
 	}
 	return nil
 }
@@ -46,7 +46,8 @@ func isSquare[T any](rows [][]T, n int) bool {
 	return len(rows) == n && !slices.ContainsFunc(rows, func(row []T) bool { return len(row) != n })
 }
 
-func (m Memo) check() error {
+// Check says why the memo could not be followed.
+func (m Memo) Check() error {
 	for _, f := range m.Feeds {
 		if f == nil || f.Stage == nil {
 			return errors.New("a feed has no stage")

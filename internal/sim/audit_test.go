@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"braid/internal/lead"
 	"braid/internal/ledger"
@@ -25,6 +26,8 @@ type audit struct {
 	wholes map[ownedFile]bool
 	// laid has the last layout that each driver sent.
 	laid map[*attempt]*order.Layout
+	// laidAt says when each layout was last sent.
+	laidAt map[piece.ID]time.Duration
 	// glimpsed has the stage of which a driver's latest report gave a glimpse.
 	glimpsed map[*attempt]piece.ID
 }
@@ -49,6 +52,7 @@ func newAudit() audit {
 		namings:  map[piece.ID][]*order.Layout{},
 		wholes:   map[ownedFile]bool{},
 		steps:    map[piece.ID]*step{},
+		laidAt:   map[piece.ID]time.Duration{},
 		glimpsed: map[*attempt]piece.ID{},
 		layouts:  map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
 		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[runOf][]row{}, laid: map[*attempt]*order.Layout{},

@@ -32,6 +32,9 @@ func TestChaos(t *testing.T) {
 			all = append(all, from+*first+n)
 		}
 	}
+	for n := range *seeds / 8 {
+		all = append(all, firstRestarting+*first+n)
+	}
 	var next atomic.Uint64
 	var mu sync.Mutex
 	var workers sync.WaitGroup
@@ -80,10 +83,11 @@ func mustReach() []string {
 		"a new driver took up a layout with a run left open",
 		"a share arrived before another was mapped", "an early layout missed a hot range", "a rerun differed under an early layout", "aimed at: early",
 		"a combine read a range of several batches", "aimed at: excerpt", "a spent file was discarded",
+		"a restarted node found its work", "a power cut tore a file", "a new driver recalled a layout from the disks",
 		"for good: a cut link", "for good: a dead node", "for good: a full disk",
 		"short of disk: held back", "short of disk: evicted", "short of disk: blocked", "short of disk: exhausted", "short of disk: too large", "a job failed for its size",
 	}
-	for _, f := range new(trial).faults() {
+	for _, f := range append(new(trial).faults(), restartFaults()...) {
 		all = append(all, "fault: "+f.name)
 	}
 	return all

@@ -40,7 +40,7 @@ func (d disk) hold(owner piece.Owner, hash piece.Hash) (_ lead.Hold, held bool) 
 	return lead.Hold{}, false
 }
 
-// synced is what a restart would find.
+// synced is what any restart would find.
 func (d disk) synced() disk {
 	kept := disk{}
 	for hash, s := range d {

@@ -67,6 +67,9 @@ func (w *trial) drawStorm() {
 		})
 		s.kinds, s.aims, s.until = []fault{pick(w.rng, hiding), pick(w.rng, hiding), s.kinds[0]}, []string{"reread", s.aims[0]}, s.until+30*time.Second
 	}
+	if w.restarting {
+		w.drawRestarts()
+	}
 	if w.hasty {
 		s.aims = append(s.aims, "early")
 	}

@@ -64,7 +64,15 @@ func (n *node) swapDisk(other disk, restart bool) (cure func()) {
 	return nothing
 }
 
-func (n *node) wipe() (cure func()) { return n.swapDisk(disk{}, true) }
+// restore restarts the node from another disk, with its notes.
+func (n *node) restore(files disk, notes notebook) (cure func()) {
+	if cure = n.swapDisk(files, true); cure != nil {
+		n.notebook = notes
+	}
+	return cure
+}
+
+func (n *node) wipe() (cure func()) { return n.restore(disk{}, newNotebook()) }
 
 // corrupt spoils some files. The scrub finds those that nobody reads.
 func (n *node) corrupt() (cure func()) {

@@ -38,7 +38,7 @@ type site struct {
 func (w *world) addSite(name string, nodes, slots int) *site {
 	s := &site{name: piece.Site(name), number: len(w.sites)}
 	for i := range nodes {
-		n := &node{world: w, name: piece.Node(fmt.Sprintf("%s/%d", name, i)), number: len(w.nodes), site: s, slots: slots, disk: disk{}}
+		n := &node{world: w, name: piece.Node(fmt.Sprintf("%s/%d", name, i)), number: len(w.nodes), site: s, slots: slots, disk: disk{}, notebook: newNotebook()}
 		s.nodes, w.nodes[n.name] = append(s.nodes, n), n
 	}
 	s.lead = s.nodes[0]

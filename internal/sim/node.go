@@ -22,8 +22,9 @@ type node struct {
 	worked   time.Duration
 	sessions uint64 // with leads, so far
 	disk     disk
-	size     int64    // of the disk, in bytes; 0 for no limit
-	process  *process // nil while it is down
+	notebook
+	size    int64    // of the disk, in bytes; 0 for no limit
+	process *process // nil while it is down
 
 	// These count the faults that are on it.
 	killed, paused, isolated, slow, full, draining int
@@ -103,13 +104,14 @@ type process struct {
 	parked []func() // what came due while it was paused
 
 	memo      map[piece.ID]piece.File // by recipe
-	labels    labels
 	synced    replica.Inventory
 	questions []replica.Question
 	changed   []lead.Hold
 	news      lead.News
 	telling   bool
 	toldDisk  lead.Disk
+
+	restartedUntil time.Duration
 
 	shift *shift
 	term  *term
@@ -126,7 +128,8 @@ type shift struct {
 }
 
 func (n *node) start() {
-	n.process = &process{node: n, labels: labels{}, memo: map[piece.ID]piece.File{}}
+	n.process = &process{node: n, memo: map[piece.ID]piece.File{}}
+	n.process.recoverWork()
 	for _, file := range n.disk.sorted() {
 		for _, h := range file.holds {
 			n.process.note(h)
@@ -134,7 +137,7 @@ func (n *node) start() {
 	}
 }
 
-// stop kills the process. Only a kill that leaves the machine up closes streams.
+// stop kills the process. Only a kill that leaves the machine up closes streams, and spares all that is unsynced.
 func (n *node) stop(closing bool) {
 	p := n.process
 	if p == nil {
@@ -145,7 +148,9 @@ func (n *node) stop(closing bool) {
 			e.send(e.peer.close)
 		}
 	}
-	p.dead, n.process, n.disk = true, nil, n.disk.synced()
+	if p.dead, n.process = true, nil; !closing {
+		n.cutPower()
+	}
 }
 
 func (p *process) runs() bool { return !p.dead && p.paused == 0 }
@@ -206,7 +211,10 @@ func (p *process) serve(t *term) {
 	}
 	t.acceptNode(far, s)
 	p.shift, p.changed, p.questions = s, nil, nil
-	p.news = lead.News{Slots: p.slots, Session: s.session, Recipes: slices.Collect(maps.Keys(p.memo)), Products: p.labels.inOrder()}
+	p.news = lead.News{
+		Slots: p.slots, Session: s.session, Recipes: slices.Collect(maps.Keys(p.memo)),
+		Products: p.labels.inOrder(), Memos: p.memos(), Restarted: p.now < p.restartedUntil,
+	}
 	for _, file := range p.disk.sorted() {
 		for _, h := range file.holds {
 			if !h.Durable || p.labels[h.Owner] != nil {
@@ -297,6 +305,9 @@ func (s *shift) obey(d lead.Directive) {
 		s.questions = append(s.questions, d.Questions...)
 		s.tell()
 	}
+	for _, m := range d.Save {
+		s.saved[m.Attempt] = m
+	}
 	for _, r := range d.Release {
 		s.release(r)
 	}
@@ -326,6 +337,7 @@ func (p *process) drop(h lead.Hold) {
 
 func (p *process) release(r lead.Release) {
 	delete(p.labels, r.Owner)
+	delete(p.saved, r.Owner)
 	for _, h := range r.Holds {
 		if file := p.disk[h.File.Hash]; file != nil && slices.Contains(file.holds, h) {
 			p.checkRelease(p.node, h)

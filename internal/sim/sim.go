@@ -31,7 +31,8 @@ import (
 
 type world struct {
 	rng     *rand.Rand
-	trace   io.Writer // nil for none
+	tears   *rand.Rand // decides what a power cut spoils
+	trace   io.Writer  // nil for none
 	kernel  kernel
 	witness witness
 	settings
@@ -67,7 +68,7 @@ type world struct {
 
 func newWorld(seed uint64, trace io.Writer) *world {
 	return &world{
-		rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, witness: nobody{},
+		rng: rand.New(rand.NewPCG(seed, 0)), tears: rand.New(rand.NewPCG(seed, 1)), trace: trace, witness: nobody{},
 		byName: map[piece.Site]*site{}, nodes: map[piece.Node]*node{}, tables: map[string]*table{}, byID: map[ledger.JobID]*query{},
 		reached: map[string]int{}, lost: map[copyAt]time.Duration{}, destroyed: map[copyOn]time.Duration{}, vouched: map[vouch]time.Duration{},
 	}

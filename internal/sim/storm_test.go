@@ -125,14 +125,22 @@ func wholeSite(strike func(*node) func()) func(*node) func() {
 	}
 }
 
-// rewind takes a picture of the disk now, and goes back to it later.
+// rewind takes a picture of the disk now, with the labels and memos of running jobs, and goes back to it later.
 func (n *node) rewind() (cure func()) {
-	old := n.disk.synced()
+	old, notes := n.disk.clone(), n.notebook.clone()
 	return func() {
-		if restart := n.swapDisk(old, true); restart != nil {
+		if restart := n.restore(old, notes); restart != nil {
 			restart()
 		}
 	}
+}
+
+func (d disk) clone() disk {
+	clone := disk{}
+	for hash, s := range d {
+		clone[hash] = &stored{s.File, slices.Clone(s.holds), s.corrupt}
+	}
+	return clone
 }
 
 func (n *node) scrub() {

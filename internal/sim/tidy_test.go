@@ -69,6 +69,9 @@ func (w *trial) leftover(n *node) string {
 	if left := n.process.labels.inOrder(); len(left) > 0 {
 		return fmt.Sprintf("%s still remembers the labels of %s", n.name, left[0].Label.Attempt)
 	}
+	if left := n.memos(); len(left) > 0 {
+		return fmt.Sprintf("%s still has the memo of %s", n.name, left[0].Attempt)
+	}
 	return ""
 }
 

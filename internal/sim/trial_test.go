@@ -40,10 +40,11 @@ const firstCrowded = 3 * firstCramped
 type trial struct {
 	*world
 	storm
-	audit    audit
-	programs map[*query]*program
-	files    map[piece.Hash]*content
-	hasty    bool
+	audit      audit
+	programs   map[*query]*program
+	files      map[piece.Hash]*content
+	hasty      bool
+	restarting bool
 	// luck is the further time that jobs are given to end, if their routes are drawn at random.
 	luck time.Duration
 	// evictions is the percentage of paused tasks that their nodes have no memory to keep.
@@ -70,7 +71,7 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 func chaos(seed uint64, trace io.Writer) *trial {
 	w := newTrial(seed, trace)
 	w.drawLimits(seed)
-	if seed >= firstTight {
+	if seed >= firstTight && seed < firstRestarting {
 		w.play(w.tight)
 	} else {
 		w.play(w.chaos)
@@ -86,6 +87,7 @@ func (w *trial) drawLimits(seed uint64) {
 		w.limits = order.Limits{Batches: batches, Effort: pick(w.rng, []int{1, 4}), Window: pick(w.rng, []int{3, 8}), Early: 1}
 	}
 	w.hasty, w.crowded = seed >= firstHasty && seed < firstCrowded, seed >= firstCrowded && seed < firstTight
+	w.restarting = seed >= firstRestarting
 }
 
 func (w *trial) chaos() {

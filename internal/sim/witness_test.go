@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"braid/internal/job"
 	"braid/internal/lead"
@@ -35,7 +36,7 @@ func (w *trial) noteLayout(a *attempt, layout *order.Layout) {
 	} else if last == nil && a.entry.claimed == a.record.Epoch && layout.Open != 0 && w.audit.layouts[layout.ID] != nil {
 		w.reach("a new driver took up a layout with a run left open")
 	}
-	w.audit.laid[a] = layout
+	w.audit.laid[a], w.audit.laidAt[layout.ID] = layout, w.now
 	if slices.ContainsFunc(w.audit.namings[layout.ID], func(was *order.Layout) bool { return was.Open == layout.Open && slices.Equal(was.Runs, layout.Runs) }) {
 		return
 	}
@@ -67,10 +68,18 @@ func (w *trial) reported(a *attempt, from piece.Site, r *order.Report) {
 	}
 	if r.Recalled != nil && len(r.Recalled.Layouts) > 0 {
 		w.reach("a new driver recalled a layout")
+		if !slices.ContainsFunc(w.sites, func(s *site) bool { return s.leadSince(w.audit.laidAt[r.Recalled.Layouts[0].ID]) }) {
+			w.reach("a new driver recalled a layout from the disks")
+		}
 	}
 	if r.Confirmed != nil && !r.Confirmed.All {
 		w.reach("a site could not confirm its parts")
 	}
+}
+
+// leadSince reports whether the site has a lead that was there at that time already.
+func (s *site) leadSince(then time.Duration) bool {
+	return slices.ContainsFunc(s.nodes, func(n *node) bool { return n.process != nil && n.process.term != nil && n.process.term.began <= then })
 }
 
 func (w *trial) began(r *run) {

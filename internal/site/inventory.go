@@ -130,6 +130,14 @@ func (v *inventory) noteOutcome(o lead.Outcome) {
 	wake(v.kick)
 }
 
+func (v *inventory) holds(owner piece.Owner, file piece.File) bool {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	_, unsynced := v.unsynced[holdKey{owner, file.Hash}]
+	_, synced := v.synced.Size(owner, file.Hash)
+	return unsynced || synced
+}
+
 func (v *inventory) scratchBytes() int64 {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -57,7 +57,7 @@ func (w *Worker) arrived(p wan.Parcel) {
 		return
 	}
 	product.File, product.Label.Attempt = p.File, p.Owner
-	w.inventory.announce(product)
+	w.announce(product)
 	wake(w.inventory.kick)
 }
 

@@ -114,6 +114,6 @@ func (w *Worker) reuse(t lead.Task) error {
 	r.Label = t.Outputs[0]
 	t.Op = lead.Map // to a profile, it is one that cost nothing
 	profileTask(t, kernel.Result{Tight: r.Tight}, []lead.Product{r.Product})
-	w.inventory.announce(r.Product)
+	w.announce(r.Product)
 	return nil
 }

@@ -254,7 +254,7 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 		}
 	}
 	profileTask(t, result, products)
-	w.inventory.announce(products...)
+	w.announce(products...)
 	return nil
 }
 

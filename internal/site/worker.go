@@ -28,6 +28,8 @@ import (
 const (
 	workService = "work"
 	redialAfter = 200 * time.Millisecond
+	// restartedFor is how long a node tells leads that it has just restarted. Its site may need a few tries to settle on one.
+	restartedFor = time.Minute
 )
 
 // A Worker is one node's share of its site's work.
@@ -39,6 +41,8 @@ type Worker struct {
 	carrier   *wan.Carrier
 	slots     int
 	inventory *inventory
+	notebook  *notebook
+	foundAt   time.Time // when it found work on its disk, if it did
 	cache     cache
 	spill     *spillGuard
 	tally     tally
@@ -53,6 +57,7 @@ func NewWorker(m *mesh.Mesh, s *store.Store, pool *kernel.Pool, places *origin.P
 	for _, h := range now {
 		w.inventory.holdChanged(h, true)
 	}
+	w.recoverWork()
 	w.carrier = wan.New(m, s, w.arrived, w.findInSite)
 	return w
 }
@@ -104,7 +109,9 @@ func (s *shift) control(tasks []uint64, act func(handle)) {
 func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.Directive]) {
 	ctx, cancel := context.WithCancel(ctx)
 	s := &shift{Worker: w, session: rand.Uint64(), links: links{carrier: w.carrier}}
-	w.inventory.startOver(lead.News{Slots: w.slots, Session: s.session, DiskSize: w.store.Size(), Recipes: w.cache.recipes()})
+	w.inventory.startOver(lead.News{
+		Slots: w.slots, Session: s.session, DiskSize: w.store.Size(), Recipes: w.cache.recipes(), Memos: w.notebook.saved(), Restarted: time.Since(w.foundAt) < restartedFor,
+	})
 	s.tasks.Go(func() { s.tell(ctx, stream) })
 	for {
 		directive, err := stream.Recv()
@@ -174,6 +181,9 @@ func (s *shift) obey(ctx context.Context, d lead.Directive) {
 	if len(d.Questions) > 0 {
 		s.inventory.ask(d.Questions)
 	}
+	for _, m := range d.Save { // in order, and before a release that would delete it
+		s.notebook.save(m)
+	}
 	for _, r := range d.Release {
 		s.tasks.Go(func() { s.release(r) })
 	}
@@ -187,6 +197,7 @@ func (s *shift) obey(ctx context.Context, d lead.Directive) {
 
 func (w *Worker) release(r lead.Release) {
 	w.inventory.unlabel(r.Owner)
+	w.notebook.forget(r.Owner)
 	// A hold that has been made durable since is not the one that the lead meant.
 	doomed := map[store.Hold]bool{}
 	for _, h := range r.Holds {

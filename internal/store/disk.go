@@ -20,6 +20,7 @@ const (
 	format     = "braid store 1\n"
 	keptDir    = "kept"
 	scratchDir = "scratch"
+	notesDir   = "notes"
 	tmpDir     = "tmp"
 
 	// The reserve leaves the ledger, which shares the disk, room for a few log
@@ -27,7 +28,7 @@ const (
 	reserveBytes = 256 << 20
 )
 
-// Open makes the folder a store, or finds the durable holds that it has.
+// Open makes the folder a store, or finds the durable holds that it has, and those with notes.
 func Open(dir string) (*Store, error) {
 	dir, err := filepath.Abs(dir)
 	if err != nil {
@@ -44,7 +45,7 @@ func Open(dir string) (*Store, error) {
 		watchers: map[*watcher]bool{},
 		sums:     newSumCache(),
 	}
-	for _, step := range []func() error{s.checkFormat, s.clear, s.load} {
+	for _, step := range []func() error{s.checkFormat, s.makeFolders, s.load, s.loadNotes, s.deleteUnheld} {
 		if err := step(); err != nil {
 			return nil, fmt.Errorf("open store %s: %w", dir, err)
 		}
@@ -74,14 +75,23 @@ func (s *Store) checkFormat() error {
 	return syncPaths(path, s.dir, filepath.Dir(s.dir))
 }
 
-func (s *Store) clear() error {
-	for _, name := range []string{scratchDir, tmpDir} {
-		path := filepath.Join(s.dir, name)
-		if err := errors.Join(os.RemoveAll(path), os.Mkdir(path, 0o700)); err != nil {
-			return err
+func (s *Store) makeFolders() error {
+	err := os.RemoveAll(filepath.Join(s.dir, tmpDir))
+	for _, name := range []string{keptDir, scratchDir, tmpDir} {
+		err = errors.Join(err, os.MkdirAll(filepath.Join(s.dir, name), 0o700))
+	}
+	return err
+}
+
+// deleteUnheld deletes the scratch that the last process left without a note.
+func (s *Store) deleteUnheld() error {
+	files, err := os.ReadDir(filepath.Join(s.dir, scratchDir))
+	for _, file := range files {
+		if hash, unnamed := piece.ParseHash(file.Name()); unnamed != nil || s.find(hash) == nil {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(s.dir, scratchDir, file.Name())))
 		}
 	}
-	return os.MkdirAll(filepath.Join(s.dir, keptDir), 0o700)
+	return err
 }
 
 // load reads the names and sizes of the kept files, and none of their bytes. After ninety
@@ -115,8 +125,11 @@ func (s *Store) loadFile(path string, file fs.DirEntry, err error) error {
 	e := s.find(h.Hash)
 	if e == nil {
 		e = newEntry(h.File, nil)
-		if err := os.Link(path, s.path(h.Hash)); err != nil {
-			return err
+		// The name that readers use was never synced, and may lead to another copy that was not either.
+		if left, err := os.Lstat(s.path(h.Hash)); err != nil || !os.SameFile(info, left) {
+			if err := errors.Join(os.RemoveAll(s.path(h.Hash)), os.Link(path, s.path(h.Hash))); err != nil {
+				return err
+			}
 		}
 	}
 	s.record(e, h)

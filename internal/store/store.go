@@ -3,7 +3,7 @@
 // A file is named by its hash and never changes (rule 3). It stays for as long
 // as some owner holds it (rule 6). A durable hold is synced before the call that
 // makes it returns, and survives a restart. Any other hold is never synced, and
-// ends with the process. A file that is found corrupt or gone is dropped for
+// ends with the process unless it has a note (notes.go). A file that is found corrupt or gone is dropped for
 // all its owners, and watchers are told.
 //
 // The folder holds
@@ -11,9 +11,10 @@
 //	format               the version of this layout
 //	kept/<owner>/<hash>  a hard link for each durable hold
 //	scratch/<hash>       a hard link for every file: the name that readers use
+//	notes/<owner>/       what the owner would know of its files after a restart
 //	tmp/                 files being written
 //
-// and only kept/ outlives a restart.
+// and only kept/ is sure to outlive a power cut.
 package store
 
 import (
@@ -66,6 +67,9 @@ type Store struct {
 	suspect chan struct{} // tells Scrub that a bad file was found
 	fetches fetches
 	count   counters
+
+	noting sync.Mutex             // orders the writing of notes
+	found  map[piece.Owner][]Note // by Open, until they are taken
 
 	// A file's lock orders all changes to it, syncs included. It is taken before mu.
 	fileLocks [1024]sync.Mutex

@@ -145,6 +145,9 @@ func (r *run) checkLeftovers(ctx context.Context, a *analyst) error {
 			if err != nil {
 				return err
 			}
+			if notes, _ := os.ReadDir(filepath.Join(n.Data, "store", "notes")); len(notes) > 0 {
+				return fmt.Errorf("%s still has the labels of %s", n.Name, notes[0].Name())
+			}
 			for _, path := range paths {
 				if !slices.Contains(r.input[n.Name.Site()], filepath.Base(path)) {
 					return fmt.Errorf("%s still has %s", n.Name, path[len(n.Data)+1:])

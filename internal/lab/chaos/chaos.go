@@ -89,6 +89,9 @@ func Run(ctx context.Context, o Options) (summary Summary, err error) {
 		r.broke(r.aftermath(ctx, draw))
 	}
 	r.broke(r.strayCrashes())
+	for _, n := range r.cluster.Nodes("") {
+		r.summary.Recoveries += n.Recoveries()
+	}
 	return r.summary, errors.Join(r.verdict(), ctx.Err())
 }
 

@@ -16,7 +16,7 @@ func TestOneSeed(t *testing.T) {
 	if errors.Is(err, network.ErrNotPermitted) {
 		t.Skip(err)
 	}
-	if t.Logf("%+v", summary); err != nil || summary.Outputs == 0 || summary.Statements == 0 || len(summary.Mistakes) == 0 || summary.RacesLost == 0 {
+	if t.Logf("%+v", summary); err != nil || summary.Outputs == 0 || summary.Statements == 0 || len(summary.Mistakes) == 0 || summary.RacesLost == 0 || summary.Recoveries == 0 {
 		t.Fatal(err)
 	}
 }

@@ -31,6 +31,9 @@ type fault struct {
 // them, wiping most voters in turn would lose the ledger, as it must.
 const restRounds = 2
 
+// tearStream is far from the clients' random streams.
+const tearStream = 1 << 40
+
 // A drawer draws faults that braid promises to survive.
 type drawer struct {
 	*run
@@ -137,11 +140,19 @@ func (d *drawer) injected(kind string, event scenario.Event, prove func() (strin
 func (d *drawer) kill(kind, target string) fault {
 	nodes := d.cluster.Nodes(target)
 	var pids []int
+	// Half of the nodes lose power, by dice of their own, which change no other draw of the seed.
+	dice := rand.New(rand.NewPCG(d.Seed, tearStream+uint64(d.hold)))
 	return d.held(kind, target, func() (func() error, error) {
 		for _, n := range nodes {
 			pids = append(pids, n.PID())
 		}
-		return func() error { return cluster.Each(nodes, (*cluster.Node).Restart) }, cluster.Each(nodes, (*cluster.Node).Kill)
+		err := cluster.Each(nodes, (*cluster.Node).Kill)
+		for _, n := range nodes {
+			if err == nil && dice.IntN(2) == 0 {
+				_, err = n.Tear(dice)
+			}
+		}
+		return func() error { return cluster.Each(nodes, (*cluster.Node).Restart) }, err
 	}, func() (string, error) {
 		if slices.ContainsFunc(pids, func(pid int) bool { return pid != 0 && syscall.Kill(pid, 0) == nil }) {
 			return "", fmt.Errorf("one of the processes %v lives", pids)

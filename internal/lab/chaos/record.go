@@ -37,6 +37,8 @@ type Summary struct {
 	Mistakes map[string]int `json:"mistakes"`
 	// RacesLost counts the loads that were refused because another site had offered the same file at the same time.
 	RacesLost int `json:"races_lost"`
+	// Recoveries counts the times that a node came back, and found files of running jobs on its disk.
+	Recoveries int `json:"recoveries"`
 }
 
 // A record is the history of a run, and its verdict.

@@ -148,6 +148,29 @@ func (n *Node) CorruptOnly(chosen func(path string) bool) (files int, err error)
 	return files, err
 }
 
+// Tear does to a killed node's scratch and notes what a power cut might, since they are never synced. It
+// deletes, shortens or blanks about half of those files, and says how many.
+func (n *Node) Tear(dice *rand.Rand) (files int, err error) {
+	for _, folder := range []string{"scratch", "notes"} {
+		err = errors.Join(err, walk(filepath.Join(n.Data, "store", folder), func(path string, info fs.FileInfo) error {
+			// A file with a second name has been synced, or is the snapshot's too.
+			if !info.Mode().IsRegular() || info.Sys().(*syscall.Stat_t).Nlink > 1 || dice.IntN(2) == 0 {
+				return nil
+			}
+			files++
+			switch written := dice.Int64N(info.Size() + 1); dice.IntN(4) {
+			case 0:
+				return os.Remove(path)
+			case 1:
+				return os.Truncate(path, written)
+			default:
+				return errors.Join(os.Truncate(path, written), os.Truncate(path, info.Size()))
+			}
+		}))
+	}
+	return files, err
+}
+
 func flipByte(path string) error {
 	info, err := os.Stat(path)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"braid/internal/driver"
 	"braid/internal/piece"
+	"braid/internal/site"
 )
 
 // restartPause is how long a node that died by itself stays down.
@@ -180,6 +181,12 @@ func (n *Node) Crashes() []Crash {
 func (n *Node) Panicked() bool {
 	text, _ := os.ReadFile(n.Log())
 	return bytes.Contains(text, []byte(driver.PanicMessage))
+}
+
+// Recoveries counts the times that the node has started, and found files of running jobs.
+func (n *Node) Recoveries() int {
+	text, _ := os.ReadFile(n.Log())
+	return bytes.Count(text, []byte(site.FoundMessage))
 }
 
 // Config is the node's configuration file.

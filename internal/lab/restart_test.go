@@ -1,0 +1,63 @@
+package lab_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"braid/internal/lab/cluster"
+	"braid/internal/lab/labtest"
+)
+
+func TestFinishedWorkSurvivesARestart(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartShaped(t, labtest.Sites(3, 2), 3, 10)
+	for i, site := range c.Sites {
+		c.Load(site.Name, "t", fmt.Sprintf("SELECT range AS k, hash(range, %d) AS v, hash(%[1]d, range, 0) AS w FROM range(300000)", i))
+	}
+	const rollup = "SELECT k, bit_xor(v) AS v, bit_xor(w) AS w FROM t GROUP BY k"
+	calm := jobBytes(t, c, "a", rollup)
+	// sendUntil waits until the links have carried so much of a job that began at that count.
+	sendUntil := func(began, share float64) {
+		labtest.Eventually(t, func() error {
+			if sent := carried(c) - began; sent < share*calm {
+				return fmt.Errorf("%.0f bytes of %.0f have crossed", sent, calm)
+			}
+			return nil
+		})
+	}
+	all := c.Nodes("")
+
+	// Redoing the job would send all of its bytes again. What is left, and what was on its way, are under half.
+	began, job := carried(c), c.Submit("a", rollup)
+	sendUntil(began, 0.7)
+	c.Must(cluster.Each(all, (*cluster.Node).Kill))
+	killedAt := carried(c)
+	c.Must(cluster.Each(all, (*cluster.Node).Restart))
+	c.Wait(job)
+	after := (carried(c) - killedAt) / calm
+	if t.Logf("%.2f of the job's bytes crossed after the restart", after); after > 0.75 {
+		t.Errorf("that is most of the job")
+	}
+	c.Check(job)
+
+	// One node comes back with labels that are out of date, and the others from a power cut.
+	began, job = carried(c), c.Submit("a", rollup)
+	sendUntil(began, 0.2)
+	c.Must(all[1].Snapshot())
+	sendUntil(began, 0.6)
+	c.Must(cluster.Each(all, (*cluster.Node).Kill))
+	c.Must(all[1].Rewind())
+	c.Must(all[1].Restart())
+	torn := 0
+	for i, n := range all[2:] {
+		files, err := n.Tear(rand.New(rand.NewPCG(uint64(i), 0)))
+		c.Must(err)
+		torn += files
+	}
+	if torn == 0 {
+		t.Error("no node had scratch to tear")
+	}
+	c.Must(cluster.Each(all, (*cluster.Node).Restart))
+	c.Check(job)
+}
