@@ -3,7 +3,7 @@
 
 DIR is what model.py wrote, so unlike ideal.py this goes by the sizes that braid sends. It is a linear program over all
 merge trees, with foresight of the links, free compute and divisible groups. It leaves out broadcast tables and the
-stages that read other stages, so no schedule reaches it.
+stages that read other stages, and takes keys to be evenly mixed over the sites. So it is a yardstick, and no strict bound.
 """
 import itertools
 import json

@@ -6,6 +6,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 ## Placing the work
 
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
+- [One market for all jobs](one-market.md): the largest job posts what a byte on each link costs it, and the others pay; 5% faster, since the links that bind were full already
+- [Half an hour without the largest site](outage.md): the endless traffic was probes; pieces now wait where the dark site's return will want them
 - [The second copy](second-copy.md): funnel the pieces through the site that will take the copy
 - [Shared uplinks](shared-uplinks.md) (deleted since): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
 - [Flapping](flapping.md): a link's history, not a switching cost, tells a flap from a fall

@@ -75,7 +75,7 @@ runs a large job's task takes one small task more, in a child of 256 MiB, and th
 - *A paused lead.* In the real runs the slowest small jobs all waited for one site of three nodes, whose lead was paused: 3 s to replace it,
   and then 50 jobs' maps on two slots. `bench/waits.py` shows the waits around each fault.
 - *The links.* In the prediction the bottleneck site's links are full from about 18 s. Each job is placed by itself, so Osaka's are the limit
-  for 40 s and Hamburg's after that. Placing large jobs as one might gain a tenth; not tried.
+  for 40 s and Hamburg's after that. Placing large jobs as one might gain a tenth; it [gained less](one-market.md).
 
 ## Bursts, deadlines and the short path
 
