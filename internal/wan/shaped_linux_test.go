@@ -9,9 +9,12 @@ import (
 	"iter"
 	"log/slog"
 	"net"
+	"os/exec"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -223,6 +226,39 @@ func BenchmarkLinkFull(b *testing.B) {
 		b.ReportMetric(p50, "trip-p50")
 		b.ReportMetric(p99, "trip-p99")
 	})
+}
+
+// BenchmarkLinkBusy floods one direction beside a spinning process for each core, as a gateway's tasks would be.
+// Its processor time includes both ends, and the making of the parcels.
+func BenchmarkLinkBusy(b *testing.B) {
+	for _, nice := range []string{"idle", "0", "10", "19"} {
+		b.Run("nice-"+nice, func(b *testing.B) {
+			eachShape(b, []shape{{400, 186}, {1000, 186}, {2000, 186}}, func(b *bench) {
+				for i := 0; nice != "idle" && i < runtime.NumCPU(); i++ {
+					spinner := exec.CommandContext(b.Context(), "nice", "-n", nice, "sh", "-c", "while :; do :; done")
+					must(b, spinner.Start())
+					b.Cleanup(func() { _ = spinner.Wait() })
+				}
+				b.trace()
+				b.flood(b.a, b.b)
+				time.Sleep(5 * time.Second)
+				const seconds = 8
+				used, before := b.use(b.mbps), processorTime()
+				p50, _ := b.echoes(seconds * time.Second)
+				goodput, wire := used()
+				b.ReportMetric(goodput, "goodput%")
+				b.ReportMetric(100*(wire/goodput-1), "overhead%")
+				b.ReportMetric(p50, "trip-p50")
+				b.ReportMetric((processorTime()-before).Seconds()/(goodput/100*b.mbps*bytesPerMbit*seconds/1e9), "cpu-s/GB")
+			})
+		})
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // BenchmarkLinkDrift drops a full link to a fifth, and restores it.
