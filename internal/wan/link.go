@@ -255,10 +255,8 @@ func (l *link) pump(now stamp) time.Duration {
 		l.pacer.spend(now, b.weight())
 		now = l.now()
 	}
-	if l.pacer.path.setResting(now, true); l.pacer.inFlight() > 0 {
-		return l.ping(now, l.pacer.tick())
-	}
-	return min(l.ping(now, idlePing), idlePing/4)
+	l.pacer.path.setResting(now, true)
+	return min(l.ping(now, l.pacer.restingPing()), idlePing/4)
 }
 
 // ping sends one if the last is older than the interval, and says when the next is due.

@@ -60,6 +60,7 @@ type pacer struct {
 	credit   float64 // bytes that may go now
 	creditAt stamp
 	pingedAt stamp
+	spentAt  stamp // when the last batch left
 	earlier  int64 // delivered in earlier sessions
 }
 
@@ -261,13 +262,25 @@ func (p *pacer) waitForCredit(now stamp) time.Duration {
 
 // spend counts a batch that leaves now.
 func (p *pacer) spend(now stamp, weight int) {
-	p.credit -= float64(weight)
+	p.credit, p.spentAt = p.credit-float64(weight), now
 	p.path.note(now, weight)
 }
 
 // spendAgain counts a copy of a batch. It adds nothing to what is in flight,
 // since the first may never arrive.
 func (p *pacer) spendAgain(weight int) { p.credit -= float64(weight) }
+
+// restingPing is the time between pings while there is nothing to send. One follows the last batch, to
+// report its arrival. More would say nothing new before that report is due, and would outweigh a small parcel.
+func (p *pacer) restingPing() time.Duration {
+	switch {
+	case p.inFlight() == 0:
+		return idlePing
+	case p.pingedAt <= p.spentAt:
+		return p.tick()
+	}
+	return min(p.echoTime()+p.tick(), idlePing)
+}
 
 // nextPing is an interval after the last one, or at the end of a pause.
 func (p *pacer) nextPing(interval time.Duration) stamp {

@@ -22,6 +22,7 @@ type modelSender struct {
 	offers  float64 // bytes a second that become ready to send
 	backlog float64
 	arrived int64
+	pings   int
 	reports []report // on their way back
 	dueAt   []stamp
 }
@@ -57,7 +58,12 @@ func (m *model) step(s *modelSender) {
 		s.hear(m.now, s.reports[0])
 		s.reports, s.dueAt = s.reports[1:], s.dueAt[1:]
 	}
-	if m.now >= s.nextPing(s.tick()) {
+	interval := s.tick()
+	if s.path.resting && s.backlog < float64(s.batchWeight()) && !s.probing(m.now) {
+		interval = s.restingPing()
+	}
+	if m.now >= s.nextPing(interval) {
+		s.pings++
 		at := max(m.now, m.freeAt) + s.rtt/2
 		there := at + time.Hour + clockOffset
 		s.reports = append(s.reports, report{At: there, Echo: m.now, Pinged: true, Delay: there - m.now, Received: s.arrived})
@@ -166,6 +172,20 @@ func TestSparseTrafficSaysNothingOfTheRate(t *testing.T) {
 		m.run(time.Second)
 	}
 	m.requireRate(t, m.rate)
+}
+
+func TestASmallParcelCostsFewPings(t *testing.T) {
+	m := newModel(50, 200*time.Millisecond)
+	s := m.senders[0]
+	m.run(5 * time.Second)
+	s.offers = 0
+	m.run(2 * time.Second)
+	before := s.pings
+	s.spend(m.now, 200)
+	s.arrived += 200
+	if m.run(2 * s.rtt); s.inFlight() != 0 || s.pings-before > 2 {
+		t.Errorf("%d pings left %d bytes unreported", s.pings-before, s.inFlight())
+	}
 }
 
 func TestACapHolds(t *testing.T) {
