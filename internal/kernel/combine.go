@@ -32,7 +32,7 @@ func (e *engine) combineSide(t *Task, side int, runs [][]lane.Extent, files []*l
 	if err != nil {
 		return err
 	}
-	out := &pieceWriter{side: side, files: files, bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
+	out := &pieceWriter{side: side, files: files, coding: t.linkCoding(), bounds: t.Bounds, pending: f.newBlock(), folder: lane.Folder{Folds: f.folds}}
 	sorted := e.newSorter(t, f)
 	defer sorted.removeSpills()
 	sorted.keys, sorted.order.BreakTies = t.Keys, f.folds == nil
@@ -90,6 +90,7 @@ func (e *engine) withinSQL(side *piece.Side, keys piece.Range) (string, error) {
 type pieceWriter struct {
 	side    int
 	files   []*lane.Writer
+	coding  lane.Coding
 	bounds  piece.Bounds
 	folder  lane.Folder
 	group   int
@@ -116,5 +117,5 @@ func (w *pieceWriter) add(rows lane.Sorted) error {
 
 func (w *pieceWriter) flush() error {
 	defer w.pending.Reset()
-	return w.files[w.group].Write(w.side, w.pending, lane.Tight)
+	return w.files[w.group].Write(w.side, w.pending, w.coding)
 }

@@ -58,9 +58,9 @@ func (e *engine) pack(t *Task) (Result, error) {
 	err = (&scope{engine: e}).fill(query, types, block, func() error {
 		defer block.Reset()
 		if out.Rows += int64(block.Rows); diff == nil {
-			return file.Write(0, block, lane.Tight)
+			return file.Write(0, block, t.linkCoding())
 		}
-		return writePatch(file, diff.Split(block, widths))
+		return writePatch(file, diff.Split(block, widths), t.linkCoding())
 	})
 	if err != nil {
 		return Result{}, err
@@ -68,9 +68,9 @@ func (e *engine) pack(t *Task) (Result, error) {
 	return Result{Outputs: []Output{out}}, file.Close()
 }
 
-func writePatch(file *lane.Writer, patch lane.Patch) error {
+func writePatch(file *lane.Writer, patch lane.Patch, coding lane.Coding) error {
 	for tag, b := range patch {
-		if err := file.Write(tag, b, lane.Tight); err != nil {
+		if err := file.Write(tag, b, coding); err != nil {
 			return err
 		}
 	}

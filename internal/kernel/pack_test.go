@@ -2,6 +2,9 @@ package kernel
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
 	"braid/internal/piece"
@@ -58,5 +61,29 @@ func TestEveryTypeCanBePacked(t *testing.T) {
 		part := paths(r.run(Task{Op: Reduce, Stage: stage, Inputs: whole, Publish: true}))[0]
 		r.repack(stage, part, whole...)
 		equal(t, r.repack(stage, part, empty...), r.repack(stage, part))
+	}
+}
+
+// Sites choose their effort apart, so a part must not depend on how its pieces were coded.
+func TestDenseCodingChangesNoPart(t *testing.T) {
+	r := newRig(t, Config{})
+	const word = "['freight', 'search', 'api', 'track', 'orders', 'invoice', 'static', 'depots'][1 + (hash(range, %d) %% 8)::INT]"
+	stage := r.literal(fmt.Sprintf("SELECT range AS k, concat_ws('/', "+strings.Repeat(word+", ", 6)+"'') AS url FROM range(20000)", 1, 2, 3, 4, 5, 6), piece.KeyTerm{Expr: "k"})
+	mapped := paths(r.run(Task{Op: Map, Stage: stage}))
+	var parts [][]byte
+	var pieceSizes, packedSizes []int
+	for _, dense := range []bool{false, true} {
+		pieces := paths(r.run(Task{Op: Combine, Stage: stage, Inputs: mapped, Dense: dense}))
+		part := paths(r.run(Task{Op: Reduce, Stage: stage, Inputs: pieces, Publish: true}))
+		packed := paths(r.run(Task{Op: Pack, Stage: stage, Inputs: part, Dense: dense}))
+		rebuilt := paths(r.run(Task{Op: Unpack, Stage: stage, Inputs: packed}))
+		parts = append(parts, r.read(part[0]), r.read(rebuilt[0]))
+		pieceSizes, packedSizes = append(pieceSizes, len(r.read(pieces[0]))), append(packedSizes, len(r.read(packed[0])))
+	}
+	if len(slices.CompactFunc(parts, bytes.Equal)) > 1 {
+		t.Error("the parts differ")
+	}
+	if pieceSizes[1] >= pieceSizes[0] || packedSizes[1] >= packedSizes[0] {
+		t.Errorf("tight and dense, pieces take %v bytes and packed parts %v", pieceSizes, packedSizes)
 	}
 }

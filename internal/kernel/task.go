@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"braid/internal/kernel/lane"
 	"braid/internal/piece"
 )
 
@@ -51,6 +52,8 @@ type Task struct {
 	ProgramOutput int64
 	// Background gives the task only the processor time that nothing else on the machine wants.
 	Background bool
+	// Dense has Combine and Pack spend far more time on making text small. The rows are the same, and in the same blocks.
+	Dense bool
 
 	// Side, Share and Batch tell Map which rows it has. Its SQL may call
 	// braid_share() and braid_batch(), to tag a key with where its rows lie.
@@ -62,6 +65,14 @@ type Task struct {
 	// Publish makes Reduce write plain Parquet for users, in the order of its
 	// SQL. Otherwise its part is only for later stages, and keeps every type.
 	Publish bool
+}
+
+// linkCoding is for the files that are made to cross a link.
+func (t *Task) linkCoding() lane.Coding {
+	if t.Dense {
+		return lane.Dense
+	}
+	return lane.Tight
 }
 
 // A Result is what a task wrote.

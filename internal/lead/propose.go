@@ -199,6 +199,12 @@ const (
 // SetMode takes one of the job's stages.
 func (p Proposals) SetMode(j *Job, st *Stage, to Mode) { st.mode, j.dirty = to, true }
 
+// SetDense says whether the stage's pieces and packed parts are coded slowly, to be smaller. Two tasks for the same work
+// may then write different bytes, but they write the same rows under the same label. Each file is checked against its own
+// hash (rule 3), and a label's fingerprint is of rows, not of bytes (rule 4). A part is made of those rows, so its bytes
+// stay as they were. A packed part names its bases by hash, and goes unpacked to a site that has others.
+func (p Proposals) SetDense(st *Stage, dense bool) { st.dense = dense }
+
 // Warn tells a job's driver how it stands for disk space. The driver may fail the job for it.
 func (p Proposals) Warn(j *Job, of order.Shortage) { j.shortage, j.dirty = of, true }
 
@@ -220,9 +226,9 @@ func (p Proposals) Carry(to piece.Site, n *Node) {
 }
 
 // Probe has the carriers measure their idle links, with up to so many bytes a second.
-// Afresh says that only the last second's measurements still count.
-func (p Proposals) Probe(rate int64, afresh bool) {
+// Those that were fast are measured less often. Afresh says that only the last second's measurements still count.
+func (p Proposals) Probe(rate, fast int64, afresh bool) {
 	for _, n := range p.l.links.carriers {
-		n.directive.Probe, n.directive.Afresh = rate, afresh
+		n.directive.Probe, n.directive.Fast, n.directive.Afresh = rate, fast, afresh
 	}
 }

@@ -41,6 +41,7 @@ type mapping struct {
 	stored     int64                   // the bytes of the splits
 	widest     int64                   // the largest output, as a piece
 	mode       Mode
+	dense      bool   // its pieces and packed parts are coded slowly, to be smaller
 	mapsListed int    // in the last list of work
 	all        totals // of every batch
 	// unlisted is the file for want of which it cannot be divided, as far as is known until then.

@@ -80,6 +80,8 @@ type Task struct {
 	Inputs []Input
 	// Aside says to run it beside the slots, with little memory.
 	Aside bool `cbor:",omitempty"`
+	// Dense has a Combine or a Pack spend more time to write fewer bytes.
+	Dense bool `cbor:",omitempty"`
 	// Durable says that outputs, or the file sent, must be synced.
 	Durable bool `cbor:",omitempty"`
 
@@ -228,6 +230,8 @@ type Directive struct {
 	Carry map[piece.Site]order.Link `cbor:",omitempty"`
 	// Probe asks it to measure those of its links that traffic has not, up to so many bytes a second.
 	Probe int64 `cbor:",omitempty"`
+	// Fast is the rate from which a link needs measuring only now and then.
+	Fast int64 `cbor:",omitempty"`
 	// Afresh says that only the last second's measurements still count.
 	Afresh bool `cbor:",omitempty"`
 }

@@ -12,10 +12,13 @@ import (
 
 const measureEvery = 250 * time.Millisecond
 
-// staleAfter is the age at which a link's rate is worth a probe. One costs about
-// a third of a second of the link, and a fast link that is idle had room already,
-// so fast links wait longer.
-func staleAfter(rate float64) time.Duration {
+// staleAfter is the age at which a link's rate is worth a probe, which costs about a third of a second
+// of the link. A probe finds what traffic cannot: that a link which placement avoids has grown. An idle
+// link that is among the site's faster ones had room already, and if it has slowed, its next parcels will show that.
+func staleAfter(rate, fast float64) time.Duration {
+	if rate >= fast {
+		return time.Minute
+	}
 	return 5*time.Second + time.Duration(min(15, rate/200_000)*float64(time.Second))
 }
 
@@ -45,7 +48,7 @@ func (k *links) obey(d lead.Directive) {
 	stats := k.carrier.Stats()
 	for to := range k.told {
 		s := stats[to]
-		stale := s.Age > staleAfter(s.Rate) || d.Afresh && s.Age > time.Second
+		stale := s.Age > staleAfter(s.Rate, float64(d.Fast)) || d.Afresh && s.Age > time.Second
 		if s.Rate < float64(d.Probe) && (s.Rate == 0 || s.AtLeast || stale) {
 			k.carrier.Probe(to, float64(d.Probe))
 		}

@@ -130,7 +130,7 @@ func paths(loans []store.Loan) (paths []string) {
 func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner, pause *kernel.Switch) (err error) {
 	task := kernel.Task{
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
-		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable,
+		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable, Dense: t.Dense,
 	}
 	if task.Dir, err = w.store.TempDir(); err != nil {
 		return err

@@ -140,7 +140,7 @@ func (d *Diff) pair(values *Block, column int, matches []int32) {
 			best, d.Pairs[column] = share, i
 		}
 	}
-	size := float64(len(appendTight(nil, values))) / float64(values.Rows)
+	size := float64(len(appendTight(nil, values, false))) / float64(values.Rows)
 	if d.Worth += best * size; d.Pairs[column] < 0 {
 		d.Unpaired += size
 	}

@@ -35,7 +35,11 @@ const (
 	Tight
 	// sortedQuick is Quick, after the block's first and last key (index.go).
 	sortedQuick
+	// Dense is Tight with far more time spent on text. It is for slow links.
+	Dense
 )
+
+func (c Coding) isTight() bool { return c == Tight || c == Dense }
 
 // Encode appends a block's lanes to out.
 func Encode(out []byte, b *Block, coding Coding) []byte {
@@ -46,8 +50,8 @@ func Encode(out []byte, b *Block, coding Coding) []byte {
 		}
 		out[len(out)-1] |= byte(l.Kind) << (i % 4 * 2)
 	}
-	if coding == Tight {
-		return appendTight(out, b)
+	if coding.isTight() {
+		return appendTight(out, b, coding == Dense)
 	}
 	return appendQuick(out, b)
 }
@@ -74,7 +78,7 @@ func decode(data []byte, rows int, coding Coding, wanted []bool, b *Block) error
 	if wanted != nil {
 		wanted = append(wanted[:len(wanted):len(wanted)], make([]bool, lanes-len(wanted))...)
 	}
-	if coding == Tight {
+	if coding.isTight() {
 		readTight(c, b)
 	} else {
 		readQuick(c, b, wanted)
@@ -217,7 +221,7 @@ func findBlocks(r io.ReaderAt, at, size int64, path string) (_ *File, end int64,
 // readExtent reads the head of a block.
 func readExtent(c *cursor) Extent {
 	e := Extent{coding: Coding(c.byte()), Tag: c.count(maxLanes), Rows: c.count(MaxRows), size: c.count(maxBytes)}
-	if e.coding < Quick || e.coding > sortedQuick {
+	if e.coding < Quick || e.coding > Dense {
 		c.fail()
 	}
 	return e

@@ -18,6 +18,13 @@ const (
 	asList
 )
 
+// The ways to compress text.
+const (
+	uncompressed = iota
+	byZstd
+	byBWT
+)
+
 // trialRows are coded both as text and as a pattern, to choose between them.
 const trialRows = 1024
 
@@ -70,12 +77,13 @@ func (m *model) putList(l *Lane) bool {
 
 func (m *model) suitsPattern(l *Lane) bool {
 	some := &Lane{Ends: l.Ends[:min(m.rows, trialRows)], Data: l.Data}
-	start := len(m.out)
+	start, dense := len(m.out), m.dense
+	m.dense = false // on so few rows it would cost more than it tells
 	m.alone(len(some.Ends)).putPattern(some, some.lengths(nil))
 	middle := len(m.out)
 	m.alone(len(some.Ends)).putText(some)
 	patterned, text := middle-start, len(m.out)-middle
-	m.out = m.out[:start]
+	m.out, m.dense = m.out[:start], dense
 	return patterned < text
 }
 
@@ -118,11 +126,17 @@ func (m *model) putText(l *Lane) {
 	m.out = append(m.out, bit(ended))
 	m.putInts(shared)
 	m.putInts(lengths)
+	way, best := byte(uncompressed), text
 	if squeezed := squeezer().EncodeAll(text, nil); len(squeezed) < len(text) {
-		m.out = appendSized(append(m.out, 1), squeezed)
-	} else {
-		m.out = appendSized(append(m.out, 0), text)
+		way, best = byZstd, squeezed
 	}
+	// What zstd can hardly shrink is compressed or random already.
+	if m.dense && len(best) >= leastDense && len(best) < len(text)*7/10 {
+		if condensed, err := condense(text); err == nil && len(condensed) < len(best) {
+			way, best = byBWT, condensed
+		}
+	}
+	m.out = appendSized(append(m.out, way), best)
 }
 
 func (m *model) getStrings(l *Lane) {
@@ -149,12 +163,16 @@ func (m *model) getStrings(l *Lane) {
 
 func (m *model) getText(l *Lane) {
 	ended, shared, lengths := m.in.byte() == 1, m.getAll(), m.getAll()
-	squeezed, text := m.in.byte() == 1, &cursor{rest: m.in.sized()}
-	if squeezed {
-		var err error
-		if text.rest, err = expander().DecodeAll(text.rest, nil); err != nil {
-			text.fail()
-		}
+	way, text := m.in.byte(), &cursor{rest: m.in.sized()}
+	var err error
+	switch way {
+	case byZstd:
+		text.rest, err = expander().DecodeAll(text.rest, nil)
+	case byBWT:
+		text.rest, err = dilute(text.rest)
+	}
+	if err != nil || way > byBWT {
+		text.fail()
 	}
 	var before []byte
 	for row := range m.rows {

@@ -16,6 +16,7 @@ type tight struct {
 	out     []byte
 	in      *cursor
 	numbers []uint64
+	dense   bool // text may be coded slowly
 }
 
 var tights = sync.Pool{New: func() any { return new(tight) }}
@@ -31,10 +32,10 @@ func (t *tight) release() {
 	tights.Put(t)
 }
 
-func appendTight(out []byte, b *Block) []byte {
+func appendTight(out []byte, b *Block, dense bool) []byte {
 	t := tights.Get().(*tight)
 	defer t.release()
-	t.out = out
+	t.out, t.dense = out, dense
 	m := t.alone(b.Rows)
 	for i := range b.Lanes {
 		switch l := &b.Lanes[i]; l.Kind {

@@ -11,7 +11,8 @@ import (
 // links looks after the site's outgoing links.
 type links struct {
 	*site
-	probeAt time.Duration
+	probeAt  time.Duration
+	effortAt time.Duration
 	// upset says that a link has fallen since the last probe. Its work needs another way, so the idle ones are looked at at once.
 	upset   bool
 	upsetAt time.Duration
@@ -78,7 +79,58 @@ func (k *links) probe() {
 	if k.probeAt = k.now + probeEvery; afresh {
 		k.upsetAt = k.now
 	}
-	k.propose.Probe(max(expected/fewSeconds, leastProbe), afresh)
+	k.propose.Probe(max(expected/fewSeconds, leastProbe), k.medianRate(), afresh)
+}
+
+// rates lists those of the links that are up and measured, the slowest first.
+func (k *links) rates() (rates []int64) {
+	for _, link := range k.Links() {
+		if link.Rate > 0 && !link.Down {
+			rates = append(rates, link.Rate)
+		}
+	}
+	slices.Sort(rates)
+	return rates
+}
+
+// medianRate parts the site's faster links from the rest. Links that are nearly as fast count with them.
+func (k *links) medianRate() int64 {
+	rates := k.rates()
+	if len(rates) == 0 {
+		return 0
+	}
+	return int64(nearlyAsFast * float64(rates[len(rates)/2]))
+}
+
+// chooseEffort has large exchanges code their text densely while the site's cores would otherwise wait for its links.
+func (k *links) chooseEffort() {
+	if k.now < k.effortAt {
+		return
+	}
+	k.effortAt = k.now + effortEvery
+	var rate, bytes int64
+	var load time.Duration
+	for _, r := range k.rates() {
+		rate += r
+	}
+	for _, a := range k.jobs {
+		load += a.Load()
+		for st := range a.Stages().All() {
+			bytes += toExchange(st, k.Sites().Len())
+		}
+	}
+	dense := paysToCodeDensely(float64(bytes), float64(rate), load, k.Slots())
+	for _, a := range k.jobs {
+		for st := range a.Stages().All() {
+			k.propose.SetDense(st, dense && toExchange(st, k.Sites().Len()) > 0)
+		}
+	}
+}
+
+// paysToCodeDensely says whether the slots could do the work that waits for them, and code all the
+// bytes densely too, before links of this rate had sent those bytes.
+func paysToCodeDensely(bytes, rate float64, load time.Duration, slots int) bool {
+	return rate > 0 && load.Seconds()+bytes/denseRate < float64(slots)*bytes/rate
 }
 
 // toExchange is about the bytes that the site has to send for a large stage, and 0 for a small one.

@@ -28,3 +28,18 @@ func TestLinksAreNotProbedWhileTheOnlyJobWaitsForADarkSite(t *testing.T) {
 		}
 	}
 }
+
+func TestTheFasterHalfOfTheLinksCountAsFast(t *testing.T) {
+	layout := &order.Layout{
+		ID: piece.Name("layout"), Stage: stage.ID, Feed: feed.ID, Bounds: piece.Bounds{{1}, {2}, {3}, {4}, {5}},
+		Runs: make([]piece.Fingerprint, 2), Open: piece.Whole(2), Bands: make([][]int, 2),
+	}
+	r := newRace(1)
+	r.Members([]piece.Node{"a/0"}, []piece.Node{"a/0"}, []piece.Site{"a", "b", "c", "d", "e", "f"})
+	r.Decide(r.now)
+	r.Heard("a/0", lead.News{Links: map[piece.Site]order.Link{"b": {Rate: 100}, "c": {Rate: 1000}, "d": {Rate: 9000}, "e": {Rate: 9000, Down: true}, "f": {Rate: 9000, Down: true}}})
+	r.Ordered("b", order.Orders{Attempt: "job", Fresh: true, Memo: order.Memo{Feeds: []*order.Feed{feed}, Layouts: []*order.Layout{layout}}})
+	if got := r.Decide(r.now + lead.Tick).Directives; len(got) != 1 || got[0].Fast <= 100 || got[0].Fast > 1000 {
+		t.Errorf("the directives are %+v", got)
+	}
+}

@@ -7,6 +7,7 @@
 //	links.go     give each outgoing link a carrier
 //	admission.go say which jobs the disks have room for, and evict others if they run short (oversize.go)
 //	             (the lead now lists the work that each job wants)
+//	links.go     say whether idle cores are spent on making pieces smaller
 //	shares.go    work out who is entitled to slots: by priority, then equally between users
 //	turns.go     say in what order jobs are offered the free slots
 //	dispatch.go  pick a node for each piece of work, and race the stragglers (straggle.go)
@@ -135,6 +136,7 @@ func (s *Scheduler) Admit(v lead.View, p lead.Proposals, _ time.Duration) {
 
 // Dispatch implements lead.Scheduler.
 func (s *Scheduler) Dispatch(_ lead.View, _ lead.Proposals, elapsed time.Duration) {
+	s.links.chooseEffort()
 	s.slots.dispatch(elapsed)
 	s.links.probe()
 }

@@ -134,4 +134,13 @@ const (
 	calmFor = 10 * time.Second
 	// A probe stops at the rate that would carry all the site's pieces in fewSeconds, but not below leastProbe bytes a second.
 	fewSeconds, leastProbe = 4, 2 << 20
+	// nearlyAsFast is the share of the median rate from which a link counts as fast. It allows for the error of a probe.
+	nearlyAsFast = 0.9
+)
+
+// Dense coding. Source: dense-text.md.
+const (
+	effortEvery = 500 * time.Millisecond
+	// denseRate is the bytes a second of pieces that one slot codes densely, if they are all text. It allows for decoding as many.
+	denseRate = 1 << 20
 )
