@@ -81,7 +81,7 @@ func (l *Lead) Heard(name piece.Node, news News) {
 	}
 	for _, to := range slices.Sorted(maps.Keys(news.Links)) {
 		if l.links.carriers[to] == n {
-			l.Scheduler.Hear(LinkMeasured{l.links.measured[to], news.Links[to]})
+			l.Scheduler.Hear(LinkMeasured{to, l.links.measured[to], news.Links[to]})
 			l.links.measured[to] = news.Links[to]
 		}
 	}

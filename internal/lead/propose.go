@@ -57,7 +57,10 @@ type (
 		Recipe piece.ID
 	}
 	// LinkMeasured has a link's new measurement and the one before.
-	LinkMeasured struct{ Was, Now order.Link }
+	LinkMeasured struct {
+		To       piece.Site
+		Was, Now order.Link
+	}
 )
 
 // Proposals takes a scheduler's proposals one at a time, and carries out those that pass its

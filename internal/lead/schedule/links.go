@@ -6,6 +6,7 @@ import (
 
 	"braid/internal/lead"
 	"braid/internal/order"
+	"braid/internal/piece"
 )
 
 // links looks after the site's outgoing links.
@@ -13,13 +14,25 @@ type links struct {
 	*site
 	probeAt  time.Duration
 	effortAt time.Duration
-	// upset says that a link has fallen since the last probe. Its work needs another way, so the idle ones are looked at at once.
+	// upset says that a busy link has fallen since the last probe. Its work needs another way, so the idle ones are looked at at once.
 	upset   bool
 	upsetAt time.Duration
 }
 
-func (k *links) measured(was, now order.Link) {
-	k.upset = k.upset || now.Rate > 0 && 2*now.Rate < was.Rate
+func (k *links) measured(to piece.Site, was, now order.Link) {
+	k.upset = k.upset || now.Rate > 0 && 2*now.Rate < was.Rate && k.waitingFor(to) > now.Rate*upsetSeconds
+}
+
+// waitingFor is the bytes of the files that are to cross a link.
+func (k *links) waitingFor(to piece.Site) (bytes int64) {
+	for _, a := range k.jobs {
+		for w := range a.Sends().All() {
+			if w.To() == to {
+				bytes += w.Bytes()
+			}
+		}
+	}
+	return bytes
 }
 
 // gateways lists those that are connected.

@@ -120,7 +120,7 @@ func (s *Scheduler) Hear(event lead.Event) {
 	case lead.RecipeKnown:
 		s.slots.memos.add(e.Recipe, e.Node.Name())
 	case lead.LinkMeasured:
-		s.links.measured(e.Was, e.Now)
+		s.links.measured(e.To, e.Was, e.Now)
 	}
 }
 

@@ -130,6 +130,8 @@ const (
 	probeEvery = 2 * time.Second
 	// probeAbove is the bytes of a map task's output that announce a large exchange. Small jobs are over before a probe would be.
 	probeAbove = 1 << 20
+	// A link's fall calls for probes if what waits for it would now take upsetSeconds.
+	upsetSeconds = 1
 	// calmFor is the least time between probes that a link's fall calls for.
 	calmFor = 10 * time.Second
 	// A probe stops at the rate that would carry all the site's pieces in fewSeconds, but not below leastProbe bytes a second.
