@@ -67,7 +67,7 @@ func TestEveryTypeCanBePacked(t *testing.T) {
 // Sites choose their effort apart, so a part must not depend on how its pieces were coded.
 func TestDenseCodingChangesNoPart(t *testing.T) {
 	r := newRig(t, Config{})
-	const word = "['freight', 'search', 'api', 'track', 'orders', 'invoice', 'static', 'depots'][1 + (hash(range, %d) %% 8)::INT]"
+	const word = "['freight', 'search', 'api', 'track', 'orders', 'invoice', 'static', 'depots'][1 + (md5_number_lower(range || '-%d') %% 8)::INT]"
 	stage := r.literal(fmt.Sprintf("SELECT range AS k, concat_ws('/', "+strings.Repeat(word+", ", 6)+"'') AS url FROM range(20000)", 1, 2, 3, 4, 5, 6), piece.KeyTerm{Expr: "k"})
 	mapped := paths(r.run(Task{Op: Map, Stage: stage}))
 	var parts [][]byte

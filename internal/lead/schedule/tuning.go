@@ -142,7 +142,7 @@ const (
 
 // Dense coding. Source: dense-text.md.
 const (
-	effortEvery = 500 * time.Millisecond
+	effortEvery = 200 * time.Millisecond
 	// denseRate is the bytes a second of pieces that one slot codes densely, if they are all text. It allows for decoding as many.
 	denseRate = 1 << 20
 )
