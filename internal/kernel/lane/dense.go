@@ -15,6 +15,8 @@ const (
 	// denseFormat is the version of the library's bit stream. The stream has no header, so that a damaged one
 	// cannot choose a costlier coder or a larger block.
 	denseFormat = 7
+	// denseChecksum is the bits of a hash of each block's text. A file's own hash would not show a mistake of the coder's.
+	denseChecksum = 32
 	// denseBlock bounds the coder's memory, which is several times its block.
 	denseBlock = 4 << 20
 	// leastDense is the least bytes that zstd must leave. With fewer, the coder's own tables eat the gain.
@@ -31,7 +33,7 @@ func denseBlockFor(size int) uint { return uint(min(denseBlock, size|1023+1)) }
 // condense returns the text's length and its coded form. It fails if the library does.
 func condense(text []byte) ([]byte, error) {
 	out := bytes.NewBuffer(appendCount(nil, len(text)))
-	w, err := kanzi.NewWriter(nopCloser{out}, denseTransform, denseEntropy, denseBlockFor(len(text)), 1, 0, int64(len(text)), true)
+	w, err := kanzi.NewWriter(nopCloser{out}, denseTransform, denseEntropy, denseBlockFor(len(text)), 1, denseChecksum, int64(len(text)), true)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +48,7 @@ func condense(text []byte) ([]byte, error) {
 func dilute(coded []byte) ([]byte, error) {
 	c := cursor{rest: coded}
 	size := c.count(maxBytes + MaxRows)
-	r, err := kanzi.NewHeaderlessReader(io.NopCloser(bytes.NewReader(c.rest)), 1, denseTransform, denseEntropy, denseBlockFor(size), 0, int64(size), denseFormat)
+	r, err := kanzi.NewHeaderlessReader(io.NopCloser(bytes.NewReader(c.rest)), 1, denseTransform, denseEntropy, denseBlockFor(size), denseChecksum, int64(size), denseFormat)
 	if c.bad || err != nil {
 		return nil, ErrCorrupt
 	}
