@@ -75,7 +75,8 @@ func (t *term) begin(j ledger.Job, recall bool) *attempt {
 // prepare pins the job's input, plans it once to see how large it looks, and queues it.
 func (a *attempt) prepare(recall bool) {
 	pprof.SetGoroutineLabels(a.ctx)
-	tables, ok := persist(a, "pin its input", (&gate{attempt: a, listed: listings{}}).pinned)
+	gate := &gate{attempt: a, listed: listings{}}
+	tables, ok := persist(a, "pin its input", gate.pinned)
 	if !ok {
 		return
 	}
@@ -83,7 +84,7 @@ func (a *attempt) prepare(recall bool) {
 	if !ok {
 		return
 	}
-	config, err := a.configure(tables, recall)
+	config, err := a.configure(gate.pinID, tables, recall)
 	if err != nil {
 		a.fail(err.Error())
 		return
@@ -108,11 +109,11 @@ func (a *attempt) prepare(recall bool) {
 	})
 }
 
-func (a *attempt) configure(tables []ledger.Table, recall bool) (*job.Config, error) {
+func (a *attempt) configure(pin string, tables []ledger.Table, recall bool) (*job.Config, error) {
 	j := a.record
 	c := &job.Config{
 		Attempt: j.Attempt, Epoch: j.Epoch, Self: a.term.self, Atlas: a.term.atlas, Recall: recall,
-		Holders: map[string][]piece.Site{}, Versions: map[string]int64{},
+		Pin: pin, Holders: map[string][]piece.Site{}, Versions: map[string]int64{},
 		Rank: piece.Rank{Priority: j.Priority, Seq: j.Seq, User: j.User},
 	}
 	if !j.Deadline.IsZero() {

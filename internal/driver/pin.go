@@ -34,6 +34,7 @@ type gate struct {
 	*attempt
 	listed   listings
 	relistAt time.Time
+	pinID    string // once it is pinned
 
 	// These are set at the first look, once the jobs and listings that it needs are there.
 	inspection Inspection
@@ -78,6 +79,7 @@ func (g *gate) pinned(ctx context.Context) ([]ledger.Table, error) {
 			pause(ctx, lookEvery)
 		}
 	}
+	g.pinID = j.PinID
 	tables, err := book.Pinned(ctx, j.Pin...)
 	for i, pin := range j.Pin {
 		if err == nil && pin.Reading == nil {

@@ -50,6 +50,8 @@ type Config struct {
 	// Recall says that another driver may have begun this attempt.
 	Recall bool
 	Atlas  *Atlas
+	// Pin names the write that pinned the input (ledger.Job.PinID).
+	Pin string
 	// Holders lists, by table, the sites that have pinned splits of it.
 	Holders  map[string][]piece.Site
 	Versions map[string]int64 // of those tables
@@ -117,7 +119,7 @@ type Driver struct {
 func New(c Config, now time.Duration) *Driver {
 	names, impossible := c.chooseSites()
 	d := &Driver{Config: c, began: now, rank: c.Rank, planning: newPlanning(), impossible: impossible}
-	d.rules = rules.New(rules.Config{Sites: names, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits}, now)
+	d.rules = rules.New(rules.Config{Sites: names, Pin: c.Pin, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits}, now)
 	view := &d.rules.View
 	d.router = route.New(route.Config{
 		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Patient: c.Patient,

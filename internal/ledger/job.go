@@ -102,7 +102,10 @@ type Job struct {
 	// Epoch rises with each new driver and each new attempt.
 	Epoch int64 `cbor:"16,keyasint"`
 	// Pin is set from Running on.
-	Pin     []Pin     `cbor:"17,keyasint,omitempty"`
+	Pin []Pin `cbor:"17,keyasint,omitempty"`
+	// PinID is drawn at random with the pin. A ledger that is restored from a backup may pin an attempt a
+	// second time, even at the same versions, and nothing that was made for the first pin may count then.
+	PinID   string    `cbor:"22,keyasint,omitempty"`
 	Retried time.Time `cbor:"18,keyasint,omitzero"`
 	Ended   time.Time `cbor:"19,keyasint,omitzero"`
 	// Refused marks the record of a submission that was never accepted.
@@ -253,7 +256,7 @@ func (j Job) Retry(driver piece.Site, nonce string, at time.Time) (Job, error) {
 		j.Deadline, j.Retried = at.Add(j.Deadline.Sub(began)), at
 	}
 	j.Attempt, j.Driver, j.Epoch = attemptID(j.ID, j.Try()+1, nonce), driver, j.Epoch+1
-	j.State, j.Reason, j.Pin, j.Ended = Waiting, "", nil, time.Time{}
+	j.State, j.Reason, j.Pin, j.PinID, j.Ended = Waiting, "", nil, "", time.Time{}
 	j.Crashes = nil
 	j.Awaited, j.Partial = nil, nil
 	return j, nil

@@ -159,7 +159,7 @@ func (l *Ledger) Pin(ctx context.Context, attempt piece.Owner, epoch int64, tabl
 				return j, err
 			}
 		}
-		pinned.Partial = partialOf(without, tables)
+		pinned.PinID, pinned.Partial = nonce(), partialOf(without, tables)
 		return pinned, nil
 	})
 }

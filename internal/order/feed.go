@@ -10,6 +10,8 @@ import (
 type Feed struct {
 	ID    piece.ID // of everything below
 	Stage *piece.Stage
+	// Pin names the write that pinned the job's input. Through the ID it is in every label.
+	Pin string `cbor:",omitempty"`
 	// Versions has the pinned version of each table.
 	Versions map[string]int64
 	// Sites has, for each share, the site where its rows lie.

@@ -36,7 +36,7 @@ func (j *Job) Feed(st *Stage, home func(*Group) int) error {
 			}
 		}
 	}
-	feed := &order.Feed{Stage: st.spec, Versions: j.config.Versions, Publish: st.output, Limits: j.config.Limits}
+	feed := &order.Feed{Stage: st.spec, Pin: j.config.Pin, Versions: j.config.Versions, Publish: st.output, Limits: j.config.Limits}
 	for _, earlier := range st.sources {
 		source := order.Source{Stage: earlier.spec.ID, Layout: earlier.layout.ID}
 		maps, _ := Reads(st.spec, earlier.spec.ID)
@@ -57,7 +57,7 @@ func (j *Job) Feed(st *Stage, home func(*Group) int) error {
 		return nil // this input would wait for a dark site too
 	}
 	j.numberShares(feed, used)
-	feed.ID = piece.Name(st.spec.ID, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Limits)
+	feed.ID = piece.Name(st.spec.ID, feed.Pin, feed.Versions, feed.Sites, feed.Sources, feed.Publish, feed.Limits)
 	j.reset(st)
 	j.setFeed(st, feed)
 	j.settle()
@@ -213,9 +213,9 @@ func (j *Job) Route(r Route) error {
 // Adopt takes up the feeds and layouts of an earlier driver, as sites remember them, so that the
 // pieces that exist count for this driver too. It must follow the first plan at once.
 //
-// The memo may be old, or mix what several drivers chose. That is safe because feeds and layouts
-// are named by their contents, and each feed is taken only if it reads the same parts as those taken
-// before it. This driver then believes nothing of what exists until sites report it.
+// The memo may be old, or mix what several drivers chose, or come from a disk that has outlived the ledger.
+// That is safe because feeds and layouts are named by their contents, and each feed is taken only if it is
+// of this pin, and reads the same parts as those taken before it. This driver then believes nothing of what exists until sites report it.
 func (j *Job) Adopt(memo order.Memo) {
 	j.retractions++
 	// A site that fell out of touch may not have heard of the last runs to be named.
@@ -237,9 +237,10 @@ func (j *Job) Adopt(memo order.Memo) {
 	}
 }
 
-// fits reports whether a feed is one of this stage, and reads the parts that the job goes by.
+// fits reports whether a feed is one of this stage and this pin, and reads the parts that the job goes by.
 func (j *Job) fits(st *Stage, feed *order.Feed) bool {
-	if feed.Stage.ID != st.spec.ID || feed.Publish != st.output || slices.ContainsFunc(feed.Sites, func(s piece.Site) bool { return j.Number(s) < 0 }) {
+	unknown := func(s piece.Site) bool { return j.Number(s) < 0 }
+	if feed.Stage.ID != st.spec.ID || feed.Pin != j.config.Pin || feed.Publish != st.output || slices.ContainsFunc(feed.Sites, unknown) {
 		return false
 	}
 	for _, earlier := range st.sources {

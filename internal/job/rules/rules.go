@@ -59,6 +59,8 @@ import (
 type Config struct {
 	// Sites includes every holder. A site's number is its place here.
 	Sites []piece.Site
+	// Pin names the write that pinned the input (ledger.Job.PinID).
+	Pin string
 	// Holders lists, by table, the sites that have pinned splits of it.
 	Holders  map[string][]piece.Site
 	Versions map[string]int64 // of those tables

@@ -87,3 +87,27 @@ func TestNoRouteSendsDataToABarredSite(t *testing.T) {
 	}
 	must(t, j.Route(rules.Route{Group: g, Reducer: 0, Hops: []rules.Hop{{From: 1, To: 0, Cover: piece.Share(1)}}}))
 }
+
+// A restored ledger may pin an attempt again, to other rows under the same versions.
+func TestNothingOfAnotherPinIsTakenUp(t *testing.T) {
+	pinned := func(pin string) *rules.Job {
+		j := rules.New(rules.Config{Sites: []piece.Site{"a"}, Pin: pin, Holders: map[string][]piece.Site{"t": {"a"}}}, 0)
+		j.Plan([]piece.Stage{{Sides: []piece.Side{{Scan: &piece.Scan{Table: "t"}}}}})
+		return j
+	}
+	feeds := func(j *rules.Job) []*order.Feed {
+		j.Tick(0, 1, 0)
+		must(t, j.Feed(j.Output(), nil))
+		return j.AllOrders(0).Feeds
+	}
+	first := feeds(pinned("first"))
+	for pin, same := range map[string]bool{"first": true, "second": false} {
+		j := pinned(pin)
+		if j.Adopt(order.Memo{Feeds: first}); j.Output().IsFed() != same {
+			t.Errorf("under the %s pin, it is %v that the first's feed is adopted", pin, !same)
+		}
+		if (feeds(j)[0].ID == first[0].ID) != same {
+			t.Errorf("under the %s pin, it is %v that the first's labels count", pin, !same)
+		}
+	}
+}
