@@ -238,7 +238,10 @@ func (s *Store) Index(hash piece.Hash) (*lane.Index, error) {
 	if !here {
 		return nil, fmt.Errorf("index %v: %w", hash, ErrMissing)
 	}
-	if index := loan.entry.index.Load(); index != nil {
+	// After a restart, all of a site's combines ask for the same files at once, and ask again when they tire of waiting.
+	loan.entry.indexing.Lock()
+	defer loan.entry.indexing.Unlock()
+	if index := loan.entry.index; index != nil {
 		return index, nil
 	}
 	var index *lane.Index
@@ -251,6 +254,6 @@ func (s *Store) Index(hash piece.Hash) (*lane.Index, error) {
 	if err = errors.Join(loan.Check(), err); err != nil {
 		return nil, fmt.Errorf("index %v: %w", hash, err)
 	}
-	loan.entry.index.Store(index)
+	loan.entry.index = index
 	return index, nil
 }

@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 )
 
 func noted(t *testing.T, s *Store, text string) Hold {
@@ -90,4 +92,26 @@ func TestAKeptFileIsNotHiddenByATornCopyInScratch(t *testing.T) {
 	kept := put(t, s, "load", "split", true)
 	must(t, errors.Join(os.Remove(s.path(kept.Hash)), os.WriteFile(s.path(kept.Hash), []byte("sp\x00\x00\x00"), 0o600)))
 	must(t, open(t, s.dir).Verify(kept.Hash))
+}
+
+func TestAFoundMapFileIsHashedOnceForAllItsReaders(t *testing.T) {
+	s := open(t, t.TempDir())
+	whole, torn := s.find(putSorted(t, s, 1)).File, s.find(putSorted(t, s, 2)).File
+	must(t, s.AddNotes("job", Note{File: whole}, Note{File: torn}))
+	flipByte(t, s.path(torn.Hash), 3)
+	s = open(t, s.dir)
+	var readers errgroup.Group
+	for range 100 {
+		readers.Go(func() error {
+			_, err := s.Index(whole.Hash)
+			return err
+		})
+	}
+	must(t, readers.Wait())
+	if read := s.Totals(); read.Hashed != whole.Size || read.Checked != 0 {
+		t.Errorf("a file of %d bytes cost %+v", whole.Size, read)
+	}
+	if _, err := s.Index(torn.Hash); !errors.Is(err, ErrCorrupt) || s.find(torn.Hash) != nil {
+		t.Errorf("the torn file gave %v", err)
+	}
 }

@@ -25,7 +25,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 
 	"braid/internal/crash"
 	"braid/internal/kernel/lane"
@@ -87,9 +86,11 @@ type Store struct {
 // An entry is one copy of a file. A copy fetched to replace it gets a new one.
 type entry struct {
 	piece.File
-	owners map[piece.Owner]bool       // guarded by Store.mu
-	digest *digest                    // likewise; nil until this process has hashed the copy
-	index  atomic.Pointer[lane.Index] // of a sorted file, once it has been asked for
+	owners map[piece.Owner]bool // guarded by Store.mu
+	digest *digest              // likewise; nil until this process has hashed the copy
+
+	indexing sync.Mutex
+	index    *lane.Index // of a sorted file, once it has been asked for
 }
 
 func (s *Store) lock(hash piece.Hash) (unlock func()) {
