@@ -79,9 +79,7 @@ func (l *Lead) Ordered(from piece.Site, o order.Orders) {
 		return
 	}
 	if o.Fresh {
-		if a.restart(from, o); o.Recall {
-			a.report.Recalled = l.recall(a)
-		}
+		a.restart(from, o)
 	}
 	if from != a.driver || o.Epoch != a.epoch {
 		return
@@ -128,7 +126,9 @@ func (a *Job) restart(from piece.Site, o order.Orders) {
 	a.driver, a.epoch, a.confirm, a.usageTold = from, o.Epoch, nil, order.Usage{}
 	a.shortageTold = order.Enough
 	a.report = order.Report{Fresh: true, Failure: a.report.Failure}
-	if !o.Recall {
+	if o.Recall {
+		a.report.Recalled = a.memo()
+	} else {
 		a.observed = nil
 		a.stages = slices.DeleteFunc(a.stages, func(st *Stage) bool {
 			return !slices.ContainsFunc(o.Feeds, func(f *order.Feed) bool { return f.ID == st.feed.ID })

@@ -40,6 +40,7 @@ func (l *Lead) report(a *Job) {
 	if a.shortage.State != a.shortageTold {
 		a.report.Shortage, a.shortageTold = new(a.shortage), a.shortage.State
 	}
+	l.recallFromDisks(a)
 	a.reportUsage(l.catalog.usage[a.owner])
 	if !a.report.Empty() {
 		a.report.Attempt, a.report.Epoch = a.owner, a.epoch

@@ -93,12 +93,12 @@ func (l *Lead) discardUnclaimed() {
 	}
 }
 
-// recall gives the lead's own memo, or if it has been told of no stage, the one from the disks.
-func (l *Lead) recall(a *Job) *order.Memo {
-	if saved := l.recovery.memos[a.owner]; saved != nil && len(a.stages) == 0 {
-		return &saved.Memo
+// recallFromDisks answers a new driver with the saved memo, if the lead has been told of no stage. It looks when
+// the answer goes and not when the question came, since the nodes that have the memo may be the last to come back.
+func (l *Lead) recallFromDisks(a *Job) {
+	if saved := l.recovery.memos[a.owner]; saved != nil && a.report.Recalled != nil && len(a.stages) == 0 {
+		a.report.Recalled = &saved.Memo
 	}
-	return a.memo()
 }
 
 // saveMemo has a job's memo written by memoCopies nodes, whenever it has changed or one of them has left.

@@ -49,10 +49,11 @@ func TestARestartedSiteWaitsForItsNodesButNotForGood(t *testing.T) {
 func TestANewDriverGetsTheNewestMemoOnTheDisks(t *testing.T) {
 	l := newLead(2)
 	comeBack(l, "a/0", lead.SavedMemo{Attempt: "job", Epoch: 1, Version: 9})
+	l.Ordered("b", order.Orders{Attempt: "job", Epoch: 3, Fresh: true, Recall: true})
+	l.Decide(0) // the driver asks before the other nodes are back
 	comeBack(l, "a/1", lead.SavedMemo{Attempt: "job", Epoch: 2, Version: 2, Memo: order.Memo{Feeds: []*order.Feed{feed}, Layouts: []*order.Layout{layout}}})
 	comeBack(l, "a/2", lead.SavedMemo{Attempt: "job", Epoch: 2, Version: 1, Memo: order.Memo{Feeds: []*order.Feed{feed}}})
-	l.Ordered("b", order.Orders{Attempt: "job", Epoch: 3, Fresh: true, Recall: true})
-	if reports := l.Decide(0).Reports; len(reports) != 1 || !slices.Equal(reports[0].Recalled.Layouts, []*order.Layout{layout}) {
+	if reports := l.Decide(time.Second).Reports; len(reports) != 1 || !slices.Equal(reports[0].Recalled.Layouts, []*order.Layout{layout}) {
 		t.Errorf("the lead reported %+v", reports)
 	}
 	if directives := l.Decide(time.Minute).Directives; slices.ContainsFunc(directives, func(d lead.Directive) bool { return d.Save != nil }) {
