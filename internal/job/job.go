@@ -40,6 +40,9 @@ const (
 	recallFor = 3 * time.Second
 	// longestRecall is the wait for the first such memo. It is what the largest message needs at 5 Mbit/s.
 	longestRecall = 2 * time.Minute
+	// holdingsWithin is the wait for a live site to say what it has under the layouts that were recalled. A
+	// lead waits for as long for its nodes, after a restart.
+	holdingsWithin = 30 * time.Second
 )
 
 // Config describes one attempt, whose input is pinned.
@@ -145,6 +148,7 @@ func (d *Driver) Planned(specs []piece.Stage) {
 	d.rules.Plan(specs)
 	if d.recall != nil {
 		d.rules.Adopt(d.recall.Memo)
+		d.expectHoldings()
 		d.recall = nil
 	}
 }
@@ -159,6 +163,9 @@ func (d *Driver) Reported(from piece.Site, r order.Report) {
 	if r.Recalled != nil && d.recall != nil {
 		d.recall.hear(from, r.Recalled)
 		d.Rank.Turn = min(d.Rank.Turn, cmp.Or(r.Recalled.Turn, d.Rank.Turn))
+	}
+	if r.Recalled == nil {
+		d.sites[site].expectedBy = 0
 	}
 	d.watch.Hear(site, r)
 	d.rules.Hear(site, r)
@@ -223,8 +230,10 @@ func (d *Driver) advance(review bool) {
 			}
 		}
 	}
-	for _, r := range d.proposer.Route(d.rules.Changed(), review) {
-		d.note(d.rules.Route(r))
+	if !d.awaitsHoldings() {
+		for _, r := range d.proposer.Route(d.rules.Changed(), review) {
+			d.note(d.rules.Route(r))
+		}
 	}
 	base := d.Rank
 	base.Stalled = d.watch.Stalled()

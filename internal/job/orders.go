@@ -15,6 +15,8 @@ type site struct {
 	toldAt time.Duration // when it was last sent any
 	terms  terms         // as last sent
 	purges int           // times that it has been told to delete the job's scratch
+	// expectedBy, unless it is 0, is until when routes wait for its first holdings (recall.go).
+	expectedBy time.Duration
 }
 
 // terms go with all orders, and are worth a message of their own when they change.

@@ -43,3 +43,18 @@ func (d *Driver) finishRecall() {
 		}
 	}
 }
+
+// expectHoldings follows the adoption of layouts. Sites say what they have under them one after another, and
+// a restarted one only when its nodes are back. Routes that were made sooner would send it all that again.
+func (d *Driver) expectHoldings() {
+	if len(d.recall.Layouts) > 0 {
+		for _, s := range d.sites {
+			s.expectedBy = d.rules.Now() + holdingsWithin
+		}
+	}
+}
+
+func (d *Driver) awaitsHoldings() bool {
+	now := d.rules.Now()
+	return slices.ContainsFunc(d.sites, func(s *site) bool { return now < s.expectedBy && d.Atlas.Live(s.name, now) })
+}
