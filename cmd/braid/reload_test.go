@@ -140,7 +140,8 @@ func TestAReplacementThatIsInterruptedHappensOnceAndSparesRunningJobs(t *testing
 	o.write("c/x.csv", "n\n2\n")
 	o.says("load t ./c --replace", job.Id+", of admin, running")
 	o.says("drop --table t --column kg", "^dropped")
-	o.Must(errors.Join(o.Nodes("c/0")[0].Kill(), o.Nodes("c/0")[0].Restart())) // so that it maps again
+	c := o.Nodes("c/0")[0]
+	o.Must(errors.Join(c.Kill(), c.LoseScratch(), c.Restart())) // so that it maps again
 	resume()
 	o.says("wait "+job.Id, "finished")
 	o.says("get "+job.Id+" -", "\n1001,2\n")

@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"braid/api"
 	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 )
@@ -65,38 +64,6 @@ func TestFinishedWorkSurvivesARestart(t *testing.T) {
 	}
 	c.Must(cluster.Each(all, (*cluster.Node).Restart))
 	c.Check(job)
-}
-
-// Every run of this map gives a row another key. So pieces of two runs together have some rows twice and lack others.
-func TestFoundPiecesOfAnotherRunDoNotCount(t *testing.T) {
-	t.Parallel()
-	c := labtest.StartShaped(t, labtest.Sites(2, 1), 3, 10)
-	for i, site := range c.Sites {
-		c.Load(site.Name, "t", fmt.Sprintf("SELECT hash(range, %d) AS v FROM range(400000)", i))
-	}
-	job, err := c.At("a").Submit(c.Context(), &api.SubmitRequest{
-		Name: "shuffled", Sql: "SELECT hash(random()) % 4000000 AS k, count(*) AS n, bit_xor(v) AS v FROM t GROUP BY 1",
-	})
-	c.Must(err)
-	a, b, began := c.Nodes("a")[0], c.Nodes("b")[0], carried(c)
-	labtest.Eventually(t, func() error {
-		if sent := carried(c) - began; sent < 2e6 {
-			return fmt.Errorf("only %.0f bytes have crossed", sent)
-		}
-		return nil
-	})
-	c.Must(errors.Join(a.Kill(), b.Kill()))
-	// So b must map again, while a has pieces and parts of b's first run, and the layout that names it.
-	c.Must(os.RemoveAll(filepath.Join(b.Data, "store", "notes")))
-	c.Must(errors.Join(a.Restart(), b.Restart()))
-	if job = c.Wait(job); job.State != api.State_FINISHED || a.Recoveries() == 0 {
-		t.Fatalf("the job is %s, and a found its work %d times: %s", job.State.Word(), a.Recoveries(), job.Reason)
-	}
-	totals := func(sql string) string { return c.Do("a", "get", c.Wait(c.Submit("a", sql)).Id, "-") }
-	got := totals("SELECT sum(n)::BIGINT AS n, bit_xor(v) AS v, count(*) = count(DISTINCT k) AS once FROM shuffled")
-	if want := totals("SELECT count(*) AS n, bit_xor(v) AS v, true AS once FROM t"); got != want {
-		t.Errorf("the output adds up to\n%swhere the table does to\n%s", got, want)
-	}
 }
 
 // A ledger that is restored forgets a pin, so one attempt is pinned twice. What it did for the first input is still on the disks.

@@ -148,6 +148,9 @@ func (n *Node) CorruptOnly(chosen func(path string) bool) (files int, err error)
 	return files, err
 }
 
+// LoseScratch makes a killed node forget its running jobs' unsynced files, as the worst power cut would.
+func (n *Node) LoseScratch() error { return os.RemoveAll(filepath.Join(n.Data, "store", "notes")) }
+
 // Tear does to a killed node's scratch and notes what a power cut might, since they are never synced. It
 // deletes, shortens or blanks about half of those files, and says how many.
 func (n *Node) Tear(dice *rand.Rand) (files int, err error) {
