@@ -39,6 +39,7 @@ func TestSavings(t *testing.T) {
 		{"hot distinct", "SELECT customer, count(DISTINCT note), sum(price) FROM orders GROUP BY ALL", "group by customer, note", 450},
 		{"hot median", "SELECT agent, median(id), quantile_cont(price, 0.9), quantile_disc(id, 0) FROM orders GROUP BY ALL", "where the median", 120},
 		{"one median", "SELECT median(price), median(note), quantile(id, 1) FROM orders", "where the median", 40},
+		{"percentiles", "SELECT agent, quantile_disc(id, [0.99, 0.01, 0.5]), quantile_cont(id, 0.502) FROM orders GROUP BY ALL", "where the quantile", 35},
 		{"top", "SELECT shelf, sum(price) AS total, max(note) FROM orders GROUP BY ALL ORDER BY total DESC, 1 LIMIT 10", "could qualify", 60},
 		{"top with losses", "SELECT shelf, sum(price - 5000) AS total, max(note) FROM orders GROUP BY ALL ORDER BY total DESC, 1 LIMIT 10", "find a bar", 160},
 		{"having", "SELECT shelf, max(note) FROM orders GROUP BY ALL HAVING count(*) >= 50", "could qualify", 60},

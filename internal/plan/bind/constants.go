@@ -8,7 +8,7 @@ const (
 	maxItemLength = 1 << 20
 	// maxSetKeys is as many keys as the BIGINT of GROUPING() has bits for, with one to spare.
 	maxSetKeys = 62
-	// maxQuantiles of one list are found apart. Each may cost two scans; six, by judgement, allow the usual percentiles.
+	// maxQuantiles of one list are found apart. Each adds a bracket of values to send; six, by judgement, allow the usual percentiles.
 	maxQuantiles = 6
 	// inlineRows is the guess at the rows of a VALUES list or a table function, which have no statistics.
 	inlineRows = 100

@@ -18,20 +18,24 @@ type bundle struct {
 	distinct   bool
 	summed     bool // its rows are states
 	quantile   bool // its rows are values, each with a weight
+	unsortable bool // its quantiles cannot be found from weights, so the reducer repeats each value
 
 	flow
 	combine combiner
 }
 
-// bundles divides a Group's aggregates. If apart is set, each quantile is alone.
+// bundles divides a Group's aggregates. If apart is set, each column's quantiles have a bundle of their own.
 func bundles(n *rel.Node, apart bool) (all []bundle) {
 	for _, a := range n.Aggregates {
 		b := bundle{distinct: a.Distinct, summed: !a.Distinct && len(a.States) > 0}
 		operands := rel.Without(rel.Uses(a.Call()), n.Keys)
 		_, quantile := fraction(a)
 		b.quantile = apart && quantile && len(operands) == 1
+		_, sortable := bySorting(a, nil)
+		b.unsortable = b.quantile && !sortable
 		i := slices.IndexFunc(all, func(other bundle) bool {
-			return !other.quantile && !b.quantile && other.distinct == b.distinct && other.summed == b.summed && (!b.distinct || slices.Equal(other.operands, operands))
+			alike := other.quantile == b.quantile && other.unsortable == b.unsortable && other.distinct == b.distinct && other.summed == b.summed
+			return alike && (!b.distinct && !b.quantile || slices.Equal(other.operands, operands))
 		})
 		if i < 0 {
 			i, all = len(all), append(all, b)
@@ -274,12 +278,12 @@ func (s *splitter) finishGroup(n *rel.Node, all []bundle) flow {
 			case sortable && (b.quantile || len(n.Sets) == 0 && s.mayNotFit(f, b.size)):
 				q.weighted = b.quantile
 				sorted = append(sorted, q)
-			case b.quantile:
-				rows[i] = fmt.Sprintf("(SELECT * EXCLUDE (weight), unnest(range(weight)) AS copy FROM %s)", rows[i])
-				fallthrough
 			default:
 				values[a] = a.CallWhere(filter)
 			}
+		}
+		if b.unsortable {
+			rows[i] = fmt.Sprintf("(SELECT * EXCLUDE (weight), unnest(range(weight)) AS copy FROM %s)", rows[i])
 		}
 		if len(all) > 1 {
 			rows[i] = fmt.Sprintf("(SELECT *, %d AS bundle FROM %s)", i, rows[i])
