@@ -41,6 +41,7 @@ class Query:
     program: tuple = ()  # What is submitted in place of the SQL, which then only says what the program must give.
     limit: tuple = ()  # The flag that ends a job which would not end by itself.
     reason: str = ""  # What the failure of a bad job must say.
+    statement: str = ""  # Likewise submitted in place of the SQL.
 
 
 ROLLUP = """SELECT truck, count(*) AS n, sum(kg) + {salt} AS kg, min(note) AS note, count(DISTINCT depot) AS depots
@@ -213,7 +214,21 @@ BAD = {
     "sleeping mapper": Query("", {}, program("sleep 9999 # SALT", "cat")),
 }
 LONG_NAME = "k" + random.Random(0).randbytes(8000).hex()  # Random, so that it is long even when compressed.
-DOOMED = ("broken mapper", "orphan", *BAD)
+DOOMED = ("broken mapper", "orphan", "botch table", *BAD)
+# Each version of a table that is made in SQL has its number, as `lot`, in every row.
+MODEL = "SELECT truck, count(*) AS n, sum(kg) AS kg, min(note) AS note, {lot} AS lot FROM trips GROUP BY truck"
+REPLACE = "CREATE OR REPLACE TABLE {table} AS "
+STATEMENTS = {
+    "make table": Query("FROM {table}", EXACT, statement=REPLACE + MODEL),
+    "count up": Query("FROM {table}", EXACT, statement=REPLACE + "SELECT * REPLACE (lot + 1 AS lot) FROM {table}"),
+    "botch table": Query("", {}, statement=REPLACE + MODEL + " HAVING if(truck = 7, error('bad row'), true)"),
+    "rename table": Query("", {}, statement="ALTER TABLE {table} RENAME TO {to}"),
+    "drop table": Query("", {}, statement="DROP TABLE {table}"),
+}
+TABLE_READS = {
+    "read table": Query("FROM {table}", EXACT),
+    "join table": Query("SELECT lot, plate, n, note FROM {table} JOIN trucks USING (truck)", EXACT),
+}
 LOTS = "SELECT lot, tag, count(*) AS n, sum(units) AS units FROM daily {} GROUP BY ALL"
 DATED = {
     "date": Query(LOTS.format("WHERE day = DATE '{date}'"), EXACT),
@@ -225,7 +240,7 @@ DATED = {
 CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates", "books": "books"}
 CHANGING |= {"crates": "crates", "aging": "aging"}
 CHANGING |= dict.fromkeys(DATED, "daily")
-QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | {
+QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     "books": Query(
         """SELECT lot, depot, count(*) AS n, sum(kg * units) AS fare, max(tag) AS tag
         FROM trips JOIN books ON trips.id % 1000 = books.units GROUP BY ALL""",
@@ -258,8 +273,9 @@ def sql_of(ask):
 
 def job_of(ask):
     """What `braid submit` is given."""
-    program = QUERIES[ask["query"]].program
-    return [arg.replace("SALT", str(ask["salt"])) for arg in program] or [sql_of(ask)]
+    query = QUERIES[ask["query"]]
+    program = [arg.replace("SALT", str(ask["salt"])) for arg in query.program]
+    return program or [query.statement.format(**ask) or sql_of(ask)]
 
 
 class Oracle:
@@ -295,6 +311,8 @@ class Oracle:
         )
         if table := CHANGING.get(ask["query"]):
             self.db.execute(f"CREATE OR REPLACE VIEW {table} AS FROM all_{table} WHERE lot IN {sorted(lots)}")
+        if "table" in ask:
+            self.db.execute(f"CREATE OR REPLACE VIEW {ask['table']} AS {MODEL.format(lot=min(lots, default=0))}")
         if "parent" in ask:
             self.db.execute(f'CREATE OR REPLACE VIEW "{ask["parent"]}" AS {ROLLUP.format(**ask)}')
         if "source" in ask:

@@ -6,7 +6,7 @@ import re
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from answers import HEAVY, PROGRAMS, STEADY, job_of
+from answers import HEAVY, PROGRAMS, STATEMENTS, STEADY, job_of
 from history import FOUND_PARTIAL, OUTDATED, REMOVED
 from world import NEW_SITE
 
@@ -64,7 +64,8 @@ class Client:
     def submit(self, ask, *flags, name=None, site=None, placement=None):
         request = f"r{next(self.lab.serial)}"
         placement = placement or self.draw.choice(PLACEMENTS)
-        args = ["submit", *job_of(ask), "--request-id", request, "--name", name or request, "--placement", placement]
+        args = ["submit", *job_of(ask), "--request-id", request, "--placement", placement]
+        args += [] if ask["query"] in STATEMENTS else ["--name", name or request]
         args += ["--priority", self.draw.choice([0, 0, 0, 5])]
         notes = {"ask": ask, "request": request, "user": ask.get("user")}
         twins = []

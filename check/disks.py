@@ -43,17 +43,6 @@ def surplus(census):
             yield file, dict(sites)
 
 
-def never_named(history, census):
-    """A job may have synced a part at a site that its manifest never named. Such a copy stays until the output's drop.
-    A site that any download named is not among these: if it is named no longer, it must delete its copy."""
-    named = defaultdict(set)
-    for reply in (get["got"][0] for get in history.all("get", exit=0)):
-        for part in reply["parts"]:
-            named[f"{reply['job']['attempt']}/{part['file']['hash']}"].update(part["sites"])
-    found = copies(census)
-    return {(file, site) for file in named.keys() & found.keys() for site in found[file] if site not in named[file]}
-
-
 def safety(census, last):
     """The counts that no deletion may lower. A site that gives up an output by the `last` census has none."""
     counts, staying = Counter(), copies(last)

@@ -3,16 +3,21 @@
 A call takes effect between its `began` and `ended`. One without a definite answer may take effect at any later time.
 """
 
+import functools
 import json
 import math
 from collections import defaultdict
 from dataclasses import dataclass, field
+
+from answers import STATEMENTS
 
 UNFOLLOWED = "/* psql */ "
 OUTDATED = "have been replaced since"  # What braid says of a job whose input was corrected after it had read it.
 REMOVED = "have been dropped or changed since"  # Of a repeated request whose job read rows that are gone.
 FOUND_PARTIAL = "which is partial"  # Of a repeated request whose job has finished as partial.
 EXPIRED = "have expired"  # And of a job whose filters reach rows that a retention policy has dropped.
+NO_TABLE = "does not exist"
+OVERTAKEN = "has changed nothing"  # Of a statement whose table a later one has changed.
 KEPT_DAYS = 2  # The policy of the table `aging`.
 
 
@@ -65,6 +70,15 @@ class Version:
     came: float
 
 
+@dataclass
+class TableState:
+    """The tables that SQL has made, between two statements: for each name, its lot and the job that made its rows."""
+
+    tables: dict
+    may_come: float
+    must_go: float = math.inf
+
+
 class History:
     def __init__(self, entries):
         self.entries, self.by_kind, self.jobs = entries, defaultdict(list), {}
@@ -105,6 +119,13 @@ class History:
 
     def safe_until(self, job):
         """Until then, nothing can have dropped the job's output or let it expire."""
+        if job.ask["query"] in STATEMENTS:
+            states = self.table_states
+            having = [i for i, state in enumerate(states) if any(job is of for _, of in state.tables.values())]
+            if not having:
+                return -math.inf
+            went = min((state.may_come for state in states[having[-1] + 1 :]), default=math.inf)
+            return went + self.start["policy"]["replaced"]
         others = [other for other in self.named(job.name) if other is not job and other.seen("finished")]
         heirs = [other for other in others if other.submitted_by >= job.submitted]
         expiry = min((max(heir.unfinished_at, job.unfinished_at) for heir in heirs), default=math.inf)
@@ -116,6 +137,10 @@ class History:
     def removals(self):
         """The calls that may have removed a node or a site."""
         return [call for call in self.all("remove") if call["exit"] != 3]
+
+    def seals(self, site, partition):
+        """The calls that may have sealed it."""
+        return [call for call in self.all("seal", site=site, partition=partition) if call["exit"] != 3]
 
     def leaving_from(self, name):
         """When the first call to drain or remove a node or a site began."""
@@ -146,6 +171,31 @@ class History:
             Version(tries[0]["lot"], earliest(tries, "began"), earliest([t for t in tries if t["exit"] == 0], "ended"))
             for tries in steps
         ]
+
+    def statements(self):
+        """In the order of their submission. Each was acknowledged before the next was sent."""
+        return sorted((j for j in self.jobs.values() if j.ask["query"] in STATEMENTS), key=lambda job: job.submitted)
+
+    @functools.cached_property
+    def table_states(self):
+        """What the statements that finished must have made of the tables, in order. The others count for nothing."""
+        states = [TableState({}, -math.inf)]
+        for job in (job for job in self.statements() if job.seen("finished")):
+            tables, ask = dict(states[-1].tables), job.ask
+            old = tables.pop(ask["table"], (math.nan, None))
+            if ask["query"] == "rename table":
+                tables[ask["to"]] = old
+            elif ask["query"] != "drop table":
+                tables[ask["table"]] = (old[0] + 1 if ask["query"] == "count up" else ask["lot"], job)
+            for state in states:
+                state.must_go = min(state.must_go, job.finished_by)
+            states.append(TableState(tables, job.unfinished_at))
+        return states
+
+    def lots_of_table(self, name, began, ended):
+        """The lots that the name may have had at some instant of that time, and None if it may have been free."""
+        states = [state for state in self.table_states if state.may_come <= ended and began <= state.must_go]
+        return {state.tables.get(name, [None])[0] for state in states}
 
     def cancels_of_many(self, job):
         """The calls that were meant to cancel this job among others, if it was there."""

@@ -12,8 +12,19 @@ from datetime import date
 from pathlib import Path
 
 import disks
-from answers import BAD, CHANGING, DATED, Oracle
-from history import EXPIRED, FOUND_PARTIAL, KEPT_DAYS, OUTDATED, REMOVED, History, earliest, settled
+from answers import BAD, CHANGING, DATED, STATEMENTS, TABLE_READS, Oracle
+from history import (
+    EXPIRED,
+    FOUND_PARTIAL,
+    KEPT_DAYS,
+    NO_TABLE,
+    OUTDATED,
+    OVERTAKEN,
+    REMOVED,
+    History,
+    earliest,
+    settled,
+)  # fmt: skip
 
 LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
@@ -27,15 +38,15 @@ def downloads(history, *more):
 
 def outputs(history):
     saves = [(save, history.jobs[save["sent"][1]]) for save in history.all("save") if save["files"]]
-    calls = [*downloads(history, "fetch"), *saves]
+    calls = [*downloads(history, "fetch", "get table"), *saves]
     return {(job.id, tuple(get["files"])): (job, get["files"]) for get, job in calls}.values()
 
 
 def right_answers(history, oracle):
     for job, files in outputs(history):
         lots = ()
-        if job.ask["query"] in CHANGING:
-            lots = oracle.lots_in(files)  # pinned_input says whether these are the right ones.
+        if job.ask["query"] in CHANGING or "table" in job.ask:
+            lots = oracle.lots_in(files)  # Other checks say whether these are the right ones.
         if job.ask["query"] == "day":
             loads = history.all("load", partition=f"day={job.ask['day']}")
             # At a site that is leaving, a load without an answer cannot be repeated to learn its fate.
@@ -68,7 +79,7 @@ def seals(history, _):
     sites = history.all("declare")[0]["sent"][3].split(",") if history.all("declare") else []
     for job in history.finished():
         for site in sites if job.ask["query"] == "day" else []:
-            sealed = history.all("seal", site=site, partition=f"day={job.ask['day']}")
+            sealed = history.seals(site, f"day={job.ask['day']}")
             removed = [call for call in history.removals() if call["sent"][1] == site]
             if earliest(sealed + removed, "began") > job.finished_by:
                 yield f"job {job.id} finished before {site} sealed its day"
@@ -106,8 +117,55 @@ def outdated_outputs_say_so(history, oracle):
     for submit in history.all("submit", exit=1):
         if OUTDATED in submit["error"] and submit["ask"]["query"] != "books":
             yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
-        if REMOVED in submit["error"] and submit["ask"]["query"] not in CHANGING:
+        if REMOVED in submit["error"] and not may_have_lost_rows(history, submit):
             yield f"request {submit['request']} is said to have read rows that were dropped: {submit['error']}"
+
+
+def may_have_lost_rows(history, submit):
+    """Whether anything took rows from a request's table between its first try and this one."""
+    table, first = (
+        CHANGING.get(submit["ask"]["query"]),
+        earliest(history.all("submit", request=submit["request"]), "began"),
+    )
+    if table in ("feed", "rates", "gates"):
+        return any(may_go < submit["ended"] and first < went for *_, may_go, went in history.lots(table))
+    if table == "books":
+        return any(call["began"] < submit["ended"] and first < settled(call) for call in history.all("replace"))
+    return table == "aging"  # Its days expire at any time.
+
+
+def tables_change_in_one_step(history, oracle):
+    """A table that is made in SQL has the rows of the last statement that finished, at every site, until it is dropped.
+
+    A query has the version of some instant of its submission, however long it runs. right_answers wants it whole.
+    """
+    reads = [(job.ask["table"], job.submitted, job.submitted_by, files, f"job {job.id}")
+             for job, files in outputs(history) if job.ask["query"] in TABLE_READS]  # fmt: skip
+    for get in history.all("get table", exit=0):
+        reads.append((get["sent"][1], get["began"], get["ended"], get["files"], f"the download at {get['began']}"))
+    for name, began, ended, files, who in reads:
+        seen, possible = oracle.lots_in(files), history.lots_of_table(name, began, ended)
+        if len(seen) != 1 or not seen <= possible:
+            yield f"{who} has the lots {sorted(seen)} of {name}, and not one of {possible}"
+    made = {job.id: lot for state in history.table_states for lot, job in state.tables.values() if job}
+    for job, files in outputs(history):
+        if job.ask["query"] in STATEMENTS and oracle.lots_in(files) != {made.get(job.id)}:
+            yield f"job {job.id} ({job.ask}) made the lots {sorted(oracle.lots_in(files))}, and not {made.get(job.id)}"
+    for get in history.all("get table", exit=3):
+        possible = history.lots_of_table(get["sent"][1], get["began"], get["ended"])
+        outlived = len(possible) > 1 and get["ended"] - get["began"] > history.start["policy"]["replaced"]
+        if None not in possible and not outlived:
+            yield f"table {get['sent'][1]} could not be downloaded at {get['began']}: {get['error']}"
+
+
+def lacked_its_table(history, ask, reason, began, ended):
+    is_missing = ask["query"] in TABLE_READS and NO_TABLE in reason
+    return is_missing and None in history.lots_of_table(ask["table"], began, ended)
+
+
+def was_overtaken(history, job, reason, ended):
+    later = [other for other in history.statements() if job.submitted < other.submitted < ended]
+    return OVERTAKEN in reason and any(o.ask["table"] == job.ask["table"] and o.seen("finished") for o in later)
 
 
 def no_file_counts_twice(history, _):
@@ -161,7 +219,7 @@ def late_sites(history, oracle):
             continue  # That date was not yet the newest.
         has = {load["site"] for load in loads if load["partition"] == partition and load["lot"] in seen}
         for site in {load["site"] for load in before} - has - marked(job):
-            sealed = earliest(history.all("seal", site=site, partition=partition), "began")
+            sealed = earliest(history.seals(site, partition), "began")
             if min(sealed, history.leaving_from(site)) > job.pinned_by:
                 yield f"job {job.id} ({job.ask}) finished without {partition} of {site}, and is not marked so"
 
@@ -220,6 +278,13 @@ def failures_have_cause(history, _):
             elif job.ask["query"] == "gates":  # Only a file that changed under it, by name.
                 changes = [file for file in history.all("file") if file["old"] and file["name"] in reason]
                 excused = any(job.submitted < file["ended"] and file["began"] < ended for file in changes)
+            elif "table" in job.ask:  # One that reads a table made in SQL is a reader of an output, as below.
+                excused = (
+                    (job.ask["query"] == "botch table" and "bad row" in reason)
+                    or (job.ask["query"] in STATEMENTS and was_overtaken(history, job, reason, ended))
+                    or lacked_its_table(history, job.ask, reason, job.submitted, job.submitted_by)
+                    or (job.ask["query"] in ("count up", *TABLE_READS) and history.harm_between(job.submitted, ended))
+                )
             elif job.ask.keys() & {"parent", "source"}:  # docs/analysts.md: a reader whose copy is lost needs a retry.
                 excused = history.harm_between(job.submitted, ended)
             else:
@@ -232,10 +297,12 @@ def failures_have_cause(history, _):
             yield f"job {job.id} is cancelled, but nobody asked"
     for submit in history.all("submit", exit=3, reused=None):
         too_costly = submit["ask"]["query"] == "planner killer" and "the planner" in submit["error"]
-        if "lost" not in submit["ask"] and submit["ask"]["query"] != "orphan" and not too_costly:
+        first = earliest(history.all("submit", request=submit["request"]), "began")
+        no_table = lacked_its_table(history, submit["ask"], submit["error"], first, submit["ended"])
+        if "lost" not in submit["ask"] and submit["ask"]["query"] != "orphan" and not too_costly and not no_table:
             yield f"submission {submit['request']} was refused: {submit['error']}"
     for load in history.all("load", exit=3, forbidden=None):
-        sealed = earliest(history.all("seal", site=load["site"], partition=load["partition"]), "began")
+        sealed = earliest(history.seals(load["site"], load["partition"]), "began")
         if min(sealed, history.leaving_from(load["site"])) > load["ended"]:
             yield f"the load of lot {load['lot']} at {load['site']} was refused: {load['error']}"
 
@@ -247,7 +314,7 @@ def finished_is_final(history, _):
         for seen in job.sightings:
             if seen["state"] != "finished" and seen["began"] > job.finished_by:
                 yield f"job {job.id} was finished by {job.finished_by}, and {seen['state']} at {seen['began']}"
-        if len({tuple(get["files"]) for get, of in downloads(history, "fetch") if of is job}) > 1:
+        if len({tuple(get["files"]) for get, of in downloads(history, "fetch", "get table") if of is job}) > 1:
             yield f"job {job.id} gave different files to two downloads"
         for call in history.calls_on("cancel", job) + history.calls_on("retry", job):
             if call["exit"] == 0 and call["began"] > job.finished_by:
@@ -267,7 +334,7 @@ def cancel_hides_output(history, _):
 
 
 def whole_downloads(history, _):
-    for get in history.all("get") + history.all("fetch"):
+    for get in history.all("get") + history.all("fetch") + history.all("get table"):
         if get["exit"] not in (0, None) and get["files"]:
             yield f"the failed download at {get['began']} left {len(get['files'])} files"
         if get["exit"] is None and "arrived" in get and get["files"] not in ([], history.jobs[get["sent"][1]].parts):
@@ -399,6 +466,8 @@ def survives_a_site(history, _):
         for job in history.finished():
             drop = earliest(history.calls_on("drop", job), "began")
             was_kept = history.safe_until(job) == drop and drop > loss["ended"]
+            if job.ask["query"] in STATEMENTS:  # No table changes after the loss, until all are dropped.
+                was_kept = history.safe_until(job) - history.start["policy"]["replaced"] > loss["ended"]
             if was_kept and job.id not in read and not history.is_doomed(job):
                 errors = [get["error"] for get in history.calls_on("get", job)]
                 yield f"job {job.id} could not be read after {loss['sent']}: {errors[-1:]}"
@@ -470,7 +539,7 @@ CHECKS = [
     names_and_drops, nothing_is_forgotten, one_job_a_request, two_sites_at_success, survives_a_site, work_goes_on,
     roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger, replacing_is_atomic,
     no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
-    outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire,
+    outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire, tables_change_in_one_step,
 ]  # fmt: skip
 
 

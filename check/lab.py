@@ -20,6 +20,7 @@ from probe import all_reach, processes
 
 # Short, so that expiry and repair happen within a run. In seconds.
 POLICY = {"replaced": 5, "dark-site": 8, "absent-node": 10, "idle-load": 12, "interrupted-load": 8}
+POLICY["unnamed"] = 40  # Longer than psql is given. A table that is made in SQL has no job's name, yet must outlive it.
 
 
 def sha256(path):

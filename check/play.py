@@ -9,6 +9,8 @@ import archive
 import disks
 import intern
 import loaders
+import modeller
+import restarts
 from clients import BULK, CREW, ENDED, Client, Shift
 from faults import Nemesis
 from lab import POLICY, Lab
@@ -30,7 +32,7 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal):
         run = Run(lab, must_heal)
         try:
             run.storm(faults, only, long_cut)
-            for step in (run.solos, run.heal, run.make_surplus, run.lose_site, run.drop_everything):
+            for step in (run.solos, run.cut_power, run.heal, run.make_surplus, run.lose_site, run.drop_everything):
                 if not run.history().all("gave up"):
                     step()
         finally:
@@ -72,8 +74,9 @@ class Run:
         self.client.prepare_tables()
         loaders.prepare(self.client)
         archive.prepare(Client(self.lab, self.shift, "archive"))
+        modeller.prepare(Client(self.lab, self.shift, "modeller"))
         self.shift.give_up = float("inf")
-        everyone = CREW + loaders.CREW + intern.CREW + archive.CREW
+        everyone = CREW + loaders.CREW + intern.CREW + archive.CREW + modeller.CREW
         with ThreadPoolExecutor(len(everyone) + 1) as pool:
             crew = [pool.submit(Client(self.lab, self.shift, i).work, *tasks) for i, tasks in enumerate(everyone)]
             try:
@@ -163,6 +166,9 @@ class Run:
                 self.nemesis.inject(self.nemesis.make(draw.choice(["kill node", "kill node", "pause node"]), 1))
                 self.client.collect(job)
 
+    def cut_power(self):
+        restarts.cut_power(Client(self.lab, self.shift, "power"), self.nemesis, self.renew_patience)
+
     def await_disks(self, when, nodes, complaints, under="kept/*"):
         """Records the disks as soon as there is nothing to complain of, or when patience is over."""
         began = self.lab.now()
@@ -232,6 +238,9 @@ class Run:
         self.survivors = [node for node in self.world.nodes() if seconds or not node.startswith(site)]
         self.renew_patience()
         self.read_all()
+        history = self.history()
+        if not any(history.is_doomed(job) for _, job in history.table_states[-1].tables.values()):
+            modeller.read_all(Client(self.lab, self.shift, "survivor"))
         job = None
         if site in self.world.holders:
             ask = {"query": "rollup", "salt": 0, "lost": site, "deadline": not seconds}
@@ -261,8 +270,9 @@ class Run:
 
     def drop_everything(self):
         self.renew_patience()
+        modeller.drop_all(Client(self.lab, self.shift, "last"))
         jobs = self.client.ask("jobs", "--limit", 0)["got"]
-        drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not job["reason"]]
+        drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not (job["reason"] or job["table"])]
         tables = ("trips", "trucks", "tolls", "scans", "rates", "feed", "days", "books", "daily", "crates", "aging")
         drops += [["--table", table] for table in tables]
         for site in self.world.attachers:

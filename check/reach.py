@@ -3,7 +3,8 @@
 import re
 from datetime import datetime
 
-from answers import BAD, DATED, PROGRAMS
+from answers import BAD, DATED, PROGRAMS, STATEMENTS, TABLE_READS
+from history import OVERTAKEN
 
 TASK = re.compile(r'time=(\S+) .*"profile task" owner=(\S+) stage=(\S+) op=(map|combine) side=(\d+) .* batch=(\d+) ')
 
@@ -15,7 +16,6 @@ def traces(logs):
         return {attempt for text in logs.values() for attempt in re.findall(pattern, text)}
 
     return {
-        "whose share was cut in rounds": find(r"msg=task op=cut owner=(\S+) inputs=(?:[2-9]|\d\d)"),
         "that found a small table at a site already": find(r'is at this site already" owner=(\S+)'),
         "that used another job's map": find(r"msg=task op=reuse owner=(\S+)"),
         "that made a piece before all had mapped": early_starters(logs),
@@ -62,6 +62,12 @@ def reached(history):
             and any("has not loaded" in seen["reason"] for seen in job.sightings),
             "jobs that were warned of expired rows": job.ask["query"] == "aging"
             and job.seen("finished")[0]["warnings"],
+            "statements that changed a table": job.ask["query"] in STATEMENTS,
+            "jobs whose table was changed in SQL under them": job.ask["query"] in TABLE_READS
+            and any(
+                other.ask["table"] == job.ask["table"] and runs_at(history, job, other.finished_by)
+                for other in history.statements()
+            ),
             "jobs marked as partial": job.ask.get("partial") and job.seen("finished")[0]["partial"],
             "jobs that inherited the mark": "source" in job.ask and job.seen("finished")[0]["partial"],
             "jobs that finished beside six hogs": job.ask.get("beside hogs"),
@@ -74,8 +80,13 @@ def reached(history):
         }
         yield from (fact for fact, holds in facts.items() if holds)
     for job in history.jobs.values():
-        if job.seen("failed") and job.ask["query"].startswith(("gates", "fickle", "broken", *BAD)):
+        if job.seen("failed") and job.ask["query"].startswith(("gates", "fickle", "broken", "botch", *BAD)):
             yield f"jobs that failed as documented ({job.ask['query']})"
+        if any(OVERTAKEN in seen["reason"] for seen in job.seen("failed")):
+            yield "statements that were overtaken"
+    for cut in history.all("power cut"):
+        yield from ("jobs that had files when the power was cut" for _ in range(cut["had_files"]))
+        yield from ("files torn by a power cut" for _ in range(cut["torn"]))
     yield from (f"jobs {trace['path']}" for trace in history.all("trace") for _ in trace["attempts"])
     for get in history.all("fetch", exit=0):
         if get["got"][0]["unconfirmed"]:

@@ -37,14 +37,7 @@ class Watch:
         # All of these owners' files: a manifest or a list has a name that no client is told.
         self.owners = {load["id"] for table in TABLES for load in client.ask("loads", table)["got"]}
         self.owners.add(attempts[self.archive["id"]])
-        self.unnamed = disks.never_named(history, self.look()[0])
         return True
-
-    def without_unnamed(self, census):
-        return {
-            node: [file for file in files if (file, node.split("/")[0]) not in self.unnamed]
-            for node, files in census.items()
-        }
 
     def look(self):
         """Two censuses: of the watched files, and of the sound ones. A copy counts if either of two walks found it,
@@ -87,7 +80,6 @@ class Watch:
             readers = pool.submit(self.use, began + ABSENCE)
             while True:
                 named, sound = self.look()
-                named = self.without_unnamed(named)
                 if sound not in looks[-1:]:
                     looks.append(sound)
                 settled = readers.done() and not any(disks.surplus(named))

@@ -8,8 +8,8 @@ from pathlib import Path
 
 import duckdb
 
-from answers import BAD, HEAVY, STEADY, Oracle, job_of, sql_of
-from history import EXPIRED, FOUND_PARTIAL, OUTDATED, History
+from answers import BAD, HEAVY, MODEL, STEADY, Oracle, job_of, sql_of
+from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, History
 from judge import judge
 from lab import POLICY, sha256
 from reach import reached
@@ -747,3 +747,147 @@ class Doctored(unittest.TestCase):
             self.add("disks", when="success", job="j", disks=disks)
             self.expect(*checks)
             self.entries.pop()
+
+    def state(self, query, id, state="finished", reason="", **ask):
+        """Submits a statement on the table `m`. Its lot is a thousand times its id."""
+        self.names[id] = ""
+        self.submit({"query": query, "table": "m", "lot": 1000 * int(id), **ask}, id)
+        self.call("wait", id, got=[self.job(state, id, reason=reason)])
+
+    def read_table(self, lot, table="m", meanwhile=lambda: None):
+        self.submit({"query": "read table", "table": table})
+        meanwhile()
+        self.get(MODEL.format(lot=lot))
+
+    def get_table(self, lot, id, table="m"):
+        self.get(MODEL.format(lot=lot), id, table)
+        self.entries[-1]["what"] = "get table"
+
+    def test_a_table_has_the_rows_of_its_last_finished_statement(self):
+        for state, reason, lot, *checks in [
+            ["finished", "", 2000],
+            ["finished", "", 1000, "tables_change_in_one_step"],
+            ["failed", "bad row", 1000],
+            ["failed", "bad row", 2000, "tables_change_in_one_step"],
+            ["failed", "no reason", 1000, "failures_have_cause"],
+        ]:
+            with self.subTest(state=state, reason=reason, lot=lot):
+                del self.entries[1:]
+                self.state("make table", "1")
+                self.state("botch table" if reason else "make table", "2", state, reason)
+                self.read_table(lot)
+                self.expect(*checks)
+
+    def test_a_table_is_never_half_replaced(self):
+        self.state("make table", "1")
+        self.submit({"query": "read table", "table": "m"})
+        self.state("make table", "2")
+        self.get(MODEL.format(lot="if(truck < 500, 1000, 2000)"))
+        self.expect("tables_change_in_one_step", "right_answers")
+
+    def test_a_table_that_lacks_a_row(self):
+        self.state("make table", "1")
+        self.get(MODEL.format(lot=1000) + " OFFSET 1", "1")
+        self.expect("right_answers")
+
+    def test_a_job_keeps_the_table_that_it_began_with(self):
+        for lot, *checks in [[1000], [2000, "tables_change_in_one_step"]]:
+            del self.entries[1:]
+            self.state("make table", "1")
+            self.read_table(lot, meanwhile=lambda: self.state("make table", "2"))
+            self.expect(*checks)
+
+    def test_new_rows_do_not_show_before_their_job_finishes(self):
+        self.state("make table", "1")
+        self.state("make table", "2", "running")
+        self.read_table(2000)
+        self.call("status", "2", got=[self.job("running", "2")])
+        self.call("status", "2", got=[self.job("finished", "2")])
+        self.expect("tables_change_in_one_step")
+
+    def test_a_statement_happens_once(self):
+        for lot, *checks in [[1001], [1000, "tables_change_in_one_step"], [1002, "tables_change_in_one_step"]]:
+            del self.entries[1:]
+            self.state("make table", "1")
+            self.state("count up", "2")
+            self.get(MODEL.format(lot=lot), "2")
+            self.expect(*checks)
+
+    def test_an_overtaken_statement_changes_nothing(self):
+        for state, lot, *checks in [
+            ["failed", 2000],
+            ["finished", 2000],
+            ["finished", 1000, "tables_change_in_one_step"],
+        ]:
+            del self.entries[1:]
+            self.state("make table", "1", "running")
+            self.state("make table", "2")
+            self.call("wait", "1", got=[self.job(state, "1", reason=OVERTAKEN * (state == "failed"))])
+            self.get_table(lot, str(lot // 1000))
+            self.expect(*checks)
+
+    def test_a_statement_that_nothing_overtook_may_not_say_so(self):
+        self.state("make table", "1", "failed", OVERTAKEN)
+        self.expect("failures_have_cause")
+
+    def test_a_table_goes_by_its_new_name_alone(self):
+        for statement, name, *checks in [
+            ["rename table", "new"],
+            ["rename table", "m", "tables_change_in_one_step"],
+            ["drop table", "m", "tables_change_in_one_step"],
+        ]:
+            del self.entries[1:]
+            self.state("make table", "1")
+            self.state(statement, "2", to="new")
+            self.get_table(1000, "1", name)
+            self.expect(*checks)
+
+    def test_a_table_is_missing_only_once_it_is_dropped(self):
+        ask = {"query": "read table", "table": "m"}
+        for refusal, check in [
+            [lambda: self.call("get table", "m", exit=3, files=[]), "tables_change_in_one_step"],
+            [lambda: self.call("get", "1", exit=3, files=[]), "nothing_is_forgotten"],
+            [lambda: self.call("submit", exit=3, error=NO_TABLE, ask=ask, request="r"), "failures_have_cause"],
+        ]:
+            del self.entries[1:]
+            self.state("make table", "1")
+            self.state("make table", "2", table="other")
+            for _ in range(2 * POLICY["unnamed"]):
+                self.add("pause")
+            refusal()
+            self.expect(check)
+            self.entries.pop()
+            self.state("drop table", "3")
+            for _ in range(POLICY["replaced"]):
+                self.add("pause")
+            refusal()
+            self.expect()
+
+    def test_a_table_survives_a_site_unless_it_was_replaced(self):
+        self.state("make table", "1")
+        self.state("make table", "2")
+        self.lose_site()
+        self.expect("survives_a_site")
+        self.get(MODEL.format(lot=2000), "2")
+        self.expect()
+
+    def test_rows_are_said_to_be_gone_only_if_some_were_dropped(self):
+        for query, dropped, *checks in [
+            ["feed", True],
+            ["feed", False, "outdated_outputs_say_so"],
+            ["crates", True, "outdated_outputs_say_so"],
+        ]:
+            del self.entries[1:]
+            self.load("feed", 1)
+            self.call("submit", exit=5, ask={"query": query}, request="r")
+            if dropped:
+                self.call("drop", "--table", partition="batch=1")
+            self.call("submit", exit=1, error=REMOVED, ask={"query": query}, request="r")
+            self.expect(*checks)
+
+    def test_a_seal_that_was_refused_excuses_nothing(self):
+        for exit, *checks in [[5], [3, "failures_have_cause"]]:
+            del self.entries[1:]
+            self.call("seal", "days", exit=exit, site="a", partition="day=1")
+            self.call("load", "days", exit=3, site="a", lot=1, partition="day=1")
+            self.expect(*checks)

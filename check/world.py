@@ -63,6 +63,7 @@ class World:
             self.changes.remove("add site")
             self.changes.insert(draw.randint(0, self.changes.index("retire site")), "add site")
         self.leaving, self.heirs = set(), {}
+        self.models = []  # The last names of the table that is changed in SQL.
         self.mirrored = None  # How the ids begin of the loads that have a list at every site.
 
     @property
