@@ -13,7 +13,7 @@ from world import NEW_SITE
 ENDED = ("finished", "failed", "cancelled")
 SHARED_NAMES = ["nightly", "hourly"]
 BULK = ["parcels sorted", "parcels tagged", "fickle mapper of parcels"]
-# `cramped` has a site cut and combine a small share as it would a huge one.
+# `cramped` has a site combine a small share as it would a huge one.
 PLACEMENTS = ["priced", "priced", "priced,cramped", "matching", "single", "hash"]
 
 
@@ -164,7 +164,7 @@ class Client:
         self.collect(self.submit(self.salted(self.draw.choice(list(HEAVY)))))
 
     def bulk_job(self):
-        """Exchanges megabytes in many groups, so that shares are cut in rounds and groups have time to move."""
+        """Exchanges megabytes in many groups, so that shares are combined in many ranges and groups have time to move."""
         ask = self.salted(self.draw.choice(BULK))
         self.collect(self.submit(ask, placement=self.draw.choice(["priced", "priced,cramped", "priced,cramped"])))
 

@@ -156,3 +156,29 @@ Verdicts are by reading. The check's three new unit tests pass; no cluster was p
 | The oracle varies an unordered output (`dd58d44`) | Sound. The rule that says which outputs have an order is the old one, but for a DISTINCT ON without ORDER BY, which promises none |
 | It tries a join before its WHERE, and a WHERE before a semi join (`e8fd4c4`, `eea2d17`) | Sound. docs/sql.md already allowed both. They excuse only a failure that DuckDB repeats with the same message, and never a wrong answer |
 | It excuses a new refusal, of `alias()` with a subquery (`37ce96b`) | **Wider** than docs/sql.md. The two may be anywhere in the query, and need not share a column without a name. A planner that gave this refusal too often would pass. No wrong answer is excused. Left open |
+
+## A tenth review, of the changes from `f7d5e9f` to `8429a87`, by someone who made none of them
+
+No fault test's time limit or seed changed. Three had become weaker, and are strict again; the system passes all three. The simulator's counts are `TestChaos`'s own, with its default seeds.
+
+| Change | What changed | Verdict |
+|---|---|---|
+| A simulated node keeps its work over a restart (`8429a87`) | Workload: a kill used to lose all unsynced files, and now seven in ten lose none | **Weaker** on rule 4, though 125 seeds of restarts are new: reruns that differed fell from 291 to 180. With nodes that keep nothing, all 2,062 seeds passed, and 332 reruns differed. A third of the seeds are now played in that way too (`firstForgetful`) |
+| The cut is gone from the simulator (`e4630f0`, `7c9ee9d`) | Workload: jobs have one step fewer. Faults aim at the node that a combine reads from | As strict. Each seed keeps its world, 219 faults are aimed at a read where 117 were at a cut, and two mistakes are planted where one was. Two rare paths are reached less often, restarts or not: a new driver with a run left open (45 times, from 122), and a group that leaves a dark site (15, from 45) |
+| A simulated rewind brings back scratch and notes; confirming and listing take time; memos must go | Workload, timing, expectation | Stricter |
+| `internal/lab/chaos`: torn files, three more clients, leftover notes | Workload, expectation | Stricter. The tearing has its own random stream |
+| Its new client that changes a table in SQL | | **Too wide:** it retried a job that had lost its input at any site without loaded rows. That site must now have been wiped |
+| Its diarist loads again when a seal asks for that (`a2f7a9c`) | Expectation | Accepted: that is the documented remedy, and the seal must still succeed in time. It would not notice one needless refusal |
+| `check/`: a repeated request may be refused since its rows "have been dropped or changed" (`d18438a`) | Expectation | **Weaker.** It excused any table that is ever loaded during a run, though some never lose a row. A drop, replacement or change of file must now lie between the two tries |
+| `await`: a dark site that has not sealed holds a job | Expectation | Stricter, but the warning that such a job gets with `--allow-partial` had **lost its only test.** It has a new one |
+| A crash point holds its thread for a second (`b52cee8`) | Timing | Stricter: no thread gets past the point |
+| `lead/rules_test.go`, and the transcripts `bands` and `rerun-differs` | Expectation | As strict. Each false cut has a false combine in its place, and there are four more. A combine whose input is lost is stopped only when the rerun differs, and still makes no piece |
+| The transcripts `late-site` and `slowed-link` (`d01b95e`) | Workload: two slots a site. Expectation: other routes | As strict. The group is still taken back at the next review; it is committed again one step later |
+| `replica`, `keep`, `ledger/copies_test.go`, `remedies_test.go`, `reload_test.go` | New cases. The rig's site c no longer claims files that it lacks | Stricter, or as strict |
+| A site that loses its lists of a snapshot has its own table (`4d9d5d1`) | Workload: a smaller table | The same fault and the same comparison |
+| `TestTwoRoundsOfCutsGiveThePiecesOfNone` is deleted | | It went with the cut. `TestRangesOfMapsHoldEachRowOnce` covers what replaced that |
+
+Three tests that inject no fault were fitted to new behaviour. `TestSavingsAtAnySize` has a filter that passes 50 times the rows, and may send 200 kB for 100. `TestTheLargestJobHasItsShareOfAnySite` has less work,
+so that it stays short of the spell in which a large job gets only a tenth of the slots. `TestAJobThatReachesExpiredRowsSaysSo` expects a failure where it expected a warning.
+
+**The reviewer's own changes to `check/`** only remove excuses, and nobody else has read them: a refused seal no longer counts as one that may have happened, and a copy that no manifest names must now go like any surplus.

@@ -78,3 +78,14 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestADarkSiteThatHasNotSealedHoldsAJobOrIsNamedInItsWarning(t *testing.T) {
+	for _, allowPartial := range []bool{false, true} {
+		var v Verdict
+		v.noteUnreached(ledger.Table{Name: "t"}, map[piece.Site][]string{"c": {"day=2027-01-04"}}, allowPartial)
+		warned := strings.Contains(strings.Join(v.Warnings, "\n"), "site c was out of reach, and has not sealed day=2027-01-04")
+		if warned != allowPartial || (len(v.delays) > 0) == allowPartial {
+			t.Errorf("with allowPartial=%t it waits for %v, and warns %q", allowPartial, v.delays, v.Warnings)
+		}
+	}
+}

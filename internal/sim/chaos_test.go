@@ -29,7 +29,9 @@ func TestChaos(t *testing.T) {
 	var all []uint64
 	for i, from := range []uint64{0, firstCramped, firstHasty, firstCrowded, firstTight} {
 		for n := range *seeds >> i {
-			all = append(all, from+*first+n)
+			if all = append(all, from+*first+n); n%3 == 0 && from != firstTight {
+				all = append(all, firstForgetful+from+*first+n)
+			}
 		}
 	}
 	for n := range *seeds / 8 {

@@ -69,6 +69,9 @@ type foundLabels []lead.Product
 
 // recoverWork leaves the disk with the scratch that has a label, and with the labels that the node announces.
 func (p *process) recoverWork() {
+	if p.forgetful {
+		p.notebook = newNotebook()
+	}
 	for _, file := range p.disk.sorted() {
 		file.holds = slices.DeleteFunc(slices.Clone(file.holds), func(h lead.Hold) bool { return !h.Durable && p.labels[h.Owner][file.Hash] == nil })
 		if len(file.holds) == 0 {

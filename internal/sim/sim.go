@@ -82,6 +82,8 @@ type settings struct {
 	grace time.Duration
 	// crowded has every node say that it is short of disk.
 	crowded bool
+	// forgetful has every node lose all its unsynced files and notes when it restarts, as after an upgrade.
+	forgetful bool
 	// reckless lets a fault destroy the last copy of a split.
 	reckless bool
 	// tidying has leads give up the small tables that they keep for later jobs, as

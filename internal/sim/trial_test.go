@@ -31,6 +31,10 @@ const firstHasty = 2 * firstCramped
 // firstCrowded begins the seeds of cramped worlds whose nodes always say that they are short of disk.
 const firstCrowded = 3 * firstCramped
 
+// firstForgetful, added to any other seed, gives that seed's world with nodes that keep no work over a restart.
+// Elsewhere most do keep it, so fewer maps are run again, and fewer reruns differ.
+const firstForgetful = 10 * firstCramped
+
 // A trial looks for bugs in the deciders. It is its world's kernel and witness.
 //
 // It draws a small cluster, a few jobs and a storm of faults from a seed. Its files
@@ -69,7 +73,12 @@ func newTrial(seed uint64, trace io.Writer) *trial {
 
 // chaos plays the trial of a seed.
 func chaos(seed uint64, trace io.Writer) *trial {
+	forgetful := seed >= firstForgetful
+	if forgetful {
+		seed -= firstForgetful
+	}
 	w := newTrial(seed, trace)
+	w.forgetful = forgetful
 	w.drawLimits(seed)
 	if seed >= firstTight && seed < firstRestarting {
 		w.play(w.tight)

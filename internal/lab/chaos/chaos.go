@@ -63,6 +63,7 @@ type run struct {
 	diary    diary
 	finished atomic.Int64 // jobs
 	kept     sync.Map     // the output that each name has now, as a *question
+	wiped    sync.Map     // the nodes and sites that have lost their disks
 	trapped  sync.Map     // processes that died at a crash point
 }
 

@@ -214,6 +214,7 @@ func (d *drawer) restore(kind string, event scenario.Event) fault {
 		if err := d.eventually(context.Background(), func() error { return os.WriteFile(witness, nil, 0o600) }); err != nil {
 			return nil, err
 		}
+		d.wiped.Store(target, true)
 		return d.cluster.Inject(event)
 	}, func() (string, error) {
 		if _, err := os.Stat(witness); err == nil {

@@ -95,7 +95,8 @@ func (m *modeller) runTo(ctx context.Context, want api.State, sql string) (*api.
 // reads a part of an output is lost. Only the sites without input are ever wiped whole.
 func (m *modeller) readAtWipedSite(job *api.Job) bool {
 	return job.State == api.State_FAILED && slices.ContainsFunc(m.sites[len(m.holders):], func(site scenario.Site) bool {
-		return strings.Contains(job.Reason, fmt.Sprintf("of table model.%s at %s is gone", m.table, site.Name))
+		_, wiped := m.wiped.Load(string(site.Name))
+		return wiped && strings.Contains(job.Reason, fmt.Sprintf("of table model.%s at %s is gone", m.table, site.Name))
 	})
 }
 
