@@ -238,7 +238,7 @@ DATED = {
 }
 # These read a table that changes. Its rows come in numbered lots, and the answer says which it saw.
 CHANGING = {"feed": "feed", "day": "days", "rates": "rates", "gates": "gates", "books": "books"}
-CHANGING |= {"crates": "crates", "aging": "aging"}
+CHANGING |= {"crates": "crates", "aging": "aging", "lake": "lake"}
 CHANGING |= dict.fromkeys(DATED, "daily")
 QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     "books": Query(
@@ -253,6 +253,7 @@ QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     ),
     "crates": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM crates GROUP BY ALL", EXACT),
     "aging": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM aging GROUP BY ALL", EXACT),
+    "lake": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM lake GROUP BY ALL", EXACT),
     # A manifest has the columns' names, so this one is too long for the ledger and becomes a file.
     "long manifest": Query(
         f"SELECT note, kg + {{salt}} AS {LONG_NAME} FROM trips ORDER BY note", EXACT | in_order("note")

@@ -131,6 +131,8 @@ def may_have_lost_rows(history, submit):
         return any(may_go < submit["ended"] and first < went for *_, may_go, went in history.lots(table))
     if table == "books":
         return any(call["began"] < submit["ended"] and first < settled(call) for call in history.all("replace"))
+    if table == "lake":
+        return any(first < commit["ended"] and commit["began"] < submit["ended"] for commit in history.all("commit"))
     return table == "aging"  # Its days expire at any time.
 
 
@@ -156,6 +158,23 @@ def tables_change_in_one_step(history, oracle):
         outlived = len(possible) > 1 and get["ended"] - get["began"] > history.start["policy"]["replaced"]
         if None not in possible and not outlived:
             yield f"table {get['sent'][1]} could not be downloaded at {get['began']}: {get['error']}"
+
+
+def one_snapshot(history, oracle):
+    """A job on the Delta table has the lot of one commit, which was the newest at some instant before its pin."""
+    commits = history.all("commit")
+    ends = [*(commit["ended"] for commit in commits[1:]), math.inf]
+    for job, files in outputs(history):
+        if job.ask["query"] == "lake":
+            possible = {c["lot"] for c, end in zip(commits, ends) if c["began"] < job.pinned_by and job.submitted < end}
+            if len(seen := oracle.lots_in(files)) != 1 or not seen <= possible:
+                yield f"job {job.id} has the lots {sorted(seen)} of the Delta table, and not one of {sorted(possible)}"
+
+
+def failed_loads_stop_seals(history, _):
+    for seal in history.all("seal after failure"):
+        if seal["exit"] == (3 if "--despite-failure" in seal["sent"] else 0):
+            yield f"{seal['sent']} at {seal['began']}, after a failed load, exited with {seal['exit']}: {seal['error']}"
 
 
 def lacked_its_table(history, ask, reason, began, ended):
@@ -539,7 +558,8 @@ CHECKS = [
     names_and_drops, nothing_is_forgotten, one_job_a_request, two_sites_at_success, survives_a_site, work_goes_on,
     roles_hold, repair_and_cleanup, users_files_are_safe, reads_without_the_ledger, replacing_is_atomic,
     no_file_counts_twice, bad_files_change_nothing, lost_loads_heal, late_sites, partial_marks, cancelling_many,
-    outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire, tables_change_in_one_step,
+    outdated_outputs_say_so, only_surplus_goes, only_old_rows_expire, tables_change_in_one_step, one_snapshot,
+    failed_loads_stop_seals,
 ]  # fmt: skip
 
 

@@ -8,6 +8,7 @@ import shutil
 import time
 
 FIRST_DAY = datetime.date(2024, 1, 1)
+TALLY_DAY = datetime.date(1990, 1, 1)  # Far from the dates of the other tables, by which the judges know those.
 BAD_LINE = 1500
 # How each bad file is spoilt at that line. The last two are cut short instead.
 BAD_FILES = {
@@ -26,6 +27,7 @@ def prepare(client):
         swap(client, site, next(client.lab.serial))
     for site in client.world.holders:
         client.load("daily", f"day={FIRST_DAY}", site)
+    client.load("tallies", f"day={TALLY_DAY}", client.world.homes()[0])
 
 
 def swap(client, site, lot, *flags):
@@ -123,6 +125,21 @@ def load_badly(client):
     )
     client.ask("tables")
     time.sleep(1)
+
+
+def seal_after_failure(client):
+    """A day's load fails. A script that seals regardless must be stopped, until it says that it means to."""
+    lot, site, name = next(client.lab.serial), client.world.homes()[0], client.draw.choice(list(BAD_FILES))
+    partition = f"day={TALLY_DAY + datetime.timedelta(lot)}"
+    write_bad_load(client.world, folder := client.world.folder / "bad" / str(lot) / partition, lot, name)
+    notes = {"what": "bad load", "file": name, "line": BAD_FILES[name] and BAD_LINE, "partition": partition}
+    client.insist(
+        lambda: client.lab.call(site, "load", "tallies", folder, **notes),
+        lambda reply: reply["exit"] in (0, 3) or name in reply["error"],
+    )
+    for flags in ([], ["--despite-failure"]):
+        client.ask("seal", "tallies", partition, *flags, site=site, what="seal after failure", partition=partition)
+    time.sleep(3)
 
 
 def late_sites(client):

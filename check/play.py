@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import archive
 import disks
 import intern
+import lake
 import loaders
 import modeller
 import restarts
@@ -75,8 +76,11 @@ class Run:
         loaders.prepare(self.client)
         archive.prepare(Client(self.lab, self.shift, "archive"))
         modeller.prepare(Client(self.lab, self.shift, "modeller"))
+        lake.prepare(Client(self.lab, self.shift, "lake"))
         self.shift.give_up = float("inf")
-        everyone = CREW + loaders.CREW + intern.CREW + archive.CREW + modeller.CREW
+        everyone = (
+            CREW + loaders.CREW + intern.CREW + archive.CREW + modeller.CREW + [[lake.read, loaders.seal_after_failure]]
+        )
         with ThreadPoolExecutor(len(everyone) + 1) as pool:
             crew = [pool.submit(Client(self.lab, self.shift, i).work, *tasks) for i, tasks in enumerate(everyone)]
             try:
@@ -274,9 +278,10 @@ class Run:
         jobs = self.client.ask("jobs", "--limit", 0)["got"]
         drops = [[job["id"]] for job in jobs if job["state"] == "finished" and not (job["reason"] or job["table"])]
         tables = ("trips", "trucks", "tolls", "scans", "rates", "feed", "days", "books", "daily", "crates", "aging")
-        drops += [["--table", table] for table in tables]
+        drops += [["--table", table] for table in (*tables, "tallies")]
         for site in self.world.attachers:
             self.client.ask("detach", "gates", "--site", site)
+        self.client.ask("detach", "lake", "--site", self.world.attachers[0])
         with ThreadPoolExecutor(6) as pool:
             list(pool.map(lambda args: self.client.ask("drop", *args), drops))
         self.await_disks("all dropped", self.survivors, disks.leftovers, under="**")

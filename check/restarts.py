@@ -33,10 +33,10 @@ def cut_power(client, nemesis, renew_patience):
         notes = [lab.data(node) / "store" / "notes" / job["attempt"] for node in lab.world.nodes()]
         for _ in range(100):
             time.sleep(0.1 * (not any(folder.exists() for folder in notes)))
-        time.sleep(draw.uniform(0.3, 2))
+        time.sleep(draw.uniform(0.5, 3))
         fault, began = nemesis.make(kind, OUTAGE, draw.choice(lab.world.holders)), lab.now()
         nemesis.inject(fault)
-        torn, share = 0, draw.choice([0.1, 0.3])
+        torn, share = 0, draw.choice([0.2, 0.5])
         for node in fault.nodes:
             if lab.now() < began + OUTAGE - 1 and not lab.pids(
                 [node]

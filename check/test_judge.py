@@ -30,6 +30,7 @@ class Doctored(unittest.TestCase):
         for lot, day in [(1, 1), (2, 1), (3, 2), (4, 2)]:
             cls.world.write_lot("daily", f"day=2024-01-0{day}", lot)
             cls.world.write_book(lot)
+            cls.world.write_lot("lake", "all", lot)
             cls.world.write_lot("aging", f"day=2024-01-0{lot}", lot)
         for lot in (1, 2):
             cls.world.write_lot("feed", f"batch={lot}", lot)
@@ -44,7 +45,7 @@ class Doctored(unittest.TestCase):
         self.add("start", sites={"a": 1, "b": 1, "c": 2}, policy=POLICY)
         for table in ("trips", "trucks", "tolls", "scans"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/data/*/{table}/*.parquet'")
-        for table in ("feed", "days", "rates", "gates", "books", "daily", "aging"):
+        for table in ("feed", "days", "rates", "gates", "books", "daily", "aging", "lake"):
             self.db.execute(f"CREATE VIEW {table} AS FROM '{self.folder}/world/lots/{table}/*/*/*.parquet'")
 
     def add(self, what, *sent, **fields):
@@ -891,3 +892,20 @@ class Doctored(unittest.TestCase):
             self.call("seal", "days", exit=exit, site="a", partition="day=1")
             self.call("load", "days", exit=3, site="a", lot=1, partition="day=1")
             self.expect(*checks)
+
+    def test_a_job_reads_one_current_snapshot(self):
+        for lots in ("2", "1", "3", "1, 2"):
+            del self.entries[1:]
+            self.add("commit", lot=1)
+            self.add("commit", lot=2)
+            self.submit({"query": "lake"})
+            self.add("commit", lot=3)
+            self.get_lots(f"lot IN ({lots})", "lake")
+            self.expect(*["one_snapshot"] * (lots != "2"))
+
+    def test_a_seal_after_a_failed_load(self):
+        for flags, right in [[[], 3], [["--despite-failure"], 0]]:
+            for exit in (0, 3, 5):
+                del self.entries[1:]
+                self.call("seal after failure", *flags, exit=exit)
+                self.expect(*["failed_loads_stop_seals"] * (exit not in (right, 5)))
