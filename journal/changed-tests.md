@@ -157,13 +157,13 @@ Verdicts are by reading. The check's three new unit tests pass; no cluster was p
 | It tries a join before its WHERE, and a WHERE before a semi join (`e8fd4c4`, `eea2d17`) | Sound. docs/sql.md already allowed both. They excuse only a failure that DuckDB repeats with the same message, and never a wrong answer |
 | It excuses a new refusal, of `alias()` with a subquery (`37ce96b`) | **Wider** than docs/sql.md. The two may be anywhere in the query, and need not share a column without a name. A planner that gave this refusal too often would pass. No wrong answer is excused. Left open |
 
-## A tenth review, of the changes from `f7d5e9f` to `8429a87`, by someone who made none of them
+## A tenth review, of the changes since `f7d5e9f`, by someone who made none of them
 
 No fault test's time limit or seed changed. Three had become weaker, and are strict again; the system passes all three. The simulator's counts are `TestChaos`'s own, with its default seeds.
 
 | Change | What changed | Verdict |
 |---|---|---|
-| A simulated node keeps its work over a restart (`8429a87`) | Workload: a kill used to lose all unsynced files, and now seven in ten lose none | **Weaker** on rule 4, though 125 seeds of restarts are new: reruns that differed fell from 291 to 180. With nodes that keep nothing, all 2,062 seeds passed, and 332 reruns differed. A third of the seeds are now played in that way too (`firstForgetful`) |
+| A simulated node keeps its work over a restart (`8429a87`) | Workload: a kill used to lose all unsynced files, and now seven in ten lose none | **Weaker** on rule 4, though 125 seeds of restarts are new: reruns that differed fell from 291 to 180. With nodes that keep nothing, all 2,062 seeds passed, and 332 reruns differed. A third of the seeds are now played in that way too (`firstForgetful`), which makes 318 |
 | The cut is gone from the simulator (`e4630f0`, `7c9ee9d`) | Workload: jobs have one step fewer. Faults aim at the node that a combine reads from | As strict. Each seed keeps its world, 219 faults are aimed at a read where 117 were at a cut, and two mistakes are planted where one was. Two rare paths are reached less often, restarts or not: a new driver with a run left open (45 times, from 122), and a group that leaves a dark site (15, from 45) |
 | A simulated rewind brings back scratch and notes; confirming and listing take time; memos must go | Workload, timing, expectation | Stricter |
 | `internal/lab/chaos`: torn files, three more clients, leftover notes | Workload, expectation | Stricter. The tearing has its own random stream |
@@ -177,6 +177,9 @@ No fault test's time limit or seed changed. Three had become weaker, and are str
 | `replica`, `keep`, `ledger/copies_test.go`, `remedies_test.go`, `reload_test.go` | New cases. The rig's site c no longer claims files that it lacks | Stricter, or as strict |
 | A site that loses its lists of a snapshot has its own table (`4d9d5d1`) | Workload: a smaller table | The same fault and the same comparison |
 | `TestTwoRoundsOfCutsGiveThePiecesOfNone` is deleted | | It went with the cut. `TestRangesOfMapsHoldEachRowOnce` covers what replaced that |
+| Two tests that killed a node to have it map again now also take its scratch (`bc5f0f5`) | Workload | As strict as at `f7d5e9f`. For a few commits the test of an interrupted replacement had passed without that rerun |
+| The test of found pieces of another run is now a program (`bc5f0f5`) | Workload | As strict: SQL may not call `random()`. It still demands a recovery, and every row once |
+| A new driver asks for a memo before its nodes are back (`789b583`) | Timing | Stricter |
 
 Three tests that inject no fault were fitted to new behaviour. `TestSavingsAtAnySize` has a filter that passes 50 times the rows, and may send 200 kB for 100. `TestTheLargestJobHasItsShareOfAnySite` has less work,
 so that it stays short of the spell in which a large job gets only a tenth of the slots. `TestAJobThatReachesExpiredRowsSaysSo` expects a failure where it expected a warning.
