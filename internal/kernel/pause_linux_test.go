@@ -182,13 +182,13 @@ func TestOnlyBackgroundTasksHaveTheLowestCPUPriority(t *testing.T) {
 		t.Fatal(err)
 	}
 	const lowest = 20 - 19 // the system call reports 20 - nice
-	r := newRig(t, Config{})
+	r := newRig(t, Config{Nice: 5})
 	for _, background := range []bool{false, true, false, true} {
 		err := r.pool.withSlot(t.Context(), NewSwitch(), background, func(_ context.Context, c *child) error {
 			threads, err := os.ReadDir(fmt.Sprintf("/proc/%d/task", c.cmd.Process.Pid))
 			for _, thread := range threads {
 				id, _ := strconv.Atoi(thread.Name())
-				want := map[bool]int{false: usual, true: lowest}[background]
+				want := map[bool]int{false: max(usual-5, lowest), true: lowest}[background]
 				if got, err := syscall.Getpriority(syscall.PRIO_PROCESS, id); err == nil && got != want {
 					t.Errorf("background=%v: a thread has nice %d, not %d", background, 20-got, 20-want)
 				}

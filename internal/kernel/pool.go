@@ -45,6 +45,8 @@ var ErrClosed = errors.New("the kernel is closed")
 
 // Config sizes a pool.
 type Config struct {
+	// Nice is how far the CPU priority of tasks is below that of this process.
+	Nice int
 	// Slots is how many tasks run at once. The default is 1.
 	Slots int
 	// Memory is in bytes, for all slots together. The default is 2 GiB a slot.
@@ -191,7 +193,9 @@ func (p *Pool) take(background bool) (*child, error) {
 		return nil, err
 	}
 	if c.background = background; background {
-		proctree.Yield(c.cmd.Process.Pid)
+		proctree.Yield(c.cmd.Process.Pid, proctree.Lowest)
+	} else if p.config.Nice > 0 {
+		proctree.Yield(c.cmd.Process.Pid, p.config.Nice)
 	}
 	p.children.Go(c.reap)
 	return c, nil

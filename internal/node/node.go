@@ -33,6 +33,10 @@ import (
 	"braid/internal/web"
 )
 
+// taskNice gives the node's own threads three times a task's share of a busy processor. They carry the
+// links, which are scarcer than cores and cannot make up for lost time (journal/busy-gateways.md).
+const taskNice = 5
+
 // Run is a node, until the context ends or the node is removed from its cluster.
 func Run(ctx context.Context, c Config) error {
 	if err := c.Check(); err != nil {
@@ -51,7 +55,7 @@ func Run(ctx context.Context, c Config) error {
 	if err := crashes.Begin(); err != nil { // a full disk must not keep a node down
 		slog.Warn("a job that crashes this node will not be named", "err", err)
 	}
-	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Memory: int64(c.Memory), Dir: c.TempDir(), Programs: c.Programs, Hidden: []string{c.Data, c.Identity}})
+	pool := kernel.NewPool(kernel.Config{Slots: c.Slots, Nice: taskNice, Memory: int64(c.Memory), Dir: c.TempDir(), Programs: c.Programs, Hidden: []string{c.Data, c.Identity}})
 	defer pool.Close()
 	m, err := c.startMesh(slog.Default())
 	if err != nil {

@@ -135,6 +135,25 @@ func (b *bench) flood(from, to *end) {
 	}
 }
 
+// circulate floods a to b with the same parcels again and again, since making new ones costs as much as carrying them.
+func (b *bench) circulate() {
+	var wg sync.WaitGroup
+	b.Cleanup(wg.Wait)
+	var seq atomic.Int64
+	var parcels []Parcel
+	for i := range 60 {
+		parcels = append(parcels, b.a.parcelFor(piece.Owner(fmt.Sprint("job", i)), int(b.mbps*bytesPerMbit/20)))
+	}
+	for _, p := range parcels {
+		wg.Go(func() {
+			for b.Context().Err() == nil {
+				p.Seq = seq.Add(1)
+				_, _ = b.a.Send(b.Context(), p), b.b.store.Release(p.Owner, nil)
+			}
+		})
+	}
+}
+
 // echoes times small round trips on a connection of their own, as the ledger's are.
 func (b *bench) echoes(d time.Duration) (p50, p99 float64) {
 	listener := b.b.mesh.Listen("echo")
@@ -229,19 +248,24 @@ func BenchmarkLinkFull(b *testing.B) {
 }
 
 // BenchmarkLinkBusy floods one direction beside a spinning process for each core, as a gateway's tasks would be.
-// Its processor time includes both ends, and the making of the parcels.
+// Both ends run here, so this is the work of a gateway that sends on one link and receives on another.
 func BenchmarkLinkBusy(b *testing.B) {
-	for _, nice := range []string{"idle", "0", "10", "19"} {
-		b.Run("nice-"+nice, func(b *testing.B) {
-			eachShape(b, []shape{{400, 186}, {1000, 186}, {2000, 186}}, func(b *bench) {
-				for i := 0; nice != "idle" && i < runtime.NumCPU(); i++ {
-					spinner := exec.CommandContext(b.Context(), "nice", "-n", nice, "sh", "-c", "while :; do :; done")
+	cores := runtime.NumCPU()
+	for _, load := range []struct {
+		name     string
+		spinners int
+		nice     string
+	}{{"idle", 0, ""}, {"busy", cores, "0"}, {"one-core-kept", cores - 1, "0"}, {"nice-5", cores, "5"}, {"nice-10", cores, "10"}} {
+		b.Run(load.name, func(b *testing.B) {
+			eachShape(b, []shape{{1000, 186}, {1500, 186}, {2000, 186}}, func(b *bench) {
+				for range load.spinners {
+					spinner := exec.CommandContext(b.Context(), "nice", "-n", load.nice, "sh", "-c", "while :; do :; done")
 					must(b, spinner.Start())
 					b.Cleanup(func() { _ = spinner.Wait() })
 				}
 				b.trace()
-				b.flood(b.a, b.b)
-				time.Sleep(5 * time.Second)
+				b.circulate()
+				time.Sleep(6 * time.Second)
 				const seconds = 8
 				used, before := b.use(b.mbps), processorTime()
 				p50, _ := b.echoes(seconds * time.Second)

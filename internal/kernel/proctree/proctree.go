@@ -42,10 +42,17 @@ func KillChildren(pid int) {
 	}
 }
 
-// Yield gives a process the lowest CPU priority, for good: only root could raise it again.
-// Threads and processes that it starts later inherit that.
-func Yield(pid int) {
-	const nicest = 19
+// Lowest is enough steps to reach the lowest CPU priority from any other.
+const Lowest = 39
+
+// Yield puts a process's CPU priority so many steps of nice below this one's, for good: only root
+// could raise it again. Threads and processes that it starts later inherit that.
+func Yield(pid, steps int) {
+	own, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+	if err != nil {
+		return
+	}
+	nice := min(20-own+steps, 19) // Linux reports 20 - nice
 	// Linux keeps a priority for each thread. One may be born during a pass, of a thread that
 	// the pass has not reached yet, so the last pass is one that finds nothing new.
 	done := map[string]bool{}
@@ -55,7 +62,7 @@ func Yield(pid int) {
 		for _, thread := range threads {
 			if id, err := strconv.Atoi(thread.Name()); err == nil && !done[thread.Name()] {
 				done[thread.Name()] = true
-				_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, nicest) // it fails only for a thread that has ended
+				_ = syscall.Setpriority(syscall.PRIO_PROCESS, id, nice) // it fails only for a thread that has ended
 			}
 		}
 	}
