@@ -2,6 +2,7 @@ package lead
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -231,7 +232,8 @@ func (p Proposals) Carry(to piece.Site, n *Node) {
 // Probe has the carriers measure their idle links, with up to so many bytes a second.
 // Those that were fast are measured less often. Afresh says that only the last second's measurements still count.
 func (p Proposals) Probe(rate, fast int64, afresh bool) {
-	for _, n := range p.l.links.carriers {
-		n.directive.Probe, n.directive.Fast, n.directive.Afresh = rate, fast, afresh
+	for _, to := range slices.Sorted(maps.Keys(p.l.links.carriers)) {
+		d := &p.l.links.carriers[to].directive
+		d.Probed, d.Probe, d.Fast, d.Afresh = append(d.Probed, to), rate, fast, afresh
 	}
 }

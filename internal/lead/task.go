@@ -228,8 +228,10 @@ type Directive struct {
 	Save []SavedMemo `cbor:",omitempty"`
 	// Carry gives the node links, each with what its last carrier had learned.
 	Carry map[piece.Site]order.Link `cbor:",omitempty"`
-	// Probe asks it to measure those of its links that traffic has not, up to so many bytes a second.
-	Probe int64 `cbor:",omitempty"`
+	// Probe asks it to measure those of the Probed links that traffic has not, up to so many bytes a second.
+	// They are the ones that it carries now. It may have been given others before.
+	Probed []piece.Site `cbor:",omitempty"`
+	Probe  int64        `cbor:",omitempty"`
 	// Fast is the rate from which a link needs measuring only now and then.
 	Fast int64 `cbor:",omitempty"`
 	// Afresh says that only the last second's measurements still count.

@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	// gatewayCount spreads a site's links over a few nodes, and leaves spares.
-	gatewayCount = 4
+	// A site has a gateway for each other site, since a fast link each way is as much as a small machine can
+	// carry beside its tasks (journal/busy-gateways.md). The least leaves spares, and the most keeps notices short.
+	leastGateways, mostGateways = 4, 12
 	// rivalsAsked is how many absent nodes a lead asks, each beat, whether they follow another.
 	rivalsAsked = 4
 	// stallLimit is the gap in its own beats after which a lead doubts that it is still followed.
@@ -91,21 +92,22 @@ func contactOf(member Member) contact { return contact{Node: member.Node, Addr: 
 // chooseGateways keeps those that live, and spares the lead if it can.
 func (v *view) chooseGateways(old []contact) []contact {
 	var chosen []contact
+	wanted := min(max(len(v.sites())-1, leastGateways), mostGateways)
 	consider := func(member Member) {
 		c := contactOf(member)
-		if member.Alive && !member.Draining && c.Addr != "" && c.Node != v.self.Node && len(chosen) < gatewayCount && !slices.Contains(chosen, c) {
+		if member.Alive && !member.Draining && c.Addr != "" && c.Node != v.self.Node && len(chosen) < wanted && !slices.Contains(chosen, c) {
 			chosen = append(chosen, c)
 		}
 	}
 	for _, c := range old {
 		consider(v.roster[c.Node].Member)
 	}
-	if len(chosen) < gatewayCount {
+	if len(chosen) < wanted {
 		for _, member := range slices.Backward(v.members()) {
 			consider(member)
 		}
 	}
-	if len(chosen) < gatewayCount-1 && v.self.WideAddr != "" {
+	if len(chosen) < leastGateways-1 && v.self.WideAddr != "" {
 		chosen = append(chosen, contactOf(v.self))
 	}
 	return chosen

@@ -46,7 +46,7 @@ func (k *links) obey(d lead.Directive) {
 		return
 	}
 	stats := k.carrier.Stats()
-	for to := range k.told {
+	for _, to := range d.Probed {
 		s := stats[to]
 		stale := s.Age > staleAfter(s.Rate, float64(d.Fast)) || d.Afresh && s.Age > time.Second
 		if s.Rate < float64(d.Probe) && (s.Rate == 0 || s.AtLeast || stale) {

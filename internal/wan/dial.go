@@ -67,7 +67,8 @@ func (d dialer) gateways(prefer, avoid piece.Node) []piece.Node {
 	if len(nodes) == 0 {
 		return nil
 	}
-	first := max(0, slices.Index(d.mesh.Sites(), d.mesh.Self().Site()))
+	senders := slices.DeleteFunc(d.mesh.Sites(), func(s piece.Site) bool { return s == d.to })
+	first := max(0, slices.Index(senders, d.mesh.Self().Site()))
 	if i := slices.Index(nodes, prefer); i >= 0 {
 		first = i
 	} else if i := slices.Index(nodes, avoid); i >= 0 {

@@ -31,6 +31,7 @@ var (
 	errStuck  = errors.New("the gateway stopped taking batches")
 	errMoving = errors.New("the gateway could not store a file")
 	errFormer = errors.New("the node is no longer a gateway")
+	errSpread = errors.New("the site's gateways have changed, and it is another's turn")
 )
 
 // A link is the sending end of one link. One goroutine owns its state; others
@@ -44,8 +45,9 @@ type link struct {
 
 	queue    *queue
 	pacer    *pacer
-	session  *session // nil while connecting
-	lostAt   stamp    // when the last session ended
+	session  *session     // nil while connecting
+	among    []piece.Node // the gateways that there were when it was sought
+	lostAt   stamp        // when the last session ended
 	down     bool
 	logged   stamp
 	checked  stamp // that the session's gateway still is one
@@ -103,6 +105,7 @@ func (l *link) add(t *transfer) {
 }
 
 func (l *link) connect(prefer, avoid piece.Node) {
+	l.among = l.dialer.gateways("", "")
 	l.wg.Go(func() {
 		if s := l.dialer.connect(l.ctx, prefer, avoid); s != nil && !l.do(func() { l.begin(s) }) {
 			s.close()
@@ -131,9 +134,12 @@ func (l *link) lose(s *session, why error) {
 	s.fail(why)
 	l.session, l.lostAt = nil, l.now()
 	l.queue.restart()
-	if errors.Is(why, errMoving) || errors.Is(why, errStuck) {
+	switch {
+	case errors.Is(why, errMoving), errors.Is(why, errStuck):
 		l.connect("", s.gateway)
-	} else {
+	case errors.Is(why, errSpread), errors.Is(why, errFormer):
+		l.connect("", "")
+	default:
 		l.connect(s.gateway, "") // it has the beginnings of our files
 	}
 }
@@ -192,11 +198,21 @@ func (l *link) fault(now stamp) error {
 	case now-l.movedAt > stuckAfter+4*rtt:
 		return errStuck
 	case now-l.checked > time.Second:
-		// A site's first node is its lead and its only gateway, and should not stay both.
 		l.checked = now
-		if all := l.dialer.mesh.Gateways(l.dialer.to); len(all) > 0 && !slices.Contains(all, l.session.gateway) {
-			return errFormer
-		}
+		return l.misplaced(now)
+	}
+	return nil
+}
+
+// misplaced says why the session belongs with another gateway, if it does. A site's nodes start one by one, and the first
+// should not keep every link. A link that chose among the present gateways stays, since its first choice may have failed it.
+func (l *link) misplaced(now stamp) error {
+	switch all := l.dialer.gateways("", ""); {
+	case len(all) == 0:
+	case !slices.Contains(all, l.session.gateway):
+		return errFormer
+	case all[0] != l.session.gateway && !slices.Equal(all, l.among) && len(l.queue.all) == 0 && !l.pacer.probing(now):
+		return errSpread
 	}
 	return nil
 }

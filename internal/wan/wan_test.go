@@ -282,6 +282,35 @@ func TestALinkLeavesALeadThatWasItsSitesOnlyGateway(t *testing.T) {
 	})
 }
 
+func TestEachLinkFindsAGatewayOfItsOwnAsTheyStart(t *testing.T) {
+	t.Parallel()
+	senders, gateways := []piece.Node{"a/0", "c/0", "d/0", "e/0", "f/0"}, []piece.Node{"b/1", "b/2", "b/3", "b/4", "b/5"}
+	c := meshtest.New(t, slices.Concat(senders, gateways, []piece.Node{"b/0"})...)
+	newEnd(t, c.Restart("b/0"))
+	var from, to []*end
+	for _, name := range senders {
+		from = append(from, newEnd(t, c.Restart(name)))
+	}
+	sendEach := func() {
+		for _, e := range from {
+			meshtest.Eventually(t, "a parcel arrives", func() bool { return e.Send(t.Context(), e.parcel(10)) == nil })
+		}
+	}
+	sendEach()
+	for _, name := range gateways {
+		to = append(to, newEnd(t, c.Restart(name)))
+	}
+	meshtest.Eventually(t, "every gateway gets a parcel", func() bool {
+		for _, e := range to {
+			e.mu.Lock()
+			e.arrived = nil
+			e.mu.Unlock()
+		}
+		sendEach()
+		return !slices.ContainsFunc(to, func(e *end) bool { return len(e.arrivals()) == 0 })
+	})
+}
+
 func TestAGatewayThatAnswersButHangsIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := meshtest.Start(t, "a/0", "b/0", "b/1")

@@ -46,7 +46,7 @@ func (s *site) gateways() (nodes []*lead.Node) {
 }
 
 // chooseCarriers gives each link without a usable carrier to the gateway that
-// has the fewest.
+// has the fewest. A site's nodes start one by one, so it also moves an idle link if that evens them out.
 func (k *links) chooseCarriers() {
 	usable := slices.DeleteFunc(k.gateways(), k.IsFull)
 	carries := func(n *lead.Node) (count int) {
@@ -57,13 +57,16 @@ func (k *links) chooseCarriers() {
 		}
 		return count
 	}
+	var freest *lead.Node
 	for to := range k.Sites().All() {
-		switch {
-		case to == k.Site() || slices.Contains(usable, k.Carrier(to)):
-		case len(usable) == 0:
-			k.propose.Carry(to, nil)
-		default:
-			k.propose.Carry(to, slices.MinFunc(usable, func(a, b *lead.Node) int { return carries(a) - carries(b) }))
+		if freest == nil && len(usable) > 0 {
+			freest = slices.MinFunc(usable, func(a, b *lead.Node) int { return carries(a) - carries(b) })
+		}
+		switch carrier := k.Carrier(to); {
+		case to == k.Site():
+		case !slices.Contains(usable, carrier), carries(carrier) > carries(freest)+1 && k.waitingFor(to) == 0:
+			k.propose.Carry(to, freest)
+			freest = nil
 		}
 	}
 }

@@ -43,3 +43,24 @@ func TestTheFasterHalfOfTheLinksCountAsFast(t *testing.T) {
 		t.Errorf("the directives are %+v", got)
 	}
 }
+
+func TestLinksSpreadOverGatewaysThatStartLater(t *testing.T) {
+	nodes, sites := []piece.Node{"a/0", "a/1", "a/2"}, []piece.Site{"a", "b", "c", "d", "e", "f", "g"}
+	r := newRace(1, 1, 1)
+	for started := 1; started <= len(nodes); started++ {
+		r.Members(nodes, nodes[:started], sites)
+		r.Decide(r.now)
+		carried := map[piece.Node]int{}
+		for _, to := range sites[1:] {
+			carried[r.View().Carrier(to).Name()]++
+		}
+		for _, n := range nodes[:started] {
+			if carried[n] != 6/started {
+				t.Fatalf("%d gateways carry %v", started, carried)
+			}
+		}
+	}
+	if got := r.Decide(r.now).Directives; len(got) > 0 {
+		t.Errorf("links go on moving: %+v", got)
+	}
+}
