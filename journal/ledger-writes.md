@@ -42,6 +42,16 @@ The price is that every link from the leader carries every list. This was reason
 A job's two writes repeat its SQL and its keys, which a shared window finds only if the record is not compressed first.
 The benchmark's jobs share one vocabulary, so real ones may gain less. Flushing makes heartbeats larger.
 
+**The codec was Deflate, and is now zstd.** `TestAFullLedgerRefusesOnlyNewWorkAndRecovers` failed twice on a crowded machine, with a ledger that did not answer for a minute.
+**Wrong guess:** the first time, we blamed the machine. A profile showed 35% of the test's CPU in Deflate, searching large records that were compressed already, with Raft's heartbeats queued behind them.
+
+| `BenchmarkWideArea`, one run each | Bytes a job | Idle | Random bytes on one core | With the race detector |
+|---|---|---|---|---|
+| Deflate, level 7 | 695 | 13.6 kbit/s | 255 MB/s | 3.8 MB/s |
+| **zstd, with a window of 128 KiB** | 546 | 10.5 kbit/s | 1,700 MB/s | 130 MB/s |
+
+With that, and with no regular expression for the end of an SQL comment, the unchanged test takes 77 s on two cores, not 195.
+
 ## Unknown outcomes
 
 A try has 2.5 s, then half as much again. Each change recognises its own effect, and a cancel or retry that went unanswered

@@ -22,7 +22,7 @@ const (
 )
 
 var (
-	space     = regexp.MustCompile(`^(\s+|--[^\n\r]*)`)
+	space     = regexp.MustCompile(`^\s+`)
 	quoted    = regexp.MustCompile(`^(?s:[eE]'(''|\\.|[^'\\])*'|'[^']*'|"[^"]*")`) // a doubled quote reads as two strings
 	opening   = regexp.MustCompile(`^([eE]?'|")`)
 	dollarTag = regexp.MustCompile(`^\$([\pL_][\pL\pN_]*)?\$`)
@@ -39,6 +39,11 @@ func first(text string) (kind, int) {
 		return semicolon, 1
 	case strings.HasPrefix(text, "/*"):
 		return blockComment(text)
+	case strings.HasPrefix(text, "--"):
+		if end := strings.IndexAny(text, "\n\r"); end >= 0 {
+			return blank, end
+		}
+		return blank, len(text)
 	case length(space) > 0:
 		return blank, length(space)
 	case length(quoted) > 0:

@@ -5,22 +5,28 @@ import (
 	"net"
 	"sync"
 
-	"github.com/klauspost/compress/flate"
+	"github.com/klauspost/compress/zstd"
 )
 
+// squeezeWindow is how many bytes back a repeat is found. Each end of a connection keeps about twice that.
+const squeezeWindow = 128 << 10
+
 // squeezed compresses a connection. Successive entries of the log repeat the same
-// keys and the same SQL, and so do a job's two writes.
+// keys and the same SQL, and so do a job's two writes. Raft's heartbeats wait behind
+// them, so the codec must also be quick to pass over large records, which are compressed already.
 type squeezed struct {
 	net.Conn
 	reader io.Reader
 
 	writing sync.Mutex
-	writer  *flate.Writer
+	writer  *zstd.Encoder
 }
 
 func squeeze(conn net.Conn) net.Conn {
-	writer, _ := flate.NewWriter(conn, 7) // fails only for a bad level; lower ones do not compress short writes
-	return &squeezed{Conn: conn, reader: flate.NewReader(conn), writer: writer}
+	// These fail only for bad options. With a concurrency of one they start no goroutine, and so need no closing.
+	writer, _ := zstd.NewWriter(conn, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(squeezeWindow))
+	reader, _ := zstd.NewReader(conn, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(squeezeWindow))
+	return &squeezed{Conn: conn, reader: reader, writer: writer}
 }
 
 func (s *squeezed) Read(p []byte) (int, error) { return s.reader.Read(p) }
