@@ -29,6 +29,10 @@ spoilt copy, and one that was held for another owner, such as an abandoned try o
 read its parts back (rule 5); this path had been written without that. Now the heir's nodes read each split from disk and
 sync a hold for the new load, just before the swap, and a node that is down no longer lowers the number that must.
 
+**Then it was slow under faults.** In two runs of the check (seeds 1800 and 1802, on a crowded machine) a drain passed its limit of 90 s, while the heir
+lost up to ten disks. The loads were moved in rounds, and one that had failed waited for the round's slowest, once for 98 s. Now each goes by itself.
+An outage of 20 s also used up a move's tries, and so threw away all that it had sent. Tries that find the heir away no longer count.
+
 **Found by thinking the steps through, before any test:**
 
 - Two nodes of a new site that both join before either starts would each lead it for ever. A join now returns the site's

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -40,40 +41,75 @@ const (
 
 // handOver moves this site's input to its heir, whenever it is draining and has one.
 func (d *Desk) handOver(ctx context.Context) {
-	here := d.Mesh.Self().Site()
+	m := moves{room: semaphore.NewWeighted(splitsUnderWay)}
+	defer m.group.Wait()
 	for sleep(ctx, handOverGap) {
-		if d.Mesh.SiteStanding(here) != mesh.Draining {
-			continue
-		}
-		if err := d.moveTables(ctx, here); err != nil && ctx.Err() == nil {
+		if err := d.startMoves(ctx, &m); err != nil && ctx.Err() == nil {
 			slog.Warn("cannot hand this site's input over; will try again", "err", err)
 		}
 	}
 }
 
-func (d *Desk) moveTables(ctx context.Context, here piece.Site) error {
+// moves are the loads that are on their way to the heir. Each goes by itself, so
+// that one which has failed is begun again without waiting for the slowest.
+type moves struct {
+	group    sync.WaitGroup
+	room     *semaphore.Weighted
+	underWay sync.Map // by the load's id
+}
+
+// startMoves begins to move each of the site's loads that is not on its way.
+func (d *Desk) startMoves(ctx context.Context, m *moves) error {
+	here := d.Mesh.Self().Site()
+	if d.Mesh.SiteStanding(here) != mesh.Draining {
+		return nil
+	}
 	drained, err := d.decrees.Get(ctx, string(here))
 	if err != nil || drained.Heir == "" {
 		return err
 	}
+	if !d.canReach(drained.Heir) {
+		return fmt.Errorf("site %s has no lead, or the link to it is down", drained.Heir)
+	}
+	// This comes before the tables are read, or a load that had just moved would be taken for one that has yet to.
+	begun := map[any]bool{}
+	for id := range m.underWay.Range {
+		begun[id] = true
+	}
 	tables, err := d.Ledger.Tables(ctx)
-	var moving errgroup.Group
-	room := semaphore.NewWeighted(splitsUnderWay)
 	for _, table := range tables {
 		for _, load := range table.Loads {
-			if load.Site != here || load.Attached != 0 || d.Mesh.SiteStanding(here) != mesh.Draining {
+			if load.Site != here || load.Attached != 0 || begun[load.ID] || d.Mesh.SiteStanding(here) != mesh.Draining {
 				continue
 			}
-			if err := room.Acquire(ctx, weight(load)); err != nil {
-				return errors.Join(err, moving.Wait())
+			if err := m.room.Acquire(ctx, weight(load)); err != nil {
+				return err
 			}
-			moving.Go(func() error {
-				defer room.Release(weight(load))
-				return d.move(ctx, table.Name, load, drained.Heir)
+			m.underWay.Store(load.ID, true)
+			m.group.Go(func() {
+				defer m.room.Release(weight(load))
+				defer m.underWay.Delete(load.ID)
+				if err := d.move(ctx, table.Name, load, drained.Heir); err != nil && ctx.Err() == nil {
+					slog.Warn("cannot hand a load over; will try again", "table", table.Name, "load", load.ID, "err", err)
+				}
 			})
 		}
 	}
-	return errors.Join(err, moving.Wait())
+	return err
+}
+
+func (d *Desk) canReach(heir piece.Site) bool {
+	_, ok := d.Mesh.Lead(heir)
+	return ok && d.Mesh.LinkUp(heir)
+}
+
+// awaitsHeir reports whether a site is out of reach, and is still meant to take this one's input.
+func (d *Desk) awaitsHeir(ctx context.Context, heir piece.Site) bool {
+	if d.canReach(heir) {
+		return false
+	}
+	drained, err := d.decrees.Get(ctx, string(d.Mesh.Self().Site()))
+	return err != nil || drained.Standing == mesh.Draining && drained.Heir == heir
 }
 
 // weight is how much of splitsUnderWay a load takes while it moves.
@@ -107,9 +143,14 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go keep.Hold(ctx, d.Mesh, heir, owner)
-	// Trying again under one owner keeps the copies that have been made so far.
-	for try := 1; ; try++ {
-		if err = d.bequeath(ctx, bequest{load.ID, owner}, splits, heir); err == nil || try == bequestTries || !sleep(ctx, handOverGap) {
+	// Trying again under one owner keeps the copies that have been made so far. A try
+	// that finds the heir away does not count, so that a short outage does not lose them.
+	for failures := 0; ; {
+		err := d.bequeath(ctx, bequest{load.ID, owner}, splits, heir)
+		if err != nil && !d.awaitsHeir(ctx, heir) {
+			failures++
+		}
+		if err == nil || failures == bequestTries || !sleep(ctx, handOverGap) {
 			return err
 		}
 	}
