@@ -3,6 +3,8 @@
 
 For each seed it plays one job undisturbed. It then plays it again for each kind of restart, with SIGKILL at 85% of the
 time that the undisturbed job took, and prints the wide-area bytes over the undisturbed job's. The judge checks every row.
+It also says how much had crossed before the kill, since a busy machine shifts that, and how many tasks ran. The
+tasks of a process that was killed are not in that count, so where a node dies for good, any excess is work that others had done.
 $BRAID names another binary than bin/braid.
 """
 import argparse
@@ -24,11 +26,12 @@ RESTARTS = {
     "site": lambda sites: sites[1:2],
     "driver": lambda sites: sites[:1],
     "cluster": lambda sites: sites,
+    "node": lambda sites: [f"{sites[0]}/1"],  # which stays dead
 }
 
 
 def play(night, spec, events, keep):
-    """Returns the job's seconds and its wide-area bytes."""
+    """Returns the run's report."""
     (night / "scenario.yaml").write_text(yaml.safe_dump(spec | {"events": events}))
     with tempfile.TemporaryDirectory() as out:
         lab = subprocess.run([BRAID, "lab", "run", night, "--out", out, "--timeout", "10m"], capture_output=True, text=True)
@@ -39,7 +42,16 @@ def play(night, spec, events, keep):
         report = json.loads(Path(out, "report.json").read_text())
     if len(report.get("faults", [])) < len(events):
         sys.exit(f"the job ended before {events}; the machine's timing is too uneven")
-    return report["jobs"][0]["ended_s"], sum(link["bytes"] for link in report["links"])
+    return report
+
+
+def sent(report, until_s=None):
+    return sum(link["bytes"] if until_s is None else sum(link["bytes_by_second"][: round(until_s)]) for link in report["links"])
+
+
+def describe(report):
+    runs = {op: report["bytes"]["tasks"].get(op, {"runs": 0})["runs"] for op in ("scan", "combine", "reduce")}
+    return f"{sent(report) / 1e6:.1f} MB in {report['jobs'][0]['ended_s']:.1f} s, " + ", ".join(f"{n} {op}s" for op, n in runs.items())
 
 
 def measure(args, seed):
@@ -51,20 +63,22 @@ def measure(args, seed):
         spec = yaml.safe_load((night / "scenario.yaml").read_text())
         for site in spec["sites"]:
             site["nodes"] = min(site["nodes"], args.most_nodes)
-        calm_s, calm = play(night, spec, [], args.keep and args.keep / f"{seed}-none")
-        print(f"seed {seed}: undisturbed {calm / 1e6:.1f} MB in {calm_s:.1f} s", flush=True)
+        calm = play(night, spec, [], args.keep and args.keep / f"{seed}-none")
+        print(f"seed {seed}: undisturbed {describe(calm)}", flush=True)
+        at_s = args.at * calm["jobs"][0]["ended_s"]
         for kind in args.restarts:
-            sites = RESTARTS[kind]([site["name"] for site in spec["sites"]])
-            events = [{"at": f"{args.at * calm_s:.2f}s", "kill": site, "for": args.down} for site in sites]
-            took_s, sent = play(night, spec, events, args.keep and args.keep / f"{seed}-{kind}")
-            print(f"seed {seed}: {kind} {sent / 1e6:.1f} MB in {took_s:.1f} s, {sent / calm:.2f} times", flush=True)
-            yield kind, sent / calm
+            back = {} if kind == "node" else {"for": args.down}
+            events = [{"at": f"{at_s:.2f}s", "kill": target} | back for target in RESTARTS[kind]([site["name"] for site in spec["sites"]])]
+            run = play(night, spec, events, args.keep and args.keep / f"{seed}-{kind}")
+            ratio = sent(run) / sent(calm)
+            print(f"seed {seed}: {kind} {describe(run)}: {ratio:.2f} times, {sent(run, at_s) / sent(calm):.2f} before the kill", flush=True)
+            yield kind, ratio
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("seeds", nargs="*", type=int, default=[1, 2, 3])
-    parser.add_argument("--restarts", nargs="+", choices=RESTARTS, default=list(RESTARTS))
+    parser.add_argument("--restarts", nargs="+", choices=RESTARTS, default=["site", "driver", "cluster"])
     parser.add_argument("--scenario", default="common-keys", help="one of make.py's that has one job")
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--speed", type=float, default=1)
