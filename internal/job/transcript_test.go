@@ -100,6 +100,9 @@ func (c *conversation) tell(t *testing.T, command string, words []string) {
 	case "lookup": // it follows the rollup in the plan
 		c.plan = append(c.plan, lookup)
 		c.tell(t, "drive", nil)
+	case "constant": // the first stage reads no table, and a second maps its part
+		c.plan = []piece.Stage{{ID: stage.ID}, {ID: lookup.ID, Sides: []piece.Side{{From: stage.ID}}}}
+		c.tell(t, "drive", nil)
 	case "yield": // the plan expects parts as large as their pieces
 		c.plan[0].Yield = 1
 		c.tell(t, "drive", nil)
@@ -202,7 +205,7 @@ func (c *conversation) holdings(words []string) (all []order.Holding) {
 func (c *conversation) decide() string {
 	c.out.Reset()
 	decisions := c.driver.Decide(c.now)
-	if decisions.Plan != nil {
+	for decisions.Plan != nil {
 		c.driver.Planned(c.plan)
 		before := decisions.Orders
 		decisions = c.driver.Decide(c.now)
@@ -239,7 +242,9 @@ func (c *conversation) describe(o order.Orders) (said []string) {
 		say(true, "feed %v", feed.Sites)
 	}
 	for _, seen := range o.Observed {
-		say(true, "observed %d rows", seen.Sides[0].Rows)
+		if len(seen.Sides) > 0 {
+			say(true, "observed %d rows", seen.Sides[0].Rows)
+		}
 	}
 	for _, layout := range o.Layouts {
 		if c.memo.Layouts = o.Layouts; !slices.Contains(c.layouts, layout.ID) {

@@ -141,7 +141,8 @@ func (c *cluster) spell(st *stage, g *group, o *offer, closed rules.SiteSet) rou
 		cover := coverOf(carried)
 		return []tile{{site, cover, st.sizes.merged(g, cover)}}
 	}
-	if arrived := gather(o.Reducer); len(arrived) > 0 {
+	// A reducer is an end even if nothing arrives, as in a stage without input, so that the route fails with it.
+	if arrived := gather(o.Reducer); !closed.Has(o.Reducer) {
 		spelt.ends = append(spelt.ends, tile{site: o.Reducer, cover: coverOf(arrived)})
 	}
 	return spelt
