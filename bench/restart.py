@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """Measures how much of a job is sent again when a site, or the whole cluster, is killed near its end.
 
-For each seed it plays one job undisturbed. It then plays it again for each kind of restart, with SIGKILL at 85% of the
-time that the undisturbed job took, and prints the wide-area bytes over the undisturbed job's. The judge checks every row.
+For each seed it plays one job undisturbed. It then plays it again for each kind of restart, with SIGKILL at the second in
+which that job had sent 85% of its bytes, and prints the wide-area bytes over the undisturbed job's. The judge checks every row.
 It also says how much had crossed before the kill, since a busy machine shifts that, and how many tasks ran. The
 tasks of a process that was killed are not in that count, so where a node dies for good, any excess is work that others had done.
 $BRAID names another binary than bin/braid.
 """
 import argparse
+import itertools
 import json
 import os
 import shutil
@@ -46,7 +47,7 @@ def play(night, spec, events, keep):
 
 
 def sent(report, until_s=None):
-    return sum(link["bytes"] if until_s is None else sum(link["bytes_by_second"][: round(until_s)]) for link in report["links"])
+    return sum(link["bytes"] if until_s is None else sum(link["bytes_by_second"][:until_s]) for link in report["links"])
 
 
 def describe(report):
@@ -65,10 +66,10 @@ def measure(args, seed):
             site["nodes"] = min(site["nodes"], args.most_nodes)
         calm = play(night, spec, [], args.keep and args.keep / f"{seed}-none")
         print(f"seed {seed}: undisturbed {describe(calm)}", flush=True)
-        at_s = args.at * calm["jobs"][0]["ended_s"]
+        at_s = next(s for s in itertools.count() if sent(calm, s + 1) >= args.at * sent(calm))
         for kind in args.restarts:
             back = {} if kind == "node" else {"for": args.down}
-            events = [{"at": f"{at_s:.2f}s", "kill": target} | back for target in RESTARTS[kind]([site["name"] for site in spec["sites"]])]
+            events = [{"at": f"{at_s}s", "kill": target} | back for target in RESTARTS[kind]([site["name"] for site in spec["sites"]])]
             run = play(night, spec, events, args.keep and args.keep / f"{seed}-{kind}")
             ratio = sent(run) / sent(calm)
             print(f"seed {seed}: {kind} {describe(run)}: {ratio:.2f} times, {sent(run, at_s) / sent(calm):.2f} before the kill", flush=True)
@@ -83,7 +84,7 @@ if __name__ == "__main__":
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--speed", type=float, default=1)
     parser.add_argument("--most-nodes", type=int, default=1000, help="at a site, for a machine of few cores")
-    parser.add_argument("--at", type=float, default=0.85, help="the share of the undisturbed job's time after which to kill")
+    parser.add_argument("--at", type=float, default=0.85, help="the share of the undisturbed job's bytes after which to kill")
     parser.add_argument("--down", default="2s", help="how long until the nodes are started again")
     parser.add_argument("--keep", type=Path, help="a folder for each run's report and logs")
     args = parser.parse_args()
