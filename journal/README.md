@@ -42,6 +42,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 - [Slots during the night](night-order.md): two thirds of the slots' time keeps the links full, and small jobs run beside the slots; bursts and deadlines
 - [Small jobs at size](small-jobs-at-size.md): the links' quota starved them for minutes; now they go first in a long spell, which costs the night some time
+- [Small jobs in a burst](small-jobs-in-a-burst.md): when all were overdue they took turns, and all ended late; overdue jobs now have an eighth of the slots
 - [Every fixed size and timeout](fixed-sizes.md): what each does at 60 TB; nine broke, and six limits remain
 - [Stored files](stored-files.md): the lead knows only the files in use, and audits the rest a page at a time; absence and loss; a connection fences the deleting of surplus copies
 - [What an idle node spends](idle.md): wake-ups, not work; leads and members of the ledger now wait for news, and still miss the target of 1%

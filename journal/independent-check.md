@@ -383,7 +383,7 @@ A worker waits for all its tasks before it serves a new lead, and one never ende
 A test that stops a command at that moment hangs in the same way; there is no goroutine dump from the runs themselves. `7e4b16b` kills such a command, and no longer waits for the pipes.
 
 **Seed 1712: a short job starved.** At a site of two slots, a map of 0.13 s waited 97 s behind 310 tasks of still shorter jobs. A short job that has waited three seconds now goes first (`52e7178`).
-Seed 1604 above may have been the same. What the rule costs `backlog` has not been timed.
+Seed 1604 above may have been the same. The rule cost small jobs in `backlog` 30%, so it [now has a quota](small-jobs-in-a-burst.md).
 
 **Seed 1726: a job on an attached table failed, as every copy of a converted split was gone.** At a site that also had a newly added node, the copy at `bern/0` was corrupted at 151 s, and that node was then wiped and rewound.
 `bern/2` was wiped at 173 s, and `bern/1` corrupted at 184 s. A retry listed the files again, so nothing was lost. But the job failed, and its message said to load the files again.

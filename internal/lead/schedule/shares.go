@@ -42,8 +42,9 @@ func (u usage) isOwedBy(v usage, hadTurn bool) bool {
 type pool struct {
 	poolKey
 	usage
-	jobs     []*job // by rank
-	forLinks quota
+	jobs       []*job // by rank
+	forOverdue quota
+	forLinks   quota
 	// forBrief goes before that, while large jobs have a long spell of work.
 	forBrief    quota
 	inLongSpell bool
@@ -91,6 +92,7 @@ func (s *shares) advance(jobs []*job, slots int, elapsed time.Duration) {
 	for _, p := range s.pools {
 		p.advance(elapsed)
 		own := float64(slots) / float64(max(users[p.priority], 1))
+		p.forOverdue.accrue(overdueShare*own, elapsed)
 		p.forLinks.accrue(linksShare*own, elapsed)
 		p.forBrief.accrue(briefShare*own, elapsed)
 		p.watchSpell(own)

@@ -31,6 +31,8 @@ const (
 	// overdueAfter is how long a short job waits for a slot before it goes ahead of shorter ones. Chosen:
 	// a job takes about seven steps at a site, so a busy site delays it by well under a minute.
 	overdueAfter = 3 * time.Second
+	// overdueShare of a user's slots is for such jobs (small-jobs-in-a-burst.md).
+	overdueShare = 1.0 / 8
 	// timeSlice is how long a task runs before it may be paused. Most tasks that hold up an
 	// urgent job end within it by themselves, and it leaves most of the promised five seconds
 	// for orders to arrive and the urgent task to start.

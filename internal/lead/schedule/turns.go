@@ -11,7 +11,7 @@ import (
 
 // This file says who is offered slots, in what order. It follows shares.go, and then rank.
 // But that alone would map the largest job last, and leave the links idle until then and the
-// processors idle after; and it could starve a job. So two quotas go before it.
+// processors idle after; and it could starve a job. So quotas go before it.
 
 // isSmall reports whether the job is over in a moment.
 func (a *job) isSmall() bool { return a.Rank().Work <= piece.SmallWork }
@@ -24,7 +24,8 @@ func (a *job) wantsLinks() bool { return a.Rank().Work >= piece.LongWork }
 
 // isOverdue reports whether a short job has been passed over for too long. At a site whose slots are
 // always full, a stream of still shorter jobs would otherwise hold it up until it was the oldest of all.
-// Letting it go first costs them little. Long jobs have the links' quota instead.
+// Such jobs have a quota, and no more: in a burst all are overdue, and if they all took turns, all would end late.
+// Long jobs have the links' quota instead.
 func (a *job) isOverdue() bool {
 	return a.passedOver >= overdueAfter && !a.wantsLinks() && !a.isStalled()
 }
@@ -131,8 +132,8 @@ func (p *pool) turns() (turns []turn) {
 	return turns
 }
 
-// turnsAmong orders jobs that are equally urgent. The links' quota goes to the largest job.
-// Every lead sees the same ranks, so all work on the same one. Overdue jobs follow, the oldest first, and then the rest by rank.
+// turnsAmong orders jobs that are equally urgent. Overdue jobs have their quota first, the oldest first. The links' quota goes to the largest job.
+// Every lead sees the same ranks, so all work on the same one. The rest goes by rank.
 //
 // What the quota leaves may be too little for the brief jobs, and they would then queue for as long as the large ones last.
 // So in a long spell of large work they have a quota that goes first. In a short one they lose little by waiting, and the links would lose much.
@@ -142,8 +143,10 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	}
 	overdue := slices.DeleteFunc(slices.Clone(peers), func(a *job) bool { return !a.isOverdue() })
 	slices.SortStableFunc(overdue, func(a, b *job) int { return cmp.Compare(a.Rank().Seq, b.Rank().Seq) })
-	inOrder := append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...)
-	for _, a := range inOrder {
+	for _, a := range overdue {
+		turns = append(turns, turn{job: a, quota: &p.forOverdue})
+	}
+	for _, a := range append(overdue, slices.DeleteFunc(slices.Clone(peers), (*job).isOverdue)...) {
 		if p.inLongSpell && a.isBrief() {
 			turns = append(turns, turn{job: a, quota: &p.forBrief})
 		}
@@ -153,7 +156,7 @@ func (p *pool) turnsAmong(peers []*job) (turns []turn) {
 	for _, a := range large {
 		turns = append(turns, turn{job: a, quota: &p.forLinks})
 	}
-	for _, a := range inOrder {
+	for _, a := range peers {
 		turns = append(turns, turn{job: a})
 	}
 	return turns

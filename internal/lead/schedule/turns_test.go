@@ -251,3 +251,15 @@ func TestAShortJobIsNotPassedOverForEverByShorterOnes(t *testing.T) {
 		t.Errorf("the short job finished %d tasks and the shorter %d, want a dozen or more, and most for the shorter", short, shorter)
 	}
 }
+
+func TestInABurstOfShortJobsTheFirstIsNotHeldUpByTheOverdue(t *testing.T) {
+	r := newRace(2)
+	r.enter("first", piece.Rank{Work: 23, Seq: 1}, time.Second/2)
+	for n := range 20 {
+		r.enter(piece.Owner(fmt.Sprint("later-", n)), piece.Rank{Work: 23, Seq: int64(2 + n)}, time.Second/2)
+	}
+	r.run(time.Minute)
+	if used := r.used["first"]; used < 90*time.Second {
+		t.Errorf("the first job had %v of two slots' minute, want three quarters or more", used)
+	}
+}
