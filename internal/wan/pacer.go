@@ -84,6 +84,11 @@ func (p *pacer) probe(now stamp, enough float64) {
 	if p.enough = enough; !p.probing(now) {
 		p.probeWanted, p.probeFrom = true, now
 		p.dryFor = max(p.dryFor, 2*p.lag())
+		// Parcels start at firstRate because they are usually few. Filler is endless, and a site probes all its
+		// links at once. Behind one slow uplink, their first round trip alone would hold up every message for seconds.
+		if !p.known && p.rate == firstRate {
+			p.rate, p.pace = leastRate, leastRate
+		}
 	}
 }
 

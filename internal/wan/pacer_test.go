@@ -143,6 +143,18 @@ func TestAProbeMeasuresAnIdleLinkAndStops(t *testing.T) {
 	})
 }
 
+// A site probes all its links at once. If their queue outlasted a ping, every session would be given up together.
+func TestFirstProbesDoNotSwampAnUplink(t *testing.T) {
+	m := newModel(1.5, slices.Repeat([]time.Duration{250 * time.Millisecond}, 8)...)
+	for _, s := range m.senders {
+		s.offers = 0
+		s.probe(m.now, math.Inf(1))
+	}
+	if _, longest := m.run(10 * time.Second); longest > silence {
+		t.Errorf("the queue grew to %v", longest)
+	}
+}
+
 func TestAProbeStopsAtARateThatIsEnough(t *testing.T) {
 	const enough = 4e6
 	m := newModel(2000, 200*time.Millisecond)
