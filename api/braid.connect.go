@@ -79,6 +79,8 @@ const (
 	BraidAnnounceLoadProcedure = "/braid.v1.Braid/AnnounceLoad"
 	// BraidSettleLoadProcedure is the fully-qualified name of the Braid's SettleLoad RPC.
 	BraidSettleLoadProcedure = "/braid.v1.Braid/SettleLoad"
+	// BraidForgoProcedure is the fully-qualified name of the Braid's Forgo RPC.
+	BraidForgoProcedure = "/braid.v1.Braid/Forgo"
 	// BraidBeginLoadProcedure is the fully-qualified name of the Braid's BeginLoad RPC.
 	BraidBeginLoadProcedure = "/braid.v1.Braid/BeginLoad"
 	// BraidPutSplitProcedure is the fully-qualified name of the Braid's PutSplit RPC.
@@ -171,8 +173,10 @@ type BraidClient interface {
 	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
 	// over: with keep_splits if it has failed. The id is empty if no job would wait.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
-	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs are no longer warned of that.
+	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs no longer wait for that.
 	SettleLoad(context.Context, *SettleLoadRequest) (*Done, error)
+	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
+	Forgo(context.Context, *ForgoRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
 	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
@@ -363,6 +367,12 @@ func NewBraidClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(braidMethods.ByName("SettleLoad")),
 			connect.WithClientOptions(opts...),
 		),
+		forgo: connect.NewClient[ForgoRequest, Done](
+			httpClient,
+			baseURL+BraidForgoProcedure,
+			connect.WithSchema(braidMethods.ByName("Forgo")),
+			connect.WithClientOptions(opts...),
+		),
 		beginLoad: connect.NewClient[BeginLoadRequest, BeginLoadResponse](
 			httpClient,
 			baseURL+BraidBeginLoadProcedure,
@@ -522,6 +532,7 @@ type braidClient struct {
 	detach       *connect.Client[DetachRequest, Done]
 	announceLoad *connect.Client[AnnounceLoadRequest, Load]
 	settleLoad   *connect.Client[SettleLoadRequest, Done]
+	forgo        *connect.Client[ForgoRequest, Done]
 	beginLoad    *connect.Client[BeginLoadRequest, BeginLoadResponse]
 	putSplit     *connect.Client[PutSplitRequest, PutSplitResponse]
 	reuseSplits  *connect.Client[ReuseSplitsRequest, ReuseSplitsResponse]
@@ -726,6 +737,15 @@ func (c *braidClient) AnnounceLoad(ctx context.Context, req *AnnounceLoadRequest
 // SettleLoad calls braid.v1.Braid.SettleLoad.
 func (c *braidClient) SettleLoad(ctx context.Context, req *SettleLoadRequest) (*Done, error) {
 	response, err := c.settleLoad.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Forgo calls braid.v1.Braid.Forgo.
+func (c *braidClient) Forgo(ctx context.Context, req *ForgoRequest) (*Done, error) {
+	response, err := c.forgo.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -968,8 +988,10 @@ type BraidHandler interface {
 	// AnnounceLoad makes jobs wait for a load whose files are still being read for BeginLoad. Renew it, and abort it once that load is
 	// over: with keep_splits if it has failed. The id is empty if no job would wait.
 	AnnounceLoad(context.Context, *AnnounceLoadRequest) (*Load, error)
-	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs are no longer warned of that.
+	// SettleLoad says that a loader has loaded all that it found. If an earlier try at the same paths failed, jobs no longer wait for that.
 	SettleLoad(context.Context, *SettleLoadRequest) (*Done, error)
+	// Forgo says that a site will do without the files of its failed loads, so that jobs no longer wait for them.
+	Forgo(context.Context, *ForgoRequest) (*Done, error)
 	// BeginLoad opens a load of those input files that the site does not have, or has
 	// lost. It refuses if it cannot tell whether a file is new.
 	BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error)
@@ -1156,6 +1178,12 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(braidMethods.ByName("SettleLoad")),
 		connect.WithHandlerOptions(opts...),
 	)
+	braidForgoHandler := connect.NewUnaryHandlerSimple(
+		BraidForgoProcedure,
+		svc.Forgo,
+		connect.WithSchema(braidMethods.ByName("Forgo")),
+		connect.WithHandlerOptions(opts...),
+	)
 	braidBeginLoadHandler := connect.NewUnaryHandlerSimple(
 		BraidBeginLoadProcedure,
 		svc.BeginLoad,
@@ -1334,6 +1362,8 @@ func NewBraidHandler(svc BraidHandler, opts ...connect.HandlerOption) (string, h
 			braidAnnounceLoadHandler.ServeHTTP(w, r)
 		case BraidSettleLoadProcedure:
 			braidSettleLoadHandler.ServeHTTP(w, r)
+		case BraidForgoProcedure:
+			braidForgoHandler.ServeHTTP(w, r)
 		case BraidBeginLoadProcedure:
 			braidBeginLoadHandler.ServeHTTP(w, r)
 		case BraidPutSplitProcedure:
@@ -1473,6 +1503,10 @@ func (UnimplementedBraidHandler) AnnounceLoad(context.Context, *AnnounceLoadRequ
 
 func (UnimplementedBraidHandler) SettleLoad(context.Context, *SettleLoadRequest) (*Done, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.SettleLoad is not implemented"))
+}
+
+func (UnimplementedBraidHandler) Forgo(context.Context, *ForgoRequest) (*Done, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("braid.v1.Braid.Forgo is not implemented"))
 }
 
 func (UnimplementedBraidHandler) BeginLoad(context.Context, *BeginLoadRequest) (*BeginLoadResponse, error) {

@@ -4528,7 +4528,9 @@ type AnnounceLoadRequest struct {
 	Site       string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
 	Partitions []string               `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// As in BeginLoadRequest.
-	Roots         []uint32 `protobuf:"fixed32,4,rep,packed,name=roots,proto3" json:"roots,omitempty"`
+	Roots []uint32 `protobuf:"fixed32,4,rep,packed,name=roots,proto3" json:"roots,omitempty"`
+	// As in SettleLoadRequest.
+	Names         []uint32 `protobuf:"fixed32,5,rep,packed,name=names,proto3" json:"names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4591,15 +4593,24 @@ func (x *AnnounceLoadRequest) GetRoots() []uint32 {
 	return nil
 }
 
+func (x *AnnounceLoadRequest) GetNames() []uint32 {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
 type SettleLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
 	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
-	// Hashes of every folder that the loader searched and every path that it was given, and the low halves of its files' Fingerprint names.
+	// Hashes of every folder that the loader searched and every path that it was given, and of each file's Fingerprint name with its partition.
 	Paths []uint32 `protobuf:"fixed32,3,rep,packed,name=paths,proto3" json:"paths,omitempty"`
 	Names []uint32 `protobuf:"fixed32,4,rep,packed,name=names,proto3" json:"names,omitempty"`
 	// How long ago the search began.
-	Took          *durationpb.Duration `protobuf:"bytes,5,opt,name=took,proto3" json:"took,omitempty"`
+	Took *durationpb.Duration `protobuf:"bytes,5,opt,name=took,proto3" json:"took,omitempty"`
+	// Those of the files.
+	Partitions    []string `protobuf:"bytes,6,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4669,6 +4680,74 @@ func (x *SettleLoadRequest) GetTook() *durationpb.Duration {
 	return nil
 }
 
+func (x *SettleLoadRequest) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+type ForgoRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
+	Site  string                 `protobuf:"bytes,2,opt,name=site,proto3" json:"site,omitempty"`
+	// Such as "day=2027-01-04". None means all.
+	Partitions    []string `protobuf:"bytes,3,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForgoRequest) Reset() {
+	*x = ForgoRequest{}
+	mi := &file_braid_proto_msgTypes[57]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForgoRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForgoRequest) ProtoMessage() {}
+
+func (x *ForgoRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[57]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForgoRequest.ProtoReflect.Descriptor instead.
+func (*ForgoRequest) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{57}
+}
+
+func (x *ForgoRequest) GetTable() string {
+	if x != nil {
+		return x.Table
+	}
+	return ""
+}
+
+func (x *ForgoRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *ForgoRequest) GetPartitions() []string {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
 type BeginLoadRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Table string                 `protobuf:"bytes,1,opt,name=table,proto3" json:"table,omitempty"`
@@ -4688,14 +4767,16 @@ type BeginLoadRequest struct {
 	// If the loader goes away, keep the splits for ReuseSplits, for as long as the policy says.
 	Resumable bool `protobuf:"varint,15,opt,name=resumable,proto3" json:"resumable,omitempty"`
 	// Hashes of the paths that the loader was given.
-	Roots         []uint32 `protobuf:"fixed32,16,rep,packed,name=roots,proto3" json:"roots,omitempty"`
+	Roots []uint32 `protobuf:"fixed32,16,rep,packed,name=roots,proto3" json:"roots,omitempty"`
+	// Replaced files may go although only others beside them have a new version among the sources.
+	DropUnmatched bool `protobuf:"varint,17,opt,name=drop_unmatched,json=dropUnmatched,proto3" json:"drop_unmatched,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginLoadRequest) Reset() {
 	*x = BeginLoadRequest{}
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4707,7 +4788,7 @@ func (x *BeginLoadRequest) String() string {
 func (*BeginLoadRequest) ProtoMessage() {}
 
 func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[57]
+	mi := &file_braid_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4720,7 +4801,7 @@ func (x *BeginLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadRequest.ProtoReflect.Descriptor instead.
 func (*BeginLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{57}
+	return file_braid_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *BeginLoadRequest) GetTable() string {
@@ -4793,6 +4874,13 @@ func (x *BeginLoadRequest) GetRoots() []uint32 {
 	return nil
 }
 
+func (x *BeginLoadRequest) GetDropUnmatched() bool {
+	if x != nil {
+		return x.DropUnmatched
+	}
+	return false
+}
+
 type BeginLoadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unset if the site has every source already.
@@ -4820,14 +4908,16 @@ type BeginLoadResponse struct {
 	// It replaces all of the table's rows, or rows that were read with other options.
 	ReadsAnew bool `protobuf:"varint,16,opt,name=reads_anew,json=readsAnew,proto3" json:"reads_anew,omitempty"`
 	// Sentences for the user about these sources.
-	Notes         []string `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"`
+	Notes []string `protobuf:"bytes,17,rep,name=notes,proto3" json:"notes,omitempty"`
+	// The sources that may have been moved from another partition and changed. Only the loader can see whether the old file has gone.
+	Lookalikes    []*Lookalike `protobuf:"bytes,18,rep,name=lookalikes,proto3" json:"lookalikes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginLoadResponse) Reset() {
 	*x = BeginLoadResponse{}
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4839,7 +4929,7 @@ func (x *BeginLoadResponse) String() string {
 func (*BeginLoadResponse) ProtoMessage() {}
 
 func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[58]
+	mi := &file_braid_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4852,7 +4942,7 @@ func (x *BeginLoadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginLoadResponse.ProtoReflect.Descriptor instead.
 func (*BeginLoadResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{58}
+	return file_braid_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BeginLoadResponse) GetLoad() *Load {
@@ -4953,6 +5043,84 @@ func (x *BeginLoadResponse) GetNotes() []string {
 	return nil
 }
 
+func (x *BeginLoadResponse) GetLookalikes() []*Lookalike {
+	if x != nil {
+		return x.Lookalikes
+	}
+	return nil
+}
+
+// A Lookalike is a source that has most of the rows of a file which its site loaded into one other partition.
+type Lookalike struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// That file's.
+	Partition string   `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	Paths     []uint64 `protobuf:"fixed64,3,rep,packed,name=paths,proto3" json:"paths,omitempty"`
+	// What to tell the user if it has gone.
+	Refusal       string `protobuf:"bytes,4,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lookalike) Reset() {
+	*x = Lookalike{}
+	mi := &file_braid_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lookalike) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lookalike) ProtoMessage() {}
+
+func (x *Lookalike) ProtoReflect() protoreflect.Message {
+	mi := &file_braid_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lookalike.ProtoReflect.Descriptor instead.
+func (*Lookalike) Descriptor() ([]byte, []int) {
+	return file_braid_proto_rawDescGZIP(), []int{60}
+}
+
+func (x *Lookalike) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Lookalike) GetPartition() string {
+	if x != nil {
+		return x.Partition
+	}
+	return ""
+}
+
+func (x *Lookalike) GetPaths() []uint64 {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Lookalike) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
 type Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -4966,7 +5134,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4978,7 +5146,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[59]
+	mi := &file_braid_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4991,7 +5159,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{59}
+	return file_braid_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Load) GetId() string {
@@ -5036,7 +5204,7 @@ type PutSplitRequest struct {
 
 func (x *PutSplitRequest) Reset() {
 	*x = PutSplitRequest{}
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5048,7 +5216,7 @@ func (x *PutSplitRequest) String() string {
 func (*PutSplitRequest) ProtoMessage() {}
 
 func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[60]
+	mi := &file_braid_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5061,7 +5229,7 @@ func (x *PutSplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitRequest.ProtoReflect.Descriptor instead.
 func (*PutSplitRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{60}
+	return file_braid_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *PutSplitRequest) GetLoad() *Load {
@@ -5104,7 +5272,7 @@ type PutSplitResponse struct {
 
 func (x *PutSplitResponse) Reset() {
 	*x = PutSplitResponse{}
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5116,7 +5284,7 @@ func (x *PutSplitResponse) String() string {
 func (*PutSplitResponse) ProtoMessage() {}
 
 func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[61]
+	mi := &file_braid_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5129,7 +5297,7 @@ func (x *PutSplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutSplitResponse.ProtoReflect.Descriptor instead.
 func (*PutSplitResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{61}
+	return file_braid_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *PutSplitResponse) GetNodes() []string {
@@ -5159,7 +5327,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5171,7 +5339,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[62]
+	mi := &file_braid_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5184,7 +5352,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{62}
+	return file_braid_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *ListSplitsRequest) GetLoad() *Load {
@@ -5222,7 +5390,7 @@ type CommitLoadRequest struct {
 
 func (x *CommitLoadRequest) Reset() {
 	*x = CommitLoadRequest{}
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5234,7 +5402,7 @@ func (x *CommitLoadRequest) String() string {
 func (*CommitLoadRequest) ProtoMessage() {}
 
 func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[63]
+	mi := &file_braid_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5247,7 +5415,7 @@ func (x *CommitLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitLoadRequest.ProtoReflect.Descriptor instead.
 func (*CommitLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{63}
+	return file_braid_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *CommitLoadRequest) GetLoad() *Load {
@@ -5289,7 +5457,7 @@ type AbortLoadRequest struct {
 
 func (x *AbortLoadRequest) Reset() {
 	*x = AbortLoadRequest{}
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5301,7 +5469,7 @@ func (x *AbortLoadRequest) String() string {
 func (*AbortLoadRequest) ProtoMessage() {}
 
 func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[64]
+	mi := &file_braid_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5314,7 +5482,7 @@ func (x *AbortLoadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortLoadRequest.ProtoReflect.Descriptor instead.
 func (*AbortLoadRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{64}
+	return file_braid_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *AbortLoadRequest) GetLoad() *Load {
@@ -5344,7 +5512,7 @@ type ReuseSplitsRequest struct {
 
 func (x *ReuseSplitsRequest) Reset() {
 	*x = ReuseSplitsRequest{}
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5356,7 +5524,7 @@ func (x *ReuseSplitsRequest) String() string {
 func (*ReuseSplitsRequest) ProtoMessage() {}
 
 func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[65]
+	mi := &file_braid_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5369,7 +5537,7 @@ func (x *ReuseSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{65}
+	return file_braid_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReuseSplitsRequest) GetLoad() *Load {
@@ -5403,7 +5571,7 @@ type ReuseSplitsResponse struct {
 
 func (x *ReuseSplitsResponse) Reset() {
 	*x = ReuseSplitsResponse{}
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5415,7 +5583,7 @@ func (x *ReuseSplitsResponse) String() string {
 func (*ReuseSplitsResponse) ProtoMessage() {}
 
 func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[66]
+	mi := &file_braid_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5428,7 +5596,7 @@ func (x *ReuseSplitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReuseSplitsResponse.ProtoReflect.Descriptor instead.
 func (*ReuseSplitsResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{66}
+	return file_braid_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *ReuseSplitsResponse) GetReused() bool {
@@ -5447,7 +5615,7 @@ type ReadersRequest struct {
 
 func (x *ReadersRequest) Reset() {
 	*x = ReadersRequest{}
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5459,7 +5627,7 @@ func (x *ReadersRequest) String() string {
 func (*ReadersRequest) ProtoMessage() {}
 
 func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[67]
+	mi := &file_braid_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5472,7 +5640,7 @@ func (x *ReadersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersRequest.ProtoReflect.Descriptor instead.
 func (*ReadersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{67}
+	return file_braid_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *ReadersRequest) GetSite() string {
@@ -5495,7 +5663,7 @@ type ReadersResponse struct {
 
 func (x *ReadersResponse) Reset() {
 	*x = ReadersResponse{}
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5507,7 +5675,7 @@ func (x *ReadersResponse) String() string {
 func (*ReadersResponse) ProtoMessage() {}
 
 func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[68]
+	mi := &file_braid_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5520,7 +5688,7 @@ func (x *ReadersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadersResponse.ProtoReflect.Descriptor instead.
 func (*ReadersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{68}
+	return file_braid_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *ReadersResponse) GetFolders() []string {
@@ -5561,7 +5729,7 @@ type SharedFile struct {
 
 func (x *SharedFile) Reset() {
 	*x = SharedFile{}
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5573,7 +5741,7 @@ func (x *SharedFile) String() string {
 func (*SharedFile) ProtoMessage() {}
 
 func (x *SharedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[69]
+	mi := &file_braid_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5586,7 +5754,7 @@ func (x *SharedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SharedFile.ProtoReflect.Descriptor instead.
 func (*SharedFile) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{69}
+	return file_braid_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *SharedFile) GetPath() string {
@@ -5640,7 +5808,7 @@ type ReadFilesRequest struct {
 
 func (x *ReadFilesRequest) Reset() {
 	*x = ReadFilesRequest{}
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +5820,7 @@ func (x *ReadFilesRequest) String() string {
 func (*ReadFilesRequest) ProtoMessage() {}
 
 func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[70]
+	mi := &file_braid_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +5833,7 @@ func (x *ReadFilesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesRequest.ProtoReflect.Descriptor instead.
 func (*ReadFilesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{70}
+	return file_braid_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReadFilesRequest) GetNode() string {
@@ -5720,7 +5888,7 @@ type Conversion struct {
 
 func (x *Conversion) Reset() {
 	*x = Conversion{}
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5732,7 +5900,7 @@ func (x *Conversion) String() string {
 func (*Conversion) ProtoMessage() {}
 
 func (x *Conversion) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[71]
+	mi := &file_braid_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5745,7 +5913,7 @@ func (x *Conversion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conversion.ProtoReflect.Descriptor instead.
 func (*Conversion) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{71}
+	return file_braid_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *Conversion) GetLoad() *Load {
@@ -5798,7 +5966,7 @@ type ReadFilesResponse struct {
 
 func (x *ReadFilesResponse) Reset() {
 	*x = ReadFilesResponse{}
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5810,7 +5978,7 @@ func (x *ReadFilesResponse) String() string {
 func (*ReadFilesResponse) ProtoMessage() {}
 
 func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[72]
+	mi := &file_braid_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5823,7 +5991,7 @@ func (x *ReadFilesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadFilesResponse.ProtoReflect.Descriptor instead.
 func (*ReadFilesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{72}
+	return file_braid_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *ReadFilesResponse) GetFiles() []*FileDescription {
@@ -5868,7 +6036,7 @@ type FileDescription struct {
 
 func (x *FileDescription) Reset() {
 	*x = FileDescription{}
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5880,7 +6048,7 @@ func (x *FileDescription) String() string {
 func (*FileDescription) ProtoMessage() {}
 
 func (x *FileDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[73]
+	mi := &file_braid_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5893,7 +6061,7 @@ func (x *FileDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileDescription.ProtoReflect.Descriptor instead.
 func (*FileDescription) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{73}
+	return file_braid_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *FileDescription) GetHash() []byte {
@@ -5931,7 +6099,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5943,7 +6111,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[74]
+	mi := &file_braid_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5956,7 +6124,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{74}
+	return file_braid_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *Split) GetFile() *File {
@@ -6010,7 +6178,7 @@ type ColumnStats struct {
 
 func (x *ColumnStats) Reset() {
 	*x = ColumnStats{}
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6022,7 +6190,7 @@ func (x *ColumnStats) String() string {
 func (*ColumnStats) ProtoMessage() {}
 
 func (x *ColumnStats) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[75]
+	mi := &file_braid_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6035,7 +6203,7 @@ func (x *ColumnStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnStats.ProtoReflect.Descriptor instead.
 func (*ColumnStats) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{75}
+	return file_braid_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ColumnStats) GetColumn() string {
@@ -6102,7 +6270,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6114,7 +6282,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[76]
+	mi := &file_braid_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6127,7 +6295,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{76}
+	return file_braid_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *User) GetName() string {
@@ -6169,7 +6337,7 @@ type CapPriorityRequest struct {
 
 func (x *CapPriorityRequest) Reset() {
 	*x = CapPriorityRequest{}
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6181,7 +6349,7 @@ func (x *CapPriorityRequest) String() string {
 func (*CapPriorityRequest) ProtoMessage() {}
 
 func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[77]
+	mi := &file_braid_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6194,7 +6362,7 @@ func (x *CapPriorityRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CapPriorityRequest.ProtoReflect.Descriptor instead.
 func (*CapPriorityRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{77}
+	return file_braid_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *CapPriorityRequest) GetUser() string {
@@ -6221,7 +6389,7 @@ type GiveNameRequest struct {
 
 func (x *GiveNameRequest) Reset() {
 	*x = GiveNameRequest{}
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6233,7 +6401,7 @@ func (x *GiveNameRequest) String() string {
 func (*GiveNameRequest) ProtoMessage() {}
 
 func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[78]
+	mi := &file_braid_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6246,7 +6414,7 @@ func (x *GiveNameRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GiveNameRequest.ProtoReflect.Descriptor instead.
 func (*GiveNameRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{78}
+	return file_braid_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *GiveNameRequest) GetUser() string {
@@ -6271,7 +6439,7 @@ type UsersRequest struct {
 
 func (x *UsersRequest) Reset() {
 	*x = UsersRequest{}
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6283,7 +6451,7 @@ func (x *UsersRequest) String() string {
 func (*UsersRequest) ProtoMessage() {}
 
 func (x *UsersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[79]
+	mi := &file_braid_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6296,7 +6464,7 @@ func (x *UsersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersRequest.ProtoReflect.Descriptor instead.
 func (*UsersRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{79}
+	return file_braid_proto_rawDescGZIP(), []int{81}
 }
 
 type UsersResponse struct {
@@ -6308,7 +6476,7 @@ type UsersResponse struct {
 
 func (x *UsersResponse) Reset() {
 	*x = UsersResponse{}
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6320,7 +6488,7 @@ func (x *UsersResponse) String() string {
 func (*UsersResponse) ProtoMessage() {}
 
 func (x *UsersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[80]
+	mi := &file_braid_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6333,7 +6501,7 @@ func (x *UsersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsersResponse.ProtoReflect.Descriptor instead.
 func (*UsersResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{80}
+	return file_braid_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *UsersResponse) GetUsers() []*User {
@@ -6354,7 +6522,7 @@ type SetUserRequest struct {
 
 func (x *SetUserRequest) Reset() {
 	*x = SetUserRequest{}
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6366,7 +6534,7 @@ func (x *SetUserRequest) String() string {
 func (*SetUserRequest) ProtoMessage() {}
 
 func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[81]
+	mi := &file_braid_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6379,7 +6547,7 @@ func (x *SetUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetUserRequest.ProtoReflect.Descriptor instead.
 func (*SetUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{81}
+	return file_braid_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *SetUserRequest) GetUser() *User {
@@ -6405,7 +6573,7 @@ type RevokeUserRequest struct {
 
 func (x *RevokeUserRequest) Reset() {
 	*x = RevokeUserRequest{}
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6417,7 +6585,7 @@ func (x *RevokeUserRequest) String() string {
 func (*RevokeUserRequest) ProtoMessage() {}
 
 func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[82]
+	mi := &file_braid_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6430,7 +6598,7 @@ func (x *RevokeUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeUserRequest.ProtoReflect.Descriptor instead.
 func (*RevokeUserRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{82}
+	return file_braid_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RevokeUserRequest) GetName() string {
@@ -6458,7 +6626,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6470,7 +6638,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[83]
+	mi := &file_braid_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6483,7 +6651,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{83}
+	return file_braid_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *Node) GetName() string {
@@ -6543,7 +6711,7 @@ type NodesRequest struct {
 
 func (x *NodesRequest) Reset() {
 	*x = NodesRequest{}
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6555,7 +6723,7 @@ func (x *NodesRequest) String() string {
 func (*NodesRequest) ProtoMessage() {}
 
 func (x *NodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[84]
+	mi := &file_braid_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6568,7 +6736,7 @@ func (x *NodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesRequest.ProtoReflect.Descriptor instead.
 func (*NodesRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{84}
+	return file_braid_proto_rawDescGZIP(), []int{86}
 }
 
 type NodesResponse struct {
@@ -6582,7 +6750,7 @@ type NodesResponse struct {
 
 func (x *NodesResponse) Reset() {
 	*x = NodesResponse{}
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[87]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6594,7 +6762,7 @@ func (x *NodesResponse) String() string {
 func (*NodesResponse) ProtoMessage() {}
 
 func (x *NodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[85]
+	mi := &file_braid_proto_msgTypes[87]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6607,7 +6775,7 @@ func (x *NodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodesResponse.ProtoReflect.Descriptor instead.
 func (*NodesResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{85}
+	return file_braid_proto_rawDescGZIP(), []int{87}
 }
 
 func (x *NodesResponse) GetNodes() []*Node {
@@ -6632,7 +6800,7 @@ type DoctorRequest struct {
 
 func (x *DoctorRequest) Reset() {
 	*x = DoctorRequest{}
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[88]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6644,7 +6812,7 @@ func (x *DoctorRequest) String() string {
 func (*DoctorRequest) ProtoMessage() {}
 
 func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[86]
+	mi := &file_braid_proto_msgTypes[88]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6657,7 +6825,7 @@ func (x *DoctorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorRequest.ProtoReflect.Descriptor instead.
 func (*DoctorRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{86}
+	return file_braid_proto_rawDescGZIP(), []int{88}
 }
 
 type DoctorResponse struct {
@@ -6670,7 +6838,7 @@ type DoctorResponse struct {
 
 func (x *DoctorResponse) Reset() {
 	*x = DoctorResponse{}
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[89]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6682,7 +6850,7 @@ func (x *DoctorResponse) String() string {
 func (*DoctorResponse) ProtoMessage() {}
 
 func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[87]
+	mi := &file_braid_proto_msgTypes[89]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6695,7 +6863,7 @@ func (x *DoctorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DoctorResponse.ProtoReflect.Descriptor instead.
 func (*DoctorResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{87}
+	return file_braid_proto_rawDescGZIP(), []int{89}
 }
 
 func (x *DoctorResponse) GetFindings() []*Finding {
@@ -6720,7 +6888,7 @@ type Finding struct {
 
 func (x *Finding) Reset() {
 	*x = Finding{}
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[90]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6732,7 +6900,7 @@ func (x *Finding) String() string {
 func (*Finding) ProtoMessage() {}
 
 func (x *Finding) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[88]
+	mi := &file_braid_proto_msgTypes[90]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6745,7 +6913,7 @@ func (x *Finding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Finding.ProtoReflect.Descriptor instead.
 func (*Finding) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{88}
+	return file_braid_proto_rawDescGZIP(), []int{90}
 }
 
 func (x *Finding) GetCheck() string {
@@ -6787,7 +6955,7 @@ type InviteRequest struct {
 
 func (x *InviteRequest) Reset() {
 	*x = InviteRequest{}
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[91]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6799,7 +6967,7 @@ func (x *InviteRequest) String() string {
 func (*InviteRequest) ProtoMessage() {}
 
 func (x *InviteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[89]
+	mi := &file_braid_proto_msgTypes[91]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6812,7 +6980,7 @@ func (x *InviteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InviteRequest.ProtoReflect.Descriptor instead.
 func (*InviteRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{89}
+	return file_braid_proto_rawDescGZIP(), []int{91}
 }
 
 func (x *InviteRequest) GetSite() string {
@@ -6841,7 +7009,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[92]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6853,7 +7021,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[90]
+	mi := &file_braid_proto_msgTypes[92]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6866,7 +7034,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{90}
+	return file_braid_proto_rawDescGZIP(), []int{92}
 }
 
 func (x *Invitation) GetToken() string {
@@ -6904,7 +7072,7 @@ type DrainRequest struct {
 
 func (x *DrainRequest) Reset() {
 	*x = DrainRequest{}
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[93]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6916,7 +7084,7 @@ func (x *DrainRequest) String() string {
 func (*DrainRequest) ProtoMessage() {}
 
 func (x *DrainRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[91]
+	mi := &file_braid_proto_msgTypes[93]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6929,7 +7097,7 @@ func (x *DrainRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainRequest.ProtoReflect.Descriptor instead.
 func (*DrainRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{91}
+	return file_braid_proto_rawDescGZIP(), []int{93}
 }
 
 func (x *DrainRequest) GetName() string {
@@ -6963,7 +7131,7 @@ type DrainResponse struct {
 
 func (x *DrainResponse) Reset() {
 	*x = DrainResponse{}
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[94]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6975,7 +7143,7 @@ func (x *DrainResponse) String() string {
 func (*DrainResponse) ProtoMessage() {}
 
 func (x *DrainResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[92]
+	mi := &file_braid_proto_msgTypes[94]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6988,7 +7156,7 @@ func (x *DrainResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainResponse.ProtoReflect.Descriptor instead.
 func (*DrainResponse) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{92}
+	return file_braid_proto_rawDescGZIP(), []int{94}
 }
 
 func (x *DrainResponse) GetObstacles() []string {
@@ -7007,7 +7175,7 @@ type DeclareLostRequest struct {
 
 func (x *DeclareLostRequest) Reset() {
 	*x = DeclareLostRequest{}
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[95]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7019,7 +7187,7 @@ func (x *DeclareLostRequest) String() string {
 func (*DeclareLostRequest) ProtoMessage() {}
 
 func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[93]
+	mi := &file_braid_proto_msgTypes[95]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7032,7 +7200,7 @@ func (x *DeclareLostRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeclareLostRequest.ProtoReflect.Descriptor instead.
 func (*DeclareLostRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{93}
+	return file_braid_proto_rawDescGZIP(), []int{95}
 }
 
 func (x *DeclareLostRequest) GetSite() string {
@@ -7054,7 +7222,7 @@ type RemoveRequest struct {
 
 func (x *RemoveRequest) Reset() {
 	*x = RemoveRequest{}
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[96]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7066,7 +7234,7 @@ func (x *RemoveRequest) String() string {
 func (*RemoveRequest) ProtoMessage() {}
 
 func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[94]
+	mi := &file_braid_proto_msgTypes[96]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7079,7 +7247,7 @@ func (x *RemoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveRequest.ProtoReflect.Descriptor instead.
 func (*RemoveRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{94}
+	return file_braid_proto_rawDescGZIP(), []int{96}
 }
 
 func (x *RemoveRequest) GetName() string {
@@ -7124,7 +7292,7 @@ type Policy struct {
 
 func (x *Policy) Reset() {
 	*x = Policy{}
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[97]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7136,7 +7304,7 @@ func (x *Policy) String() string {
 func (*Policy) ProtoMessage() {}
 
 func (x *Policy) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[95]
+	mi := &file_braid_proto_msgTypes[97]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7149,7 +7317,7 @@ func (x *Policy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Policy.ProtoReflect.Descriptor instead.
 func (*Policy) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{95}
+	return file_braid_proto_rawDescGZIP(), []int{97}
 }
 
 func (x *Policy) GetOutputs() *durationpb.Duration {
@@ -7230,7 +7398,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[98]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7242,7 +7410,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_braid_proto_msgTypes[96]
+	mi := &file_braid_proto_msgTypes[98]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7255,7 +7423,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_braid_proto_rawDescGZIP(), []int{96}
+	return file_braid_proto_rawDescGZIP(), []int{98}
 }
 
 var File_braid_proto protoreflect.FileDescriptor
@@ -7644,20 +7812,30 @@ const file_braid_proto_rawDesc = "" +
 	"\x06sample\x18\x06 \x03(\x06R\x06sample\x12\x16\n" +
 	"\x06folder\x18\a \x01(\x06R\x06folder\x12\x1a\n" +
 	"\bnarrower\x18\b \x03(\x06R\bnarrower\x12\x18\n" +
-	"\aoutline\x18\t \x01(\x06R\aoutline\"u\n" +
+	"\aoutline\x18\t \x01(\x06R\aoutline\"\x8b\x01\n" +
 	"\x13AnnounceLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x03 \x03(\tR\n" +
 	"partitions\x12\x14\n" +
-	"\x05roots\x18\x04 \x03(\aR\x05roots\"\x98\x01\n" +
+	"\x05roots\x18\x04 \x03(\aR\x05roots\x12\x14\n" +
+	"\x05names\x18\x05 \x03(\aR\x05names\"\xb8\x01\n" +
 	"\x11SettleLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x14\n" +
 	"\x05paths\x18\x03 \x03(\aR\x05paths\x12\x14\n" +
 	"\x05names\x18\x04 \x03(\aR\x05names\x12-\n" +
-	"\x04took\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04took\"\xa3\x02\n" +
+	"\x04took\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x04took\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x06 \x03(\tR\n" +
+	"partitions\"X\n" +
+	"\fForgoRequest\x12\x14\n" +
+	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
+	"\x04site\x18\x02 \x01(\tR\x04site\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x03 \x03(\tR\n" +
+	"partitions\"\xca\x02\n" +
 	"\x10BeginLoadRequest\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\tR\x05table\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12*\n" +
@@ -7670,7 +7848,8 @@ const file_braid_proto_rawDesc = "" +
 	"\areplace\x18\r \x03(\tR\areplace\x12\x18\n" +
 	"\apresent\x18\x0e \x03(\x06R\apresent\x12\x1c\n" +
 	"\tresumable\x18\x0f \x01(\bR\tresumable\x12\x14\n" +
-	"\x05roots\x18\x10 \x03(\aR\x05roots\"\xe6\x03\n" +
+	"\x05roots\x18\x10 \x03(\aR\x05roots\x12%\n" +
+	"\x0edrop_unmatched\x18\x11 \x01(\bR\rdropUnmatched\"\x9b\x04\n" +
 	"\x11BeginLoadResponse\x12\"\n" +
 	"\x04load\x18\x01 \x01(\v2\x0e.braid.v1.LoadR\x04load\x12*\n" +
 	"\asources\x18\x02 \x03(\v2\x10.braid.v1.SourceR\asources\x12*\n" +
@@ -7687,7 +7866,15 @@ const file_braid_proto_rawDesc = "" +
 	"\x0funmatched_files\x18\x0f \x01(\x03R\x0eunmatchedFiles\x12\x1d\n" +
 	"\n" +
 	"reads_anew\x18\x10 \x01(\bR\treadsAnew\x12\x14\n" +
-	"\x05notes\x18\x11 \x03(\tR\x05notes\"c\n" +
+	"\x05notes\x18\x11 \x03(\tR\x05notes\x123\n" +
+	"\n" +
+	"lookalikes\x18\x12 \x03(\v2\x13.braid.v1.LookalikeR\n" +
+	"lookalikes\"i\n" +
+	"\tLookalike\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1c\n" +
+	"\tpartition\x18\x02 \x01(\tR\tpartition\x12\x14\n" +
+	"\x05paths\x18\x03 \x03(\x06R\x05paths\x12\x18\n" +
+	"\arefusal\x18\x04 \x01(\tR\arefusal\"c\n" +
 	"\x04Load\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05table\x18\x02 \x01(\tR\x05table\x12\x12\n" +
@@ -7855,7 +8042,7 @@ const file_braid_proto_rawDesc = "" +
 	"\bFINISHED\x10\x03\x12\n" +
 	"\n" +
 	"\x06FAILED\x10\x04\x12\r\n" +
-	"\tCANCELLED\x10\x052\xd3\x13\n" +
+	"\tCANCELLED\x10\x052\x84\x14\n" +
 	"\x05Braid\x120\n" +
 	"\x06Submit\x12\x17.braid.v1.SubmitRequest\x1a\r.braid.v1.Job\x12.\n" +
 	"\x04Jobs\x12\x15.braid.v1.JobsRequest\x1a\r.braid.v1.Job0\x01\x12-\n" +
@@ -7879,7 +8066,8 @@ const file_braid_proto_rawDesc = "" +
 	"\x06Detach\x12\x17.braid.v1.DetachRequest\x1a\x0e.braid.v1.Done\x12=\n" +
 	"\fAnnounceLoad\x12\x1d.braid.v1.AnnounceLoadRequest\x1a\x0e.braid.v1.Load\x129\n" +
 	"\n" +
-	"SettleLoad\x12\x1b.braid.v1.SettleLoadRequest\x1a\x0e.braid.v1.Done\x12D\n" +
+	"SettleLoad\x12\x1b.braid.v1.SettleLoadRequest\x1a\x0e.braid.v1.Done\x12/\n" +
+	"\x05Forgo\x12\x16.braid.v1.ForgoRequest\x1a\x0e.braid.v1.Done\x12D\n" +
 	"\tBeginLoad\x12\x1a.braid.v1.BeginLoadRequest\x1a\x1b.braid.v1.BeginLoadResponse\x12C\n" +
 	"\bPutSplit\x12\x19.braid.v1.PutSplitRequest\x1a\x1a.braid.v1.PutSplitResponse(\x01\x12J\n" +
 	"\vReuseSplits\x12\x1c.braid.v1.ReuseSplitsRequest\x1a\x1d.braid.v1.ReuseSplitsResponse\x12>\n" +
@@ -7919,7 +8107,7 @@ func file_braid_proto_rawDescGZIP() []byte {
 }
 
 var file_braid_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 101)
+var file_braid_proto_msgTypes = make([]protoimpl.MessageInfo, 103)
 var file_braid_proto_goTypes = []any{
 	(State)(0),                    // 0: braid.v1.State
 	(Relation_Kind)(0),            // 1: braid.v1.Relation.Kind
@@ -7980,73 +8168,75 @@ var file_braid_proto_goTypes = []any{
 	(*Fingerprint)(nil),           // 56: braid.v1.Fingerprint
 	(*AnnounceLoadRequest)(nil),   // 57: braid.v1.AnnounceLoadRequest
 	(*SettleLoadRequest)(nil),     // 58: braid.v1.SettleLoadRequest
-	(*BeginLoadRequest)(nil),      // 59: braid.v1.BeginLoadRequest
-	(*BeginLoadResponse)(nil),     // 60: braid.v1.BeginLoadResponse
-	(*Load)(nil),                  // 61: braid.v1.Load
-	(*PutSplitRequest)(nil),       // 62: braid.v1.PutSplitRequest
-	(*PutSplitResponse)(nil),      // 63: braid.v1.PutSplitResponse
-	(*ListSplitsRequest)(nil),     // 64: braid.v1.ListSplitsRequest
-	(*CommitLoadRequest)(nil),     // 65: braid.v1.CommitLoadRequest
-	(*AbortLoadRequest)(nil),      // 66: braid.v1.AbortLoadRequest
-	(*ReuseSplitsRequest)(nil),    // 67: braid.v1.ReuseSplitsRequest
-	(*ReuseSplitsResponse)(nil),   // 68: braid.v1.ReuseSplitsResponse
-	(*ReadersRequest)(nil),        // 69: braid.v1.ReadersRequest
-	(*ReadersResponse)(nil),       // 70: braid.v1.ReadersResponse
-	(*SharedFile)(nil),            // 71: braid.v1.SharedFile
-	(*ReadFilesRequest)(nil),      // 72: braid.v1.ReadFilesRequest
-	(*Conversion)(nil),            // 73: braid.v1.Conversion
-	(*ReadFilesResponse)(nil),     // 74: braid.v1.ReadFilesResponse
-	(*FileDescription)(nil),       // 75: braid.v1.FileDescription
-	(*Split)(nil),                 // 76: braid.v1.Split
-	(*ColumnStats)(nil),           // 77: braid.v1.ColumnStats
-	(*User)(nil),                  // 78: braid.v1.User
-	(*CapPriorityRequest)(nil),    // 79: braid.v1.CapPriorityRequest
-	(*GiveNameRequest)(nil),       // 80: braid.v1.GiveNameRequest
-	(*UsersRequest)(nil),          // 81: braid.v1.UsersRequest
-	(*UsersResponse)(nil),         // 82: braid.v1.UsersResponse
-	(*SetUserRequest)(nil),        // 83: braid.v1.SetUserRequest
-	(*RevokeUserRequest)(nil),     // 84: braid.v1.RevokeUserRequest
-	(*Node)(nil),                  // 85: braid.v1.Node
-	(*NodesRequest)(nil),          // 86: braid.v1.NodesRequest
-	(*NodesResponse)(nil),         // 87: braid.v1.NodesResponse
-	(*DoctorRequest)(nil),         // 88: braid.v1.DoctorRequest
-	(*DoctorResponse)(nil),        // 89: braid.v1.DoctorResponse
-	(*Finding)(nil),               // 90: braid.v1.Finding
-	(*InviteRequest)(nil),         // 91: braid.v1.InviteRequest
-	(*Invitation)(nil),            // 92: braid.v1.Invitation
-	(*DrainRequest)(nil),          // 93: braid.v1.DrainRequest
-	(*DrainResponse)(nil),         // 94: braid.v1.DrainResponse
-	(*DeclareLostRequest)(nil),    // 95: braid.v1.DeclareLostRequest
-	(*RemoveRequest)(nil),         // 96: braid.v1.RemoveRequest
-	(*Policy)(nil),                // 97: braid.v1.Policy
-	(*BackupRequest)(nil),         // 98: braid.v1.BackupRequest
-	nil,                           // 99: braid.v1.SubmitRequest.InputsEntry
-	nil,                           // 100: braid.v1.Program.FilesEntry
-	nil,                           // 101: braid.v1.TableSite.EmptiedRowsEntry
-	nil,                           // 102: braid.v1.AttachRequest.TypesEntry
-	(*timestamppb.Timestamp)(nil), // 103: google.protobuf.Timestamp
-	(*durationpb.Duration)(nil),   // 104: google.protobuf.Duration
+	(*ForgoRequest)(nil),          // 59: braid.v1.ForgoRequest
+	(*BeginLoadRequest)(nil),      // 60: braid.v1.BeginLoadRequest
+	(*BeginLoadResponse)(nil),     // 61: braid.v1.BeginLoadResponse
+	(*Lookalike)(nil),             // 62: braid.v1.Lookalike
+	(*Load)(nil),                  // 63: braid.v1.Load
+	(*PutSplitRequest)(nil),       // 64: braid.v1.PutSplitRequest
+	(*PutSplitResponse)(nil),      // 65: braid.v1.PutSplitResponse
+	(*ListSplitsRequest)(nil),     // 66: braid.v1.ListSplitsRequest
+	(*CommitLoadRequest)(nil),     // 67: braid.v1.CommitLoadRequest
+	(*AbortLoadRequest)(nil),      // 68: braid.v1.AbortLoadRequest
+	(*ReuseSplitsRequest)(nil),    // 69: braid.v1.ReuseSplitsRequest
+	(*ReuseSplitsResponse)(nil),   // 70: braid.v1.ReuseSplitsResponse
+	(*ReadersRequest)(nil),        // 71: braid.v1.ReadersRequest
+	(*ReadersResponse)(nil),       // 72: braid.v1.ReadersResponse
+	(*SharedFile)(nil),            // 73: braid.v1.SharedFile
+	(*ReadFilesRequest)(nil),      // 74: braid.v1.ReadFilesRequest
+	(*Conversion)(nil),            // 75: braid.v1.Conversion
+	(*ReadFilesResponse)(nil),     // 76: braid.v1.ReadFilesResponse
+	(*FileDescription)(nil),       // 77: braid.v1.FileDescription
+	(*Split)(nil),                 // 78: braid.v1.Split
+	(*ColumnStats)(nil),           // 79: braid.v1.ColumnStats
+	(*User)(nil),                  // 80: braid.v1.User
+	(*CapPriorityRequest)(nil),    // 81: braid.v1.CapPriorityRequest
+	(*GiveNameRequest)(nil),       // 82: braid.v1.GiveNameRequest
+	(*UsersRequest)(nil),          // 83: braid.v1.UsersRequest
+	(*UsersResponse)(nil),         // 84: braid.v1.UsersResponse
+	(*SetUserRequest)(nil),        // 85: braid.v1.SetUserRequest
+	(*RevokeUserRequest)(nil),     // 86: braid.v1.RevokeUserRequest
+	(*Node)(nil),                  // 87: braid.v1.Node
+	(*NodesRequest)(nil),          // 88: braid.v1.NodesRequest
+	(*NodesResponse)(nil),         // 89: braid.v1.NodesResponse
+	(*DoctorRequest)(nil),         // 90: braid.v1.DoctorRequest
+	(*DoctorResponse)(nil),        // 91: braid.v1.DoctorResponse
+	(*Finding)(nil),               // 92: braid.v1.Finding
+	(*InviteRequest)(nil),         // 93: braid.v1.InviteRequest
+	(*Invitation)(nil),            // 94: braid.v1.Invitation
+	(*DrainRequest)(nil),          // 95: braid.v1.DrainRequest
+	(*DrainResponse)(nil),         // 96: braid.v1.DrainResponse
+	(*DeclareLostRequest)(nil),    // 97: braid.v1.DeclareLostRequest
+	(*RemoveRequest)(nil),         // 98: braid.v1.RemoveRequest
+	(*Policy)(nil),                // 99: braid.v1.Policy
+	(*BackupRequest)(nil),         // 100: braid.v1.BackupRequest
+	nil,                           // 101: braid.v1.SubmitRequest.InputsEntry
+	nil,                           // 102: braid.v1.Program.FilesEntry
+	nil,                           // 103: braid.v1.TableSite.EmptiedRowsEntry
+	nil,                           // 104: braid.v1.AttachRequest.TypesEntry
+	(*timestamppb.Timestamp)(nil), // 105: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 106: google.protobuf.Duration
 }
 var file_braid_proto_depIdxs = []int32{
 	0,   // 0: braid.v1.Job.state:type_name -> braid.v1.State
-	103, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
-	103, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
-	103, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
+	105, // 1: braid.v1.Job.submitted:type_name -> google.protobuf.Timestamp
+	105, // 2: braid.v1.Job.deadline:type_name -> google.protobuf.Timestamp
+	105, // 3: braid.v1.Job.ended:type_name -> google.protobuf.Timestamp
 	4,   // 4: braid.v1.Job.partial:type_name -> braid.v1.Shortfall
-	104, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
-	99,  // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
+	106, // 5: braid.v1.SubmitRequest.deadline:type_name -> google.protobuf.Duration
+	101, // 6: braid.v1.SubmitRequest.inputs:type_name -> braid.v1.SubmitRequest.InputsEntry
 	7,   // 7: braid.v1.SubmitRequest.program:type_name -> braid.v1.Program
 	6,   // 8: braid.v1.SubmitRequest.limits:type_name -> braid.v1.Limits
-	104, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
-	100, // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
-	104, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
+	106, // 9: braid.v1.Limits.time:type_name -> google.protobuf.Duration
+	102, // 10: braid.v1.Program.files:type_name -> braid.v1.Program.FilesEntry
+	106, // 11: braid.v1.Program.patience:type_name -> google.protobuf.Duration
 	3,   // 12: braid.v1.Change.job:type_name -> braid.v1.Job
 	3,   // 13: braid.v1.JobStatus.job:type_name -> braid.v1.Job
-	104, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
+	106, // 14: braid.v1.JobStatus.left:type_name -> google.protobuf.Duration
 	15,  // 15: braid.v1.JobStatus.stages:type_name -> braid.v1.StageStatus
-	104, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
+	106, // 16: braid.v1.JobStatus.late:type_name -> google.protobuf.Duration
 	14,  // 17: braid.v1.JobStatus.unsealed:type_name -> braid.v1.LastLoad
-	103, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
+	105, // 18: braid.v1.LastLoad.time:type_name -> google.protobuf.Timestamp
 	20,  // 19: braid.v1.StageStatus.sites:type_name -> braid.v1.SiteProgress
 	21,  // 20: braid.v1.StageStatus.groups:type_name -> braid.v1.Group
 	16,  // 21: braid.v1.StageStatus.market:type_name -> braid.v1.Market
@@ -8054,12 +8244,12 @@ var file_braid_proto_depIdxs = []int32{
 	18,  // 23: braid.v1.Market.seats:type_name -> braid.v1.Seats
 	19,  // 24: braid.v1.Market.prices:type_name -> braid.v1.Prices
 	22,  // 25: braid.v1.Group.moves:type_name -> braid.v1.Move
-	104, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
+	106, // 26: braid.v1.Move.after:type_name -> google.protobuf.Duration
 	26,  // 27: braid.v1.Explanation.stages:type_name -> braid.v1.Stage
 	28,  // 28: braid.v1.Explanation.columns:type_name -> braid.v1.Column
 	13,  // 29: braid.v1.Explanation.run:type_name -> braid.v1.JobStatus
 	25,  // 30: braid.v1.Explanation.expected:type_name -> braid.v1.ExpectedTraffic
-	104, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
+	106, // 31: braid.v1.Explanation.expected_time:type_name -> google.protobuf.Duration
 	27,  // 32: braid.v1.Stage.sides:type_name -> braid.v1.Side
 	3,   // 33: braid.v1.Output.job:type_name -> braid.v1.Job
 	28,  // 34: braid.v1.Output.columns:type_name -> braid.v1.Column
@@ -8071,151 +8261,154 @@ var file_braid_proto_depIdxs = []int32{
 	40,  // 40: braid.v1.TablesResponse.tables:type_name -> braid.v1.Table
 	28,  // 41: braid.v1.Table.columns:type_name -> braid.v1.Column
 	41,  // 42: braid.v1.Table.sites:type_name -> braid.v1.TableSite
-	101, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
-	102, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
+	103, // 43: braid.v1.TableSite.emptied_rows:type_name -> braid.v1.TableSite.EmptiedRowsEntry
+	104, // 44: braid.v1.AttachRequest.types:type_name -> braid.v1.AttachRequest.TypesEntry
 	43,  // 45: braid.v1.AttachRequest.text:type_name -> braid.v1.TextOptions
 	52,  // 46: braid.v1.LoadsResponse.loads:type_name -> braid.v1.TableLoad
 	3,   // 47: braid.v1.LoadsResponse.readers:type_name -> braid.v1.Job
-	103, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
-	103, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
+	105, // 48: braid.v1.TableLoad.began:type_name -> google.protobuf.Timestamp
+	105, // 49: braid.v1.TableLoad.kept_until:type_name -> google.protobuf.Timestamp
 	3,   // 50: braid.v1.RevertResponse.readers:type_name -> braid.v1.Job
 	56,  // 51: braid.v1.Source.fingerprint:type_name -> braid.v1.Fingerprint
-	104, // 52: braid.v1.SettleLoadRequest.took:type_name -> google.protobuf.Duration
+	106, // 52: braid.v1.SettleLoadRequest.took:type_name -> google.protobuf.Duration
 	55,  // 53: braid.v1.BeginLoadRequest.sources:type_name -> braid.v1.Source
-	61,  // 54: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
+	63,  // 54: braid.v1.BeginLoadResponse.load:type_name -> braid.v1.Load
 	55,  // 55: braid.v1.BeginLoadResponse.sources:type_name -> braid.v1.Source
 	28,  // 56: braid.v1.BeginLoadResponse.columns:type_name -> braid.v1.Column
 	55,  // 57: braid.v1.BeginLoadResponse.later:type_name -> braid.v1.Source
-	61,  // 58: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
-	31,  // 59: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
-	61,  // 60: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
-	28,  // 61: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
-	76,  // 62: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
-	61,  // 63: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
-	28,  // 64: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
-	31,  // 65: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
-	76,  // 66: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
-	61,  // 67: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
-	61,  // 68: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
-	31,  // 69: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
-	71,  // 70: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
-	43,  // 71: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
-	73,  // 72: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
-	61,  // 73: braid.v1.Conversion.load:type_name -> braid.v1.Load
-	28,  // 74: braid.v1.Conversion.columns:type_name -> braid.v1.Column
-	75,  // 75: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
-	76,  // 76: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
-	56,  // 77: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
-	31,  // 78: braid.v1.Split.file:type_name -> braid.v1.File
-	77,  // 79: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
-	78,  // 80: braid.v1.UsersResponse.users:type_name -> braid.v1.User
-	78,  // 81: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
-	85,  // 82: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
-	90,  // 83: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
-	104, // 84: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
-	103, // 85: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
-	104, // 86: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
-	104, // 87: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
-	104, // 88: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
-	104, // 89: braid.v1.Policy.history:type_name -> google.protobuf.Duration
-	104, // 90: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
-	104, // 91: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
-	104, // 92: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
-	104, // 93: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
-	6,   // 94: braid.v1.Policy.limits:type_name -> braid.v1.Limits
-	5,   // 95: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
-	9,   // 96: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
-	8,   // 97: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
-	8,   // 98: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
-	10,  // 99: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
-	23,  // 100: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
-	11,  // 101: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
-	11,  // 102: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
-	29,  // 103: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
-	33,  // 104: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
-	38,  // 105: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
-	35,  // 106: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
-	46,  // 107: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
-	47,  // 108: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
-	48,  // 109: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
-	49,  // 110: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
-	50,  // 111: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
-	53,  // 112: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
-	42,  // 113: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
-	45,  // 114: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
-	57,  // 115: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
-	58,  // 116: braid.v1.Braid.SettleLoad:input_type -> braid.v1.SettleLoadRequest
-	59,  // 117: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
-	62,  // 118: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
-	67,  // 119: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
-	69,  // 120: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
-	72,  // 121: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
-	64,  // 122: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
-	65,  // 123: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
-	61,  // 124: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
-	66,  // 125: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
-	97,  // 126: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
-	98,  // 127: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
-	81,  // 128: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
-	83,  // 129: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
-	84,  // 130: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
-	79,  // 131: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
-	80,  // 132: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
-	86,  // 133: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
-	88,  // 134: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
-	91,  // 135: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
-	93,  // 136: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
-	96,  // 137: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
-	95,  // 138: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
-	3,   // 139: braid.v1.Braid.Submit:output_type -> braid.v1.Job
-	3,   // 140: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
-	3,   // 141: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
-	13,  // 142: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
-	13,  // 143: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
-	24,  // 144: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
-	12,  // 145: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
-	12,  // 146: braid.v1.Braid.Retry:output_type -> braid.v1.Change
-	30,  // 147: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
-	34,  // 148: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
-	39,  // 149: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
-	36,  // 150: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
-	2,   // 151: braid.v1.Braid.Declare:output_type -> braid.v1.Done
-	2,   // 152: braid.v1.Braid.Retain:output_type -> braid.v1.Done
-	2,   // 153: braid.v1.Braid.Seal:output_type -> braid.v1.Done
-	2,   // 154: braid.v1.Braid.Drop:output_type -> braid.v1.Done
-	51,  // 155: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
-	54,  // 156: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
-	44,  // 157: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
-	2,   // 158: braid.v1.Braid.Detach:output_type -> braid.v1.Done
-	61,  // 159: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
-	2,   // 160: braid.v1.Braid.SettleLoad:output_type -> braid.v1.Done
-	60,  // 161: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
-	63,  // 162: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
-	68,  // 163: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
-	70,  // 164: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
-	74,  // 165: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
-	31,  // 166: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
-	2,   // 167: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
-	2,   // 168: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
-	2,   // 169: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
-	97,  // 170: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
-	34,  // 171: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
-	82,  // 172: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
-	2,   // 173: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
-	2,   // 174: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
-	2,   // 175: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
-	2,   // 176: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
-	87,  // 177: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
-	89,  // 178: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
-	92,  // 179: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
-	94,  // 180: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
-	2,   // 181: braid.v1.Braid.Remove:output_type -> braid.v1.Done
-	2,   // 182: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
-	139, // [139:183] is the sub-list for method output_type
-	95,  // [95:139] is the sub-list for method input_type
-	95,  // [95:95] is the sub-list for extension type_name
-	95,  // [95:95] is the sub-list for extension extendee
-	0,   // [0:95] is the sub-list for field type_name
+	62,  // 58: braid.v1.BeginLoadResponse.lookalikes:type_name -> braid.v1.Lookalike
+	63,  // 59: braid.v1.PutSplitRequest.load:type_name -> braid.v1.Load
+	31,  // 60: braid.v1.PutSplitRequest.file:type_name -> braid.v1.File
+	63,  // 61: braid.v1.ListSplitsRequest.load:type_name -> braid.v1.Load
+	28,  // 62: braid.v1.ListSplitsRequest.columns:type_name -> braid.v1.Column
+	78,  // 63: braid.v1.ListSplitsRequest.splits:type_name -> braid.v1.Split
+	63,  // 64: braid.v1.CommitLoadRequest.load:type_name -> braid.v1.Load
+	28,  // 65: braid.v1.CommitLoadRequest.columns:type_name -> braid.v1.Column
+	31,  // 66: braid.v1.CommitLoadRequest.pages:type_name -> braid.v1.File
+	78,  // 67: braid.v1.CommitLoadRequest.splits:type_name -> braid.v1.Split
+	63,  // 68: braid.v1.AbortLoadRequest.load:type_name -> braid.v1.Load
+	63,  // 69: braid.v1.ReuseSplitsRequest.load:type_name -> braid.v1.Load
+	31,  // 70: braid.v1.ReuseSplitsRequest.files:type_name -> braid.v1.File
+	73,  // 71: braid.v1.ReadFilesRequest.files:type_name -> braid.v1.SharedFile
+	43,  // 72: braid.v1.ReadFilesRequest.text:type_name -> braid.v1.TextOptions
+	75,  // 73: braid.v1.ReadFilesRequest.conversion:type_name -> braid.v1.Conversion
+	63,  // 74: braid.v1.Conversion.load:type_name -> braid.v1.Load
+	28,  // 75: braid.v1.Conversion.columns:type_name -> braid.v1.Column
+	77,  // 76: braid.v1.ReadFilesResponse.files:type_name -> braid.v1.FileDescription
+	78,  // 77: braid.v1.ReadFilesResponse.splits:type_name -> braid.v1.Split
+	56,  // 78: braid.v1.FileDescription.fingerprint:type_name -> braid.v1.Fingerprint
+	31,  // 79: braid.v1.Split.file:type_name -> braid.v1.File
+	79,  // 80: braid.v1.Split.stats:type_name -> braid.v1.ColumnStats
+	80,  // 81: braid.v1.UsersResponse.users:type_name -> braid.v1.User
+	80,  // 82: braid.v1.SetUserRequest.user:type_name -> braid.v1.User
+	87,  // 83: braid.v1.NodesResponse.nodes:type_name -> braid.v1.Node
+	92,  // 84: braid.v1.DoctorResponse.findings:type_name -> braid.v1.Finding
+	106, // 85: braid.v1.InviteRequest.valid:type_name -> google.protobuf.Duration
+	105, // 86: braid.v1.Invitation.expires:type_name -> google.protobuf.Timestamp
+	106, // 87: braid.v1.Policy.outputs:type_name -> google.protobuf.Duration
+	106, // 88: braid.v1.Policy.unnamed:type_name -> google.protobuf.Duration
+	106, // 89: braid.v1.Policy.replaced:type_name -> google.protobuf.Duration
+	106, // 90: braid.v1.Policy.history:type_name -> google.protobuf.Duration
+	106, // 91: braid.v1.Policy.dark_site:type_name -> google.protobuf.Duration
+	106, // 92: braid.v1.Policy.absent_node:type_name -> google.protobuf.Duration
+	106, // 93: braid.v1.Policy.idle_load:type_name -> google.protobuf.Duration
+	106, // 94: braid.v1.Policy.interrupted_load:type_name -> google.protobuf.Duration
+	6,   // 95: braid.v1.Policy.limits:type_name -> braid.v1.Limits
+	5,   // 96: braid.v1.Braid.Submit:input_type -> braid.v1.SubmitRequest
+	9,   // 97: braid.v1.Braid.Jobs:input_type -> braid.v1.JobsRequest
+	8,   // 98: braid.v1.Braid.GetJob:input_type -> braid.v1.JobRequest
+	8,   // 99: braid.v1.Braid.Status:input_type -> braid.v1.JobRequest
+	10,  // 100: braid.v1.Braid.Watch:input_type -> braid.v1.WatchRequest
+	23,  // 101: braid.v1.Braid.Explain:input_type -> braid.v1.ExplainRequest
+	11,  // 102: braid.v1.Braid.Cancel:input_type -> braid.v1.ChangeRequest
+	11,  // 103: braid.v1.Braid.Retry:input_type -> braid.v1.ChangeRequest
+	29,  // 104: braid.v1.Braid.GetOutput:input_type -> braid.v1.OutputRequest
+	33,  // 105: braid.v1.Braid.ReadPart:input_type -> braid.v1.ReadPartRequest
+	38,  // 106: braid.v1.Braid.Tables:input_type -> braid.v1.TablesRequest
+	35,  // 107: braid.v1.Braid.Catalog:input_type -> braid.v1.CatalogRequest
+	46,  // 108: braid.v1.Braid.Declare:input_type -> braid.v1.DeclareRequest
+	47,  // 109: braid.v1.Braid.Retain:input_type -> braid.v1.RetainRequest
+	48,  // 110: braid.v1.Braid.Seal:input_type -> braid.v1.SealRequest
+	49,  // 111: braid.v1.Braid.Drop:input_type -> braid.v1.DropRequest
+	50,  // 112: braid.v1.Braid.Loads:input_type -> braid.v1.LoadsRequest
+	53,  // 113: braid.v1.Braid.Revert:input_type -> braid.v1.RevertRequest
+	42,  // 114: braid.v1.Braid.Attach:input_type -> braid.v1.AttachRequest
+	45,  // 115: braid.v1.Braid.Detach:input_type -> braid.v1.DetachRequest
+	57,  // 116: braid.v1.Braid.AnnounceLoad:input_type -> braid.v1.AnnounceLoadRequest
+	58,  // 117: braid.v1.Braid.SettleLoad:input_type -> braid.v1.SettleLoadRequest
+	59,  // 118: braid.v1.Braid.Forgo:input_type -> braid.v1.ForgoRequest
+	60,  // 119: braid.v1.Braid.BeginLoad:input_type -> braid.v1.BeginLoadRequest
+	64,  // 120: braid.v1.Braid.PutSplit:input_type -> braid.v1.PutSplitRequest
+	69,  // 121: braid.v1.Braid.ReuseSplits:input_type -> braid.v1.ReuseSplitsRequest
+	71,  // 122: braid.v1.Braid.Readers:input_type -> braid.v1.ReadersRequest
+	74,  // 123: braid.v1.Braid.ReadFiles:input_type -> braid.v1.ReadFilesRequest
+	66,  // 124: braid.v1.Braid.ListSplits:input_type -> braid.v1.ListSplitsRequest
+	67,  // 125: braid.v1.Braid.CommitLoad:input_type -> braid.v1.CommitLoadRequest
+	63,  // 126: braid.v1.Braid.RenewLoad:input_type -> braid.v1.Load
+	68,  // 127: braid.v1.Braid.AbortLoad:input_type -> braid.v1.AbortLoadRequest
+	99,  // 128: braid.v1.Braid.Keep:input_type -> braid.v1.Policy
+	100, // 129: braid.v1.Braid.Backup:input_type -> braid.v1.BackupRequest
+	83,  // 130: braid.v1.Braid.Users:input_type -> braid.v1.UsersRequest
+	85,  // 131: braid.v1.Braid.SetUser:input_type -> braid.v1.SetUserRequest
+	86,  // 132: braid.v1.Braid.RevokeUser:input_type -> braid.v1.RevokeUserRequest
+	81,  // 133: braid.v1.Braid.CapPriority:input_type -> braid.v1.CapPriorityRequest
+	82,  // 134: braid.v1.Braid.GiveName:input_type -> braid.v1.GiveNameRequest
+	88,  // 135: braid.v1.Braid.Nodes:input_type -> braid.v1.NodesRequest
+	90,  // 136: braid.v1.Braid.Doctor:input_type -> braid.v1.DoctorRequest
+	93,  // 137: braid.v1.Braid.Invite:input_type -> braid.v1.InviteRequest
+	95,  // 138: braid.v1.Braid.Drain:input_type -> braid.v1.DrainRequest
+	98,  // 139: braid.v1.Braid.Remove:input_type -> braid.v1.RemoveRequest
+	97,  // 140: braid.v1.Braid.DeclareLost:input_type -> braid.v1.DeclareLostRequest
+	3,   // 141: braid.v1.Braid.Submit:output_type -> braid.v1.Job
+	3,   // 142: braid.v1.Braid.Jobs:output_type -> braid.v1.Job
+	3,   // 143: braid.v1.Braid.GetJob:output_type -> braid.v1.Job
+	13,  // 144: braid.v1.Braid.Status:output_type -> braid.v1.JobStatus
+	13,  // 145: braid.v1.Braid.Watch:output_type -> braid.v1.JobStatus
+	24,  // 146: braid.v1.Braid.Explain:output_type -> braid.v1.Explanation
+	12,  // 147: braid.v1.Braid.Cancel:output_type -> braid.v1.Change
+	12,  // 148: braid.v1.Braid.Retry:output_type -> braid.v1.Change
+	30,  // 149: braid.v1.Braid.GetOutput:output_type -> braid.v1.Output
+	34,  // 150: braid.v1.Braid.ReadPart:output_type -> braid.v1.Chunk
+	39,  // 151: braid.v1.Braid.Tables:output_type -> braid.v1.TablesResponse
+	36,  // 152: braid.v1.Braid.Catalog:output_type -> braid.v1.CatalogResponse
+	2,   // 153: braid.v1.Braid.Declare:output_type -> braid.v1.Done
+	2,   // 154: braid.v1.Braid.Retain:output_type -> braid.v1.Done
+	2,   // 155: braid.v1.Braid.Seal:output_type -> braid.v1.Done
+	2,   // 156: braid.v1.Braid.Drop:output_type -> braid.v1.Done
+	51,  // 157: braid.v1.Braid.Loads:output_type -> braid.v1.LoadsResponse
+	54,  // 158: braid.v1.Braid.Revert:output_type -> braid.v1.RevertResponse
+	44,  // 159: braid.v1.Braid.Attach:output_type -> braid.v1.AttachResponse
+	2,   // 160: braid.v1.Braid.Detach:output_type -> braid.v1.Done
+	63,  // 161: braid.v1.Braid.AnnounceLoad:output_type -> braid.v1.Load
+	2,   // 162: braid.v1.Braid.SettleLoad:output_type -> braid.v1.Done
+	2,   // 163: braid.v1.Braid.Forgo:output_type -> braid.v1.Done
+	61,  // 164: braid.v1.Braid.BeginLoad:output_type -> braid.v1.BeginLoadResponse
+	65,  // 165: braid.v1.Braid.PutSplit:output_type -> braid.v1.PutSplitResponse
+	70,  // 166: braid.v1.Braid.ReuseSplits:output_type -> braid.v1.ReuseSplitsResponse
+	72,  // 167: braid.v1.Braid.Readers:output_type -> braid.v1.ReadersResponse
+	76,  // 168: braid.v1.Braid.ReadFiles:output_type -> braid.v1.ReadFilesResponse
+	31,  // 169: braid.v1.Braid.ListSplits:output_type -> braid.v1.File
+	2,   // 170: braid.v1.Braid.CommitLoad:output_type -> braid.v1.Done
+	2,   // 171: braid.v1.Braid.RenewLoad:output_type -> braid.v1.Done
+	2,   // 172: braid.v1.Braid.AbortLoad:output_type -> braid.v1.Done
+	99,  // 173: braid.v1.Braid.Keep:output_type -> braid.v1.Policy
+	34,  // 174: braid.v1.Braid.Backup:output_type -> braid.v1.Chunk
+	84,  // 175: braid.v1.Braid.Users:output_type -> braid.v1.UsersResponse
+	2,   // 176: braid.v1.Braid.SetUser:output_type -> braid.v1.Done
+	2,   // 177: braid.v1.Braid.RevokeUser:output_type -> braid.v1.Done
+	2,   // 178: braid.v1.Braid.CapPriority:output_type -> braid.v1.Done
+	2,   // 179: braid.v1.Braid.GiveName:output_type -> braid.v1.Done
+	89,  // 180: braid.v1.Braid.Nodes:output_type -> braid.v1.NodesResponse
+	91,  // 181: braid.v1.Braid.Doctor:output_type -> braid.v1.DoctorResponse
+	94,  // 182: braid.v1.Braid.Invite:output_type -> braid.v1.Invitation
+	96,  // 183: braid.v1.Braid.Drain:output_type -> braid.v1.DrainResponse
+	2,   // 184: braid.v1.Braid.Remove:output_type -> braid.v1.Done
+	2,   // 185: braid.v1.Braid.DeclareLost:output_type -> braid.v1.Done
+	141, // [141:186] is the sub-list for method output_type
+	96,  // [96:141] is the sub-list for method input_type
+	96,  // [96:96] is the sub-list for extension type_name
+	96,  // [96:96] is the sub-list for extension extendee
+	0,   // [0:96] is the sub-list for field type_name
 }
 
 func init() { file_braid_proto_init() }
@@ -8236,15 +8429,15 @@ func file_braid_proto_init() {
 		(*DropRequest_Output)(nil),
 		(*DropRequest_Table)(nil),
 	}
-	file_braid_proto_msgTypes[76].OneofWrappers = []any{}
-	file_braid_proto_msgTypes[77].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[78].OneofWrappers = []any{}
+	file_braid_proto_msgTypes[79].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_braid_proto_rawDesc), len(file_braid_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   101,
+			NumMessages:   103,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

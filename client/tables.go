@@ -177,8 +177,8 @@ func (l *Load) Abort(ctx context.Context) error { return l.client.AbortLoad(ctx,
 
 // AnnounceLoad makes jobs wait for a load into some partitions, while its files are read for BeginLoad. Hold the result until
 // that load is over, and then Abort it, or Interrupt it if the load has failed. It is nil if no job would wait.
-func (c *Client) AnnounceLoad(ctx context.Context, table string, partitions []string, roots []uint32) (*Load, error) {
-	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, &api.AnnounceLoadRequest{Table: table, Site: c.site, Partitions: partitions, Roots: roots})
+func (c *Client) AnnounceLoad(ctx context.Context, table string, partitions []string, roots, names []uint32) (*Load, error) {
+	load, err := ask(ctx, c, api.BraidClient.AnnounceLoad, &api.AnnounceLoadRequest{Table: table, Site: c.site, Partitions: partitions, Roots: roots, Names: names})
 	if err != nil || load.Id == "" {
 		return nil, err
 	}
@@ -186,12 +186,18 @@ func (c *Client) AnnounceLoad(ctx context.Context, table string, partitions []st
 }
 
 // SettleLoad says that all the files which were found in some paths are loaded.
-func (c *Client) SettleLoad(ctx context.Context, table string, paths, names []uint32, began time.Time) error {
-	_, err := ask(ctx, c, api.BraidClient.SettleLoad, &api.SettleLoadRequest{Table: table, Site: c.site, Paths: paths, Names: names, Took: durationpb.New(time.Since(began))})
+func (c *Client) SettleLoad(ctx context.Context, table string, partitions []string, paths, names []uint32, began time.Time) error {
+	_, err := ask(ctx, c, api.BraidClient.SettleLoad, &api.SettleLoadRequest{Table: table, Site: c.site, Partitions: partitions, Paths: paths, Names: names, Took: durationpb.New(time.Since(began))})
 	return err
 }
 
-// AbortLoad does the same for a load at the client's site that is open or was interrupted, given its id.
+// Forgo says that the client's site will do without the files of its failed loads into some partitions, or into all if none is given.
+func (c *Client) Forgo(ctx context.Context, table string, partitions []string) error {
+	_, err := ask(ctx, c, api.BraidClient.Forgo, &api.ForgoRequest{Table: table, Site: c.site, Partitions: partitions})
+	return err
+}
+
+// AbortLoad does what Abort does for a load at the client's site that is open or was interrupted, given its id.
 func (c *Client) AbortLoad(ctx context.Context, id string) error {
 	_, err := ask(ctx, c, api.BraidClient.AbortLoad, &api.AbortLoadRequest{Load: &api.Load{Id: id, Site: c.site}})
 	return err

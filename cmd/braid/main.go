@@ -72,7 +72,7 @@ func allVerbs() *cobra.Command {
 		root.AddCommand(verbs...)
 	}
 	section("Try it on this machine", demoVerb(), labVerb())
-	section("Tables", loadVerb(), attachVerb(), detachVerb(), tablesVerb(), declareVerb(), sealVerb(), retainVerb(), loadsVerb(), revertVerb(), dropVerb())
+	section("Tables", loadVerb(), attachVerb(), detachVerb(), tablesVerb(), declareVerb(), sealVerb(), forgoVerb(), retainVerb(), loadsVerb(), revertVerb(), dropVerb())
 	section("Jobs", sqlVerb(), submitVerb(), jobsVerb(), statusVerb(), waitVerb(), getVerb(), explainVerb(), cancelVerb(), retryVerb(), envVerb())
 	section("Set a cluster up", initVerb(), inviteVerb(), joinVerb(), nodeVerb(), userVerb())
 	section("Look after it", doctorVerb(), dashboardVerb(), nodesVerb(), drainVerb(), removeVerb(), lostVerb(), policyVerb(), backupVerb(), restoreVerb())

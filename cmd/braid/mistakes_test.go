@@ -3,9 +3,11 @@ package main
 import (
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"testing"
 
+	"braid/api"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
 	"braid/internal/piece"
@@ -34,7 +36,91 @@ func TestOrdinaryMistakesGiveNoWrongAnswer(t *testing.T) {
 
 const firstDay = "day=2024-03-01"
 
+// heldByFailure submits a job, and demands that it be told at once of a failed load, or not.
+func (o operator) heldByFailure(sql string, want bool) *api.Job {
+	o.t.Helper()
+	job := o.Submit("a", sql)
+	if strings.Contains(job.Reason, "gave up a load") != want {
+		o.t.Fatalf("%s was told %q and %q", sql, job.Reason, job.Warnings)
+	}
+	return job
+}
+
+// gives waits for a job of one value, and demands that and a pattern of how it ended.
+func (o operator) gives(job *api.Job, ending, value string) {
+	o.t.Helper()
+	o.says("wait "+job.Id, ending)
+	o.says("get "+job.Id+" -", "\n"+value+"\n")
+}
+
+const (
+	badRow   = "n\n1,2\n"
+	complete = `finished in [^ ]*\n`
+)
+
 var mistakes = map[string]func(o operator){
+	"a failed load beside other rows of its date": func(o operator) {
+		const sum = "SELECT sum(n) FROM held WHERE day = '2024-03-01'"
+		o.write("ok/"+firstDay+"/h1.csv", numbers(1, 1), "x/"+firstDay+"/h2.csv", badRow, "y/"+firstDay+"/h3.csv", badRow, "next/day=2024-03-02/h2.csv", numbers(7, 7))
+		o.says("load held ./ok", "^loaded 1 row")
+		o.says("load held ./x", "line 2")
+		o.says("load held ./y", "line 2")
+		job, impatient := o.heldByFailure(sum, true), o.heldByFailure("SELECT sum(n) FROM held", true)
+		o.says(o.says("status "+impatient.Id, "`braid (retry [^`]*)`"), "")
+		o.gives(impatient, "but is partial: site c gave up a load of day=2024-03-01", "1")
+
+		// Neither the repair of the later failure, nor the same name on the next day, makes up for the first.
+		o.write("y/"+firstDay+"/h3.csv", numbers(20, 20))
+		o.says("load held ./y", "^loaded 1 row")
+		o.says("load held ./next", "^loaded 1 row")
+		o.heldByFailure(sum, true)
+		o.write("mended/"+firstDay+"/h2.csv", numbers(300, 300))
+		o.says("load held ./mended", "^loaded 1 row")
+		o.gives(job, complete, "321")
+	},
+	"a failed load that is given up": func(o operator) {
+		const sum = "SELECT sum(n) FROM spent WHERE day = '2024-03-01'"
+		o.write("ok/"+firstDay+"/a.csv", numbers(1, 1), "bad/"+firstDay+"/b.csv", badRow, "more/"+firstDay+"/c.csv", numbers(10, 10))
+		o.says("load spent ./ok", "^loaded 1 row")
+		o.says("load spent ./bad", "line 2")
+		job := o.heldByFailure(sum, true)
+		o.says("forgo spent day=2024-03-02", "has failed in day=2024-03-01")
+		o.says(regexp.MustCompile("forgo [^`]*").FindString(job.Reason), "^jobs no longer wait")
+		o.gives(job, complete, "1")
+		o.says("load spent ./more", "^loaded 1 row")
+		o.says("load spent ./bad", "line 2")
+		job = o.heldByFailure(sum, true)
+		o.says("seal spent "+firstDay+" --despite-failure", "^sealed")
+		o.gives(job, complete, "11")
+	},
+	"failed loads that a job does not need": func(o operator) {
+		for date := 1; date <= 3; date++ {
+			o.write(fmt.Sprintf("ok%d/day=2024-03-0%[1]d/a.csv", date), fmt.Sprintf("n,seen\n%d,2024-03-0%[1]d 12:00:00\n", date))
+			o.says(fmt.Sprint("load spared ./ok", date), "^loaded 1 row")
+		}
+		o.write("old/day=2024-03-02/b.csv", badRow, "typo/day=2042-03-03/b.csv", badRow, "stray/day=2025-03-03/b.csv", badRow)
+		for _, folder := range []string{"old", "typo", "stray"} {
+			o.says("load spared ./"+folder, "line 2")
+		}
+		o.answer("SELECT sum(n) FROM spared WHERE day >= '2024-03-03'", "3")
+		if job := o.heldByFailure("SELECT sum(n) FROM spared", false); !strings.Contains(fmt.Sprint(job.Warnings), "load into day=2024-03-02 failed") {
+			o.t.Errorf("a job on the whole table was warned of %q", job.Warnings)
+		}
+		o.heldByFailure("FROM spared WHERE day >= '2024-03-01'", true)
+		o.heldByFailure("FROM spared WHERE seen::DATE = '2024-03-02'", true)
+	},
+	"a failed load of many files, less the bad one": func(o operator) {
+		good := "load many"
+		for depot := range 40 {
+			path := fmt.Sprintf("in/%s/depot=%d/a.csv", firstDay, depot)
+			o.write(path, numbers(depot, depot))
+			good += " ./" + path
+		}
+		o.write("in/"+firstDay+"/depot=0/b.csv", badRow)
+		o.says("load many ./in", "line 2")
+		o.says(good, "^loaded 40 rows")
+		o.heldByFailure("FROM many WHERE depot = 0", true)
+	},
 	"a correction at the wrong site": func(o operator) {
 		o.write("a/"+firstDay+"/a.csv", numbers(1, 100), "c/"+firstDay+"/c.csv", numbers(101, 200), "fix/"+firstDay+"/a.csv", numbers(2, 101))
 		o.Do("a", "load", "sites", o.dir+"/a")
@@ -129,34 +215,29 @@ var mistakes = map[string]func(o operator){
 		o.answer("SELECT sum(n) FROM failed WHERE day <= '2024-03-02'", "3")
 	},
 	"failures that a repeat must clear, and nothing less": func(o operator) {
-		warns := func(want bool) {
-			o.t.Helper()
-			if job := o.Submit("a", "FROM marks"); strings.Contains(fmt.Sprint(job.Warnings), "failed") != want {
-				o.t.Fatalf("a job was warned of %q", job.Warnings)
-			}
-		}
+		waits := func(want bool) { o.t.Helper(); o.heldByFailure("FROM marks", want) }
 		o.write("in/"+firstDay+"/good.csv", numbers(1, 1), "in/"+firstDay+"/bad.csv", "n\n1,2\n")
 		o.says("load marks ./in", "line 2")
 		o.says("load marks ./in/"+firstDay+"/good.csv", "^loaded 1 row")
-		warns(true)
+		waits(true)
 		o.Must(os.Remove(o.dir + "/in/" + firstDay + "/bad.csv"))
 		o.says("load marks ./in", "^nothing to load")
-		warns(false)
+		waits(false)
 
 		o.write("in/README.txt", "")
 		o.says("load marks ./in", "does not say its format")
-		warns(true)
+		waits(true)
 		o.Must(os.Remove(o.dir + "/in/README.txt"))
 		o.says("load marks ./in", "^nothing to load")
 
 		o.write("copy/"+firstDay+"/good.csv", numbers(1, 1))
 		o.says("load marks ./copy", "has the same bytes as")
-		warns(false)
+		waits(false)
 		o.write("copy/"+firstDay+"/new.csv", numbers(5, 5))
 		o.says("load marks ./copy", "has the same bytes as")
-		warns(true)
+		waits(true)
 		o.says("load marks ./copy --skip-loaded", "^loaded 1 row")
-		warns(false)
+		waits(false)
 	},
 	"a filter on the second of two dates": func(o operator) {
 		const first = "/ordered=2024-01-01/loaded=2024-03-0"

@@ -44,6 +44,8 @@ type Site struct {
 	// They show that it loads the table, but only a seal says that there is nothing to wait for.
 	Empty  []string
 	Sealed []string
+	// Failed are the partitions of its loads that have failed, and have not been made good.
+	Failed []string
 	// Declared says that an administrator has named it as one of the table's sites.
 	Declared bool
 	// Excused says that it can load no more. Its partitions still show which exist.
@@ -66,7 +68,7 @@ func BySecondDate(sites []Site) []Site {
 	}
 	sites = slices.Clone(sites)
 	for i := range sites {
-		sites[i].Loaded, sites[i].Empty = rest(sites[i].Loaded), rest(sites[i].Empty)
+		sites[i].Loaded, sites[i].Empty, sites[i].Failed = rest(sites[i].Loaded), rest(sites[i].Empty), rest(sites[i].Failed)
 	}
 	return sites
 }
@@ -265,7 +267,7 @@ func (c *Calendar) Candidates() (partitions []string) {
 		partitions = append(partitions, p.Name)
 	}
 	for _, site := range c.sites {
-		partitions = append(partitions, site.labels...)
+		partitions = slices.Concat(partitions, site.labels, site.Failed)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(partitions)))
 }

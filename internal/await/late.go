@@ -64,6 +64,40 @@ func (c *Calendar) Late(scans [][]string) map[piece.Site][]string {
 	return late
 }
 
+// Failed gives, for each site, the partitions that the job needs and into which a load has failed. No habit is
+// asked for, since the site has shown that it has such rows. Scans is as for Late.
+//
+// Older has the failed partitions that the job may read but does not name, because its filter has no lower bound. A
+// filter that is open to the future needs none that is in the future or astray, for a mistyped date fails as well as any.
+func (c *Calendar) Failed(scans [][]string) (needed, older map[piece.Site][]string) {
+	needed, older = map[piece.Site][]string{}, map[piece.Site][]string{}
+	horizon := c.newestOf(c.loaded).Add(c.window)
+	for _, passed := range scans {
+		filter := filterOf(passed)
+		loaded, _ := c.needed(filter)
+		open := filter.passesAny(c.farOff) || filter[c.ahead.Name] && len(loaded) > 0
+		for _, site := range c.sites {
+			for _, name := range site.Failed {
+				p, dated := period.Parse(name)
+				astray := open && (!c.current(p) || p.Start.After(horizon)) && !slices.ContainsFunc(loaded, func(q period.Period) bool { return q.Name == p.Name })
+				switch {
+				case !dated || !filter[name] || site.Excused || astray:
+				case len(loaded) > 0 && filter.passesAny(c.longAgo) && !p.End.After(loaded[0].Start):
+					older[site.Name] = append(older[site.Name], p.Name)
+				default:
+					needed[site.Name] = append(needed[site.Name], p.Name)
+				}
+			}
+		}
+	}
+	for _, bySite := range []map[piece.Site][]string{needed, older} {
+		for site, names := range bySite {
+			bySite[site] = slices.Compact(slices.Sorted(slices.Values(names)))
+		}
+	}
+	return needed, older
+}
+
 // LateLabels gives, for each site that has begun the newest period which the job needs, but only
 // with labels that the job rules out, that period. Scans is as for Late.
 func (c *Calendar) LateLabels(scans [][]string) map[piece.Site][]string {

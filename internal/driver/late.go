@@ -29,8 +29,7 @@ const (
 	unreached lack = "is out of reach, and may have more to load of"
 	unsealed  lack = "has not sealed"
 	loading   lack = "is still loading"
-	// A load that was given up is unloaded if the site has no other rows of its
-	// partitions. Otherwise it is abandoned: no missing partition shows for it.
+	// This is said of any load that failed, was refused or was killed.
 	abandoned lack = "gave up a load of"
 	unlisted  lack = "cannot be asked to list its files"
 	// Rows that have expired are no site's fault, and will never come.
@@ -68,6 +67,8 @@ type Verdict struct {
 	delays  []delay
 	// open are the loads under way that add to partitions which the job may read.
 	open []ledger.AwaitedLoad
+	// setbacks has, by table, those in such partitions.
+	setbacks map[string][]ledger.Setback
 }
 
 // Why says which sites are behind. It is empty if none is.
@@ -94,7 +95,7 @@ func (v Verdict) Remedy(id ledger.JobID) string {
 	case unsealed:
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case abandoned:
-		atSite = fmt.Sprintf("load those files again at site %s; ", d.site)
+		atSite = fmt.Sprintf("at site %s, repeat that `braid load` until it succeeds or, to do without its files, run `braid forgo %s %s`; ", d.site, d.table, shellWords(d.partitions))
 	}
 	return fmt.Sprintf("%sto go on without it, run `braid retry %s --allow-partial`, or submit with that flag", atSite, id)
 }
@@ -127,97 +128,122 @@ func (in Inspection) Judge(ctx context.Context, tables []ledger.Table) (Verdict,
 	return v.withLoads(v.open, tables, in.Mesh.SiteStanding), err
 }
 
+// A questionnaire gathers what the planner is asked about a job's filters, so that the job is planned once for all of it.
+type questionnaire struct {
+	asked  []plan.PartitionQuestion
+	judges []func(plan.PartitionAnswer)
+}
+
+func (q *questionnaire) ask(question plan.PartitionQuestion, judge func(plan.PartitionAnswer)) {
+	q.asked, q.judges = append(q.asked, question), append(q.judges, judge)
+}
+
+// gaps has, by site, old dates of a table that lack rows, and that the job's filters on the partition do not name.
+type gaps struct{ skipped, failed map[piece.Site][]string }
+
 // judgePartitions finds the partitions that sites have not loaded or sealed.
 func (in Inspection) judgePartitions(ctx context.Context, tables []ledger.Table) (v Verdict, err error) {
-	var asked []plan.PartitionQuestion
-	var judges []func(plan.PartitionAnswer)
-	gaps := map[string]map[piece.Site][]string{} // by table
-	for _, table := range tables {
-		bySeals := len(table.SealBy) > 0
-		if bySeals {
-			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: table.Begun(), Naming: table.SealBy})
-			judges = append(judges, func(passed plan.PartitionAnswer) { v.add(table, unsealed, missingSeals(table, passed)) })
-		}
-		// This holds under seals too, which alone know nothing of a date that no site has begun.
-		var bounded []bool // by scan: its filter has a lower bound on the date
-		sites := in.sitesOf(table)
-		if calendar, dated := await.NewCalendar(sites, in.Now); dated {
-			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()})
-			judges = append(judges, func(passed plan.PartitionAnswer) {
-				for _, scan := range passed {
-					bounded = append(bounded, calendar.HasLowerBound(scan))
-				}
-				if table.Irregular {
-					return
-				}
-				if v.add(table, unloaded, calendar.Late(passed)); !bySeals {
-					v.add(table, partly, calendar.LateLabels(passed))
-					v.noteUnreached(table, calendar.Unreached(passed), in.Spec.AllowPartial)
-					gaps[table.Name] = calendar.Gaps(passed)
-					v.doubt(table, calendar.Doubts(passed))
-				}
-			})
-		}
-		if calendar, dated := await.NewCalendar(await.BySecondDate(sites), in.Now); dated && !table.Irregular {
-			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()})
-			judges = append(judges, func(passed plan.PartitionAnswer) {
-				v.add(table, unloaded, calendar.Late(slices.DeleteFunc(passed, func(scan []string) bool { return !calendar.HasLowerBound(scan) })))
-			})
-		}
-		if setbacks := table.OpenSetbacks(); len(setbacks) > 0 {
-			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: datedAmong(setbacks)})
-			judges = append(judges, func(passed plan.PartitionAnswer) { v.doubt(table, describeSetbacks(setbacks, passed)) })
-		}
-		if gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(gone) > 0 {
-			asked = append(asked, plan.PartitionQuestion{Table: table.Name, StandIns: gone})
-			judges = append(judges, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
-		}
-		for _, gap := range table.ColumnGaps() {
-			v.Warnings = append(v.Warnings, fmt.Sprintf("table %s: %s", table.Name, gap))
-		}
-		if bySeals {
-			continue // a seal comes after its site's loads
-		}
-		v.doubt(table, undatedLoads(table))
-		if partitions := beingLoaded(table); len(partitions) > 0 {
-			asked = append(asked, plan.PartitionQuestion{Table: table.Name, Partitions: partitions})
-			judges = append(judges, func(passed plan.PartitionAnswer) { v.open = append(v.open, openLoads(table, passed)...) })
-		}
+	var q questionnaire
+	old := make([]gaps, len(tables))
+	v.setbacks = map[string][]ledger.Setback{}
+	for i, table := range tables {
+		in.askAbout(&q, &v, table, &old[i])
 	}
-	if len(asked) == 0 {
+	if len(q.asked) == 0 {
 		return v, nil
 	}
-	answers, err := plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), asked)
+	answers, err := plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), q.asked)
 	for i, answer := range answers {
-		judges[i](answer)
+		q.judges[i](answer)
 	}
-	for _, table := range tables {
-		if err == nil && len(gaps[table.Name]) > 0 {
-			err = in.judgeGaps(ctx, &v, tables, table, gaps[table.Name])
+	for i, table := range tables {
+		if err == nil && len(old[i].skipped)+len(old[i].failed) > 0 {
+			err = in.judgeGaps(ctx, &v, tables, table, old[i])
 		}
+		v.doubt(table, v.describeSetbacks(table))
 	}
 	return v, err
 }
 
-// judgeGaps deals with dates that some sites have skipped, and that the job's filters on the partition do not name. A filter
-// on a timestamp may name them all the same. That shows in the other sites' rows: it passes those of the gap, and rules out the table's oldest.
+// askAbout adds one table's questions. Their answers go into the verdict, and into old.
+func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table, old *gaps) {
+	bySeals := len(table.SealBy) > 0
+	if bySeals {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: table.Begun(), Naming: table.SealBy}, func(passed plan.PartitionAnswer) {
+			v.add(table, unsealed, missingSeals(table, passed))
+		})
+	}
+	// This holds under seals too, which alone know nothing of a date that no site has begun.
+	var bounded []bool // by scan: its filter has a lower bound on the date
+	sites := in.sitesOf(table)
+	if calendar, dated := await.NewCalendar(sites, in.Now); dated {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()}, func(passed plan.PartitionAnswer) {
+			for _, scan := range passed {
+				bounded = append(bounded, calendar.HasLowerBound(scan))
+			}
+			var failed map[piece.Site][]string
+			failed, old.failed = calendar.Failed(passed)
+			if v.add(table, abandoned, failed); table.Irregular {
+				return
+			}
+			if v.add(table, unloaded, calendar.Late(passed)); !bySeals {
+				v.add(table, partly, calendar.LateLabels(passed))
+				v.noteUnreached(table, calendar.Unreached(passed), in.Spec.AllowPartial)
+				old.skipped = calendar.Gaps(passed)
+				v.doubt(table, calendar.Doubts(passed))
+			}
+		})
+	}
+	if calendar, dated := await.NewCalendar(await.BySecondDate(sites), in.Now); dated {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: calendar.Candidates()}, func(passed plan.PartitionAnswer) {
+			passed = slices.DeleteFunc(passed, func(scan []string) bool { return !calendar.HasLowerBound(scan) })
+			failed, _ := calendar.Failed(passed)
+			if v.add(table, abandoned, failed); !table.Irregular {
+				v.add(table, unloaded, calendar.Late(passed))
+			}
+		})
+	}
+	if setbacks := table.OpenSetbacks(); len(setbacks) > 0 {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: datedAmong(setbacks)}, func(passed plan.PartitionAnswer) { v.noteSetbacks(table, setbacks, passed) })
+	}
+	if gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(gone) > 0 {
+		q.ask(plan.PartitionQuestion{Table: table.Name, StandIns: gone}, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
+	}
+	for _, gap := range table.ColumnGaps() {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("table %s: %s", table.Name, gap))
+	}
+	if bySeals {
+		return // a seal comes after its site's loads
+	}
+	v.doubt(table, undatedLoads(table))
+	if partitions := beingLoaded(table); len(partitions) > 0 {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) { v.open = append(v.open, openLoads(table, passed)...) })
+	}
+}
+
+// judgeGaps deals with old dates that some sites have skipped or failed to load. A filter on a timestamp may name them, though
+// no filter on the partition does. That shows in the rows which they have: it passes those of the gap, and rules out the table's oldest.
 // The job waits for such a gap, and is warned of any other that it reads.
-func (in Inspection) judgeGaps(ctx context.Context, v *Verdict, tables []ledger.Table, table ledger.Table, gaps map[piece.Site][]string) error {
-	standIns, oldest := timesOf(table, slices.Concat(slices.Collect(maps.Values(gaps))...))
+func (in Inspection) judgeGaps(ctx context.Context, v *Verdict, tables []ledger.Table, table ledger.Table, old gaps) error {
+	standIns, oldest := timesOf(table, slices.Concat(slices.AppendSeq(slices.Collect(maps.Values(old.skipped)), maps.Values(old.failed))...))
 	answers, err := plan.Partitions(ctx, in.Pool, Query(in.Spec, tables), []plan.PartitionQuestion{{Table: table.Name, StandIns: standIns}})
 	if err != nil {
 		return err
 	}
 	read := passedByAny(answers[0])
 	named := passedByAny(slices.DeleteFunc(answers[0], func(passed []string) bool { return slices.Contains(passed, oldest) }))
+	among := func(dates, some []string) []string {
+		return slices.DeleteFunc(slices.Clone(dates), func(name string) bool { return !slices.Contains(some, name) })
+	}
+	for site, dates := range old.failed {
+		old.failed[site] = among(dates, named)
+	}
+	v.add(table, abandoned, old.failed)
 	var doubts []string
-	for _, site := range slices.Sorted(maps.Keys(gaps)) {
-		among := func(some []string) []string {
-			return slices.DeleteFunc(slices.Clone(gaps[site]), func(name string) bool { return !slices.Contains(some, name) })
-		}
-		if late := among(named); len(late) > 0 {
+	for _, site := range slices.Sorted(maps.Keys(old.skipped)) {
+		if late := among(old.skipped[site], named); len(late) > 0 {
 			v.add(table, unloaded, map[piece.Site][]string{site: late})
-		} else if skipped := among(read); len(skipped) > 0 {
+		} else if skipped := among(old.skipped[site], read); len(skipped) > 0 {
 			doubts = append(doubts, fmt.Sprintf("site %s has neither loaded nor sealed %s", site, skipped[len(skipped)-1]))
 		}
 	}
@@ -285,12 +311,17 @@ func (v Verdict) isHopeless() bool {
 	return slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == expired })
 }
 
-// add keeps one reason for each site and table, the first. Nobody is late with what has expired.
+// add keeps one reason for each site and table: a failed load, which no seal would get past, or else the first.
+// Nobody is late with what has expired.
 func (v *Verdict) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
-		bySite[site] = slices.DeleteFunc(bySite[site], table.Retention.HasExpired)
-		if len(bySite[site]) > 0 && !slices.ContainsFunc(v.delays, func(d delay) bool { return d.table == table.Name && d.site == site }) {
-			v.delays = append(v.delays, delay{table.Name, site, lack, bySite[site]})
+		d := delay{table.Name, site, lack, slices.DeleteFunc(bySite[site], table.Retention.HasExpired)}
+		switch i := slices.IndexFunc(v.delays, func(known delay) bool { return known.table == table.Name && known.site == site }); {
+		case len(d.partitions) == 0:
+		case i < 0:
+			v.delays = append(v.delays, d)
+		case lack == abandoned && v.delays[i].lack != abandoned:
+			v.delays[i] = d
 		}
 	}
 }
@@ -335,6 +366,12 @@ func (in Inspection) sitesOf(table ledger.Table) []await.Site {
 		site := at(seal.Site)
 		site.Sealed = append(site.Sealed, seal.Partition)
 	}
+	for _, s := range table.OpenSetbacks() {
+		if !s.Dropped {
+			site := at(s.Site)
+			site.Failed = append(site.Failed, s.Partitions...)
+		}
+	}
 	return sites
 }
 
@@ -371,7 +408,7 @@ func beingLoaded(table ledger.Table) (partitions []string) {
 	return partitions
 }
 
-func datedAmong(setbacks map[piece.Site]ledger.Setback) (partitions []string) {
+func datedAmong(setbacks []ledger.Setback) (partitions []string) {
 	for _, setback := range setbacks {
 		for _, name := range setback.Partitions {
 			if _, dated := period.Parse(name); dated {
@@ -382,21 +419,29 @@ func datedAmong(setbacks map[piece.Site]ledger.Setback) (partitions []string) {
 	return slices.Compact(slices.Sorted(slices.Values(partitions)))
 }
 
-// describeSetbacks tells of those that touch a partition which the job reads.
-func describeSetbacks(setbacks map[piece.Site]ledger.Setback, passed plan.PartitionAnswer) (doubts []string) {
+// noteSetbacks keeps those that touch a partition which the job may read.
+func (v *Verdict) noteSetbacks(table ledger.Table, setbacks []ledger.Setback, passed plan.PartitionAnswer) {
 	read := passedByAny(passed)
-	for _, site := range slices.Sorted(maps.Keys(setbacks)) {
-		setback := setbacks[site]
-		i := slices.IndexFunc(setback.Partitions, func(name string) bool { return slices.Contains(read, name) })
-		switch {
-		case i < 0:
-		case setback.Dropped:
-			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", site, setback.Partitions[i]))
-		default:
-			doubts = append(doubts, fmt.Sprintf("site %s's load into %s failed, and it has neither loaded those files since nor sealed that", site, setback.Partitions[i]))
+	for _, s := range setbacks {
+		if s.Partitions = slices.DeleteFunc(s.Partitions, func(name string) bool { return !slices.Contains(read, name) }); len(s.Partitions) > 0 {
+			v.setbacks[table.Name] = append(v.setbacks[table.Name], s)
 		}
 	}
-	return doubts
+}
+
+// describeSetbacks tells of those that the job does not wait for. A warning stays with the job, and would be untrue after the wait.
+func (v Verdict) describeSetbacks(table ledger.Table) (doubts []string) {
+	for _, s := range v.setbacks[table.Name] {
+		awaited := slices.ContainsFunc(v.delays, func(d delay) bool {
+			return d.table == table.Name && d.site == s.Site && d.lack == abandoned && slices.ContainsFunc(d.partitions, s.Touches)
+		})
+		if s.Dropped {
+			doubts = append(doubts, fmt.Sprintf("site %s's rows of %s were dropped, and it has loaded none since", s.Site, s.Partitions[0]))
+		} else if !awaited {
+			doubts = append(doubts, fmt.Sprintf("site %s's load into %s failed, and it has not loaded those files since", s.Site, s.Partitions[0]))
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(doubts)))
 }
 
 // undatedLoads tells of the open loads that no job waits for, since they have no date.
@@ -413,9 +458,6 @@ func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.A
 	reached := passedByAny(passed)
 	for _, load := range table.Loading {
 		awaited := ledger.AwaitedLoad{Table: table.Name, Site: load.Site, ID: load.ID, Files: load.Files}
-		if load.Announces {
-			awaited.Announced = load.Began
-		}
 		for _, p := range load.Partitions {
 			if _, found := slices.BinarySearch(reached, p.Name); found {
 				whole, _ := period.Parse(p.Name) // so that a thousand depots of one day are one entry in the job's record
@@ -432,6 +474,7 @@ func openLoads(table ledger.Table, passed plan.PartitionAnswer) (open []ledger.A
 // withLoads adds the awaited loads that have not arrived. One has arrived once
 // the site has committed the same files, in that load or in another try at it, or
 // has sealed its partitions. Other files, however much later, prove nothing.
+// One that has ended without arriving left a failure in the same write, and holds the job for as long as that stands.
 // The load of a site that has been removed can never arrive, and nobody is left to give it up.
 func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, standing func(piece.Site) mesh.Standing) Verdict {
 	v.delays = slices.Clone(v.delays)
@@ -443,15 +486,13 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 		if len(d.partitions) == 0 || slices.ContainsFunc(table.Loads, same) || standing(load.Site) == mesh.Removed {
 			continue
 		}
-		if !load.Announced.IsZero() && !slices.ContainsFunc(table.Loading, same) {
-			if !failedSince(table, load.Site, load.Announced) {
-				continue
-			}
-			same = func(l ledger.Load) bool { return l.Site == load.Site } // it is not known which files a second try must have
-		}
 		if !slices.ContainsFunc(table.Loading, same) {
-			if d.lack = unloaded; hasAny(table, load.Site, d.partitions) {
-				d.lack = abandoned
+			failures := table.Failures(load.Site)
+			d.lack, d.partitions = abandoned, slices.DeleteFunc(d.partitions, func(name string) bool {
+				return !slices.ContainsFunc(failures, func(s ledger.Setback) bool { return s.Touches(name) })
+			})
+			if len(d.partitions) == 0 {
+				continue
 			}
 		}
 		// What the load brings need not be told twice.
@@ -461,21 +502,6 @@ func (v Verdict) withLoads(awaited []ledger.AwaitedLoad, tables []ledger.Table, 
 		v.delays = append(v.delays, d)
 	}
 	return v
-}
-
-// failedSince reports whether a load that a site began at or after some time has failed, and has not been made good.
-func failedSince(table ledger.Table, site piece.Site, since time.Time) bool {
-	setback, open := table.OpenSetbacks()[site]
-	return open && !setback.Dropped && !setback.At.Before(since)
-}
-
-// hasAny reports whether a site has rows of any of the periods.
-func hasAny(table ledger.Table, site piece.Site, periods []string) bool {
-	return slices.ContainsFunc(table.Loads, func(load ledger.Load) bool {
-		return load.Site == site && slices.ContainsFunc(load.Partitions, func(p ledger.Partition) bool {
-			return slices.ContainsFunc(periods, func(name string) bool { return strings.Contains("/"+p.Name+"/", "/"+name+"/") })
-		})
-	})
 }
 
 // shortfalls gives what a job goes without if it runs now. A site that is behind

@@ -19,10 +19,6 @@ const (
 	// longestWait ends the wait for a late site of a job that has no deadline. It is
 	// one night: by then someone must be told, and a mistyped date never arrives.
 	longestWait = 6 * time.Hour
-	// reloadWithin is how long a job waits for a load that was given up to be begun
-	// again, if nothing else shows that its site is behind. A loader that is
-	// restarted, or that lost a race for a column's type, is back well within it.
-	reloadWithin = time.Minute
 	// A site that attaches its files shows a late partition only when it lists them
 	// again. Each listing is a write to the ledger, so a long wait asks more seldom.
 	relistSoonest, relistLatest = 2 * time.Second, time.Minute
@@ -45,10 +41,9 @@ type gate struct {
 	// partitions is the verdict on the versions that judged names, without the loads.
 	partitions Verdict
 	judged     string
-	// lateAt is when it first had to wait for a late site, and abandonedAt is since
-	// when a load has been given up. Each is zero otherwise.
-	lateAt, abandonedAt time.Time
-	settling            settling
+	// lateAt is when it first had to wait for a late site, if it has.
+	lateAt   time.Time
+	settling settling
 }
 
 // pinned returns the job's input, once all that it waits for is there (rule 1).
@@ -99,8 +94,6 @@ func (g *gate) giveUp(w wait, now time.Time) error {
 		reason = "the deadline passed while " + w.why
 	case w.remedy == "":
 		return nil
-	case !g.abandonedAt.IsZero() && now.Sub(g.abandonedAt) > reloadWithin:
-		reason = "rows that it waited for never came: " + w.why
 	case j.Deadline.IsZero() && now.Sub(g.lateAt) > longestWait:
 		reason = fmt.Sprintf("it has waited %v, the most without a --deadline, and still %s", longestWait, w.why)
 	default:
@@ -146,7 +139,7 @@ func (g *gate) input(ctx context.Context, from *ledger.Ledger) (tables []ledger.
 	if v.isHopeless() {
 		return nil, nil, w, refusal{fmt.Errorf("%s\n%s", v.Why(), v.Remedy(g.record.ID))}
 	}
-	g.noteWait(v, tables)
+	g.relist(v, tables)
 	g.settling.note(v)
 	return nil, nil, wait{why: v.Why(), remedy: v.Remedy(g.record.ID)}, nil
 }
@@ -231,14 +224,9 @@ func (g *gate) stateOf(tables []ledger.Table) string {
 	return fmt.Sprintln(state...)
 }
 
-// noteWait times a load that was given up, and has late sites list their files again when that is due.
-func (g *gate) noteWait(v Verdict, tables []ledger.Table) {
+// relist has late sites list their files again when that is due.
+func (g *gate) relist(v Verdict, tables []ledger.Table) {
 	now := time.Now()
-	if !slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == abandoned }) {
-		g.abandonedAt = time.Time{}
-	} else if g.abandonedAt.IsZero() {
-		g.abandonedAt = now
-	}
 	if now.Before(g.relistAt) {
 		return
 	}

@@ -16,23 +16,17 @@ func TestEveryWaitForALateSiteEnds(t *testing.T) {
 	for _, c := range []struct {
 		wait            wait
 		deadline, after time.Duration
-		abandoned       bool
 		want            string
 	}{
 		{wait: late, after: 5 * time.Hour},
 		{wait: late, after: 7 * time.Hour, want: "it has waited 6h0m0s, the most without a --deadline, and still site c has not loaded\nseal it"},
 		{wait: late, deadline: 8 * time.Hour, after: 7 * time.Hour},
 		{wait: late, deadline: time.Hour, after: 2 * time.Hour, want: "the deadline passed while site c has not loaded\nseal it"},
-		{wait: late, abandoned: true, after: 30 * time.Second},
-		{wait: late, abandoned: true, deadline: time.Hour, after: 2 * time.Minute, want: "rows that it waited for never came"},
 		{wait: queued, after: 7 * time.Hour},
 	} {
 		g := gate{attempt: new(attempt), lateAt: began}
 		if c.deadline > 0 {
 			g.record.Deadline = began.Add(c.deadline)
-		}
-		if c.abandoned {
-			g.abandonedAt = began
 		}
 		if err := g.giveUp(c.wait, began.Add(c.after)); (err == nil) != (c.want == "") || err != nil && !strings.HasPrefix(err.Error(), c.want) {
 			t.Errorf("%+v: got %v", c, err)
@@ -48,6 +42,7 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		return []ledger.Load{l}
 	}
 	awaited := ledger.AwaitedLoad{Table: "t", Site: "c", ID: "awaited", Files: load(1, day)[0].Files, Partitions: []string{day}}
+	failed := []ledger.Setback{{Site: "c", Partitions: []string{day + "/depot=7"}}}
 	for name, c := range map[string]struct {
 		table ledger.Table
 		want  lack
@@ -57,10 +52,11 @@ func TestWhatBecomesOfAnAwaitedLoad(t *testing.T) {
 		"its files are loading again":   {ledger.Table{Loading: load(1, day)}, loading},
 		"its files were loaded again":   {ledger.Table{Loads: load(1, day)}, ""},
 		"a rerun had more files":        {ledger.Table{Loads: []ledger.Load{{Site: "c", Supersedes: []piece.ID{awaited.Files}}}}, ""},
-		"the site has other files":      {ledger.Table{Loads: load(2, "region=eu/"+day)}, abandoned},
-		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03")}, unloaded},
+		"the site has other files":      {ledger.Table{Loads: load(2, "region=eu/"+day), Setbacks: failed}, abandoned},
+		"the site has only another day": {ledger.Table{Loads: load(2, "day=2027-01-03"), Setbacks: failed}, abandoned},
+		"the site does without it":      {ledger.Table{Loads: load(2, day)}, ""},
 		"the day has expired since":     {ledger.Table{Retention: ledger.Retention{Expired: []piece.Split{{Partition: day}}}}, ""},
-		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},
+		"the site has sealed the day":   {ledger.Table{Loads: load(2, day), Setbacks: failed, Seals: []ledger.Seal{{Site: "c", Partition: day}}}, ""},
 	} {
 		c.table.Name = "t"
 		var got lack

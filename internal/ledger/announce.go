@@ -17,7 +17,7 @@ const mostAnnounced = 100
 // End it with AbandonLoad once the real load is over, or with InterruptLoad if that has failed.
 //
 // It keeps the newest dates of the partitions. It gives no id if they have none, for then no job would wait.
-func (l *Ledger) Announce(ctx context.Context, table string, loader piece.Node, partitions []string, roots []uint32) (piece.Owner, error) {
+func (l *Ledger) Announce(ctx context.Context, table string, loader piece.Node, partitions []string, roots, names []uint32) (piece.Owner, error) {
 	var dates []period.Period
 	for _, name := range partitions {
 		if p, dated := period.Parse(name); dated {
@@ -31,7 +31,8 @@ func (l *Ledger) Announce(ctx context.Context, table string, loader piece.Node, 
 		return "", err
 	}
 	load := Load{ID: loadID(h.id, h.Version), Site: loader.Site(), Loader: loader, Began: time.Now().UTC(), Announces: true}
-	load.Files, load.Roots = piece.Name(load.ID), lowest(roots) // no other load brings those Files
+	load.Files = piece.Name(load.ID) // no other load brings those
+	load.Command = Command{Roots: lowest(roots), Names: lowest(names), Count: len(names)}
 	for _, p := range dates[:min(len(dates), mostAnnounced)] {
 		load.Partitions = addPartition(load.Partitions, Partition{Name: p.Name})
 	}

@@ -113,7 +113,7 @@ func (t *txn) drop(h history, s Selection, upTo int64) (dropped Partition) {
 			h.LastDropped[site] = slices.Max(partitions)
 		}
 	}
-	h.head = h.withSetback(s.Site, Setback{At: time.Now().UTC(), Dropped: true, Partitions: lost[s.Site]})
+	h.head = h.withSetback(Setback{Site: s.Site, At: time.Now().UTC(), Dropped: true, Partitions: lost[s.Site]})
 	h.head = h.withRemoval(slices.Concat(slices.Collect(maps.Values(lost))...))
 	if load, found := h.load(s.Load); found && len(t.writes) > 0 {
 		h.DroppedLoads = append(slices.Clone(h.DroppedLoads[max(0, len(h.DroppedLoads)+1-droppedLoadsKept):]), droppedLoad{load.ID, load.Site, load.Marks})

@@ -68,8 +68,10 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 		}
 		t.bury(h, id)
 		// An announcement that is withdrawn has served. If its real load failed, that has left a setback which says more.
-		served := load.Announces && (!keep || h.Setbacks[load.Site].At.After(load.Began))
-		if served || h.wasRerun(load) { // then no job need be warned of this one
+		served := load.Announces && (!keep || slices.ContainsFunc(h.Setbacks, func(s Setback) bool {
+			return s.Site == load.Site && s.At.After(load.Began) && load.setback().hasPathsIn(s.Command, s.Partitions)
+		}))
+		if served || h.wasRerun(load) { // then no job need wait for this one
 			t.extend(h.head)
 			return nil
 		}
@@ -78,11 +80,11 @@ func (l *Ledger) giveUp(ctx context.Context, id piece.Owner, keep bool) error {
 			kept.At = time.Now().UTC()
 			t.put(interruptedKey(table, id), kept)
 		}
-		var partitions []string
-		for _, p := range load.Partitions {
-			partitions = append(partitions, p.Name)
+		if load.Healed { // jobs that need the lost rows fail anyway, and those may turn up
+			t.extend(h.head)
+		} else {
+			t.extend(h.withSetback(load.setback()))
 		}
-		t.extend(h.withSetback(load.Site, Setback{At: load.Began, Partitions: partitions, Command: load.Command}))
 		return nil
 	})
 }

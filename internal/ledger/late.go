@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"braid/internal/piece"
 )
@@ -24,12 +23,10 @@ type Shortfall struct {
 
 // An AwaitedLoad is a load that was open when a job first looked at its input.
 type AwaitedLoad struct {
-	// Announced is when it began, if it is only an announcement.
-	Announced time.Time `cbor:",omitzero"`
-	Table     string
-	Site      piece.Site
-	ID        piece.Owner
-	Files     piece.ID
+	Table string
+	Site  piece.Site
+	ID    piece.Owner
+	Files piece.ID
 	// Partitions are those of its partitions that the job may read.
 	Partitions []string
 }
@@ -45,8 +42,8 @@ func digestOf(sources []Source) piece.ID {
 }
 
 // Await records the loads that a waiting attempt waits for, unless it has some
-// already. A load that is given up leaves no trace in its table, so without this
-// record the job's next driver would run as if the load had never begun.
+// already. Its table cannot show later which loads those were, so without this
+// record the job's next driver would wait for other ones.
 func (l *Ledger) Await(ctx context.Context, attempt piece.Owner, epoch int64, loads []AwaitedLoad) (Job, error) {
 	return l.changeAttempt(ctx, attempt, func(_ *txn, j Job) (Job, error) {
 		err := j.drivenBy(attempt, epoch)

@@ -99,7 +99,7 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	begun.ID = loadID(id, h.Version)
 	begun.Notes = slices.Concat(h.returning(begun), passedOver, now.changedOptions(site, offer.Intent))
 	load := Load{ID: begun.ID, Site: site, Loader: loader, Began: time.Now().UTC(), Partitions: partitionsOf(begun.Sources, nil), Files: digestOf(begun.Sources)}
-	load.Command = Command{lowest(offer.Roots), namesOf(begun.Sources)}
+	load.Command = offer.command(begun.Sources)
 	load.Pending, load.Healed = &pending{Intent: c.Intent, Checked: h.Version, Heals: heals, Sample: retrySample(begun.Sources, c.Append), Resumable: offer.Resumable}, begun.Heals
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
@@ -350,7 +350,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 	draft := draftSources(open.ID, sources)
 	load = Load{
 		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
-		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Command: Command{Names: namesOf(sources)},
+		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Command: Command{Names: lowest(namesOf(sources))},
 	}
 	if draft.SourceList != open.Sources {
 		blobs = draft.writes()

@@ -105,7 +105,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		}
 	}
 	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
-	names := namesOf(offer.Sources)
+	names := lowest(namesOf(offer.Sources))
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {

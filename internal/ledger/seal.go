@@ -71,7 +71,8 @@ func (l *Ledger) seal(ctx context.Context, table string, seal Seal, despiteFailu
 			if open, found := now.stillLoading(seal); found {
 				return fmt.Errorf("%w: %s of table %s cannot be sealed before %s has ended; seal it then", ErrLoading, seal.Partition, table, open.ID)
 			}
-			if failed := now.OpenSetbacks()[seal.Site]; !despiteFailure && !failed.Dropped && slices.ContainsFunc(failed.Partitions, sealedBy(h.Declaration, []Seal{seal}, seal.Site)) {
+			covers := sealedBy(h.Declaration, []Seal{seal}, seal.Site)
+			if !despiteFailure && slices.ContainsFunc(now.Failures(seal.Site), func(s Setback) bool { return slices.ContainsFunc(s.Partitions, covers) }) {
 				return fmt.Errorf("%w: a load into %s failed at %s, and its files have not been loaded since; load them first, or seal with --despite-failure to do without them", ErrInvalid, seal.Partition, seal.Site)
 			}
 			t.put(sealKey(table, seal), seal)

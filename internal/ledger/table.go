@@ -30,12 +30,13 @@ type Table struct {
 	Attachments []Attachment
 	// Retention is the present one too.
 	Retention Retention
+	// Setbacks are too, and may have been made good; see OpenSetbacks.
+	Setbacks []Setback
 
 	// Partial is set if it is the output of a job that ran without some of its input.
 	Partial []Shortfall
 
 	sums     *statSums
-	setbacks map[piece.Site]Setback
 	removals []Removal
 	reading  *Reading // if it is a job's output
 	readAt   int64    // the revision of the ledger, if it was read as the latest version
@@ -86,7 +87,7 @@ type Load struct {
 	Options string `cbor:",omitempty"`
 	// Marks has the lowest few hashes of its files' contents and paths, to find it without reading Sources.
 	Marks []uint32 `cbor:",omitempty"`
-	// Command has no Roots once it is committed.
+	// Command has only Names once it is committed.
 	Command
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.
 	First int64 `cbor:",omitempty"`
@@ -232,11 +233,11 @@ type head struct {
 	Version int64   `cbor:"-"`
 	Shapes  []shape // the oldest first
 	Declaration
-	Attachments    []Attachment           `cbor:",omitempty"`
-	DroppedColumns []droppedColumn        `cbor:",omitempty"`
-	LastDropped    map[piece.Site]string  `cbor:",omitempty"`
-	Setbacks       map[piece.Site]Setback `cbor:",omitempty"`
-	Removals       []Removal              `cbor:",omitempty"` // the oldest first
+	Attachments    []Attachment          `cbor:",omitempty"`
+	DroppedColumns []droppedColumn       `cbor:",omitempty"`
+	LastDropped    map[piece.Site]string `cbor:",omitempty"`
+	Setbacks       []Setback             `cbor:"Lacks,omitempty"` // "Setbacks" had one for each site
+	Removals       []Removal             `cbor:",omitempty"`      // the oldest first
 	// DroppedLoads are the latest few that were dropped by id, the oldest first.
 	DroppedLoads []droppedLoad `cbor:",omitempty"`
 	Retention    Retention     `cbor:",omitzero"`
@@ -274,7 +275,7 @@ func (h history) at(version int64) Table {
 		t = h.loadsAt(version)
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
-	t.LastDropped, t.Retention, t.setbacks, t.removals, t.sums = h.LastDropped, h.Retention, h.Setbacks, h.Removals, h.sums
+	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention, h.Setbacks, h.Removals, h.sums
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns

@@ -11,6 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"braid/client"
+	"braid/internal/ledger"
 )
 
 // announcedFrom, in bytes of input, is what takes about a quarter of a second to fingerprint. An
@@ -49,17 +50,21 @@ func (n *notice) announceIfLarge(ctx context.Context) (err error) {
 }
 
 func (n *notice) announce(ctx context.Context) (err error) {
-	partitions := slices.Clone(n.found.unreadable)
-	for _, s := range n.found.sources {
-		partitions = append(partitions, s.partition)
-	}
-	if len(partitions) > 0 {
-		n.open, err = n.client.AnnounceLoad(ctx, n.table, slices.Compact(slices.Sorted(slices.Values(partitions))), n.found.roots)
+	if partitions, names := n.files(); len(partitions) > 0 {
+		n.open, err = n.client.AnnounceLoad(ctx, n.table, partitions, n.found.roots, names)
 	}
 	return err
 }
 
-// end gives no error, since the command's own outcome is the one to tell. At worst the site gives the announcement up, and warns jobs.
+// files describes all that was found, as far as that can be done without reading it.
+func (n *notice) files() (partitions []string, names []uint32) {
+	for _, s := range slices.Concat(n.found.sources, n.found.unreadable) {
+		partitions, names = append(partitions, s.partition), append(names, ledger.NameMark(s.partition, s.nameInPartition()))
+	}
+	return slices.Compact(slices.Sorted(slices.Values(partitions))), names
+}
+
+// end gives no error, since the command's own outcome is the one to tell. At worst the site gives the announcement up, and jobs ask for the command to be repeated.
 func (n *notice) end(ctx context.Context, failure error) {
 	if n.release != nil {
 		n.release()
@@ -70,11 +75,8 @@ func (n *notice) end(ctx context.Context, failure error) {
 		_ = n.announce(ctx)
 	}
 	if failure == nil {
-		var names []uint32
-		for _, s := range n.found.sources {
-			names = append(names, uint32(s.fingerprint.Name))
-		}
-		_ = n.client.SettleLoad(ctx, n.table, slices.Concat(n.found.roots, n.found.folders), names, n.began)
+		partitions, names := n.files()
+		_ = n.client.SettleLoad(ctx, n.table, partitions, slices.Concat(n.found.roots, n.found.folders), names, n.began)
 	}
 	switch {
 	case n.open == nil:

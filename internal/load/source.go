@@ -52,7 +52,7 @@ type finder struct {
 	roots, folders []uint32
 	// The search goes on after a file of no known format, to find which partitions the load would have had.
 	unloadable error
-	unreadable []string // the partitions of such files
+	unreadable []*source
 }
 
 // A route is the first path that led to a file or a folder, and the partitions on it.
@@ -155,7 +155,7 @@ func (f *finder) add(path string, partitions []string) error {
 		return f.addFolder(path, partitions)
 	}
 	if !kernel.Loadable(path) {
-		f.unloadable, f.unreadable = cmp.Or(f.unloadable, Unloadable(path)), append(f.unreadable, strings.Join(partitions, "/"))
+		f.unloadable, f.unreadable = cmp.Or(f.unloadable, Unloadable(path)), append(f.unreadable, &source{path: path, partition: strings.Join(partitions, "/")})
 		return nil
 	}
 	if !info.Mode().IsRegular() { // opening a pipe could hang, and a file is read more than once

@@ -70,7 +70,7 @@ func (s *Service) AnnounceLoad(ctx context.Context, req *api.AnnounceLoadRequest
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	id, err := s.Ledger.Announce(ctx, req.Table, s.Mesh.Self(), req.Partitions, req.Roots)
+	id, err := s.Ledger.Announce(ctx, req.Table, s.Mesh.Self(), req.Partitions, req.Roots, req.Names)
 	return &api.Load{Id: string(id), Table: req.Table, Site: req.Site}, err
 }
 
@@ -81,7 +81,20 @@ func (s *Service) SettleLoad(ctx context.Context, req *api.SettleLoadRequest) (*
 	}
 	ctx, cancel := patiently(ctx)
 	defer cancel()
-	return new(api.Done), s.Ledger.Settle(ctx, req.Table, s.site, ledger.Command{Roots: req.Paths, Names: req.Names}, time.Now().Add(-req.Took.AsDuration()))
+	done := ledger.Command{Roots: req.Paths, Names: req.Names, Count: len(req.Names)}
+	return new(api.Done), s.Ledger.Settle(ctx, req.Table, s.site, done, req.Partitions, time.Now().Add(-req.Took.AsDuration()))
+}
+
+// Forgo lets jobs go on without the files of this site's failed loads.
+func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, error) {
+	if err := cmp.Or(s.checkSite(req.Site), cmp.Or(each(req.Partitions, checkPartition)...)); err != nil {
+		return nil, err
+	}
+	ctx, cancel := patiently(ctx)
+	defer cancel()
+	err := s.Ledger.Forgo(ctx, req.Table, s.site, req.Partitions)
+	auth.Audit(ctx, "forgo failed loads", err, "table", req.Table, "partitions", req.Partitions)
+	return new(api.Done), err
 }
 
 // maxOptions, in bytes, allows a --type for each of a thousand columns. Every job reads the record that holds it.

@@ -125,6 +125,7 @@ var roles = map[string]auth.Role{
 	api.BraidDropProcedure:         auth.Submit, // of a table: Administer
 	api.BraidAnnounceLoadProcedure: auth.Load,
 	api.BraidSettleLoadProcedure:   auth.Load,
+	api.BraidForgoProcedure:        auth.Load,
 	api.BraidBeginLoadProcedure:    auth.Load,
 	api.BraidPutSplitProcedure:     auth.Load,
 	api.BraidReuseSplitsProcedure:  auth.Load,
