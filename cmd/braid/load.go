@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -34,6 +35,9 @@ If a load is interrupted, run the same command again, on the same machine: it
 converts only what was not stored yet. Files in a folder that the site's nodes
 share, and that the operator has allowed, are converted by those nodes.
 
+A job that needs a date waits while a load into it has failed. Load those files
+again, or say with "braid forgo" that they will not come.
+
 If the site has lost the splits of an earlier load, loading the same files with
 the same options heals it, from any folder.
 
@@ -56,6 +60,7 @@ two). See docs/files.md.`,
 	appending := cmd.Flags().Bool("append", false, "files that resemble loaded ones hold new rows: add them")
 	skipping := cmd.Flags().Bool("skip-loaded", false, "files whose bytes the table has are those very files: pass over them")
 	replacing := cmd.Flags().Bool("replace", false, "swap this site's rows of the files' partitions for the files' rows")
+	dropping := cmd.Flags().Bool("drop-unmatched", false, "with --replace, let old files go although only others of their partition have a new version")
 	cmd.MarkFlagsMutuallyExclusive("replace", "skip-loaded")
 	return withSession(cmd, func(ctx context.Context, s *session, args []string) error {
 		types, err := readTypes()
@@ -66,13 +71,16 @@ two). See docs/files.md.`,
 		if err != nil {
 			return err
 		}
+		if *dropping && !*replacing {
+			return usageError("--drop-unmatched is for use with --replace")
+		}
 		if slices.Contains(args[1:], "") { // as from a script's unset variable
 			return usageError("a path is empty; write . for the current folder")
 		}
 		if i := slices.IndexFunc(args, origin.InStore); i >= 0 {
 			return usageError("only local files can be loaded; `braid attach %s %s` reads these where they lie", args[0], args[i])
 		}
-		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types, Text: text.Options(), Append: *appending, SkipLoaded: *skipping, Replace: *replacing}, *workers)
+		return s.load(ctx, load.Spec{Table: args[0], Paths: args[1:], Types: types, Text: text.Options(), Append: *appending, SkipLoaded: *skipping, Replace: *replacing, DropUnmatched: *dropping}, *workers)
 	})
 }
 
@@ -109,6 +117,8 @@ func (s *session) load(ctx context.Context, spec load.Spec, workers int) error {
 		fmt.Printf("healed %s of %s at %s, from %s; `braid retry` the jobs that failed for want of them\n", count(done.HealedRows, "lost row"), spec.Table, s.Site(), count(done.HealedFiles, "file"))
 	}
 	switch {
+	case errors.As(err, new(load.Refusal)):
+		return exitError{exitRefused, err}
 	case err != nil:
 		return err
 	case s.json:

@@ -130,6 +130,88 @@ var mistakes = map[string]func(o operator){
 		o.Do("a", "load", "sites", "--replace", o.dir+"/fix/"+firstDay)
 		o.answer("SELECT count(*), sum(n) FROM sites", "200,20200")
 	},
+	"a correction at the wrong site, under a new name": func(o operator) {
+		o.write("a/"+firstDay+"/a.csv", numbers(1, 100), "fix/"+firstDay+"/corrected.csv", numbers(2, 101))
+		o.Do("a", "load", "renamed", o.dir+"/a")
+		o.says("load renamed ./fix", "load it with --replace at site a")
+		o.Do("a", "load", "renamed", "--replace", o.dir+"/fix")
+		o.answer("SELECT count(*), sum(n) FROM renamed", "100,5150")
+	},
+	"a replacement under the wrong day": func(o operator) {
+		const byDay = "SELECT sum(n) FROM astray GROUP BY day ORDER BY day"
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 100), "in/day=2024-03-02/a.csv", numbers(201, 300))
+		o.says("load astray ./in", "^loaded 200 rows")
+		for _, wrong := range []string{"day=2024-03-02", "day=2024-03-03"} {
+			o.write("fix/"+wrong+"/a.csv", numbers(2, 101))
+			o.says("load astray --replace ./fix/"+wrong, "(?s)has rows in common with a file that site c loaded into day=2024-03-01.*--append")
+		}
+		o.Must(os.Rename(o.dir+"/fix/day=2024-03-03", o.dir+"/fix/"+firstDay))
+		o.says("load astray --replace ./fix/"+firstDay, "replaced 100 rows")
+		o.answer(byDay, "5150 25050")
+		o.write("new/day=2024-03-03/a.csv", numbers(202, 301))
+		o.says("load astray --replace ./new", "has rows in common with")
+		o.says("load astray --replace ./new --append", "^loaded 100 rows")
+		o.answer(byDay, "5150 25050 25150")
+	},
+	"a file that is moved to another day and changed": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 100), "in/day=2024-03-02/b.csv", numbers(201, 300))
+		o.says("load shifted ./in", "^loaded 200 rows")
+		o.Must(os.RemoveAll(o.dir + "/in/day=2024-03-02"))
+		o.write("in/day=2024-03-03/b.csv", numbers(201, 301))
+		o.says("load shifted ./in/day=2024-03-03", "has gone from its folder")
+		o.says(o.says("load shifted ./in", "`braid (drop [^`]*)`"), "^dropped")
+		o.says("load shifted ./in", "^loaded 101 rows")
+		o.answer("SELECT count(*) FROM shifted", "201")
+	},
+	"a daily snapshot, which is no mistake": func(o operator) {
+		for date := 1; date <= 3; date++ {
+			for table, flags := range map[string]string{"kept": "", "swapped": "--replace", "cleaned": ""} {
+				o.write(fmt.Sprintf("%s/day=2024-03-0%d/stock.csv", table, date), numbers(1, 100+date))
+				o.says(fmt.Sprintf("load %s ./%[1]s/day=2024-03-0%d %s", table, date, flags), "^loaded 10. rows")
+			}
+			o.Must(os.Remove(fmt.Sprintf("%s/cleaned/day=2024-03-0%d/stock.csv", o.dir, date)))
+		}
+	},
+	"a replacement with only the corrected file": func(o operator) {
+		o.write("in/"+firstDay+"/a.csv", numbers(1, 2), "in/"+firstDay+"/b.csv", numbers(10, 10), "fix/"+firstDay+"/a.csv", numbers(1, 3))
+		o.says("load halved ./in", "^loaded 3 rows")
+		o.says("load halved ./fix --replace", "(?s)nothing here stands for.*all the files of the partition.*--drop-unmatched")
+		o.write("fix/"+firstDay+"/b.csv", numbers(10, 10))
+		o.says("load halved ./fix --replace", "replaced 3 rows")
+		o.answer("SELECT sum(n) FROM halved", "16")
+		o.Must(os.Remove(o.dir + "/fix/" + firstDay + "/b.csv"))
+		o.says("load halved ./fix --replace --drop-unmatched", "replaced 4 rows")
+		o.answer("SELECT sum(n) FROM halved", "6")
+	},
+	"a column that is back in only some rows": func(o operator) {
+		o.write("old/"+firstDay+"/a.csv", "n,kg\n1,5\n", "new/day=2024-03-02/a.csv", "n,kg\n2,7\n")
+		o.says("load patchy ./old", "^loaded 1 row")
+		o.says("drop --table patchy --column kg", "^dropped")
+		o.says("load patchy ./new", "^loaded 1 row")
+		warns := func(sql string, want bool) {
+			o.t.Helper()
+			if job := o.Submit("a", sql); strings.Contains(fmt.Sprint(job.Warnings), "column kg") != want {
+				o.t.Errorf("%s was warned of %q", sql, job.Warnings)
+			}
+		}
+		warns("SELECT sum(kg) FROM patchy", true)
+		warns("SELECT count(*) FROM patchy WHERE kg > 0", true)
+		warns("SELECT sum(n) FROM patchy", false)
+		warns("SELECT sum(kg) FROM patchy WHERE day = '2024-03-02'", false)
+		o.says("load patchy ./old --replace", "replaced 1 row")
+		warns("SELECT sum(kg) FROM patchy", false)
+		o.answer("SELECT sum(kg) FROM patchy", "12")
+	},
+	"flags that do not fit a first file": func(o operator) {
+		o.write("semi.csv", "city;code\nOslo;x\n", "one.csv", "\"city;code\"\nOslo;x\n", "quoted.csv", "\"City\",\"Code\"\nOslo,x\n")
+		o.says("load unfit ./quoted.csv --columns city,code", "it is a header, which --columns says that the file lacks")
+		o.says("load unfit ./quoted.csv --columns town,code", "seems to be a header; add --header")
+		o.says("load unfit ./quoted.csv --columns town,code --header", "^loaded 1 row")
+		o.says("load wide ./semi.csv --delimiter ,", "has ';' but no \",\"")
+		o.says("load wide ./semi.csv", "^loaded 1 row")
+		o.says("load narrow ./one.csv --delimiter ,", "^loaded 1 row")
+		o.answer("SELECT unfit.code, wide.code, narrow.* FROM unfit, wide, narrow", "x,x,Oslo;x")
+	},
 	"a converted file beside its original": func(o operator) {
 		o.write("in/a.csv", numbers(1, 2))
 		o.says("load formats ./in", "^loaded 2 rows")
@@ -194,9 +276,11 @@ var mistakes = map[string]func(o operator){
 	},
 	"parameters that would be ignored": func(o operator) {
 		o.write("night/alone.sql", "SELECT 1")
-		if said, _ := o.Command(o.Context(), "c", "submit", o.dir+"/night", "--param", "day=1").CombinedOutput(); !strings.Contains(string(said), "uses $day") {
-			o.t.Errorf("a folder that ignores its parameter said %q", said)
-		}
+		o.says("submit ./night --wait", "finished")
+		o.says("submit ./night --param day=1", `no query in .* uses \$day`)
+		o.says("get alone -", "failed")
+		o.says("submit ./night --wait", "finished")
+		o.answer("FROM alone", "1")
 		o.says("submit t --mapper cat --reducer cat --param day=1", "--param is for SQL")
 		o.says("sql SELECT($day) --param day=1 --param day=2", "--param day is given twice")
 	},

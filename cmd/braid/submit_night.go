@@ -54,7 +54,6 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 	if n.entries, err = readNight(dir, flags); err != nil {
 		return err
 	}
-	warnOfUnusedParams(dir, flags.params)
 	if err := n.link(ctx); err != nil {
 		return err
 	}
@@ -71,21 +70,24 @@ func (s *session) submitNight(ctx context.Context, dir string, flags *jobFlags, 
 	return nil
 }
 
-// warnOfUnusedParams may show that the file which took tonight's date has left the folder, so that its readers get an earlier night's rows.
-func warnOfUnusedParams(dir string, given params) {
+// refuseUnusedParams may show that the file which took tonight's date has left the folder, so that its readers would get an earlier night's rows.
+func refuseUnusedParams(dir string, files []os.DirEntry, given params) error {
 	var all []byte
-	files, _ := os.ReadDir(dir) // readNight has told of any error
 	for _, file := range files {
 		if isJobFile(file.Name()) {
-			sql, _ := os.ReadFile(filepath.Join(dir, file.Name()))
+			sql, err := os.ReadFile(filepath.Join(dir, file.Name()))
+			if err != nil { // it may use them all, and fails its own readers
+				return nil
+			}
 			all = append(all, sql...)
 		}
 	}
 	for _, pair := range given {
 		if name, _, _ := strings.Cut(pair, "="); !strings.Contains(string(all), "$"+name) {
-			fmt.Fprintf(os.Stderr, "braid: warning: no query in %s uses $%s; is one of its files missing?\n", dir, name)
+			return usageError("no query in %s uses $%s; put back the file that is missing, or leave out that --param", dir, name)
 		}
 	}
+	return nil
 }
 
 func isJobFile(name string) bool {
@@ -101,6 +103,7 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 	if err != nil {
 		return nil, err
 	}
+	unused := refuseUnusedParams(dir, files, flags.params)
 	for _, file := range files {
 		if below, _ := filepath.Glob(filepath.Join(dir, file.Name(), "*.sql")); len(below) > 0 && !strings.HasPrefix(file.Name(), ".") {
 			fmt.Fprintf(os.Stderr, "braid: warning: folders within %s are not searched, so %s is not submitted\n", dir, below[0])
@@ -109,7 +112,7 @@ func readNight(dir string, flags *jobFlags) (entries []*entry, err error) {
 			continue
 		}
 		req, err := flags.read(filepath.Join(dir, file.Name()))
-		if err != nil { // which costs only this job, and those that read it
+		if err = cmp.Or(err, unused); err != nil { // a file's own error costs only its job, and those that read it
 			name, _ := jobNameOf(file.Name())
 			req = flags.refused(name, err)
 		}

@@ -16,10 +16,11 @@ import (
 type file struct {
 	origin.File
 	Partition string
+	markers   uint8
 }
 
 func (f file) source() ledger.Source {
-	return ledger.Source{ID: sourceID(f.Name, f.Version), Partition: f.Partition}
+	return ledger.Source{ID: sourceID(f.Name, f.Version), Partition: f.Partition, Fingerprint: ledger.Fingerprint{Markers: f.markers}}
 }
 
 func sourceID(name, version string) piece.ID { return piece.Name(name, version) }
@@ -72,6 +73,7 @@ func (l *lister) refuseDoubles(listed []file, records []record) error {
 func (l *lister) withContents(listed []file, records []record) (all []ledger.Source) {
 	for i, s := range l.Sources {
 		if found, ok := l.contents[s.ID]; ok {
+			found.Markers = s.Fingerprint.Markers
 			l.Sources[i].Fingerprint = found
 		}
 	}
@@ -122,10 +124,13 @@ func (r record) isLost(holders map[piece.Hash][]piece.Node) bool {
 // The ledger drops a load's partitions only whole, so the good files of one that
 // is retired pass to the new load; kept names those, by their old load. A file whose
 // converted splits have no holder is read again, and so are all of a load whose lists have none.
-func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node) (change ledger.Listing, kept map[piece.Owner]map[piece.ID]bool, unread []file) {
+// A partition is also retired to note that it has gained a marker or, if the user says that this is meant, lost one.
+func compare(listed []file, records []record, holders map[piece.Hash][]piece.Node, noteLostMarkers bool) (change ledger.Listing, kept map[piece.Owner]map[piece.ID]bool, unread []file) {
 	present, known := map[piece.ID]bool{}, map[piece.ID]bool{}
+	markers := map[piece.ID]uint8{}
 	for _, f := range listed {
-		present[f.source().ID] = true
+		id := f.source().ID
+		present[id], markers[id] = true, f.markers
 	}
 	change.Retired, kept = map[piece.Owner][]string{}, map[piece.Owner]map[piece.ID]bool{}
 	for _, r := range records {
@@ -147,13 +152,17 @@ func compare(listed []file, records []record, holders map[piece.Hash][]piece.Nod
 			}
 		}
 		for _, s := range r.sources {
-			if known[s.ID] = present[s.ID] && !lost[s.ID]; !known[s.ID] && !retired[s.Partition] {
+			remarked := markers[s.ID] > s.Fingerprint.Markers || noteLostMarkers && markers[s.ID] < s.Fingerprint.Markers
+			if known[s.ID] = present[s.ID] && !lost[s.ID]; (!known[s.ID] || remarked) && !retired[s.Partition] {
 				retired[s.Partition], change.Retired[id] = true, append(change.Retired[id], s.Partition)
 			}
 		}
 		kept[id] = map[piece.ID]bool{}
 		for _, s := range r.sources {
 			if retired[s.Partition] && known[s.ID] {
+				if noteLostMarkers || markers[s.ID] > s.Fingerprint.Markers {
+					s.Fingerprint.Markers = markers[s.ID]
+				}
 				change.Sources, kept[id][s.ID] = append(change.Sources, s), true
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"path"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -90,8 +91,14 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 	if len(listed) == 0 && len(records) > 0 && q.New == nil {
 		return Answer{}, fmt.Errorf("%s had files and now has none; mount or refill it or, if that is meant, repeat `braid attach` at %s, or `braid detach %s --site %[2]s`", at.Location, l.site, table.Name)
 	}
-	change, kept, unread := compare(listed, records, l.holders)
-	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append {
+	before := at.Unfinished
+	if q.New == nil {
+		listed = noteMarkers(&at, listed, records)
+	} else { // the user says that the files are as they should be
+		at.Unfinished, at.Emptied = nil, nil
+	}
+	change, kept, unread := compare(listed, records, l.holders, q.New != nil)
+	if l.Listing = change; !attached || len(l.Retired)+len(unread) > 0 || q.Append && !at.Append || !slices.Equal(before, at.Unfinished) {
 		if err := l.addKeptSplits(ctx, records, kept); err != nil {
 			return Answer{}, err
 		}
@@ -114,13 +121,20 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 
 func (l *lister) files(ctx context.Context, location string) ([]file, error) {
 	l.tell("listing " + location)
-	found, err := l.Places.List(ctx, location, load.IsHidden)
-	listed := make([]file, len(found))
-	for i, f := range found {
-		if !kernel.Loadable(f.Name) {
+	found, err := l.Places.List(ctx, location, func(name string) bool { return name != marker && load.IsHidden(name) })
+	var listed []file
+	marked := map[string]bool{}
+	for _, f := range found {
+		if folder, name := path.Split(f.Name); name == marker {
+			marked[folder] = true
+		} else if !kernel.Loadable(f.Name) {
 			return nil, refusal{load.Unloadable(f.Name)}
+		} else {
+			listed = append(listed, file{File: f, Partition: partitionOf(location, f.Name)})
 		}
-		listed[i] = file{f, partitionOf(location, f.Name)}
+	}
+	for i := range listed {
+		listed[i].markers = markersAbove(listed[i].Name, marked)
 	}
 	return listed, err
 }

@@ -85,7 +85,7 @@ func (l *lister) listSnapshot(ctx context.Context, q Question, table ledger.Tabl
 			return Answer{}, err
 		}
 	}
-	change, kept, fresh := compare(found.listed, records, l.holders)
+	change, kept, fresh := compare(found.listed, records, l.holders, false)
 	if l.Listing = change; !same || len(l.Retired)+len(fresh) > 0 {
 		if err := l.addKeptSplits(ctx, records, kept); err != nil {
 			return Answer{}, err
@@ -195,7 +195,7 @@ func (f *finder) add(ctx context.Context, from lake.File) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.listed = append(f.listed, file{origin.File{Name: from.Name, Version: split.Hash.String(), Size: from.Size}, from.Partition})
+	f.listed = append(f.listed, file{File: origin.File{Name: from.Name, Version: split.Hash.String(), Size: from.Size}, Partition: from.Partition})
 	if !f.known[id] {
 		f.splits[id] = split
 	}

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"braid/api"
 )
 
 // write puts a file both in site a's store and in site b's folder.
@@ -227,6 +229,7 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.sameFileAtTwoSites(text)
 	w.sealedFilesVanish(text)
 	w.twinsComeTogether(text)
+	w.markerGoes(text)
 }
 
 func (w *world) sealedFilesVanish(text func(from, to int) string) {
@@ -237,6 +240,44 @@ func (w *world) sealedFilesVanish(text func(from, to int) string) {
 	w.Do("a", "seal", "v", "day=2024-03-02")
 	w.s3.Remove(w.t, "sealed/day=2024-03-02/x.csv")
 	w.waits(w.Submit("c", "FROM v WHERE day = '2024-03-02'"), "site a has not loaded day=2024-03-02")
+}
+
+// A writer that has no _temporary folder takes _SUCCESS away first, and puts it back last.
+func (w *world) markerGoes(text func(from, to int) string) {
+	const day, total = "marked/day=2024-03-01/", "SELECT sum(n) AS n FROM m"
+	gives := func(job *api.Job, want string) {
+		if w.Wait(job); w.Do("c", "get", job.Id, "-") != "n\n"+want+"\n" {
+			w.t.Errorf("the sum is not %s", want)
+		}
+	}
+	w.write("marked/day=2024-02-29/a.csv", text(0, 0))
+	w.write(day+"a.csv", text(1, 1))
+	w.Do("a", "attach", "m", "s3://logs/marked")
+	w.write(day+"b.csv", text(10, 10))
+	w.write(day+"_SUCCESS", "")
+	gives(w.Submit("c", total), "11")
+
+	w.s3.Remove(w.t, day+"_SUCCESS")
+	w.s3.Remove(w.t, day+"b.csv")
+	job := w.Submit("c", total+" WHERE day = '2024-03-01'")
+	w.waits(job, "site a has lost the _SUCCESS file of day=2024-03-01")
+	gives(w.Submit("c", total+" WHERE day = '2024-02-29'"), "0")
+	w.s3.Remove(w.t, day+"a.csv")
+	w.waits(job, "site a has not loaded day=2024-03-01")
+	w.write(day+"a.csv", text(1, 1))
+	w.waits(job, "site a has lost the _SUCCESS file")
+	w.write(day+"c.csv", text(200, 200))
+	w.write(day+"_SUCCESS", "")
+	gives(job, "201")
+
+	w.s3.Remove(w.t, day+"_SUCCESS")
+	w.s3.Remove(w.t, day+"c.csv")
+	job = w.Submit("c", total)
+	w.waits(job, "repeat `braid attach` at a")
+	w.Do("a", "attach", "m", "s3://logs/marked")
+	w.write(day+"d.csv", text(3000, 3000))
+	w.Wait(job)
+	gives(w.Submit("c", total), "3001")
 }
 
 func (w *world) twinsComeTogether(text func(from, to int) string) {

@@ -30,8 +30,9 @@ const (
 	unsealed  lack = "has not sealed"
 	loading   lack = "is still loading"
 	// This is said of any load that failed, was refused or was killed.
-	abandoned lack = "gave up a load of"
-	unlisted  lack = "cannot be asked to list its files"
+	abandoned  lack = "gave up a load of"
+	unfinished lack = "has lost the _SUCCESS file of"
+	unlisted   lack = "cannot be asked to list its files"
 	// Rows that have expired are no site's fault, and will never come.
 	expired lack = "have expired"
 )
@@ -52,6 +53,9 @@ func (d delay) String() string {
 		return fmt.Sprintf("the rows of table %s up to %s have expired, and the job's filter names some of their dates", d.table, d.partitions[0])
 	}
 	what := strings.Join(d.partitions[:min(len(d.partitions), namedAtMost)], ", ")
+	if d.lack == unfinished && what == "" {
+		what = "its files"
+	}
 	if more := len(d.partitions) - namedAtMost; more > 0 {
 		what += fmt.Sprintf(" and %d more partitions", more)
 	}
@@ -94,6 +98,8 @@ func (v Verdict) Remedy(id ledger.JobID) string {
 		atSite = fmt.Sprintf("if site %s has nothing to load, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
 	case unsealed:
 		atSite = fmt.Sprintf("once site %s has loaded all it has, run `braid seal %s %s` there; ", d.site, d.table, shellWords(d.partitions))
+	case unfinished:
+		atSite = fmt.Sprintf("let their writer finish or, if the files are complete as they are, repeat `braid attach` at %s; ", d.site)
 	case abandoned:
 		atSite = fmt.Sprintf("at site %s, repeat that `braid load` until it succeeds or, to do without its files, run `braid forgo %s %s`; ", d.site, d.table, shellWords(d.partitions))
 	}
@@ -209,8 +215,13 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table, 
 	if gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(gone) > 0 {
 		q.ask(plan.PartitionQuestion{Table: table.Name, StandIns: gone}, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
 	}
-	for _, gap := range table.ColumnGaps() {
-		v.Warnings = append(v.Warnings, fmt.Sprintf("table %s: %s", table.Name, gap))
+	v.askAboutColumns(q, table)
+	for _, at := range table.Attachments {
+		if len(at.Unfinished) > 0 {
+			q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: at.Unfinished}, func(passed plan.PartitionAnswer) {
+				v.add(table, unfinished, map[piece.Site][]string{at.Site: passedByAny(passed)})
+			})
+		}
 	}
 	if bySeals {
 		return // a seal comes after its site's loads
@@ -218,6 +229,22 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table, 
 	v.doubt(table, undatedLoads(table))
 	if partitions := beingLoaded(table); len(partitions) > 0 {
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: partitions}, func(passed plan.PartitionAnswer) { v.open = append(v.open, openLoads(table, passed)...) })
+	}
+}
+
+// askAboutColumns warns a job that reads a column in rows which have lost their values of it, or never had any.
+func (v *Verdict) askAboutColumns(q *questionnaire, table ledger.Table) {
+	for _, gap := range table.ColumnGaps() {
+		v.Warnings = append(v.Warnings, fmt.Sprintf("table %s: %s", table.Name, gap))
+	}
+	emptied := table.EmptiedIn()
+	for _, column := range slices.Sorted(maps.Keys(emptied)) {
+		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: emptied[column], Column: column}, func(passed plan.PartitionAnswer) {
+			if len(passedByAny(passed)) > 0 {
+				v.Warnings = append(v.Warnings, fmt.Sprintf("column %s of table %s is NULL in rows that were loaded before it was dropped; "+
+					"`braid tables %[2]s` counts them, and `braid load --replace` reads their files again", column, table.Name))
+			}
+		})
 	}
 }
 
@@ -311,7 +338,7 @@ func (v Verdict) isHopeless() bool {
 	return slices.ContainsFunc(v.delays, func(d delay) bool { return d.lack == expired })
 }
 
-// add keeps one reason for each site and table: a failed load, which no seal would get past, or else the first.
+// add keeps one reason for each site and table: one that no seal would get past, or else the first.
 // Nobody is late with what has expired.
 func (v *Verdict) add(table ledger.Table, lack lack, bySite map[piece.Site][]string) {
 	for _, site := range slices.Sorted(maps.Keys(bySite)) {
@@ -320,7 +347,7 @@ func (v *Verdict) add(table ledger.Table, lack lack, bySite map[piece.Site][]str
 		case len(d.partitions) == 0:
 		case i < 0:
 			v.delays = append(v.delays, d)
-		case lack == abandoned && v.delays[i].lack != abandoned:
+		case (lack == abandoned || lack == unfinished) && v.delays[i].lack != abandoned:
 			v.delays[i] = d
 		}
 	}

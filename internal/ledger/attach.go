@@ -31,6 +31,11 @@ type Attachment struct {
 	Snapshot *Snapshot `cbor:",omitempty"`
 	// TrustNewest says that an Iceberg table's newest metadata file may be taken for its present state.
 	TrustNewest bool `cbor:",omitempty"`
+	// Unfinished are the partitions that had a _SUCCESS file, and at the last listing had files but not that. Jobs that may
+	// read them wait. The one without a name stands for all.
+	Unfinished []string `cbor:",omitempty"`
+	// Emptied are the newest few that had one, and have no files now. They hold no job, but are unfinished if files come without it.
+	Emptied []string `cbor:",omitempty"`
 	// Since is the table's first version with it, and marks its loads.
 	Since int64
 	// Listings counts those that were recorded. Each was begun after the one before it had been.

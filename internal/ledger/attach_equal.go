@@ -4,6 +4,7 @@ package ledger
 // load is: its new files are compared with those that the table has, and with each other only for being equal.
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -83,13 +84,17 @@ func (t Table) describeFile(f *loadedFile) string {
 }
 
 // apartFromAttached deals, as the intent says, with those of a load's files whose rows the table may have in an attached file.
-func (l *Ledger) apartFromAttached(ctx context.Context, t Table, site piece.Site, intent Intent, begun *Loading) error {
+func (l *Ledger) apartFromAttached(ctx context.Context, t Table, c *comparison, begun *Loading) error {
+	site, intent := c.site, c.Intent
 	loads := slices.DeleteFunc(slices.Clone(t.Loads), func(l Load) bool { return !l.isAttached() })
 	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: begun.Sources})
 	if err != nil {
 		return err
 	}
 	attached := newLikeness(site, files)
+	for content, f := range attached.byContent { // so that a refusal is not taken to leave those rows out
+		c.byContent[content] = cmp.Or(c.byContent[content], f)
+	}
 	var kept []Source
 	for _, s := range begun.Sources {
 		switch f, how := attached.find(s, false, true); {

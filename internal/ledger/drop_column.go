@@ -82,6 +82,19 @@ func (t Table) EmptiedRows(site piece.Site) map[string]int64 {
 	return rows
 }
 
+// EmptiedIn lists, by column, the partitions that have such rows.
+func (t Table) EmptiedIn() map[string][]string {
+	partitions := map[string][]string{}
+	for _, load := range t.Loads {
+		for i := 0; i < len(t.Columns) && len(load.hidden) > 0; i++ {
+			if name := t.Columns[i].Name; slices.Contains(load.hidden, strings.ToLower(name)) {
+				partitions[name] = append(partitions[name], partitionNames(load.Only(func(p Partition) bool { return p.Rows > 0 }).Partitions)...)
+			}
+		}
+	}
+	return partitions
+}
+
 // hideDropped gives a load as a version of the table reads it.
 func (h head) hideDropped(load Load, version int64) Load {
 	for _, d := range h.DroppedColumns {

@@ -39,6 +39,8 @@ type Loading struct {
 	Unmatched int
 	// ReadsAnew says that they are all of the table's rows, or were read with other options.
 	ReadsAnew bool
+	// Lookalikes are for the loader to check.
+	Lookalikes []Lookalike
 	// Notes are sentences for the user.
 	Notes []string
 }
@@ -88,8 +90,9 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	} else if err == nil && !begun.Heals {
 		begun.Columns, begun.PartitionedBy = now.Columns, PartitionedBy(now.Loads)
 		if begun.Sources, begun.Appended, err = c.fresh(); err == nil {
-			err = l.apartFromAttached(ctx, now, site, offer.Intent, &begun)
-		} else {
+			err = l.apartFromAttached(ctx, now, c, &begun)
+		}
+		if errors.Is(err, ErrInvalid) {
 			l.noteRefusal(ctx, table, c)
 		}
 	}
@@ -104,20 +107,28 @@ func (l *Ledger) BeginLoad(ctx context.Context, table string, loader piece.Node,
 	if !begun.Heals && len(begun.Sources) < len(offer.Sources) {
 		load.Pending.Relied = now.earlierRows(load, h.Version)
 	}
-	if err := now.checkPaths(site, begun.Sources); err != nil && !begun.Heals {
-		return Loading{}, err
-	}
-	if err := now.checkNames(load, len(c.Replace) > 0); err != nil && !c.Append && !begun.Heals {
-		l.noteRefusal(ctx, table, c)
-		return Loading{}, err
-	}
-	if len(c.Replace) > 0 {
-		if err := now.foreseeReplacement(&begun, load, c); err != nil {
+	if !begun.Heals {
+		if err := now.checkPaths(site, begun.Sources); err != nil {
+			return Loading{}, err
+		}
+		if err := now.foresee(&begun, load, c); err != nil {
+			l.noteRefusal(ctx, table, c)
 			return Loading{}, err
 		}
 	}
 	begun.SourcesHash, err = l.beginWith(ctx, table, load, begun.Sources)
 	return begun, err
+}
+
+// foresee checks where a load's new files would go, and what they would replace, before they are converted.
+func (t Table) foresee(begun *Loading, load Load, c *comparison) (err error) {
+	if err := t.checkNames(load, len(c.Replace) > 0); err != nil && !c.Append {
+		return err
+	}
+	if begun.Lookalikes, err = c.lookalikes(begun.Sources); err != nil || len(c.Replace) == 0 {
+		return err
+	}
+	return t.foreseeReplacement(begun, load, c)
 }
 
 // changedOptions has a sentence if a load is read otherwise than its site's last. That may be meant, or be a forgotten --null.
@@ -352,6 +363,7 @@ func (l *Ledger) stageLoad(ctx context.Context, open Load, sources []Source, lis
 		ID: open.ID, Site: open.Site, Partitions: partitionsOf(sources, listed.Splits), Stats: listed.summary.Stats, Values: listed.summary.Values,
 		Splits: listed.pointer, Sources: draft.SourceList, Marks: marksOf(sources), Command: Command{Names: lowest(namesOf(sources))},
 	}
+	load.RowMarks = rowMarksOf(sources, load.Marks)
 	if draft.SourceList != open.Sources {
 		blobs = draft.writes()
 	}
@@ -408,7 +420,7 @@ func (t *txn) commitLoad(begun Loading, load Load, columns []piece.Column, rival
 	if load.Supersedes, err = t.superseded(h, load, begun.Sources); err != nil {
 		return load, err
 	}
-	load.Since, load.Pending = h.Version+1, nil
+	load.Since, load.Pending, load.Replacing = h.Version+1, nil, len(p.Replace) > 0
 	t.delete(rivalPrefix + string(load.ID))
 	if open.onlyAdds() && len(h.Shapes) == shapes {
 		load.Since = sinceItsWrite

@@ -58,8 +58,10 @@ type Intent struct {
 	Append bool `cbor:",omitempty"`
 	// SkipLoaded says that files whose bytes the table has are those very files.
 	SkipLoaded bool `cbor:",omitempty"`
-	// Replace lists partitions whose rows at this site give way to the files', with the partitions below them.
+	// Replace lists, in order, partitions whose rows at this site give way to the files', with the partitions below them.
 	Replace []string `cbor:",omitempty"`
+	// DropUnmatched says that replaced files may go although only others beside them have a new version.
+	DropUnmatched bool `cbor:",omitempty"`
 	// Administrator allows it to replace sealed partitions.
 	Administrator bool `cbor:",omitempty"`
 }
@@ -105,7 +107,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		}
 	}
 	replaced, budget := scopeOf(offer.Replace), searchedFiles+len(offer.Sources)
-	names := lowest(namesOf(offer.Sources))
+	names, alike := lowest(namesOf(offer.Sources)), sharingRows(loads, offer.Sources)
 	var chosen []Load
 	essential := map[piece.Owner]bool{}
 	for _, load := range slices.Backward(loads) {
@@ -114,7 +116,7 @@ func (l *Ledger) relatedFiles(ctx context.Context, loads []Load, site piece.Site
 		samePath := slices.ContainsFunc(load.Marks, func(mark uint32) bool { return paths[mark] })
 		related := here && (beside || samePath) || slices.ContainsFunc(load.Marks, func(mark uint32) bool { return contents[mark] })
 		sameName := slices.ContainsFunc(load.Names, func(name uint32) bool { return slices.Contains(names, name) })
-		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sameName || len(replaced) > 0)
+		mayBe := len(load.Marks) == mostMarks || beside && (samePath || sameName || len(replaced) > 0) || alike[load.ID] && (beside || here)
 		if cost := max(load.Sum().Files, filesPerRead); !related && mayBe && cost <= budget {
 			related, budget = true, budget-cost
 		}
@@ -420,13 +422,12 @@ func (c *comparison) changed(s *Source, f *loadedFile, how string) string {
 }
 
 // versionElsewhere finds an earlier version of a file at another site. Sites may well have rows in
-// common, so it takes a second sign: the same path, a replacement that finds nothing to replace here, or very
-// nearly the same rows in a replacement or under the same name.
+// common, so it takes a second sign: the same path, a replacement that finds nothing to replace here, or many
+// rows of which very nearly all are the same.
 func (c *comparison) versionElsewhere(s *Source) *loadedFile {
 	for _, clue := range cluesOf(*s) {
 		for _, f := range c.elsewhere[clue] {
-			sign := s.sharesPath(f.Source) || len(c.Replace) > 0 && len(c.replacing) == 0 ||
-				(len(c.Replace) > 0 || s.Fingerprint.Name == f.Fingerprint.Name) && s.Fingerprint.hasNearlyAllRowsOf(f.Fingerprint)
+			sign := s.sharesPath(f.Source) || len(c.Replace) > 0 && len(c.replacing) == 0 || s.Fingerprint.hasNearlyAllRowsOf(f.Fingerprint)
 			if sign && s.Fingerprint.SharesRows(f.Fingerprint) {
 				return f
 			}

@@ -107,6 +107,7 @@ func compareReplacing(offer Offer, site piece.Site, loaded []*loadedFile) *compa
 //
 // That they go is what replacing a partition means. But in a table without partitions the user has named
 // none, and may think of the last night's load alone. So it is refused there to correct one load and wipe out another.
+// And anywhere, a user who corrects some files of a partition may take the flag to replace only those.
 func (c *comparison) unmatched() (files int, err error) {
 	var old Offer
 	var offered []*loadedFile
@@ -118,12 +119,13 @@ func (c *comparison) unmatched() (files int, err error) {
 	}
 	reverse, matched := compare(old, c.site, offered), map[piece.Owner]bool{}
 	var wiped []*loadedFile
+	corrected := map[string]bool{} // the named partitions in which some file has a new version
 	for i, f := range c.replacing {
 		s := &reverse.Sources[i]
 		switch version, _ := reverse.earlierVersion(s); {
 		case s.Fingerprint.Empty:
 		case cmp.Or(version, reverse.same[s], reverse.byPlace[placeOf(*s)]) != nil:
-			matched[f.load.ID] = true
+			matched[f.load.ID], corrected[c.namedFor(f.Partition)] = true, true
 		default:
 			files, wiped = files+1, append(wiped, f)
 		}
@@ -134,7 +136,34 @@ func (c *comparison) unmatched() (files int, err error) {
 			"  To replace them all: give the files of every load, and first drop those loads that are to go, as with `braid drop --table %[2]s --load %[4]s`",
 			ErrInvalid, c.table, wiped[i].describe(), wiped[i].load.ID)
 	}
+	if i := slices.IndexFunc(wiped, func(f *loadedFile) bool { return corrected[c.namedFor(f.Partition)] }); i >= 0 && !c.DropUnmatched && !c.isRewrite() {
+		return 0, fmt.Errorf("%w: --replace swaps all of this site's rows in %s. Some of its files have a new version here, but nothing here stands for %s.\n"+
+			"  To correct only some files: give all the files of the partition, the unchanged ones too.\n"+
+			"  If the other files' rows are to go: add --drop-unmatched", ErrInvalid, partitionWords(c.namedFor(wiped[i].Partition)), wiped[i].describe())
+	}
 	return files, nil
+}
+
+// namedFor gives the widest of the partitions that a replacement names which covers one.
+func (c *comparison) namedFor(partition string) string {
+	for _, name := range slices.Concat(lineage(partition)[1:], []string{partition}) {
+		if _, named := slices.BinarySearch(c.Replace, name); named {
+			return name
+		}
+	}
+	return partition
+}
+
+// isRewrite reports whether the offer is what a job such as Spark's leaves when it is run again: files of
+// new names, in the old ones' folder or no fewer than they. Some of those resemble old files only by chance.
+func (c *comparison) isRewrite() bool {
+	names, folders := map[clue]bool{}, map[uint64]bool{}
+	for _, s := range c.Sources {
+		names[clue{s.Partition, s.Fingerprint.Name}], folders[s.Fingerprint.Folder] = true, true
+	}
+	return !folders[0] && !slices.ContainsFunc(c.replacing, func(f *loadedFile) bool {
+		return names[clue{f.Partition, f.Fingerprint.Name}] || !folders[f.Fingerprint.Folder] && len(c.Sources) < len(c.replacing)
+	})
 }
 
 // foreseeReplacement checks a replacement before its files are converted, and says what it will do.

@@ -39,6 +39,8 @@ type Fingerprint struct {
 	Outline uint64 `cbor:"9,keyasint,omitempty"`
 	// Folder is a hash of its folder's real path, if that is one which writers overwrite whole.
 	Folder uint64 `cbor:"8,keyasint,omitempty"`
+	// Markers counts the _SUCCESS files in the folders above an attached file.
+	Markers uint8 `cbor:"10,keyasint,omitempty"`
 	// Narrower has hashes of the first row without one column, or without its last ones. Only an offer has them.
 	Narrower []uint64 `cbor:"-"`
 	// Tombstone marks the note of a file that the load replaced. It is none of the load's own.

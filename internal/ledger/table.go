@@ -87,6 +87,10 @@ type Load struct {
 	Options string `cbor:",omitempty"`
 	// Marks has the lowest few hashes of its files' contents and paths, to find it without reading Sources.
 	Marks []uint32 `cbor:",omitempty"`
+	// RowMarks does the same for their rows, if Marks is not just a sample.
+	RowMarks []uint32 `cbor:",omitempty"`
+	// Replacing says that it was made with --replace, whether or not anything gave way.
+	Replacing bool `cbor:",omitempty"`
 	// Command has only Names once it is committed.
 	Command
 	// First is the table's first version with these rows, if an earlier load had them before they were moved or healed.

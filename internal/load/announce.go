@@ -29,8 +29,8 @@ type notice struct {
 	began   time.Time
 	open    *client.Load // its announcement, if it has one
 	release context.CancelFunc
-	// offered says that the files have been read, so that the site itself knows of any failure.
-	offered bool
+	// known says that the site itself knows of any failure.
+	known bool
 }
 
 // announceIfLarge makes jobs wait until end is called.
@@ -71,7 +71,7 @@ func (n *notice) end(ctx context.Context, failure error) {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
 	defer cancel()
-	if failure != nil && n.open == nil && !n.offered {
+	if failure != nil && n.open == nil && !n.known {
 		_ = n.announce(ctx)
 	}
 	if failure == nil {
@@ -80,7 +80,7 @@ func (n *notice) end(ctx context.Context, failure error) {
 	}
 	switch {
 	case n.open == nil:
-	case failure == nil, n.offered && connect.CodeOf(failure) == connect.CodeInvalidArgument: // the site has noted what it lacks, if anything
+	case failure == nil, n.known && connect.CodeOf(failure) == connect.CodeInvalidArgument: // the site has noted what it lacks, if anything
 		_ = n.open.Abort(ctx)
 	default:
 		_ = n.open.Interrupt(ctx)

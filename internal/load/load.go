@@ -54,6 +54,8 @@ type Spec struct {
 	Append, SkipLoaded bool
 	// Replace swaps the site's rows of the partitions that the paths name for the files' rows.
 	Replace bool
+	// DropUnmatched lets it do so although only some of the old files have a new version.
+	DropUnmatched bool
 	// Receipts, if set, is a folder in which to note what has been stored, so that a rerun can resume.
 	Receipts string
 	// Progress, if set, is called as the load goes on, never twice at once.
@@ -119,8 +121,8 @@ func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) 
 	if err := refuseTwins(sources); err != nil {
 		return Progress{}, err
 	}
-	notice.offered = true
 	done, err := cmd.load(ctx, sources, Progress{Skipped: len(sources), Notes: found.notes()})
+	notice.known = cmd.heard
 	if err == nil {
 		cmd.receipts.settle(ctx, c)
 	}
@@ -137,6 +139,8 @@ type command struct {
 	receipts *receiptBook
 	extent   textfile.Extent
 	roots    []uint32
+	// heard says that the site has begun or refused a load of the files, and so knows of any failure.
+	heard bool
 }
 
 func (c *command) load(ctx context.Context, sources []*source, sofar Progress) (Progress, error) {
@@ -211,7 +215,8 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 	if offer.Present, err = presentBeside(all); err != nil {
 		return err
 	}
-	if l.open, err = l.client.BeginLoad(ctx, offer); connect.CodeOf(err) == connect.CodeInvalidArgument {
+	l.open, err = l.client.BeginLoad(ctx, offer)
+	if l.heard = l.heard || err == nil || connect.CodeOf(err) == connect.CodeInvalidArgument; connect.CodeOf(err) == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)
 	} else if err != nil || l.open == nil {
 		return err
@@ -264,6 +269,9 @@ func (l *loader) malformed(ctx context.Context, sources []*source) error {
 }
 
 func (l *loader) add(ctx context.Context, sources []*source) (err error) {
+	if err := refuseMoved(sources, l.open.Lookalikes); err != nil {
+		return err
+	}
 	if err := l.chooseColumns(ctx, sources); err != nil {
 		return err
 	}

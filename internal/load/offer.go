@@ -12,7 +12,7 @@ import (
 
 // offer asks to load some of the spec's files.
 func (spec Spec) offer(sources []*source) *api.BeginLoadRequest {
-	req := &api.BeginLoadRequest{Table: spec.Table, Options: spec.options(), Append: spec.Append, SkipLoaded: spec.SkipLoaded}
+	req := &api.BeginLoadRequest{Table: spec.Table, Options: spec.options(), Append: spec.Append, SkipLoaded: spec.SkipLoaded, DropUnmatched: spec.DropUnmatched}
 	for _, s := range sources {
 		req.Sources = append(req.Sources, &api.Source{Id: s.id[:], Partition: s.partition, Fingerprint: s.fingerprint, Path: strings.ToValidUTF8(s.path, "?")})
 	}
@@ -65,7 +65,7 @@ func refuseHalfReplacement(sources []*source) error {
 			return err
 		}
 		if i := slices.IndexFunc(all, func(s *source) bool { return !named[s.real] }); i >= 0 {
-			return misfit("--replace swaps whole partitions, and %s is not among these files; name its folder, %s, or move it away if its rows are to go", all[i].path, folder)
+			return misfit("--replace swaps whole partitions, and %s is not among these files; name its folder, %s, or, if its rows are to go, move it away and add --drop-unmatched", all[i].path, folder)
 		}
 	}
 	return nil

@@ -31,6 +31,8 @@ type PartitionQuestion struct {
 	Naming []string
 	// StandIns are tried too, by their statistics. One that passes is listed by its Partition.
 	StandIns []piece.Split
+	// Column, if set, leaves out the scans that do not read it.
+	Column string
 }
 
 // A PartitionAnswer lists, for each scan of the table, the partitions that its filter may pass.
@@ -60,6 +62,9 @@ func (q PartitionQuestion) answer(d *duck, scans []*rel.Node) PartitionAnswer {
 	if len(scans) == 0 { // a program has no filter
 		return PartitionAnswer{slices.Concat(q.Partitions, rel.Each(q.StandIns, partitionOf))}
 	}
+	scans = rel.Keep(scans, func(n *rel.Node) bool {
+		return q.Column == "" || slices.ContainsFunc(n.Out, func(c *rel.Column) bool { return syntax.Fold(c.Label) == syntax.Fold(q.Column) })
+	})
 	return rel.Each(scans, func(n *rel.Node) []string {
 		passed := append(rel.Each(slices.Concat(q.Partitions, named(d, n, q.Naming, q.Partitions)), func(partition string) piece.Split {
 			return withSourceBounds(PartitionAsSplit(partition), n.Table.Columns)

@@ -59,7 +59,9 @@ func (s *Service) BeginLoad(ctx context.Context, req *api.BeginLoadRequest) (*ap
 		Sources: each(begun.Sources, sourceOf), Columns: each(begun.Columns, columnOf), Nodes: int32(nodes), Slots: int32(nodes * s.Pool.Slots()),
 		Heals: begun.Heals, Later: each(begun.Later, sourceOf), Appended: int64(begun.Appended), PartitionedBy: begun.PartitionedBy,
 		ReplacedRows: begun.Replaces.Rows, ReplacedFiles: int64(begun.Replaces.Files), UnmatchedFiles: int64(begun.Unmatched), ReadsAnew: begun.ReadsAnew,
-		Notes: begun.Notes,
+		Notes: begun.Notes, Lookalikes: each(begun.Lookalikes, func(l ledger.Lookalike) *api.Lookalike {
+			return &api.Lookalike{Id: l.Source[:], Partition: l.Of.Partition, Paths: l.Of.Fingerprint.Paths, Refusal: l.Refusal}
+		}),
 	}, nil
 }
 
@@ -101,7 +103,7 @@ func (s *Service) Forgo(ctx context.Context, req *api.ForgoRequest) (*api.Done, 
 const maxOptions = 64 << 10
 
 func parseIntent(req *api.BeginLoadRequest) (ledger.Intent, error) {
-	intent := ledger.Intent{Options: req.Options, Append: req.Append, SkipLoaded: req.SkipLoaded, Replace: req.Replace}
+	intent := ledger.Intent{Options: req.Options, Append: req.Append, SkipLoaded: req.SkipLoaded, Replace: slices.Sorted(slices.Values(req.Replace)), DropUnmatched: req.DropUnmatched}
 	switch {
 	case len(req.Options) > maxOptions:
 		return intent, invalid("a load's options may have at most %d bytes", maxOptions)

@@ -95,6 +95,9 @@ func (f *csvFile) readHeader(line []byte, o Options) error {
 	if len(o.Columns) > 0 {
 		return f.checkCount()
 	}
+	if i := bytes.IndexAny(line, usualDelimiters); i >= 0 && len(f.fields) == 1 && line[0] != f.quote {
+		return f.errorAt(1, "it has %q but no %q, so the file would have one column; correct or leave out --delimiter, or name that one column with --header --columns NAME", line[i], f.delimiter)
+	}
 	for _, field := range f.fields {
 		name := string(trim(field))
 		f.names = append(f.names, name)
@@ -144,7 +147,24 @@ func (f *csvFile) read() (err error) {
 		}
 		return f.errorAt(f.began, "it repeats the header, as when files are joined end to end; remove it, or load them as separate files")
 	}
+	if f.began == 1 {
+		if name := f.ownName(); name != "" {
+			return f.errorAt(1, "it has %q where --columns has that name, and no number or date, so it seems to be a header; add --header or, if it is a row, give that column another name", name)
+		}
+	}
 	return f.checkCount()
+}
+
+// ownName finds a field that is its column's name, in a row of nothing but text. That is a header of which --columns renames the rest.
+func (f *csvFile) ownName() (name string) {
+	for i, field := range f.fields[:min(len(f.fields), len(f.names))] {
+		if kindOf(field)&^(text|blank) != 0 || isNumber(trim(field)) {
+			return ""
+		} else if strings.EqualFold(string(trim(field)), f.names[i]) {
+			name = f.names[i]
+		}
+	}
+	return name
 }
 
 func (f *csvFile) repeatsHeader() bool {

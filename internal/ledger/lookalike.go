@@ -1,0 +1,125 @@
+package ledger
+
+// This file finds a file that was changed and put in another partition. Its rows alone prove nothing, since a
+// daily snapshot has nearly yesterday's rows every night. So a refusal takes a second sign.
+
+import (
+	"fmt"
+	"slices"
+
+	"braid/internal/piece"
+)
+
+// rowMarksOfFile is how many of a file's sampled rows lead to it. A correction seldom changes both.
+const rowMarksOfFile = 2
+
+// rowMarks are the hashes by which a file with nearly the same rows finds this one.
+func (f Fingerprint) rowMarks() (marks []uint32) {
+	for _, row := range f.Sample[:min(len(f.Sample), rowMarksOfFile)] {
+		marks = append(marks, uint32(row))
+	}
+	return marks
+}
+
+// rowMarksOf gives the value of Load.RowMarks. The lists of larger loads are read anyway, while they are recent.
+func rowMarksOf(sources []Source, marks []uint32) (rows []uint32) {
+	for i := 0; i < len(sources) && len(marks) < mostMarks; i++ {
+		rows = append(rows, sources[i].Fingerprint.rowMarks()...)
+	}
+	return slices.Compact(slices.Sorted(slices.Values(rows)))
+}
+
+// sharingRows has the loads whose RowMarks show a row of one of the sources.
+func sharingRows(loads []Load, sources []Source) map[piece.Owner]bool {
+	byRow, found := map[uint32][]piece.Owner{}, map[piece.Owner]bool{}
+	for _, load := range loads {
+		for _, row := range load.RowMarks {
+			byRow[row] = append(byRow[row], load.ID)
+		}
+	}
+	for _, s := range sources {
+		for _, row := range s.Fingerprint.Sample {
+			for _, id := range byRow[uint32(row)] {
+				found[id] = true
+			}
+			delete(byRow, uint32(row))
+		}
+	}
+	return found
+}
+
+// A rowIndex finds files by their rowMarks.
+type rowIndex map[uint32][]*loadedFile
+
+func indexRows(files []*loadedFile, site piece.Site) rowIndex {
+	index := rowIndex{}
+	for _, f := range files {
+		for _, row := range f.Fingerprint.rowMarks() {
+			if f.load.Site == site && f.Partition != "" && len(index[row]) < mostCandidates {
+				index[row] = append(index[row], f)
+			}
+		}
+	}
+	return index
+}
+
+// like lists the files that have most of their rows in common with a source.
+func (index rowIndex) like(s Source) (files []*loadedFile) {
+	for _, row := range s.Fingerprint.Sample {
+		for _, f := range index[uint32(row)] {
+			if s.Fingerprint.SharesRows(f.Fingerprint) {
+				files = append(files, f)
+			}
+		}
+	}
+	return files
+}
+
+// lookalike finds such a file in one other partition. If several have one, the table is of snapshots.
+func (index rowIndex) lookalike(s Source) *loadedFile {
+	files := index.like(s)
+	if len(files) == 0 || s.Partition == "" || slices.ContainsFunc(files, func(f *loadedFile) bool { return f.Partition == s.Partition || f.Partition != files[0].Partition }) {
+		return nil
+	}
+	return files[0]
+}
+
+// A Lookalike is a source that has the name and most of the rows of a file in another partition. It has been moved from there
+// if that file has gone, which only the loader can see.
+type Lookalike struct {
+	Source piece.ID
+	Of     Source
+	// Refusal is for the user, if so.
+	Refusal string
+}
+
+// lookalikes refuses a replacement that seems to be meant for another partition, and lists the sources that may have moved.
+//
+// The sign of the first is that the file is a version of nothing which it replaces. Where it replaces nothing at
+// all, that counts only if the earlier load did not have the flag too, since a script may always give it.
+func (c *comparison) lookalikes(sources []Source) (found []Lookalike, err error) {
+	if c.Append {
+		return nil, nil
+	}
+	staying, going, hasRows := indexRows(c.loaded, c.site), indexRows(c.replacing, c.site), map[string]bool{}
+	for _, f := range c.replacing {
+		hasRows[f.Partition] = hasRows[f.Partition] || !f.Fingerprint.Empty
+	}
+	for _, s := range sources {
+		switch f := staying.lookalike(s); {
+		case f == nil || len(going.like(s)) > 0:
+		case len(c.Replace) > 0 && (hasRows[s.Partition] || !f.load.Replacing):
+			return nil, fmt.Errorf("%w: %s", ErrInvalid, c.misplaced(s, f, "and with nothing that it would replace"))
+		case f.offered == nil && f.Fingerprint.Name == s.Fingerprint.Name:
+			found = append(found, Lookalike{s.ID, f.Source, c.misplaced(s, f, "which has gone from its folder")})
+		}
+	}
+	return found, nil
+}
+
+func (c *comparison) misplaced(s Source, f *loadedFile, sign string) string {
+	return fmt.Sprintf("%s has rows in common with %s, %s.\n"+
+		"  If it corrects that file: put it in a folder %s with the other files of that partition, and load that with --replace.\n"+
+		"  If that file was in the wrong partition: first `braid drop --table %s --load %s --partition %[4]s`, which drops all the files that this load put there; load those again that did belong.\n"+
+		"  If its rows are new, as a daily snapshot's are: add --append.", s.Path, f.describe(), sign, f.Partition, c.table, f.load.ID)
+}
