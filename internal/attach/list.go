@@ -8,6 +8,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -108,6 +109,9 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 			return l.refuseDoubles(listed, records)
 		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
+	}
+	if attached && kernel.ClassOf(err) == kernel.Input && strings.Contains(err.Error(), " --") {
+		err = fmt.Errorf("%w\nTo give a flag, first `braid detach %s --site %s`, and then attach it with that flag too", err, table.Name, l.site)
 	}
 	if err == nil && len(l.notes) > 0 {
 		slog.Info("a listing changed or missed columns", "table", q.Table, "notes", l.notes)

@@ -226,10 +226,26 @@ func TestALaterFileThatRepeatsRowsFailsJobsUntilItIsExplained(t *testing.T) {
 	w.Do("a", "attach", "t", "s3://logs/t", "--append")
 	count("502")
 
-	w.sameFileAtTwoSites(text)
-	w.sealedFilesVanish(text)
-	w.twinsComeTogether(text)
-	w.markerGoes(text)
+	for _, story := range []func(func(from, to int) string){w.sameFileAtTwoSites, w.sealedFilesVanish, w.twinsComeTogether, w.markerGoes, w.copyInAnotherDay} {
+		story(text)
+	}
+}
+
+func (w *world) copyInAnotherDay(text func(from, to int) string) {
+	for day := 1; day <= 3; day++ {
+		w.write(fmt.Sprintf("events/day=2024-03-0%d/x.csv", day), text(1000*day+1, 1000*day+100))
+		w.write(fmt.Sprintf("stock/day=2024-03-0%d/x.csv", day), text(day, day+99))
+	}
+	w.Do("a", "attach", "events", "s3://logs/events")
+	w.Do("a", "attach", "stock", "s3://logs/stock")
+	w.write("events/day=2024-03-04/x.csv", text(3001, 3100))
+	w.write("stock/day=2024-03-04/x.csv", text(3, 102)) // a snapshot of a day on which nothing changed
+	const counts = "SELECT (SELECT count(*) FROM events) AS events, count(*) AS stock FROM stock"
+	w.refused("c", "(?s)events/day=2024-03-04/x.csv has the same bytes as .*day=2024-03-03/x.csv.*move one of them away", "sql", counts)
+	w.s3.Remove(w.t, "events/day=2024-03-03/x.csv")
+	if got := w.Do("c", "sql", counts); got != "events,stock\n300,400\n" {
+		w.t.Errorf("the counts are %q", got)
+	}
 }
 
 func (w *world) sealedFilesVanish(text func(from, to int) string) {
@@ -309,9 +325,11 @@ func (w *world) attachWithOtherFlags() {
 	if got := w.Do("c", "sql", moved); got != "n,kg\n2,0\n" {
 		w.t.Errorf("attached again as before, the answer is %q", got)
 	}
+	w.write("moved/b.csv", "kg\n007\n")
+	w.refused("c", "(?s)--type 'kg=BIGINT'.*first `braid detach moved --site a`", "sql", moved)
 	w.Do("a", "detach", "moved")
-	w.Do("a", "attach", "moved", "s3://logs/moved", "--null", "-1")
-	if got := w.Do("c", "sql", moved); got != "n,kg\n2,1\n" {
+	w.Do("a", "attach", "moved", "s3://logs/moved", "--null", "-1", "--type", "kg=BIGINT")
+	if got := w.Do("c", "sql", moved); got != "n,kg\n3,8\n" {
 		w.t.Errorf("attached anew, the answer is %q", got)
 	}
 }

@@ -121,7 +121,7 @@ func (l *Ledger) apartFromAttached(ctx context.Context, t Table, c *comparison, 
 
 // checkListing refuses a new file of a listing whose rows the table may have already: in one of some loads, or in a file
 // that was listed before. After the first listing a refusal fails jobs, so then only the same partition counts. A list may be
-// the same every day, and its rows still differ by that day.
+// the same every day, and its rows still differ by that day. See copiesAmong for the exception.
 func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listing Listing) error {
 	site := listing.Site
 	files, err := l.relatedFiles(ctx, loads, site, Offer{Sources: listing.New})
@@ -134,9 +134,12 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 		return fmt.Errorf("%w: %s and %s seem to have the same rows.\n  If one is a copy: move it away.\n"+
 			"  If both should count: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, one, other, site)
 	}
-	has := newLikeness(site, files)
+	has, copyOf := newLikeness(site, files), copiesAmong(files[len(files)-len(listing.Old):], site)
 	for _, s := range listing.New {
 		f, how := has.find(s, true, listing.Since == 0)
+		if f == nil {
+			f, how = copyOf(s), sameBytes
+		}
 		if f == nil {
 			continue
 		}
@@ -153,6 +156,24 @@ func (l *Ledger) checkListing(ctx context.Context, t Table, loads []Load, listin
 			"  If all its rows are new: run `braid attach` at %s with --append, which holds for later files too", ErrInvalid, s.Path, how, t.describeFile(f), remedy, site)
 	}
 	return err
+}
+
+// habitFrom is how many partitions a location must have, to show that its files do not usually come again.
+const habitFrom = 3
+
+// copiesAmong gives the search for the one file that a later one of many rows is a copy of, in another partition. Where
+// files come again day after day, that one would resemble its own forerunners, and so it is not found.
+func copiesAmong(old []*loadedFile, site piece.Site) func(Source) *loadedFile {
+	index, partitions := indexRows(old, site), map[string]bool{}
+	for _, f := range old {
+		partitions[f.Partition] = true
+	}
+	return func(s Source) *loadedFile {
+		if f := index.lookalike(s); f != nil && f.content() == s.content() && s.Fingerprint.hasManyRows() && len(partitions) >= habitFrom {
+			return f
+		}
+		return nil
+	}
 }
 
 // EqualFiles finds two files of many rows in one partition that have the same bytes or the same outline.

@@ -42,7 +42,7 @@ func (f fixture) offerLost(sources ...ledger.Source) (ledger.Loading, error) {
 
 var (
 	plainly   = ledger.Intent{}
-	replacing = ledger.Intent{Replace: []string{"day=1"}}
+	replacing = ledger.Intent{Replace: []string{"day=1"}, DropUnmatched: true}
 )
 
 func TestOfTwoLoadsThatRaceWithLikeFilesOnlyOneIsCommitted(t *testing.T) {

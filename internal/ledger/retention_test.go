@@ -24,7 +24,7 @@ func TestExpiryLeavesNothingThatGrows(t *testing.T) {
 			oldest, givenUp = load, abandoned
 			ok(0, f.Retain(f.ctx, "t", 3, false))
 		}
-		ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
+		ok(0, f.SealDespiteFailure(f.ctx, "t", ledger.Seal{Site: "a", Partition: day}))
 		ok(f.Expire(f.ctx, first.AddDate(0, 0, n+1).Add(time.Hour)))
 		ok(f.Tidy(f.ctx))
 		return ok(f.kv.Get(f.ctx, "", clientv3.WithPrefix(), clientv3.WithCountOnly())).Count
