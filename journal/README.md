@@ -103,7 +103,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [The simulator](simulator.md): real deciders over toy rows, checked against the world's own account; seven bugs, and what it predicts
 - [Chaos on real processes](chaos.md): crash points are files; faults stay within the promises, so any failed job is a bug
 - [The independent check](independent-check.md): judge records of clients against the documents, without sight of the code; it found a wrong answer, lost input, a lost output, a lost copy that nobody replaced, a dead voter and a late drop
-- [A second hour of ordinary mistakes](second-tester.md): the rewritten loader held; attached tables, programs, and loads that are under way or have failed did not; a verdict on each case that had only a warning
+- [A second hour of ordinary mistakes](second-tester.md): the rewritten loader held; attached tables, programs, and loads that are under way or have failed did not; a verdict on each case that had only a warning; why a failed load now holds jobs, and what braid cannot tell from a correct use
 - [Changed fault tests](changed-tests.md): reviewed by someone who changed none; those that were weaker are strict again, and one limit is still fitted
 - [Power cuts, and a first set-up](power-cuts.md): hash the disks before the nodes start; ten cuts lost nothing
 - [Finished work survives a restart](restart.md): labels and layouts are written down but never synced, and nothing that is found is trusted

@@ -34,7 +34,7 @@ no site owed it, and so it hid the site that really was late. A date that stands
 
 A job waits for the loads that are open at its first look. They are written into its record, since a load that is given up leaves no trace and the next driver
 would not know of it. Only the same files make up for such a load: where loads never stop, some later load always comes, and proves nothing.
-I did not keep a record of every failed load. A refused file would then hold all later jobs, though the table is unchanged.
+I did not keep a record of every failed load. A refused file would then hold all later jobs, though the table is unchanged. That was [reversed later](second-tester.md#the-second-round): a failed load now holds the jobs that need its date.
 
 ## What the independent tester found
 
@@ -47,7 +47,7 @@ that every site skipped, and a date that comes from a subquery when no site has 
 but a closed depot would then have made every output partial for 90 days, and the mark would soon be ignored.
 
 I first left the half-loaded day alone, since only a seal can show that a day is complete. The tester's answer was that braid often knows better: it saw the
-load fail, the site is dark, a usual region is missing, or an administrator has just dropped that site's rows. Each of those now gives a warning too. None makes a job
+load fail, the site is dark, a usual region is missing, or an administrator has just dropped that site's rows. Each of those now gives a warning too. None then made a job
 wait, because a refused file must leave the table as it was, and a drop may be meant. A site that was late also gets five quiet seconds before the job starts, so that
 a shell loop's first file does not release it. A half-loaded day with none of these signs still looks complete.
 

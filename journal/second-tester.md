@@ -4,7 +4,9 @@
 code 0 by ordinary mistakes with files, loads, names and retries. The rewritten loader held: no resumed, spread, killed or replaced load gave a wrong row.
 The 45 findings lay around it: in attached tables and programs, which nobody had tried; in what a job knows of a load that is under way or has failed;
 and in cases that had been answered by a warning although braid had what it needed to tell. One finding lost data after a remedy had been followed.
-Most were fixed within the hour. **Not all were:** the [last section](#what-is-still-open) lists the rest.
+Most were fixed within the hour, and the [rest](#what-the-tester-left-open) in a [second round](#the-second-round): above all, a failed load now holds the jobs that need its date.
+What remains is [a few cases](#what-braid-cannot-tell) in which a correct use gives braid the very same files and flags, and five messages (15, 23) whose words were not kept.
+The second round's fixes have tests on real processes, but no independent tester has tried them.
 
 ## What was tried
 
@@ -104,9 +106,9 @@ A warning goes to standard error beside exit code 0, and a scheduler reads neith
 | A dropped load returns with the next load of its folder | Right | The drop says so, and it is the way to correct one load |
 | A file lacks a column, or renames one | Right | New and missing columns are announced |
 
-## What is still open
+## What the tester left open
 
-These still give other rows than the user meant, with exit code 0. For most, the authors hold that braid cannot tell the mistake from a daily snapshot or from what an explicit flag says.
+These still gave other rows than the user meant, with exit code 0. For most, the authors then held that braid cannot tell the mistake from a daily snapshot or from what an explicit flag says.
 
 | | What remains | What the user sees | The tester's view |
 |---|---|---|---|
@@ -121,18 +123,56 @@ These still give other rows than the user meant, with exit code 0. For most, the
 | 21 | A folder's job reads an earlier night's output after its upstream file was renamed | Nothing | Refuse a `--param` that no query uses |
 | 18, 24, 25 | A flag is given that does not fit the files | The load says what it did | Acceptable |
 
-## What the authors did after that
+## The second round
 
-Findings 45 and 32 were fixed after the tester had left, and have tests on real processes: a later listing's equal files fail the job, and a filter on a
-second date makes it wait. A folder whose queries leave a `--param` unused now says so (21). The rest stay as they are, and docs/reloading.md lists them as what braid cannot see.
+Findings 45 and 32 were fixed just after the tester had left. The others we first let stand, as documented. But a documented wrong answer is still one, so we went back.
+Each case below is in `cmd/braid/mistakes_test.go` or `internal/attach/strict_test.go`, with its remedies and the answer.
 
-| | Why it stays |
+| | Now | The correct use that still passes |
+|---|---|---|
+| 12 | A job that needs the date waits, and names three remedies: load again, `braid forgo`, or `--allow-partial` | A refused duplicate, a mistyped date, and an old failure that the filter does not name hold no job |
+| 17 | Refused if a `--replace` would take out nothing like the file, which one other partition has; or if that file has left its folder out of turn | A daily snapshot, with no flag, with `--replace` every night, or with yesterday's file deleted |
+| 2 | An attached copy in another partition fails the job, if the location has three partitions and that file resembles no other | A snapshot of a day on which nothing changed |
+| 18 | Refused, until all the files or `--drop-unmatched` are given | A second run of Spark, with all new names |
+| 31 | A job that may read a partition whose `_SUCCESS` has gone waits | Folders that never have a marker; jobs on other dates |
+| 16 | Nearly all of another site's rows are refused under any name | Files of fewer than some 30 distinct rows, or that share only about half |
+| 21 | A folder's jobs are refused, and so recorded as failed, if no query uses a `--param` | |
+| 25 | Refused: a first line of words that has a name of `--columns` in its place, and a header that lacks the `--delimiter` but has a usual one | A quoted header of one column |
+| 38 | A job that reads the column in those rows is warned | One that reads other columns or later partitions is not |
+| 39 | The error says to detach first. It did not before | |
+
+**Why 12 took a command.** We had held that a failed load leaves the table as it was, so that a query must still run. But the job that came a second earlier waited, and then failed after a minute.
+Both now wait like any job with a late site, which removed that timer and a special case for announcements. `seal --despite-failure` was the only way to give files up, and it closes the date. That is no
+remedy for a site that loads every hour, so there is `braid forgo`.
+
+**A mark that holds jobs must be more exact than one that warns.** Reading the old one with that in mind showed five ways to lose it, none of which the tester had met:
+
+- A site had one mark, so a second failure replaced the first, and mending the second released the job.
+- Tomorrow's file of the same name cleared it, as did tomorrow's search of a folder that is emptied every night.
+- It named at most 16 partitions, which is less than one day of 40 depots.
+- It knew its files by a sample of eight names, so loading 40 good files of 41 usually cleared it.
+- A load that the site could neither begin nor refuse, or a refused replacement, left none.
+
+It also had to go more readily in one case. A correction that is refused at the wrong site is made good by loading the same bytes at the right one.
+
+**Finding a like file in another partition** would mean reading every earlier load's list each night. Instead the record of a load of up to 15 files has two row hashes for each, and a list is read only if
+one of them is offered. Larger loads were read already, while recent. For 31, failing the whole listing was simpler. But a store that expires old days takes hours over it, and would have held every job meanwhile.
+
+## What braid cannot tell
+
+| The mistake | The correct use that looks the same, and would be refused |
 |---|---|
-| 12 | A load that fails leaves the table unchanged, and a query of that table must still run. The job warns, and the date cannot be sealed without a flag. An operator who wants more declares `--seal-by` |
-| 17, 2 | A daily snapshot has yesterday's name and nearly yesterday's rows, every night. Refusing that would fail a correct nightly load, to catch a rare mistake that the rows' own dates show |
-| 16 | Sites may well hold nearly the same rows. Without a second sign, braid would be guessing |
-| 31 | An attached table is its files as they are listed. Half of an overwrite cannot be told from a deletion, unless the writer marks it |
-| 38 | It is what `DROP COLUMN` and `ADD COLUMN` give in any database, and the drop says so |
+| The site's oldest remaining folder is renamed to another day, and its file changed | `braid load stock day=$d && rm -r day=$d` on a snapshot's second night |
+| A file is copied to another day and changed, with no flag | Any night of a daily snapshot |
+| A script that always gives `--replace` loads a correction into a day that has no rows yet | The second night of a snapshot that this script loads |
+| A file is moved to another day of a table whose days resemble each other | Any night of that table |
+| Some files of an attached partition are emptied or removed, and it has no `_SUCCESS` or keeps it | A deliberate deletion, such as that of one customer's file |
+| `--columns` gives every column another name than the header has | A file without a header whose first row has only words, such as `unknown,n/a` |
+| The bad file is removed from its folder, and the command repeated | That is how one does without a stray file |
+| The same rows come with their columns in another order (19) | The tester held this to be a fair limit |
+
+Three correct uses are now refused once, and need a flag or a changed command: sites that each load their own, nearly equal list under different names (`--append`);
+a snapshot whose first night was loaded by hand and whose second has `--replace` (`--append`); and a script that passes a `--param` to a folder that needs none.
 
 **Wrong guesses.** We had held that a warning was all that braid could give for a dozen cases, and the tester showed for seven that it knew enough. Our first fix for failed loads tied
 the mark to file names, which both cleared too soon and could be impossible to clear (40 to 44). It now goes by the paths that the command was given.

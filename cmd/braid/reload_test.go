@@ -109,8 +109,8 @@ func TestLoadingALostLoadsFilesAgainHealsIt(t *testing.T) {
 
 	// Only some are gone. The others heal their own partition, and replace theirs.
 	o.Must(os.Remove(o.dir + "/half/day=1/y.csv"))
-	o.says("load half ./half --type zip=VARCHAR", "(?s)^healed 1 lost row.*load what is left of the partition with --replace")
-	o.says("load half ./half/day=1 --replace", "replaced 2 rows")
+	o.says("load half ./half --type zip=VARCHAR", "(?s)^healed 1 lost row.*load what is left of the partition with --replace --drop-unmatched")
+	o.says("load half ./half/day=1 --replace --drop-unmatched", "replaced 2 rows")
 	o.answer("SELECT sum(n), max(zip) FROM half", "25,01067")
 
 	// Nobody knows yet that the files have gone bad. The same path heals them.

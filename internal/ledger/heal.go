@@ -103,7 +103,7 @@ func (c *comparison) heal(lost map[LoadPartition]bool, table Table) (begun Loadi
 		r := repairs[0]
 		return begun, nil, fmt.Errorf("%w: no live node has all the rows that %s loaded into %s, and only %d of those %d files are here, unchanged.\n"+
 			"  To heal it: bring the site's nodes back, or load all of those files together.\n"+
-			"  If the others are gone for good: load what is left of the partition with --replace", ErrInvalid, r.unit.Load, partitionWords(r.unit.Partition), r.offered, r.files)
+			"  If the others are gone for good: load what is left of the partition with --replace --drop-unmatched", ErrInvalid, r.unit.Load, partitionWords(r.unit.Partition), r.offered, r.files)
 	} else if first < 0 {
 		return begun, nil, nil
 	}

@@ -136,12 +136,29 @@ func (c *comparison) unmatched() (files int, err error) {
 			"  To replace them all: give the files of every load, and first drop those loads that are to go, as with `braid drop --table %[2]s --load %[4]s`",
 			ErrInvalid, c.table, wiped[i].describe(), wiped[i].load.ID)
 	}
-	if i := slices.IndexFunc(wiped, func(f *loadedFile) bool { return corrected[c.namedFor(f.Partition)] }); i >= 0 && !c.DropUnmatched && !c.isRewrite() {
-		return 0, fmt.Errorf("%w: --replace swaps all of this site's rows in %s. Some of its files have a new version here, but nothing here stands for %s.\n"+
-			"  To correct only some files: give all the files of the partition, the unchanged ones too.\n"+
-			"  If the other files' rows are to go: add --drop-unmatched", ErrInvalid, partitionWords(c.namedFor(wiped[i].Partition)), wiped[i].describe())
+	return files, c.refuseSomeFiles(wiped, corrected)
+}
+
+// refuseSomeFiles stops a replacement that would wipe out a file in a partition where it corrects another. A job such as Spark's that is run
+// again leaves files of all new names, in the old ones' folder or no fewer than they, and some of those resemble old files only by chance.
+func (c *comparison) refuseSomeFiles(wiped []*loadedFile, corrected map[string]bool) error {
+	names, folders := map[clue]bool{}, map[uint64]bool{}
+	for _, s := range c.Sources {
+		names[clue{s.Partition, s.Fingerprint.Name}], folders[s.Fingerprint.Folder] = true, true
 	}
-	return files, nil
+	keepsName := func(f *loadedFile) bool {
+		return f.Fingerprint.Name != 0 && names[clue{f.Partition, f.Fingerprint.Name}]
+	}
+	rerun := !folders[0] && !slices.ContainsFunc(c.replacing, func(f *loadedFile) bool {
+		return keepsName(f) || !folders[f.Fingerprint.Folder] && len(c.Sources) < len(c.replacing)
+	})
+	i := slices.IndexFunc(wiped, func(f *loadedFile) bool { return corrected[c.namedFor(f.Partition)] && !keepsName(f) })
+	if i < 0 || rerun || c.DropUnmatched {
+		return nil
+	}
+	return fmt.Errorf("%w: --replace swaps all of this site's rows in %s. Some of its files have a new version here, but nothing here stands for %s.\n"+
+		"  To correct only some files: give all the files of the partition, the unchanged ones too.\n"+
+		"  If the other files' rows are to go: add --drop-unmatched", ErrInvalid, partitionWords(c.namedFor(wiped[i].Partition)), wiped[i].describe())
 }
 
 // namedFor gives the widest of the partitions that a replacement names which covers one.
@@ -152,18 +169,6 @@ func (c *comparison) namedFor(partition string) string {
 		}
 	}
 	return partition
-}
-
-// isRewrite reports whether the offer is what a job such as Spark's leaves when it is run again: files of
-// new names, in the old ones' folder or no fewer than they. Some of those resemble old files only by chance.
-func (c *comparison) isRewrite() bool {
-	names, folders := map[clue]bool{}, map[uint64]bool{}
-	for _, s := range c.Sources {
-		names[clue{s.Partition, s.Fingerprint.Name}], folders[s.Fingerprint.Folder] = true, true
-	}
-	return !folders[0] && !slices.ContainsFunc(c.replacing, func(f *loadedFile) bool {
-		return names[clue{f.Partition, f.Fingerprint.Name}] || !folders[f.Fingerprint.Folder] && len(c.Sources) < len(c.replacing)
-	})
 }
 
 // foreseeReplacement checks a replacement before its files are converted, and says what it will do.
