@@ -110,9 +110,6 @@ func (l *lister) listFiles(ctx context.Context, q Question, table ledger.Table, 
 		})
 		l.notes = append(load.Changes(table.Columns, l.Columns), l.notes...)
 	}
-	if attached && kernel.ClassOf(err) == kernel.Input && strings.Contains(err.Error(), " --") {
-		err = fmt.Errorf("%w\nTo give a flag, first `braid detach %s --site %s`, and then attach it with that flag too", err, table.Name, l.site)
-	}
 	if err == nil && len(l.notes) > 0 {
 		slog.Info("a listing changed or missed columns", "table", q.Table, "notes", l.notes)
 	}
@@ -220,6 +217,9 @@ func (l *lister) record(ctx context.Context, table string, unread []file, check 
 	go keep.Hold(renewing, l.Mesh, l.site, l.Load)
 	if err = l.carryOver(ctx); err == nil {
 		err = l.readAll(ctx, table, unread)
+	}
+	if l.Since != 0 && isRefusal(err) && strings.Contains(err.Error(), " --") {
+		err = fmt.Errorf("%w\nTo give a flag, first `braid detach %s --site %s`, and then attach it with that flag too", err, table, l.site)
 	}
 	if err == nil {
 		err = check()
