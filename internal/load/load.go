@@ -216,7 +216,9 @@ func (l *loader) run(ctx context.Context, all []*source) (err error) {
 		return err
 	}
 	l.open, err = l.client.BeginLoad(ctx, offer)
-	if l.heard = l.heard || err == nil || connect.CodeOf(err) == connect.CodeInvalidArgument; connect.CodeOf(err) == connect.CodeInvalidArgument {
+	code := connect.CodeOf(err)
+	l.heard = l.heard || err == nil || code == connect.CodeInvalidArgument || code == connect.CodeFailedPrecondition // a site that is leaving owes no rows
+	if code == connect.CodeInvalidArgument {
 		return errors.Join(l.malformed(ctx, all), err)
 	} else if err != nil || l.open == nil {
 		return err
