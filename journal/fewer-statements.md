@@ -91,6 +91,20 @@ size, and [real parts pack to between 0.3 and 0.9](packed-parts.md) of theirs. W
 
 In `job/rules`, `job/route`, `job/watch` and `job/explain` I found one field that could be derived (`b65e7ea`). The short methods there are the read-only views that make the boundary.
 
+## A third pass: after the market
+
+[One market for all jobs](one-market.md) might have made three mechanisms needless: `chores`, which counts the work that a stage has already sent towards a site's processors;
+`crowded`; and the small first bands. Together they are about 35 statements. All figures are **simulated**, at `8429a87`, and are the time without over the time with.
+
+| Without | `backlog` at scale 2 (seeds) | Rollups, 12 | `backlog` at scale 3 with `--speed 20`, 6 | A rollup at scale 10 with `--speed 20`, 6 |
+|---|---|---|---|---|
+| all three | 1.00 ± 0.01 (14) | 1.00 for `chores` and for the bands, each alone | **1.10 ± 0.02** | **1.03 ± 0.01** |
+| `crowded` and the small first bands | | | **1.06 ± 0.02** | 1.00 ± 0.01 |
+| finer groups on slow links | 1.05 (2) | 1.04 ± 0.01, with 15% less CPU | | |
+
+**Wrong guess:** after the first two columns I was about to delete all three. But those runs are bound by links, and these mechanisms act where processors bind too, as they did in the night of 1 TB. All stay.
+I also read `job`, `place` and most of `lead` once more, and found nothing to delete but features that users have, or gains that have been measured.
+
 ## Not measured
 
 No real run was timed. The predictor has no recording of scattered or regional keys, where a changed bid would matter most; there only the tests of `place` against the exact optimum speak for it.
