@@ -2,6 +2,7 @@ package wan
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"flag"
 	"fmt"
@@ -255,13 +256,20 @@ func BenchmarkLinkBusy(b *testing.B) {
 		name     string
 		spinners int
 		nice     string
-	}{{"idle", 0, ""}, {"busy", cores, "0"}, {"one-core-kept", cores - 1, "0"}, {"nice-5", cores, "5"}, {"nice-10", cores, "10"}} {
+		hashers  int
+	}{
+		{"idle", 0, "", 0}, {"busy", cores, "0", 0}, {"one-core-kept", cores - 1, "0", 0}, {"nice-5", cores, "5", 0}, {"nice-10", cores, "10", 0},
+		{"hashing", cores, "5", cores},
+	} {
 		b.Run(load.name, func(b *testing.B) {
 			eachShape(b, []shape{{1000, 186}, {1500, 186}, {2000, 186}}, func(b *bench) {
 				for range load.spinners {
 					spinner := exec.CommandContext(b.Context(), "nice", "-n", load.nice, "sh", "-c", "while :; do :; done")
 					must(b, spinner.Start())
 					b.Cleanup(func() { _ = spinner.Wait() })
+				}
+				for range load.hashers {
+					go hashInBursts(b.Context())
 				}
 				b.trace()
 				b.circulate()
@@ -276,6 +284,13 @@ func BenchmarkLinkBusy(b *testing.B) {
 				b.ReportMetric((processorTime()-before).Seconds()/(goodput/100*b.mbps*bytesPerMbit*seconds/1e9), "cpu-s/GB")
 			})
 		})
+	}
+}
+
+// hashInBursts keeps Go's own scheduler busy now and then, as a node does when it takes in its tasks' files.
+func hashInBursts(ctx context.Context) {
+	for file := make([]byte, 64<<20); ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+		sha256.Sum256(file)
 	}
 }
 
