@@ -6,7 +6,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"strings"
 	"time"
@@ -81,13 +80,12 @@ func TCP(c net.Conn) *net.TCPConn {
 // A socket is a network connection that ends with the mesh.
 type socket struct {
 	net.Conn
-	reader io.Reader // the connection, unless its arrivals are timed
 	closed context.Context
 	close  context.CancelFunc
 }
 
 func (m *Mesh) newSocket(raw net.Conn) *socket {
-	s := &socket{Conn: raw, reader: raw}
+	s := &socket{Conn: raw}
 	s.closed, s.close = context.WithCancel(m.ctx)
 	context.AfterFunc(s.closed, func() { raw.Close() })
 	if tcp, ok := raw.(*net.TCPConn); ok {
@@ -95,8 +93,6 @@ func (m *Mesh) newSocket(raw net.Conn) *socket {
 	}
 	return s
 }
-
-func (s *socket) Read(b []byte) (int, error) { return s.reader.Read(b) }
 
 func (s *socket) Close() error {
 	defer s.close()

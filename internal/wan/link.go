@@ -54,7 +54,6 @@ type link struct {
 	awaiting stamp // since when a reply is due; 0 if none is
 	applied  int64 // of this session's bytes
 	movedAt  stamp // when that last rose, or there was nothing more to send
-	filler   int64 // bytes that probes have cost
 
 	mu      sync.Mutex
 	shown   LinkStats
@@ -121,7 +120,7 @@ func (l *link) begin(s *session) {
 	l.applied, l.movedAt = 0, l.now()
 	l.pacer.restart(l.now(), s.handshake/2)
 	l.wg.Go(func() {
-		err := s.run(l.now, func(r reply) { l.do(func() { l.hear(s, r) }) }, func() { l.do(func() {}) })
+		err := s.run(func(r reply) { l.do(func() { l.hear(s, r) }) }, func() { l.do(func() {}) })
 		l.do(func() { l.lose(s, err) })
 	})
 }
@@ -265,7 +264,6 @@ func (l *link) pump(now stamp) time.Duration {
 		b := l.queue.next(now, weight)
 		if l.pacer.probing(now) && l.queue.empty() {
 			b.Filler = max(0, weight-b.weight())
-			l.filler += int64(b.Filler)
 		}
 		lane.send(l.session.outbox.add(now, b, lane))
 		l.pacer.spend(now, b.weight())
@@ -293,7 +291,7 @@ func (l *link) show(now stamp) {
 	if stats.Flow > 0 && now-l.logged >= logEvery {
 		l.logged = now
 		slog.Debug("link", "to", l.dialer.to, "rate", int64(stats.Rate), "flow", int64(stats.Flow), "full", stats.Full,
-			"queue", l.pacer.path.queue, "queued", stats.Queued, "delivered", stats.Delivered, "filler", l.filler)
+			"queue", l.pacer.path.queue, "queued", stats.Queued, "delivered", stats.Delivered)
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()

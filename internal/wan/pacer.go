@@ -299,7 +299,7 @@ func (p *pacer) nextPing(interval time.Duration) stamp {
 func (p *pacer) ping(now stamp) ping {
 	p.pingedAt = now
 	p.path.note(now, 0)
-	return ping{Next: p.tick()}
+	return ping{Sent: now, Next: p.tick()}
 }
 
 func (p *pacer) stats(now stamp) LinkStats {

@@ -169,7 +169,6 @@ func nudge(c chan<- struct{}) {
 }
 
 func (f *inflow) readPings(control net.Conn, in *bufio.Reader) error {
-	arrived := mesh.TimeArrivals(control)
 	for {
 		var p ping
 		_ = control.SetReadDeadline(time.Now().Add(senderSilence))
@@ -178,7 +177,7 @@ func (f *inflow) readPings(control net.Conn, in *bufio.Reader) error {
 		}
 		f.mu.Lock()
 		f.interval = p.Next
-		f.note(p.Sent, arrived(), true)
+		f.note(p.Sent, true)
 		f.mu.Unlock()
 	}
 }
@@ -198,15 +197,15 @@ func (f *inflow) take(b *batch) error {
 	}
 	f.tally.Received += int64(b.weight())
 	f.tally.Waiting += int64(b.weight())
-	f.note(b.Sent, time.Now(), false)
+	f.note(b.Sent, false)
 	nudge(f.inOrder)
 	return nil
 }
 
 // note counts an arrival, and reports if it was a ping or a ping is overdue.
-func (f *inflow) note(sent stamp, arrived time.Time, isPing bool) {
+func (f *inflow) note(sent stamp, isPing bool) {
 	now := time.Since(f.start)
-	f.tally.Delay = min(f.tally.Delay, arrived.Sub(f.start)-sent)
+	f.tally.Delay = min(f.tally.Delay, now-sent)
 	if isPing || now >= f.reportBy {
 		f.tally.At, f.tally.Echo, f.tally.Pinged = now, sent, isPing
 		f.unsaid.Report = new(f.tally)

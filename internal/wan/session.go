@@ -57,10 +57,10 @@ func newSession(ctx context.Context, d dialer, gateway piece.Node, control, firs
 func (s *session) close() { s.fail(nil) }
 
 // run works the connections until the session ends, and says why it did.
-func (s *session) run(now func() stamp, heard func(reply), laneFree func()) error {
+func (s *session) run(heard func(reply), laneFree func()) error {
 	var wg sync.WaitGroup
 	defer wg.Wait()
-	wg.Go(func() { s.fail(s.writePings(now)) })
+	wg.Go(func() { s.fail(s.writePings()) })
 	wg.Go(func() { s.fail(s.readReplies(heard)) })
 	for {
 		select {
@@ -72,14 +72,12 @@ func (s *session) run(now func() stamp, heard func(reply), laneFree func()) erro
 	}
 }
 
-// writePings dates each ping as it leaves, so that its wait for a processor does not pass for a queue on the link.
-func (s *session) writePings(now func() stamp) error {
+func (s *session) writePings() error {
 	tuneControl(s.control)
 	_, err := s.control.Write(frame(hello{Session: s.id, Control: true}, nil))
 	for err == nil {
 		select {
 		case p := <-s.pings:
-			p.Sent = now()
 			_, err = s.control.Write(frame(p, nil))
 		case <-s.ctx.Done():
 			return nil
