@@ -27,7 +27,9 @@ func (r *Router) groupsFor(st *stage, samples []sample.Share) int {
 		return usual // whatever the links, so that a small table is the same files for every job
 	}
 	pace := float64(groupsPerSecond)
-	if !st.alone() {
+	if r.willAsk(st, samples, seconds) {
+		pace = 0 // each hop takes three files and four tasks, whose fixed costs outweigh the shorter waits
+	} else if !st.alone() {
 		pace = min(pace, float64(r.slots())/slotsPerGroup)
 	}
 	groups := max(usual, min(int(pace*seconds), timesUsual*usual, int(total/sample.Smallest), finest))

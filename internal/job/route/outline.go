@@ -1,30 +1,40 @@
 package route
 
-import "slices"
+import (
+	"slices"
+
+	"braid/internal/sample"
+)
 
 // This file chooses the groups whose pieces go by outlines (lead/outlines.go). That spares the links the minimums
 // and maximums that lose, and costs each hop two more crossings and four tasks.
 
-// outlineSaving is the share of the pieces' bytes that outlines are expected to save, or 0 if that is too little to try for.
-func (r *Router) outlineSaving(st *stage) float64 {
-	spec := st.Spec()
-	if len(spec.Extremes) == 0 || r.config.Unasked || st.HasFewGroups() {
-		return 0
+// worthAsking reports whether outlines would spare an exchange of so many seconds enough of its bytes, and more
+// time than they add to a group's way.
+func (r *Router) worthAsking(st *stage, sizes *sizes, seconds float64) bool {
+	if len(st.Spec().Extremes) == 0 || r.config.Unasked {
+		return false
 	}
 	// Of the sites that have a key, one wins.
-	losing, saving := 1-st.sizes.shrink(st.Whole()), 0.0
-	for _, x := range spec.Extremes {
+	losing, saving := 1-sizes.shrink(st.Whole()), 0.0
+	for _, x := range st.Spec().Extremes {
 		saving += x.Share * (losing - outlineBytes/x.Bytes)
 	}
-	if saving < leastSaving {
-		return 0
-	}
-	return saving
+	return saving >= leastSaving && saving*seconds > outlineDelay.Seconds()
 }
 
-// outlinesPay reports whether the rest of the stage would gain more time than outlines add to a group's way.
+// willAsk is worthAsking for a stage that is not cut yet.
+func (r *Router) willAsk(st *stage, samples []sample.Share, seconds float64) bool {
+	if len(st.Spec().Extremes) == 0 { // as for most, so the overlaps are not worked out twice
+		return false
+	}
+	sizes := newSizes(sample.Overlaps(st.Spec(), samples), st.Spec())
+	return r.worthAsking(st, &sizes, seconds)
+}
+
+// outlinesPay is worthAsking for the rest of a stage.
 func (r *Router) outlinesPay(st *stage) bool {
-	return r.outlineSaving(st)*st.matching.left.Seconds() > outlineDelay.Seconds()
+	return !st.HasFewGroups() && r.worthAsking(st, &st.sizes, st.matching.left.Seconds())
 }
 
 // outlines reports whether a group that is being committed to these hops should go by outlines.
