@@ -3,6 +3,7 @@ package route
 import (
 	"slices"
 
+	"braid/internal/job/rules"
 	"braid/internal/sample"
 )
 
@@ -32,9 +33,12 @@ func (r *Router) willAsk(st *stage, samples []sample.Share, seconds float64) boo
 	return r.worthAsking(st, &sizes, seconds)
 }
 
-// outlinesPay is worthAsking for the rest of a stage.
+// outlinesPay is worthAsking for the rest of a stage. Outlines trade processor time for bytes, so they
+// wait while it is some site's slots, and not the links, that hold the stage back.
 func (r *Router) outlinesPay(st *stage) bool {
-	return !st.HasFewGroups() && r.worthAsking(st, &st.sizes, st.matching.left.Seconds())
+	left := st.matching.left
+	busy := func(sh rules.Share) bool { return r.bulletin(sh.Site).Queue > left/idleShare }
+	return !st.HasFewGroups() && r.worthAsking(st, &st.sizes, left.Seconds()) && !slices.ContainsFunc(st.Shares(), busy)
 }
 
 // outlines reports whether a group that is being committed to these hops should go by outlines.

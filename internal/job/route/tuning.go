@@ -100,12 +100,14 @@ const (
 const (
 	// outlineBytes is what an outline and a verdict take for each value, with the losers that are too close to call.
 	outlineBytes = 0.7
-	// leastSaving is the share of a stage's bytes that is worth about twice its processor time.
+	// leastSaving is the share of a stage's bytes that is worth the extra tasks.
 	leastSaving = 0.1
 	// outlineAbove is the least bytes of a group's pieces that dwarf the headers of three files a hop.
 	outlineAbove = 128 << 10
 	// outlineDelay is about what outlines add to a group's way. The rest of the stage must gain more.
 	outlineDelay = time.Second
+	// A site's slots are to spare if the work that waits for them is under an idleShare-th of the stage's time left. Source: by hand.
+	idleShare = 4
 	// outlineHorizon stands for horizon. A group goes up its route twice and down it once, and has fewer bytes than the gate counts.
 	outlineHorizon = longestHorizon
 )
