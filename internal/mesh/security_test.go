@@ -37,11 +37,11 @@ func TestOnlyTheClustersNodesReachAService(t *testing.T) {
 	c := meshtest.Start(t, "a/0")
 	serveBytes(c.Mesh("a/0"))
 	addr := c.Member("a/0").Addr
-	if _, said, err := knock(addr, check(c.Authority.Issue("a/1")), "braid/4/test.bytes"); said != "a/1" {
+	if _, said, err := knock(addr, check(c.Authority.Issue("a/1")), "braid/"+mesh.WireVersion+"/test.bytes"); said != "a/1" {
 		t.Fatalf("a member got %q, %v", said, err)
 	}
 	for who, identity := range map[string]*pki.Identity{"nobody": nil, "another cluster": check(check(pki.NewAuthority()).Issue("a/1"))} {
-		if _, said, err := knock(addr, identity, "braid/4/test.bytes"); err == nil || said != "" {
+		if _, said, err := knock(addr, identity, "braid/"+mesh.WireVersion+"/test.bytes"); err == nil || said != "" {
 			t.Errorf("%s got %q, %v", who, said, err)
 		}
 	}
@@ -99,7 +99,7 @@ func TestARemovedNodeIsLockedOutEverywhereAndForGood(t *testing.T) {
 		c.Stop(node)
 	}
 	serveBytes(c.Restart("a/0"))
-	if _, said, err := knock(c.Member("a/0").Addr, stolen, "braid/4/test.bytes"); err == nil {
+	if _, said, err := knock(c.Member("a/0").Addr, stolen, "braid/"+mesh.WireVersion+"/test.bytes"); err == nil {
 		t.Fatalf("after a restart it got %q", said)
 	}
 }
@@ -109,7 +109,7 @@ func TestARemovedSiteIsForgotten(t *testing.T) {
 	c := meshtest.Start(t, "a/0", "b/0", "c/0")
 	c.Mesh("a/0").Enact(mesh.Decree{Name: "c", Standing: mesh.Removed})
 	meshtest.Eventually(t, "b has heard", func() bool { return slices.Equal(c.Mesh("b/0").Sites(), []piece.Site{"a", "b"}) })
-	if _, said, err := knock(c.Member("b/0").Addr, c.Mesh("c/0").Identity(), "braid/4/mesh.link"); err == nil {
+	if _, said, err := knock(c.Member("b/0").Addr, c.Mesh("c/0").Identity(), "braid/"+mesh.WireVersion+"/mesh.link"); err == nil {
 		t.Fatalf("c got %q", said)
 	}
 }

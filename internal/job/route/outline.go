@@ -49,11 +49,11 @@ func (r *Router) outlines(st *stage, g *group, hops []hop) bool {
 
 // markOutlines says of the hops that a route has yet to make whether they go by outlines. All do or none, since
 // each waits for the others. None does once a site has failed at it, or a verdict has no way back.
-func (r *Router) markOutlines(g *group, hops []hop) {
+func (n *network) markOutlines(g *group, hops []hop) {
 	for _, h := range hops {
 		_, senderFailed := g.Packed(h.From)
 		_, receiverFailed := g.Packed(h.To)
-		g.route.outlines = g.route.outlines && !senderFailed && !receiverFailed && r.network().links[h.To][h.From].Rate > 0
+		g.route.outlines = g.route.outlines && !senderFailed && !receiverFailed && n.links[h.To][h.From].Rate > 0
 	}
 	for i := range hops {
 		hops[i].Ask = g.route.outlines
