@@ -12,6 +12,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [Shared uplinks](shared-uplinks.md) (deleted since): an uplink shows when links trade rate at a constant sum; knowing it gains the benchmark nothing
 - [Flapping](flapping.md): a link's history, not a switching cost, tells a flap from a fall
 - [Drift](drift.md): work leaves a fallen link in 2 to 4 s; what is lost is the idle start, multiplied; what real link speeds found
+- [Single exchanges that braid was not tuned on](untuned-exchanges.md): three of six are within 1.2 times their ideal; quantiles were shuffled once each, and first probes swamped an uplink
 - [Sampling](sample-after-map.md): sample all map output, with one lot for each key
 - [Ten mechanisms that served one-minute runs](ten-mechanisms.md): real runs were no slower without them, so eight are deleted
 - [An early start and a short tail](early-start.md) (mostly deleted since): cut groups from the first wave, name runs later, and send heads only on links that would be idle; the worst idle time was in the middle
