@@ -93,7 +93,7 @@ A fresh run may still report about one query in 7,000 that the oracle cannot dec
 |---|---|---|---|
 | 9068, 9216 | braid's, by way of DuckDB | DuckDB drops a bare LIMIT when its statistics say, wrongly, that the input is no longer. A reducer's few rows bring that about | `OFFSET 0` after each, in split steps (`861f3d3`) and the others (`ef6cca0`) |
 | 9000, 9021 | braid's | -0.0 became 0.0 inside a list from a scalar subquery | `e9aa25a` |
-| 9172 | braid's, by way of DuckDB | The same through a filter on `row_number` | That optimizer is off where floats pass, which makes the operator about five times slower (`eea2d17`). A step that is not split does as DuckDB does |
+| 9172 | braid's, by way of DuckDB | The same through a filter on `row_number` | That optimizer is off where floats pass, which makes the operator about five times slower (`eea2d17`). Since seed 9773, also in a step that is not split |
 | 9016 | braid's | `alias()` showed the name that the planner gives to an unnamed column | Refused, with a remedy (`37ce96b`) |
 | 9028, 9043 | the oracle's | It could not vary an order that nothing promises | `dd58d44` |
 | 9010, 9099 | the oracle's | A cast that fails in DuckDB too, once rows reach it | `e8fd4c4`, `eea2d17` |
@@ -101,6 +101,9 @@ A fresh run may still report about one query in 7,000 that the oracle cannot dec
 After those fixes, 6,010 more at `ef6cca0` (16 worlds from each of the seeds 9300, 9320, 9360 and 9380) gave three reports. Seeds 9313 and 9366 have ties in a window's order and a `first` without one,
 and equal DuckDB once the order is given. Seed 9303 fails on a cast below an anti join, which by reading is the case of 9099. The oracle decides all three now: it varies
 ties in a window function's own ORDER BY and for `nth_value`, and tries an uncorrelated subquery by itself, which was the true cause of 9303.
+
+Seeds 9700 to 9819 gave three more. One was a wrong answer: the zero of 9172 in a step that is not split (9773). Two are jobs that fail on a bad cast where DuckDB answers, and are not fixed:
+braid joins a WHERE to that of a subquery below it (9719), and it tries the outer side of an IN although the subquery's WHERE is NULL (9775).
 
 ## What else was found
 

@@ -65,6 +65,17 @@ func TestScalarSubqueryKeepsNestedNegativeZero(t *testing.T) {
 	}
 }
 
+// RENAME keeps the query from being split, so the planner sees no window in it.
+func TestUnsplitRowNumberKeepsNegativeZero(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2, "CREATE TABLE t AS SELECT range AS id, range % 2 AS k, -(0e0 * range) AS f FROM range(8)")
+	w.spread(t, "t", "id % 2", 1)
+	const query = "SELECT * RENAME (id AS n) FROM (SELECT id, f::VARCHAR, signbit(f) FROM (FROM t QUALIFY row_number() OVER (PARTITION BY k ORDER BY id) <= 2))"
+	if !w.newRun(t, 1, 1).verify(t, query, false) {
+		t.Error("plain DuckDB has no answer")
+	}
+}
+
 // DuckDB fails on this query with an internal error if it may eliminate joins but not order them.
 func TestUnsplitCorrelatedJoins(t *testing.T) {
 	t.Parallel()

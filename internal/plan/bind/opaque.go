@@ -179,6 +179,12 @@ func (o *opaque) finish(reason string) (r relation) {
 	if o.tree.Any(isJoinWithoutKey) {
 		o.node.SQL = piece.ReorderJoins + " " + sql
 	}
+	// The types within the query are not known, so a float may pass through any row_number.
+	if o.tree.Any(func(n syntax.Node) bool {
+		return n.Text("class") == "WINDOW" && syntax.Fold(n.Text("function_name")) == "row_number"
+	}) {
+		o.node.SQL = piece.KeepWindows + " " + o.node.SQL
+	}
 	if len(o.node.Views) > 0 {
 		sql = o.overStubs()
 	}
