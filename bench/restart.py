@@ -3,8 +3,7 @@
 
 For each seed it plays one job undisturbed. It then plays it again for each kind of restart, with SIGKILL at the second in
 which that job had sent 85% of its bytes, and prints the wide-area bytes over the undisturbed job's. The judge checks every row.
-It also says how much had crossed before the kill, since a busy machine shifts that, and how many tasks ran. The
-tasks of a process that was killed are not in that count, so where a node dies for good, any excess is work that others had done.
+It also says how much had crossed before the kill, since a busy machine shifts that, and how many tasks ran.
 $BRAID names another binary than bin/braid.
 """
 import argparse
