@@ -69,7 +69,7 @@ token bucket passes a short burst at infinite speed; not built. At `1e0c8bc`:
 Probing a known link again costs 0.1 to 0.4 s of it. I had guessed a whole second, and built a cheaper way: one short train at 1.8
 times the old rate (the commit "Try probing a known link with one short train"). It saved up to two thirds on some links and nothing on
 others, and on unchanged links its estimates ran from 74 to 102%, against 92 to 106%. Placement would act on such errors, so it was
-taken out. Idle links are instead probed less often the faster they are: every 5 to 20 s.
+taken out. Idle links are instead probed less often the faster they are: every 5 to 20 s, and [since then](less-filler.md) once a minute for a site's faster ones.
 
 **Are they needed?** A fresh cluster knows no rate, and the first seconds of an exchange are placed before traffic has measured any. At the benchmark's speed probes
 cost 50 MB, on links that are idle then anyway. At real speed they cost 1,462 MB for joins whose pieces were 45 MB. But links that could all carry a
