@@ -5,6 +5,7 @@ package load
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -64,16 +65,30 @@ func (n *notice) files() (partitions []string, names []uint32) {
 	return slices.Compact(slices.Sorted(slices.Values(partitions))), names
 }
 
-// end gives no error, since the command's own outcome is the one to tell. At worst the site gives the announcement up, and jobs ask for the command to be repeated.
-func (n *notice) end(ctx context.Context, failure error) {
+// announceFailure tells the site of a failure that it has not heard of. Nothing else would, so this has as much patience with a
+// site that is cut off as the load would have had. A command that was interrupted, or has used its patience up, tries only briefly.
+func (n *notice) announceFailure(ctx context.Context, failure error) error {
+	if ctx.Err() != nil || client.IsUnavailable(failure) {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
+		defer cancel()
+	}
+	if err := n.announce(ctx); err != nil && (ctx.Err() != nil || client.IsUnavailable(err)) {
+		return fmt.Errorf("%w\nthis failure could not be recorded, so it will hold no job and stop no seal; repeat the command when the site is in reach", failure)
+	}
+	return failure
+}
+
+// end returns the command's outcome. If an announcement cannot be ended, the site gives it up, and jobs ask for the command to be repeated.
+func (n *notice) end(ctx context.Context, failure error) error {
 	if n.release != nil {
 		n.release()
 	}
+	if failure != nil && n.open == nil && !n.known {
+		failure = n.announceFailure(ctx, failure)
+	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortLimit)
 	defer cancel()
-	if failure != nil && n.open == nil && !n.known {
-		_ = n.announce(ctx)
-	}
 	if failure == nil {
 		partitions, names := n.files()
 		_ = n.client.SettleLoad(ctx, n.table, partitions, slices.Concat(n.found.roots, n.found.folders), names, n.began)
@@ -85,4 +100,5 @@ func (n *notice) end(ctx context.Context, failure error) {
 	default:
 		_ = n.open.Interrupt(ctx)
 	}
+	return failure
 }

@@ -95,7 +95,7 @@ type Progress struct {
 func Files(ctx context.Context, c *client.Client, pool *kernel.Pool, spec Spec) (_ Progress, err error) {
 	var found finder
 	notice := &notice{client: c, table: spec.Table, found: &found, began: time.Now()}
-	defer func() { notice.end(ctx, err) }()
+	defer func() { err = notice.end(ctx, err) }()
 	sources, err := found.find(spec.Paths)
 	if err != nil {
 		return Progress{}, err

@@ -3,6 +3,7 @@ package node_test
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -73,6 +74,32 @@ func TestAJobWaitsForASiteThatIsDarkWhileOthersLoad(t *testing.T) {
 			t.Errorf("%s is marked as partial", job.Sql)
 		}
 	}
+}
+
+func TestALoadThatFailsWhileItsSiteIsDarkIsRecordedOrSaysThatItIsNot(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 1))
+	c.Load("c", "t/"+today, thousandRows("c", today))
+	dir := filepath.Join(t.TempDir(), "t")
+	c.Must(os.MkdirAll(filepath.Join(dir, today), 0o700))
+	c.Must(os.WriteFile(filepath.Join(dir, today, "rows.csv.gz"), []byte("not compressed"), 0o600))
+	backA, backB := c.Fault("pause: a"), c.Fault("pause: b")
+	ctx, patient := c.Context(), make(chan error, 1)
+	go func() {
+		_, err := c.Braid(ctx, "c", "load", "t", dir, "--patience", "0")
+		patient <- err
+	}()
+	const unrecorded = "this failure could not be recorded"
+	if _, err := c.Braid(ctx, "c", "load", "t", dir, "--patience", "10s"); !strings.Contains(fmt.Sprint(err), unrecorded) {
+		t.Errorf("the load that gave up said: %v", err)
+	}
+
+	backA()
+	backB()
+	if err := <-patient; err == nil || strings.Contains(err.Error(), unrecorded) {
+		t.Errorf("the load that waited said: %v", err)
+	}
+	awaitHoldUp(t, c, "a", c.Submit("a", ofToday), "site c", today)
 }
 
 // beginLoad opens a load of one file without rows, and keeps it open.
