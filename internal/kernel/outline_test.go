@@ -166,3 +166,15 @@ func TestNoValueIsDroppedFromUnfoldedRows(t *testing.T) {
 		t.Errorf("the delivery gave %v", err)
 	}
 }
+
+// An outline's blocks are cut by its own small size. At 4 GiB of values to a block, winners once came out as other keys' values.
+func TestValuesTooLongForTheirOutlinesBlockAreNotDelivered(t *testing.T) {
+	r := newRig(t, Config{})
+	a := &dialogue{rig: r, stage: r.contested("SELECT range AS k, repeat('x', 4200) || range AS v, 0 AS share FROM range(16384)", piece.GroupBy, piece.Max)}
+	own := a.do(Combine, paths(a.run(Task{Op: Map, Stage: a.stage}))...)
+	outline := a.do(Outline, own)
+	verdict := paths(r.run(Task{Op: Judge, Stage: a.stage, Inputs: []string{outline}, Verdicts: 1}))[0]
+	if _, err := r.try(Task{Op: Deliver, Stage: a.stage, Inputs: []string{outline, verdict, own}}); ClassOf(err) != Memory {
+		t.Errorf("the delivery gave %v", err)
+	}
+}

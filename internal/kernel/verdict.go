@@ -219,7 +219,10 @@ func (e *engine) deliver(t *Task, c *contest) (Result, error) {
 			if block == len(a.rows) || rows.Rows > a.rows[block].Rows {
 				return errOtherKeys
 			}
-			if sorted = folder.Take(rows, sorted, a.rows[block].Rows-rows.Rows); rows.Rows == a.rows[block].Rows {
+			if sorted = folder.Take(rows, sorted, a.rows[block].Rows-rows.Rows); rows.Size() > mostDelivered {
+				return errTooLong
+			}
+			if rows.Rows == a.rows[block].Rows {
 				if err := a.deliver(block, rows, file, t.linkCoding()); err != nil {
 					return err
 				}
@@ -238,7 +241,14 @@ func (e *engine) deliver(t *Task, c *contest) (Result, error) {
 	return closeAll([]*lane.Writer{file})
 }
 
-var errOtherKeys = errorf(Input, "the pieces do not have their outline's keys, each once")
+// mostDelivered bounds the rows of one of an outline's blocks, which was cut without regard to the values' lengths. The
+// rebuilt piece has the same blocks. With values of over a kilobyte the delivery may so fail, and the piece goes as it is.
+const mostDelivered = 8 * blockBytes
+
+var (
+	errOtherKeys = errorf(Input, "the pieces do not have their outline's keys, each once")
+	errTooLong   = errorf(Memory, "the minimums and maximums are too long to be sent by an outline")
+)
 
 func (a *judged) deliver(block int, rows *lane.Block, file *lane.Writer, coding lane.Coding) error {
 	outline, asked, err := a.read(block)

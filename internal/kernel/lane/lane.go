@@ -8,6 +8,7 @@
 package lane
 
 import (
+	"math"
 	"slices"
 	"sync"
 )
@@ -54,7 +55,17 @@ func (l *Lane) Add(s []byte) {
 }
 
 // End closes the string that was appended to Data.
-func (l *Lane) End() { l.Ends = append(l.Ends, uint32(len(l.Data))) }
+func (l *Lane) End() {
+	mustFit(len(l.Data))
+	l.Ends = append(l.Ends, uint32(len(l.Data)))
+}
+
+// mustFit stops a caller that has not bounded its block. Ends would wrap around, and rows would get each other's strings.
+func mustFit(size int) {
+	if size > math.MaxUint32 {
+		panic(ErrTooWide)
+	}
+}
 
 // Extend appends n integers for the caller to set, and returns them.
 func (l *Lane) Extend(n int) []int64 {
@@ -63,7 +74,10 @@ func (l *Lane) Extend(n int) []int64 {
 }
 
 // Reserve makes room for more strings, of so many bytes in all.
-func (l *Lane) Reserve(strings, size int) { l.Ends, l.Data = grow(l.Ends, strings), grow(l.Data, size) }
+func (l *Lane) Reserve(strings, size int) {
+	mustFit(len(l.Data) + size)
+	l.Ends, l.Data = grow(l.Ends, strings), grow(l.Data, size)
+}
 
 // grow doubles. Append's quarters would copy a large lane five times over.
 func grow[T any](s []T, n int) []T {

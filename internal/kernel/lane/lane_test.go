@@ -233,3 +233,14 @@ func TestSortIsStableAndMarksExactlyTheEqualKeys(t *testing.T) {
 		}
 	}
 }
+
+func TestALaneRefusesMoreTextThanItsOffsetsReach(t *testing.T) {
+	defer func() {
+		if cause := recover(); cause != ErrTooWide {
+			t.Errorf("got %v", cause)
+		}
+	}()
+	l := Lane{Kind: Bytes}
+	l.Add([]byte("a"))
+	l.Reserve(1, 1<<32-1)
+}
