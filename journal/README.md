@@ -41,7 +41,8 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 - [A small table, once](small-tables.md): a finished job's copies stay on a shelf, and senders ask by hash
 - [Pieces as lanes](lanes.md): braid's own codec in place of Parquet, which keeps every type and is 3 to 70% smaller
 - [Packed parts](packed-parts.md): the second copy is coded against the receiver's piece, and rebuilt to the same hash
-- [Asking before sending](asking.md): only a site whose minimum or maximum can win sends it; a fifth fewer bytes for such a rollup, and little time while the largest site's own links bind
+- [Asking before sending](asking.md): only a site whose minimum or maximum can win sends it; a fifth fewer bytes for such a rollup, but no shorter night was seen
+- [Sending a key once](sending-once.md): a dictionary for each link could save 4 to 16% at most, and nothing of the largest jobs; not built
 
 ## The night, and its size
 
