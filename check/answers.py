@@ -258,6 +258,11 @@ QUERIES = STEADY | HEAVY | PROGRAMS | BAD | DATED | STATEMENTS | TABLE_READS | {
     "long manifest": Query(
         f"SELECT note, kg + {{salt}} AS {LONG_NAME} FROM trips ORDER BY note", EXACT | in_order("note")
     ),
+    "parcels' extremes": Query(
+        """SELECT parcel, count(*) + {salt} AS n, max(if(units % 3 > 0, md5(id::TEXT), NULL)) AS tag,
+        min(hash(id, {salt})) AS least, arg_max(md5(label || id), hash(id)) AS label FROM scans GROUP BY parcel""",
+        EXACT,
+    ),
     "orphan": Query('SELECT count(*) AS n FROM "{input}"', {}),
     "gates": Query("SELECT lot, tag, count(*) AS n, sum(units) AS units FROM gates GROUP BY ALL", EXACT),
     "tolls": Query("SELECT gate, sum(cents) + {salt} AS cents FROM tolls GROUP BY gate", EXACT),

@@ -6,6 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import archive
+import asking
 import disks
 import intern
 import lake
@@ -33,7 +34,15 @@ def play(braid, seed, folder, faults, only, long_cut, must_heal):
         run = Run(lab, must_heal)
         try:
             run.storm(faults, only, long_cut)
-            for step in (run.solos, run.cut_power, run.heal, run.make_surplus, run.lose_site, run.drop_everything):
+            for step in (
+                run.solos,
+                run.cut_power,
+                run.ask_first,
+                run.heal,
+                run.make_surplus,
+                run.lose_site,
+                run.drop_everything,
+            ):
                 if not run.history().all("gave up"):
                     step()
         finally:
@@ -172,6 +181,9 @@ class Run:
 
     def cut_power(self):
         restarts.cut_power(Client(self.lab, self.shift, "power"), self.nemesis, self.renew_patience)
+
+    def ask_first(self):
+        asking.strike_verdicts(Client(self.lab, self.shift, "asking"), self.nemesis, self.renew_patience)
 
     def await_disks(self, when, nodes, complaints, under="kept/*"):
         """Records the disks as soon as there is nothing to complain of, or when patience is over."""

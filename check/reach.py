@@ -17,6 +17,7 @@ def traces(logs):
 
     return {
         "that found a small table at a site already": find(r'is at this site already" owner=(\S+)'),
+        "that asked before they sent": find(r"msg=task op=rebuild owner=(\S+)"),
         "that used another job's map": find(r"msg=task op=reuse owner=(\S+)"),
         "that made a piece before all had mapped": early_starters(logs),
     }
