@@ -18,6 +18,7 @@ FOUND_PARTIAL = "which is partial"  # Of a repeated request whose job has finish
 EXPIRED = "have expired"  # And of a job whose filters reach rows that a retention policy has dropped.
 NO_TABLE = "does not exist"
 OVERTAKEN = "has changed nothing"  # Of a statement whose table a later one has changed.
+UNRECORDED = "this failure could not be recorded"  # Of a load that failed out of the ledger's reach.
 KEPT_DAYS = 2  # The policy of the table `aging`.
 
 

@@ -21,6 +21,7 @@ from history import (
     OUTDATED,
     OVERTAKEN,
     REMOVED,
+    UNRECORDED,
     History,
     earliest,
     settled,
@@ -172,8 +173,11 @@ def one_snapshot(history, oracle):
 
 
 def failed_loads_stop_seals(history, _):
+    """Unless the loader said that it could not record the failure."""
     for seal in history.all("seal after failure"):
-        if seal["exit"] == (3 if "--despite-failure" in seal["sent"] else 0):
+        loads = history.all("bad load", partition=seal["partition"])
+        unrecorded = any(UNRECORDED in load["error"] for load in loads[-1:])
+        if seal["exit"] == 3 if "--despite-failure" in seal["sent"] else seal["exit"] == 0 and not unrecorded:
             yield f"{seal['sent']} at {seal['began']}, after a failed load, exited with {seal['exit']}: {seal['error']}"
 
 

@@ -9,7 +9,7 @@ from pathlib import Path
 import duckdb
 
 from answers import BAD, HEAVY, MODEL, STEADY, Oracle, job_of, sql_of
-from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, History
+from history import EXPIRED, FOUND_PARTIAL, NO_TABLE, OUTDATED, OVERTAKEN, REMOVED, UNRECORDED, History
 from judge import judge
 from lab import POLICY, sha256
 from reach import reached
@@ -907,5 +907,16 @@ class Doctored(unittest.TestCase):
         for flags, right in [[[], 3], [["--despite-failure"], 0]]:
             for exit in (0, 3, 5):
                 del self.entries[1:]
-                self.call("seal after failure", *flags, exit=exit)
+                self.call("seal after failure", *flags, exit=exit, partition="day=1")
                 self.expect(*["failed_loads_stop_seals"] * (exit not in (right, 5)))
+
+    def test_only_a_loader_that_says_so_excuses_such_a_seal(self):
+        for error, partition, *checks in [
+            [UNRECORDED, "day=1"],
+            [UNRECORDED, "day=2", "failed_loads_stop_seals"],
+            ["", "day=1", "failed_loads_stop_seals"],
+        ]:
+            del self.entries[1:]
+            self.call("bad load", exit=1, error=f"x.gz: {error}", file="x.gz", line=None, partition=partition)
+            self.call("seal after failure", partition="day=1")
+            self.expect(*checks)
