@@ -157,7 +157,7 @@ Verdicts are by reading. The check's three new unit tests pass; no cluster was p
 | It tries a join before its WHERE, and a WHERE before a semi join (`e8fd4c4`, `eea2d17`) | Sound. docs/sql.md already allowed both. They excuse only a failure that DuckDB repeats with the same message, and never a wrong answer |
 | It excuses a new refusal, of `alias()` with a subquery (`37ce96b`) | **Wider** than docs/sql.md. The two may be anywhere in the query, and need not share a column without a name. A planner that gave this refusal too often would pass. No wrong answer is excused. Left open |
 
-## A tenth review, of the changes since `f7d5e9f`, by someone who made none of them
+## A tenth review, of the changes from `f7d5e9f` to `7966143`, by someone who made none of them
 
 No fault test's time limit or seed changed. Three had become weaker, and are strict again; the system passes all three. The simulator's counts are `TestChaos`'s own, with its default seeds.
 
@@ -180,8 +180,12 @@ No fault test's time limit or seed changed. Three had become weaker, and are str
 | Two tests that killed a node to have it map again now also take its scratch (`bc5f0f5`) | Workload | As strict as at `f7d5e9f`. For a few commits the test of an interrupted replacement had passed without that rerun |
 | The test of found pieces of another run is now a program (`bc5f0f5`) | Workload | As strict: SQL may not call `random()`. It still demands a recovery, and every row once |
 | A new driver asks for a memo before its nodes are back (`789b583`) | Timing | Stricter |
+| A load that is given up no longer fails a waiting job after a minute (`3b0d290`) | Expectation: two cases of that timer went, and warnings became waits | Stricter on answers. The wait now ends at the deadline or after six hours, which the same test covers. The driver relies on the ledger's mark of the failure |
+| Tests of replacing and of expiry pass `--drop-unmatched` and `--despite-failure` | Workload | As strict: the same writes race and expire, and the new refusals have tests |
+| Outlines in the simulator (`a0d1678`) | New seeds | Stricter. The old seeds make no new draw |
 
 Three tests that inject no fault were fitted to new behaviour. `TestSavingsAtAnySize` has a filter that passes 50 times the rows, and may send 200 kB for 100. `TestTheLargestJobHasItsShareOfAnySite` has less work,
 so that it stays short of the spell in which a large job gets only a tenth of the slots. `TestAJobThatReachesExpiredRowsSaysSo` expects a failure where it expected a warning.
 
-**The reviewer's own changes to `check/`** only remove excuses, and nobody else has read them: a refused seal no longer counts as one that may have happened, and a copy that no manifest names must now go like any surplus.
+**The reviewer's own changes to `check/` have had no second reader.** A refused seal no longer counts as one that may have happened, and a copy that no manifest names must now go like any surplus.
+One new judge gained an excuse after it had failed a run, for [a loader that says that its failure was not recorded](independent-check.md#the-sixth-round-tables-made-in-sql-power-cuts-and-asking-before-sending).

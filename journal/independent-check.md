@@ -392,3 +392,40 @@ Now such a job starts again by itself, on a new listing.
 The run's logs were not kept, and the seed passed when it was played again on the same code, so the cause of the loss is inferred. Each listing that changes a partition hands its splits to a new load,
 with only the copies that they then have, and repair leaves a new load alone for four seconds. So a split of a table that changes often could pass from load to load with one copy. A copy that repair made for an earlier load
 went with that load, though the check, which goes by hashes, had counted on it. A listing now tops up what it carries over. `TestConvertedTextOutlivesItsCopies` failed in both ways before the fix.
+
+## The sixth round: tables made in SQL, power cuts, and asking before sending
+
+**Conclusion.** Ten runs compared 1,926 outputs with DuckDB under 527 faults. None was wrong, and no confirmed data was lost. **One run broke a promise: a load that failed at a site which was cut off left no trace,
+so a seal then passed.** Two runs missed the 90 s while a site drained. Both were changed in braid. Ten runs say little about rare faults.
+
+**Problem.** The check had not run since `f7d5e9f`. Braid had gained a new shuffle, reuse of files after a restart, tables that are made in SQL, Delta tables and more. A sixth checker, who had written none of braid, first
+[reviewed the changed tests](changed-tests.md), and wrote the new judges from the documents. Product code was read to trace findings, to learn where unsynced files lie, and to learn when sites ask before they send.
+
+| Added | Judged by | Reached |
+|---|---|---|
+| A table is replaced, counted up from itself, renamed and dropped, under readers. Replacements fail, are cancelled and are overtaken. Another table is never changed | `tables_change_in_one_step`, and the old judges of outputs | 138 statements finished, and 23 were overtaken |
+| Every node, or a site, is killed under a large job, and unsynced files are torn | the old judges | 138 files torn |
+| Commits to a Delta table under its jobs | `one_snapshot` | 49 outputs |
+| A seal after a failed load | `failed_loads_stop_seals` | seed 1805 |
+| Rollups of wide extremes on slow links, struck at the first verdict | the old judges | 3 jobs in seed 1809, and 3 in a trial. Seed 1808 had only one site with input left |
+
+There are 93 tests of sound and doctored histories. No bug was planted in braid itself. No limit has changed, and three excuses are narrower or gone. Each run had four cores of a shared machine, whose load average is given.
+
+| Seed | Code | Load | Faults | Outputs compared | Result |
+|---|---|---|---|---|---|
+| 1800, `--heal`, the check as it was | `8429a87` | 176 | 45 | 162 | Failed: retiring a site took 101 s |
+| 1801 | `52c2b50` | 274 | 53 | 156 | Passed |
+| 1802, `--long-cut` | `d1d30d8` | 200 | 50 | 293 | Failed: a site's drain took 141 s |
+| 1803, `--heal` | `244cd34` | 95 | 53 | 155 | Passed |
+| 1804 | `903826a` | 159 | 55 | 184 | Passed |
+| 1805, `--long-cut` | `0a7578f` | 128 | 54 | 167 | **Failed: a seal after a failed load** |
+| 1806, `--heal` | `9bbd129` | 77 | 52 | 244 | Passed |
+| 1807 | `2dba783` | 144 | 51 | 167 | Passed |
+| 1808, `--long-cut` | `3538594` | 101 | 54 | 201 | Passed |
+| 1809, `--heal` | `2d778ee` | 107 | 60 | 197 | Passed |
+
+**Seed 1805.** The loader met a truncated file while its site was cut off, tried for five seconds to tell the ledger, and gave up in silence. A plain seal was accepted once the link was back, so jobs would have taken the day for complete.
+Since `0cb8b25` the loader tries for as long as its patience, and says so if that runs out. The promise is narrower by that case, and the judge excuses only a loader that says those words. The check's loaders have 4 s of patience, so under a long cut they do.
+
+**Seeds 1800 and 1802.** The heir lost or spoilt a disk four and ten times during the drain, and the checker had tests running on the same cores. In 1802 the drain ended 18 s after the last blow, but one round of moves had lasted 98 s, and a load
+that failed waited for the whole round. Since `0a7578f` each load moves by itself. In 1800 the rows had moved within 50 s, and the rest was a wait for jobs, which that change does not touch.
