@@ -75,11 +75,13 @@ func (b asking) planSending(send order.Send) {
 		b.want(MakeOutline, tiles, b.output(Outline, g, send.Cover))
 	}
 	tiles, complete := tile(b.pieces, send.Cover)
+	// A relay's outline, and so its verdict, may be the very file that it got for fewer shares. Only the cover tells their deliveries apart.
+	deliveries := withCover(b.deliveries, send.Cover)
 	for _, outline := range outlines {
 		b.planSend(outline, send.To, b.steps.Seq)
 		for _, verdict := range b.verdictsOf(outline) {
-			if at := slices.IndexFunc(b.deliveries, func(q *Product) bool { return q.Recipe[1] == verdict.File }); at >= 0 {
-				b.planSend(b.deliveries[at], send.To, b.steps.Seq)
+			if at := slices.IndexFunc(deliveries, func(q *Product) bool { return q.Recipe[1] == verdict.File }); at >= 0 {
+				b.planSend(deliveries[at], send.To, b.steps.Seq)
 			} else if complete {
 				b.want(Deliver, append([]*Product{outline, verdict}, tiles...), b.output(Delivery, g, send.Cover))
 			}
