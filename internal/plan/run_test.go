@@ -37,6 +37,9 @@ type run struct {
 	// steady leaves nothing to chance: a split is a batch, and groups are even.
 	steady bool
 	forgo  []piece.Saving
+	// asks sends pieces by outlines wherever the plan allows it, and pruned counts those that lost values on the way.
+	asks   bool
+	pruned int
 
 	dir    string
 	query  plan.Query
@@ -289,7 +292,9 @@ func (r *run) gather(stage *piece.Stage, pieces []located) (site int, inputs []s
 	for _, p := range pieces[1:] {
 		r.sent += sizeOf(p.path)
 	}
-	inputs = paths(pieces)
+	if inputs = paths(pieces); r.asks && len(stage.Extremes) > 0 {
+		inputs = append(inputs[:1], r.ask(stage, inputs[1:], inputs[:1])...)
+	}
 	if n := r.random.IntN(2 * len(inputs)); n > 1 && n <= len(inputs) && !r.steady {
 		inputs = append(inputs[n:], r.do(kernel.Task{Op: kernel.Combine, Stage: stage, Inputs: inputs[:n]}).Outputs[0].Path)
 	}
