@@ -27,6 +27,7 @@ from history import (
     settled,
 )  # fmt: skip
 
+PATIENCE = 4  # Seconds, as `Lab.client` gives a loader.
 LEDGER_WAIT = 50  # Seconds after which `get --help` lets an id be fetched without the ledger.
 
 
@@ -173,10 +174,10 @@ def one_snapshot(history, oracle):
 
 
 def failed_loads_stop_seals(history, _):
-    """Unless the loader said that it could not record the failure."""
+    """Unless the loader tried for all of its patience to record the failure, and said that it could not."""
     for seal in history.all("seal after failure"):
         loads = history.all("bad load", partition=seal["partition"])
-        unrecorded = any(UNRECORDED in load["error"] for load in loads[-1:])
+        unrecorded = any(UNRECORDED in x["error"] and x["ended"] - x["began"] >= PATIENCE for x in loads[-1:])
         if seal["exit"] == 3 if "--despite-failure" in seal["sent"] else seal["exit"] == 0 and not unrecorded:
             yield f"{seal['sent']} at {seal['began']}, after a failed load, exited with {seal['exit']}: {seal['error']}"
 

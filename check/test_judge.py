@@ -911,12 +911,14 @@ class Doctored(unittest.TestCase):
                 self.expect(*["failed_loads_stop_seals"] * (exit not in (right, 5)))
 
     def test_only_a_loader_that_says_so_excuses_such_a_seal(self):
-        for error, partition, *checks in [
-            [UNRECORDED, "day=1"],
-            [UNRECORDED, "day=2", "failed_loads_stop_seals"],
-            ["", "day=1", "failed_loads_stop_seals"],
+        for error, partition, seconds, *checks in [
+            [UNRECORDED, "day=1", 4],
+            [UNRECORDED, "day=1", 3, "failed_loads_stop_seals"],
+            [UNRECORDED, "day=2", 4, "failed_loads_stop_seals"],
+            ["", "day=1", 4, "failed_loads_stop_seals"],
         ]:
             del self.entries[1:]
             self.call("bad load", exit=1, error=f"x.gz: {error}", file="x.gz", line=None, partition=partition)
+            self.entries[-1]["began"] = self.entries[-1]["ended"] - seconds
             self.call("seal after failure", partition="day=1")
             self.expect(*checks)

@@ -57,3 +57,18 @@ A pruned piece bears the run of every share, so it stops counting when any share
 
 Reading found two holes that those tests had not. A sum that overflows leaves a key in two rows, in either order, and a verdict goes by position, so it could have dropped the winner. A delivery now refuses such rows.
 And a driver that takes over could ask a site whose feed names no column to ask about, which would never have answered. That site now has the group sent whole; no test reaches this.
+
+## What a review found
+
+Someone who wrote none of it ran hostile data through asking, the merge in Go and the dense coder, against plain DuckDB. Both faults were in asking.
+
+- **A wrong answer** (`42a8cc8`). An outline's blocks are cut by its own size, and a delivery held all the values of one block, with offsets of 32 bits. With 65,536 texts of 66 kB, which make a piece of 2 MB,
+  and a slot of 8 GiB, all 100 winners came out wrong. A delivery now fails beyond 64 MiB a block, so the group goes whole, and a lane panics before its offsets wrap. Values of over a kilobyte may thus pay for an outline and gain nothing.
+- **A hang** (`c03708d`). Where sites have the same keys and like values, and nothing is summed, a relay's outline is the very file that it got. The relay took its sender's delivery for its own, and the group never ended.
+  The simulator cannot show this, since its files always differ by cover.
+
+Nothing was found by 56 kinds of value as keys, minimums and `arg_max`, by 40 shapes of query, by merges that spill or overflow, or by 57,000 generated texts and blocks through the coders.
+`TestPrunedPiecesEqualDuckDB` keeps six of those queries.
+
+**Left open.** A merge compares a bound with a row's key followed by its other grouping columns. So a bound that *extends* a key could part that key's rows. The router's bounds are sampled keys or their
+beginnings, which cannot, but the rules do not check that, as rule 7 would have it.

@@ -187,5 +187,20 @@ No fault test's time limit or seed changed. Three had become weaker, and are str
 Three tests that inject no fault were fitted to new behaviour. `TestSavingsAtAnySize` has a filter that passes 50 times the rows, and may send 200 kB for 100. `TestTheLargestJobHasItsShareOfAnySite` has less work,
 so that it stays short of the spell in which a large job gets only a tenth of the slots. `TestAJobThatReachesExpiredRowsSaysSo` expects a failure where it expected a warning.
 
-**The reviewer's own changes to `check/` have had no second reader.** A refused seal no longer counts as one that may have happened, and a copy that no manifest names must now go like any surplus.
+**The reviewer's own changes to `check/` are read below.** A refused seal no longer counts as one that may have happened, and a copy that no manifest names must now go like any surplus.
 One new judge gained an excuse after it had failed a run, for [a loader that says that its failure was not recorded](independent-check.md#the-sixth-round-tables-made-in-sql-power-cuts-and-asking-before-sending).
+
+## An eleventh review, of the tenth reviewer's own changes and those for failed loads, by someone who made none of them
+
+Verdicts are by reading. No cluster was played for them.
+
+| Change | Verdict |
+|---|---|
+| `check/` loses three excuses (`ab8bdf4`) | Stricter. Each edit only shrinks a set: the copies that may stay, the seals that may have happened, and the refusals of a repeated request. `test_disks.py` tested only the excuse that went. The new excuses reach only the new statements and their readers |
+| The check's policy `unnamed=40s` (`ab8bdf4`) | As strict. The old clients name their jobs, but for psql and `braid sql`, which are given 30 s |
+| A third of the simulator's seeds are also played with nodes that keep nothing; `lab/chaos` excuses a lost table only after a real wipe (`87e09d6`) | Stricter. Every old seed is still played, with its own draws. The marks that must be reached are now pooled over both kinds |
+| A Delta table, and a seal after a failed load (`fd53f1c`); faults in the middle of asking (`9ad8248`) | Stricter: new clients, judges and faults. The old clients keep their numbers, and so their draws |
+| The check's power cuts come after 0.5 to 3 s, not 0.3 to 2 s, and tear 20 or 50% of the files, not 10 or 30% (`fd53f1c`; **not listed** by its author) | Accepted. The one run that had reached them before had torn 0, 4 and 4 files, and passed. But they are still mild: in six later runs, 7 of 18 cuts tore nothing |
+| A seal is excused after a loader that says that its failure was not recorded (`d14af92`) | **Weaker,** and made after the judge had failed a run. The system changed too, and the documents now give this limit. But a loader that gave up at once would have passed. It must now have tried for all of its patience; a doctored history that the old judge passed now fails |
+| A load that is given up holds a job, and no longer fails it after a minute (`3b0d290`) | As strict on what is promised now. The two cases went with the timer, and the wait still ends at the deadline or after 6 h. Where a warning was expected, the job must now wait or be partial. One new case lets a job go on where an old one held it: the awaited load has ended, and no failure is marked. That is safe only because `giveUp` marks the failure in the same write, which `node/late_test.go` and `remedies_test.go` still demand |
+| Replacements take `--drop-unmatched`, and the test of expiry seals despite a failure (`ce30ab3`) | As strict. The same rows are expected, and `replace.txtar` also demands the refusal without the flag |
