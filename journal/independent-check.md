@@ -396,7 +396,7 @@ went with that load, though the check, which goes by hashes, had counted on it. 
 ## The sixth round: tables made in SQL, power cuts, and asking before sending
 
 **Conclusion.** Ten runs compared 1,926 outputs with DuckDB under 527 faults. None was wrong, and no confirmed data was lost. **One run broke a promise: a load that failed at a site which was cut off left no trace,
-so a seal then passed.** Two runs missed the 90 s while a site drained. Both were changed in braid. Ten runs say little about rare faults.
+so a seal then passed.** That is fixed. Two runs missed the 90 s while a site drained, and one of those seeds still does. Ten runs say little about rare faults.
 
 **Problem.** The check had not run since `f7d5e9f`. Braid had gained a new shuffle, reuse of files after a restart, tables that are made in SQL, Delta tables and more. A sixth checker, who had written none of braid, first
 [reviewed the changed tests](changed-tests.md), and wrote the new judges from the documents. Product code was read to trace findings, to learn where unsynced files lie, and to learn when sites ask before they send.
@@ -429,3 +429,6 @@ Since `0cb8b25` the loader tries for as long as its patience, and says so if tha
 
 **Seeds 1800 and 1802.** The heir lost or spoilt a disk four and ten times during the drain, and the checker had tests running on the same cores. In 1802 the drain ended 18 s after the last blow, but one round of moves had lasted 98 s, and a load
 that failed waited for the whole round. Since `0a7578f` each load moves by itself. In 1800 the rows had moved within 50 s, and the rest was a wait for jobs, which that change does not touch.
+
+**Open: seed 1802 failed again with that change** (`7966143`, load 83; 47 faults and 314 right outputs, which the totals above leave out). Retiring the site took 128 s. One load of 7 MB moved only some 44 s after the last fault. Its tries ended with
+"has lost a split that it was sent", and a fresh start then succeeded within seconds. So a repeated try may not send a lost split again; that is a guess.
