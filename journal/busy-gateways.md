@@ -1,8 +1,8 @@
 # Filling a fast link from a busy machine
 
 **Conclusion.** On one machine, a busy gateway is short of processor time, and its pacer is not misled. So tasks now run at nice 5, and a site has a gateway for each
-of its links. Beside four busy processes on four cores, a link of 1 Gbps is then 96% full, and one of 1.5 Gbps 89%. The target is 85%. **On separate machines it was
-still missed before these changes (49%), and this entry does not show that they cure that.**
+of its links. Beside four busy processes on four cores, a link of 1 Gbps is then 96% full, and one of 1.5 Gbps 89%. The target is 85%. **On separate machines it is
+still missed: [49% before these changes, and 36% after](terabyte-night.md).**
 
 **Problem.** In the first night of 1 TB, links of over 1 Gbps carried 38% of their rate while data waited. We suspected that the pacer took its own wait for a processor for a queue on the link.
 

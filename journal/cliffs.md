@@ -77,4 +77,4 @@ bytes, though it can those of 64. [docs/sql.md](../docs/sql.md#what-goes-through
 
 `TestNoJobHasACliffUpToFullSize` runs the night's large and medium jobs on the same few rows, and tells the planner that they are scale 1, 14, 140, 1,400 and 8,400. It adds up
 the rows that the plans scan, shuffle and put into each task's hash tables, and fails if ten times the data costs more than twelve times that work. With filters limited to 8 million keys
-again, it fails for just those two jobs, by factors of 3.8 and 6.2. It judges plans, not the kernel: the 1 TB night has to show the rest.
+again, it fails for just those two jobs, by factors of 3.8 and 6.2. It judges plans, not the kernel: [the 1 TB night](terabyte-night.md#ten-times-the-data) shows the rest.

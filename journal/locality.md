@@ -107,7 +107,7 @@ Each machine's disk, and each direction of its port, is now a queue (`sim/hardwa
 | Fetching, both ends | 4.2 ns of CPU a byte | `BenchmarkFetch` in `store` |
 | Checking | 0.13 ns a byte | `BenchmarkVerify` |
 | `--disk-mb` | 1,500 | `dd` with direct I/O wrote 1.5 GB/s and read 2.4 on the machine used |
-| `--port-mbps` | 10,000 | assumed, not measured |
+| `--port-mbps` | 10,000 | assumed; [real machines](terabyte-night.md#disks-and-the-sites-networks-for-the-simulator) sent up to 7,900 |
 
 It charges a scan for its whole splits, since a profile does not say which columns are read, and a task computes only after it has read. Its fixed charge for each task already
 had a small run's fetches in it, about 3 ms of 25. All three err on the slow side. The predictor has not been compared with real runs since, and the whole reference night was

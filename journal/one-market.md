@@ -60,7 +60,7 @@ To show it, I played `backlog` at scale 4 with `--speed 20`, where processors bi
 | **And half the rate** (`SLOT=0.5`) | 0.951 ± 0.025 | 0.958 | 1.07 | 60, 56, 61, 65, 57, 59 |
 
 Hamburg's slots had 47 to 54 s in the last row. Where links are plentiful it merges and packs less, and so sends more; that is probably also `night`'s 6%. With links binding it made no difference (0.970 and 0.949).
-The imbalance of the 1 TB night never showed in these small ones, and **that night has not been run again.**
+The imbalance of the 1 TB night never showed in these small ones, but when [that night ran again](terabyte-night.md), Lagos and Sydney were at most 79% busy and Hamburg 57%.
 
 ## What is left
 
