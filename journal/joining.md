@@ -33,6 +33,9 @@ sync a hold for the new load, just before the swap, and a node that is down no l
 lost up to ten disks. The loads were moved in rounds, and one that had failed waited for the round's slowest, once for 98 s. Now each goes by itself.
 An outage of 20 s also used up a move's tries, and so threw away all that it had sent. Tries that find the heir away no longer count.
 
+**Wrong guess:** that this was all. Seed 1802 failed again, at 128 s. The draining site had been away long enough for the heir to give the move up, as it gives up any load that is not renewed.
+The site then went on for 67 s sending splits that the heir deleted. After a failed try it now asks the ledger whether the move still stands.
+
 **Found by thinking the steps through, before any test:**
 
 - Two nodes of a new site that both join before either starts would each lead it for ever. A join now returns the site's

@@ -147,10 +147,17 @@ func (d *Desk) move(ctx context.Context, table string, load ledger.Load, heir pi
 	// that finds the heir away does not count, so that a short outage does not lose them.
 	for failures := 0; ; {
 		err := d.bequeath(ctx, bequest{load.ID, owner}, splits, heir)
-		if err != nil && !d.awaitsHeir(ctx, heir) {
+		if err == nil {
+			return nil
+		}
+		// The heir deletes whatever it is sent for a load that it has given up, as it does while this site is away.
+		if _, gone := d.Ledger.Load(ctx, owner); errors.Is(gone, ledger.ErrNotFound) {
+			return fmt.Errorf("site %s has given the move up: %w", heir, err)
+		}
+		if !d.awaitsHeir(ctx, heir) {
 			failures++
 		}
-		if err == nil || failures == bequestTries || !sleep(ctx, handOverGap) {
+		if failures == bequestTries || !sleep(ctx, handOverGap) {
 			return err
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"braid/api"
+	"braid/internal/lab/cluster"
 	"braid/internal/lab/labtest"
 	"braid/internal/lab/oracle"
 	"braid/internal/piece"
@@ -199,6 +200,38 @@ func TestRowsMoveOnlyWhenTheHeirKeepsEveryCopyForThem(t *testing.T) {
 	if len(kept) != 2 || slices.Min(kept) < 4 {
 		t.Errorf("two loads of one split, and its list, should be on two nodes each, and the copies are %v", kept)
 	}
+}
+
+func TestAMoveThatTheHeirHasGivenUpIsBegunAgain(t *testing.T) {
+	t.Parallel()
+	c := labtest.Start(t, labtest.Sites(3, 2))
+	c.Load("c", "t", rows)
+	logSays := func(site, words string) {
+		labtest.Eventually(t, func() error {
+			if !slices.ContainsFunc(c.Nodes(site), func(n *cluster.Node) bool { return strings.Contains(n.LogTail(1000), words) }) {
+				return fmt.Errorf("no node of %s has logged %q", site, words)
+			}
+			return nil
+		})
+	}
+	restart := c.Fault("kill: a/1") // so that the move cannot end; this node alone has no vote
+	_, err := c.At("a").Drain(c.Context(), "c", "a")
+	c.Must(err)
+	labtest.Eventually(t, func() error {
+		if len(copies(c, "a", "load-", "")) == 0 {
+			return errors.New("nothing has reached the heir")
+		}
+		return nil
+	})
+	resume := c.Fault("pause: c")
+	c.Do("a", "policy", "--idle-load", "10s")
+	logSays("a", "giving up a load whose loader has gone")
+	resume()
+	logSays("c", "site a has given the move up")
+	restart()
+	c.Do("a", "drain", "c", "--to", "a")
+	c.Fault("kill: c")
+	c.Check(c.Submit("a", rollup))
 }
 
 // The heir takes seconds to copy each load, and here it cannot. A site with a load for every hour must not wait for each in turn.
