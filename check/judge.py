@@ -117,10 +117,16 @@ def outdated_outputs_say_so(history, oracle):
                 if in_time and OUTDATED not in get["error"] and old.lot in oracle.lots_in(get["files"]):
                     yield f"the download at {get['began']} did not warn that job {job.id} read the replaced lot {old.lot}"
     for submit in history.all("submit", exit=1):
-        if OUTDATED in submit["error"] and submit["ask"]["query"] != "books":
+        if OUTDATED in submit["error"] and submit["ask"]["query"] != "books" and not may_be_remade(history, submit):
             yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
         if REMOVED in submit["error"] and not may_have_lost_rows(history, submit):
             yield f"request {submit['request']} is said to have read rows that were dropped: {submit['error']}"
+
+
+def may_be_remade(history, submit):
+    """Whether a request reads a table that is made in SQL, and a statement changed it between its first try and this one."""
+    ask, first = submit["ask"], earliest(history.all("submit", request=submit["request"]), "began")
+    return ask["query"] in TABLE_READS and len(history.lots_of_table(ask["table"], first, submit["ended"])) > 1
 
 
 def may_have_lost_rows(history, submit):

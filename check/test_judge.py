@@ -886,6 +886,16 @@ class Doctored(unittest.TestCase):
             self.call("submit", exit=1, error=REMOVED, ask={"query": query}, request="r")
             self.expect(*checks)
 
+    def test_a_repeat_is_outdated_only_if_its_created_table_was_replaced(self):
+        for state, *checks in [["finished"], ["cancelled", "outdated_outputs_say_so"]]:
+            del self.entries[1:]
+            ask = {"query": "read table", "table": "m"}
+            self.state("make table", "1")
+            self.call("submit", exit=5, ask=ask, request="r")
+            self.state("make table", "2", state)
+            self.call("submit", exit=1, error=OUTDATED, ask=ask, request="r")
+            self.expect(*checks)
+
     def test_a_seal_that_was_refused_excuses_nothing(self):
         for exit, *checks in [[5], [3, "failures_have_cause"]]:
             del self.entries[1:]
