@@ -887,12 +887,12 @@ class Doctored(unittest.TestCase):
             self.expect(*checks)
 
     def test_a_repeat_is_outdated_only_if_its_created_table_was_replaced(self):
-        for state, *checks in [["finished"], ["cancelled", "outdated_outputs_say_so"]]:
+        for table, *checks in [["m"], ["other", "outdated_outputs_say_so"]]:
             del self.entries[1:]
-            ask = {"query": "read table", "table": "m"}
+            ask = {"query": "read table", "table": table}
             self.state("make table", "1")
             self.call("submit", exit=5, ask=ask, request="r")
-            self.state("make table", "2", state)
+            self.state("make table", "2")
             self.call("submit", exit=1, error=OUTDATED, ask=ask, request="r")
             self.expect(*checks)
 
