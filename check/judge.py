@@ -107,7 +107,7 @@ def replacing_is_atomic(history, oracle):
 
 
 def outdated_outputs_say_so(history, oracle):
-    """A download warns if its job read rows that are now replaced or reverted, and nothing says so of any other table's job."""
+    """A download warns if its job read rows that are now replaced or reverted, and no repeat is refused for that without cause."""
     for site in {call["site"] for call in history.all("replace")}:
         versions = history.versions(site)
         ends = [*(version.may_come for version in versions[2:]), math.inf]
@@ -117,16 +117,22 @@ def outdated_outputs_say_so(history, oracle):
                 if in_time and OUTDATED not in get["error"] and old.lot in oracle.lots_in(get["files"]):
                     yield f"the download at {get['began']} did not warn that job {job.id} read the replaced lot {old.lot}"
     for submit in history.all("submit", exit=1):
-        if OUTDATED in submit["error"] and submit["ask"]["query"] != "books" and not may_be_remade(history, submit):
+        is_outdated = OUTDATED in submit["error"]
+        if is_outdated and submit["ask"]["query"] != "books" and not may_be_remade(history, oracle, submit):
             yield f"request {submit['request']} is said to have read rows that were replaced: {submit['error']}"
         if REMOVED in submit["error"] and not may_have_lost_rows(history, submit):
             yield f"request {submit['request']} is said to have read rows that were dropped: {submit['error']}"
 
 
-def may_be_remade(history, submit):
-    """Whether a request reads a table that is made in SQL, and a statement changed it between its first try and this one."""
+def may_be_remade(history, oracle, submit):
+    """Whether a request's job read a table that is made in SQL, and a later version may have come by the end of this try."""
     ask, first = submit["ask"], earliest(history.all("submit", request=submit["request"]), "began")
-    return ask["query"] in TABLE_READS and len(history.lots_of_table(ask["table"], first, submit["ended"])) > 1
+    if ask["query"] not in TABLE_READS:
+        return False
+    lots = history.lots_of_table(ask["table"], first, submit["ended"]) - {None}
+    own = [files for job, files in outputs(history) if job.sightings[0]["request_id"] == submit["request"]]
+    read = oracle.lots_in(own[0]) if own else lots
+    return any(old < new for old in read for new in lots)  # Each version has a higher lot than the last.
 
 
 def may_have_lost_rows(history, submit):

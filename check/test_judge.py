@@ -887,14 +887,34 @@ class Doctored(unittest.TestCase):
             self.expect(*checks)
 
     def test_a_repeat_is_outdated_only_if_its_created_table_was_replaced(self):
-        for table, *checks in [["m"], ["other", "outdated_outputs_say_so"]]:
-            del self.entries[1:]
-            ask = {"query": "read table", "table": table}
-            self.state("make table", "1")
-            self.call("submit", exit=5, ask=ask, request="r")
-            self.state("make table", "2")
-            self.call("submit", exit=1, error=OUTDATED, ask=ask, request="r")
-            self.expect(*checks)
+        for statement, how, *checks in [
+            ["make table", {}],
+            ["count up", {}],
+            ["make table", {"table": "other"}, "outdated_outputs_say_so"],
+            ["botch table", {"state": "failed", "reason": "bad row"}, "outdated_outputs_say_so"],
+            ["drop table", {}, "outdated_outputs_say_so"],
+            ["rename table", {"to": "new"}, "outdated_outputs_say_so"],
+        ]:
+            with self.subTest(statement=statement, how=how):
+                del self.entries[1:]
+                ask = {"query": "read table", "table": "m"}
+                self.state("make table", "1")
+                self.call("submit", exit=5, ask=ask, request="r")
+                self.state(statement, "2", **how)
+                self.call("submit", exit=1, error=OUTDATED, ask=ask, request="r")
+                self.expect(*checks)
+
+    def test_a_repeat_whose_job_read_the_newest_version_is_not_outdated(self):
+        for lot, *checks in [[1000], [2000, "outdated_outputs_say_so"]]:
+            with self.subTest(lot=lot):
+                del self.entries[1:]
+                ask = {"query": "read table", "table": "m"}
+                self.state("make table", "1")
+                self.call("submit", exit=5, ask=ask, request="j")
+                self.state("make table", "2")
+                self.call("submit", exit=1, error=OUTDATED, ask=ask, request="j")
+                self.get(MODEL.format(lot=lot))
+                self.expect(*checks)
 
     def test_a_seal_that_was_refused_excuses_nothing(self):
         for exit, *checks in [[5], [3, "failures_have_cause"]]:

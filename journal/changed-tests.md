@@ -204,3 +204,17 @@ Verdicts are by reading. No cluster was played for them.
 | A seal is excused after a loader that says that its failure was not recorded (`d14af92`) | **Weaker,** and made after the judge had failed a run. The system changed too, and the documents now give this limit. But a loader that gave up at once would have passed. It must now have tried for all of its patience; a doctored history that the old judge passed now fails |
 | A load that is given up holds a job, and no longer fails it after a minute (`3b0d290`) | As strict on what is promised now. The two cases went with the timer, and the wait still ends at the deadline or after 6 h. Where a warning was expected, the job must now wait or be partial. One new case lets a job go on where an old one held it: the awaited load has ended, and no failure is marked. That is safe only because `giveUp` marks the failure in the same write, which `node/late_test.go` and `remedies_test.go` still demand |
 | Replacements take `--drop-unmatched`, and the test of expiry seals despite a failure (`ce30ab3`) | As strict. The same rows are expected, and `replace.txtar` also demands the refusal without the flag |
+
+## A twelfth review, of two changes to the check's judge, by someone who made neither
+
+Verdicts are from the record of seed 1834, the documents and doctored histories. No cluster was played for them.
+
+| Change | Was the old test wrong? | Verdict |
+|---|---|---|
+| A repeated request may be refused if its table was made in SQL and has changed (`b42a500`, `45224ec`), after seed 1834 had failed | Yes. The request's job had read `model` by 200 s. A statement replaced that table between 207.8 and 208.7 s, and the refused try began at 209.4 s. Promise 16 demanded this refusal before the run. The judge allowed it only for `books` | **Too wide, and now narrowed.** It also excused "replaced" after a mere drop or rename, and for a job that had read the newest version. Now a later version than the one in the job's output must have been possible by the end of the try. If the output was never fetched, two versions must have been possible since the first try. Three doctored histories that `b42a500` passed now fail, and the case of a statement that did not finish, which `45224ec` had taken out, is back |
+| A loader's "could not be recorded" excuses a seal only after 4 s (`9202067`) | Yes, too lax: `docs/sql.md` promises that the loader tries for all of `--patience`, which the check sets to 4 s | Stricter. It only adds a condition to the excuse, and its test fails on the judge before it. A sound loader cannot trip it. It times the whole command, so a loader that spent 4 s on something else and then gave up at once would still pass |
+
+Seed 1834's downloads were not kept, so the whole judge was not run on it again. The narrowed excuse accepts its refusal, given the version that the record shows the job to have read.
+
+**One gap is older than both changes.** No judge demands the refusal that promise 16 gives; they only forbid a refusal without cause. By reading `tableWasReplaced`, a repeat is not refused once a table that was
+made in SQL has been dropped or renamed. In seed 1834, downloads of two such jobs warned of replaced rows, and no longer did after the rename.
