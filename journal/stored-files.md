@@ -81,6 +81,12 @@ Only the next trim waits for a deletion, as the proof needs, and the copy that i
 The sweep now follows the ledger, and asks only about owners that change. A new lead asks once about each owner, and reads its list only if the site has
 another number of files than the record says. The scrub ran at 16 MiB/s or 512 files a second for ever. It now runs at 4 MiB/s or 16 files a second, which took 0.3% of a core with large files.
 
+Following the ledger first assumed that a voter which has told of a write also shows it to reads. It does not: etcd notifies its watchers just before it
+advances the revision that reads use. With three test processes on two cores, 53 of 62,391 local reads made on a watch event were from before that event.
+The sweep then takes a dropped output for kept, and does not ask again until the daily walk or the next lead. That is the likeliest reason why seed 1802 of
+the check, at a load average of 103, left one part of a dropped output on one node; the logs do not record the read. Now a fate that is older than
+the last change told is read again by the leader (`TestAFateIsNeverOlderThanAChangeThatWasTold`). Reading every fate that way would cost a round trip between sites for each owner.
+
 On a new cluster of eight nodes, those that neither lead nor vote used 0.3 to 0.6% of a core, and leads and voters 2.9 to 5.8%. That misses the target of 1% for those
 two duties, but does not grow: `braid lab ninetieth --sites 2 --nodes 6 --other-nodes 2 --unshaped --files 50000 --jobs 20 --outage 0`, in which most nodes have such a duty, gave a median of 3.3% on the first
 night and 3.7% on the ninetieth.

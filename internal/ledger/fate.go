@@ -41,8 +41,8 @@ func (f Fate) Keeps(file piece.Hash) bool {
 	return f.Life == Unknown || f.Life == Alive || f.Tallied || f.Files[file]
 }
 
-// Fate applies rule 6 to one owner. It asks only the nearest voter: one that is
-// behind can only keep too much.
+// Fate applies rule 6 to one owner. It asks the nearest voter: one that is behind can only
+// keep too much. The answer is never older than a change that FollowFates has told of.
 func (l *Ledger) Fate(ctx context.Context, owner piece.Owner) (Fate, error) {
 	return l.FateOfStock(ctx, owner, -1)
 }
@@ -62,7 +62,7 @@ func (l *Ledger) FateOfStock(ctx context.Context, owner piece.Owner, stock int) 
 
 func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner, stock int) (Fate, error) {
 	var job Job
-	life, err := view(ctx, l.Local(), func(t *txn) (Life, error) {
+	life, err := l.viewLife(ctx, func(t *txn) (Life, error) {
 		j, found, expired, err := t.findJob(id)
 		switch job = j; {
 		case expired:
@@ -91,7 +91,7 @@ func (l *Ledger) attemptFate(ctx context.Context, id JobID, attempt piece.Owner,
 
 func (l *Ledger) loadFate(ctx context.Context, table string, id piece.Owner, stock int) (Fate, error) {
 	var needed Load
-	life, err := view(ctx, l.Local(), func(t *txn) (life Life, err error) {
+	life, err := l.viewLife(ctx, func(t *txn) (life Life, err error) {
 		h, err := t.history(table)
 		if err != nil {
 			return Unknown, err

@@ -14,8 +14,8 @@ import (
 
 // FollowFates names each owner whose Fate may have changed, until the context ends, so that
 // nobody need ask about all owners again and again. Reset means that changes may have been
-// missed, and any Fate from before it may be out of date; it is called first. The nearest voter
-// has a change by the time that it is told. The callbacks run one at a time, and must not block.
+// missed, and any Fate from before it may be out of date; it is called first. A Fate that is
+// asked for after a change was told reflects it. The callbacks run one at a time, and must not block.
 //
 // Like Shelf.Follow, it does not hurry a node to another site's voter.
 func (l *Ledger) FollowFates(ctx context.Context, changed func(piece.Owner), reset func()) {
@@ -30,9 +30,34 @@ func (l *Ledger) FollowFates(ctx context.Context, changed func(piece.Owner), res
 			pause(ctx, rewatchPause)
 			continue
 		}
+		l.noteTold(from)
 		reset()
 		l.watchFates(ctx, from, changed)
 	}
+}
+
+func (l *Ledger) noteTold(revision int64) {
+	for was := l.told.Load(); was < revision && !l.told.CompareAndSwap(was, revision); {
+		was = l.told.Load()
+	}
+}
+
+// viewLife reads from the nearest voter, and again by the leader if that answer is from before a change that has
+// been told, since no change is told twice. etcd notifies its watchers just before it lets reads see a
+// write, and the node may have moved to another voter meanwhile.
+func (l *Ledger) viewLife(ctx context.Context, read func(*txn) (Life, error)) (Life, error) {
+	told, behind := l.told.Load(), false
+	life, err := view(ctx, l.Local(), func(t *txn) (Life, error) {
+		life, err := read(t)
+		behind = t.revision < told
+		return life, err
+	})
+	if err != nil || !behind {
+		return life, err
+	}
+	current := *l
+	current.local = false
+	return view(ctx, &current, read)
 }
 
 // watchFates returns once it cannot go on where it left off, because that revision has been compacted.
@@ -48,6 +73,7 @@ func (l *Ledger) watchFates(ctx context.Context, from int64, changed func(piece.
 				if compacted := l.watchFrom(ctx, prefix, &seen, func(e *clientv3.Event) {
 					telling.Lock()
 					defer telling.Unlock()
+					l.noteTold(e.Kv.ModRevision)
 					for _, owner := range ownersOf(e) {
 						changed(owner)
 					}

@@ -261,3 +261,25 @@ func TestEachChangeOfFateIsTold(t *testing.T) {
 	ok(f.Tidy(f.ctx))
 	f.same(<-told, load.ID)
 }
+
+// etcd tells its watchers of a write just before it lets reads see it, and a node may also move to a voter that is behind.
+func TestAFateIsNeverOlderThanAChangeThatWasTold(t *testing.T) {
+	f := setUp(t)
+	told, ready := make(chan piece.Owner, 100), make(chan bool, 1)
+	ctx, stop := context.WithCancel(f.ctx)
+	var following sync.WaitGroup
+	defer following.Wait()
+	defer stop()
+	j := ok(f.publish(f.submit("1", "")))
+	following.Go(func() { f.FollowFates(ctx, func(owner piece.Owner) { told <- owner }, func() { ready <- true }) })
+	<-ready
+	f.same(f.life(j.Attempt), ledger.Kept) // and now its manifest is in the cache, so the next answer takes one read
+	rounds := f.kv.rounds.Load()
+	f.same([]any{f.life(j.Attempt), f.kv.rounds.Load()}, []any{ledger.Kept, rounds})
+	behind := f.kv.last.Load()
+
+	ok(f.DropOutput(f.ctx, j.ID, ""))
+	f.same(<-told, j.Attempt)
+	f.kv.stale.Store(behind)
+	f.same(f.life(j.Attempt), ledger.Dead)
+}

@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -88,6 +89,7 @@ type Ledger struct {
 	names   *digest[JobID, map[string]JobID]
 	defined *digest[Definition, Defined]
 	proven  *lru.Cache[pki.Statement, struct{}]
+	told    *atomic.Int64 // the latest revision that FollowFates has told of
 }
 
 // New makes a node's handle. Sites counts the cluster's sites, for Manifest.Check.
@@ -97,7 +99,7 @@ func New(voters Voters, self *pki.Identity, files Files, sites func() int) *Ledg
 	proven, _ := lru.New[pki.Statement, struct{}](cachedProofs)
 	return &Ledger{
 		voters: voters, self: self, files: files, sites: sites, submits: fair.NewSemaphore(submitWindow), blobs: blobs, proven: proven,
-		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(), defined: newDefined(),
+		tables: tables, sums: newStatSums(), kept: newKeptJobs(), names: newNames(), defined: newDefined(), told: new(atomic.Int64),
 	}
 }
 
