@@ -21,6 +21,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 
 - [Pacing a link](pacing.md): steer one-way delay to a short standing queue, which also measures the rate; unpaced TCP made round trips up to 19 times longer
 - [Busy gateways](busy-gateways.md): tasks at nice 5 and a gateway for each link; kernel timestamps for the pacer gained nothing
+- [Small copies](small-copies.md): several at once beside jobs, since a drain waited behind them; what else made three runs of the check miss
 - [Less filler](less-filler.md): faster links are probed once a minute, which halves the filler and saves no time
 - [Dense text](dense-text.md): a slower coder for text where cores would wait for links; 7 to 26% fewer bytes on jobs with text
 - [Carrying parcels](carrying.md): one ordered stream of small batches over many connections, in place of a request for each file

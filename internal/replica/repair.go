@@ -26,11 +26,15 @@ const (
 	// mostBacklog bounds the files in the backlog, which take about 250 bytes each. That is a dozen nodes' worth
 	// after ninety nights. Urgent files have as much room again. The rest are found by a later walk.
 	mostBacklog = 1 << 18
-	// tasksAtOnce is how many copies a node gives or takes at once, when they are not throttled.
+	// tasksAtOnce is how many copies a node gives or takes at once.
 	tasksAtOnce = 4
 	// throttledRate is the bytes a second that each node gives or takes while jobs run: a fifth of a
 	// gigabit port. All nodes share a repair, so at a site of 400 a lost 4 TB takes a quarter of an hour.
 	throttledRate = 25 << 20
+	// A throttled node may have this many bytes under way, or be as far ahead of its rate, and still begin
+	// a task. A small file's copy is all latency, and one at a time they would use a hundredth of the rate.
+	throttledBurst = 256 << 10
+	burstLasts     = time.Second * throttledBurst / throttledRate
 	// A task that takes longer than this, and its file at this many bytes a second, is on a sick node.
 	overdueAfter, overdueRate = 10 * time.Second, 2 << 20
 	// retryAfter follows a task that failed, and sortEvery spaces out passes over the whole backlog.
@@ -240,10 +244,7 @@ func (m *Manager) workOffBacklog() {
 func (m *Manager) begin(f *file, need need) bool {
 	throttled := need != lastCopy && m.site.Busy()
 	isFree := func(n *node) bool {
-		if throttled {
-			return n.tasks == 0 && m.now >= n.restUntil
-		}
-		return n.tasks < tasksAtOnce
+		return n.tasks < tasksAtOnce && (!throttled || n.bytes <= throttledBurst && n.restUntil <= m.now+burstLasts)
 	}
 	if need == surplusCopy {
 		return m.trim(f, isFree)
@@ -279,12 +280,13 @@ func (m *Manager) begin(f *file, need need) bool {
 // occupy makes some nodes busy with a file, until the function that it returns is called.
 func (m *Manager) occupy(f *file, nodes ...*node) (vacate func()) {
 	for _, n := range nodes {
-		n.tasks++
-		n.restUntil = m.now + f.takes(throttledRate)
+		n.tasks, n.bytes = n.tasks+1, n.bytes+f.size
+		// Urgent copies ignore the rate, and must not run up a debt that the others would wait out.
+		n.restUntil = min(max(n.restUntil, m.now), m.now+burstLasts) + f.takes(throttledRate)
 	}
 	return func() {
 		for _, n := range nodes {
-			n.tasks--
+			n.tasks, n.bytes = n.tasks-1, n.bytes-f.size
 		}
 		m.backlog.idleUntil = 0
 	}

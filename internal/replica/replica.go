@@ -108,8 +108,9 @@ type node struct {
 	unprobed bool
 
 	tasks     int           // that it takes part in
+	bytes     int64         // of those tasks' files
 	overdue   int           // its tasks that have been cancelled for that, and have not ended; it gets no other meanwhile
-	restUntil time.Duration // it takes part in no throttled task before this
+	restUntil time.Duration // when its tasks so far would end at the throttled rate
 }
 
 // New returns a Manager that knows of no node.

@@ -429,6 +429,24 @@ func TestACopyThatASlowNewcomerMakesSurplusIsDeleted(t *testing.T) {
 	s.expect("once it has answered", split, 3)
 }
 
+// The throttle is on bytes. A small file's copy is all latency, so one at a time would use a sliver of the rate.
+func TestSmallFilesAreCopiedSeveralAtOnceBesideJobs(t *testing.T) {
+	const files = 1000
+	s := newFakeSite(t, 3)
+	s.busy = true
+	for i := range files {
+		f := piece.File{Hash: sha256.Sum256(fmt.Append(nil, i)), Size: 30 << 10}
+		s.disks[name(0)].Add("load", f)
+		s.disks[name(1)].Add("load", f)
+	}
+	s.start()
+	before := s.done[Copy]
+	s.wait(time.Second) // ten round trips
+	if made := s.done[Copy] - before; made != 10*tasksAtOnce {
+		t.Errorf("%d files were copied in ten round trips, want %d in each", made, tasksAtOnce)
+	}
+}
+
 func TestALastCopyIsNotThrottled(t *testing.T) {
 	s := newFakeSite(t, 4)
 	s.busy = true
