@@ -17,6 +17,16 @@ Runs without asking differed among themselves by 7% in bytes, and by more in tim
 In the last row only 6 MB of pieces went by outlines, at 7 CPU seconds, and another program shared the cores during the first run. Its keys are long text and are most of each row.
 Small jobs' median wait was 12 to 23% longer in the last three rows. That is not explained, and wants a quiet machine. Neither `night` nor memory was measured; a judge holds eight bytes for each row that it reads.
 
+Later, at `7966143`, three pairs of `bench/run backlog --seed N --scale 1.5` ran in turns on twenty cores of their own, with all nodes and faults. Other tests ran on the machine's other cores. All had `bad=0`.
+
+| Seed | MB on the links | Seconds | CPU seconds | Median wait, s |
+|---|---|---|---|---|
+| 81001 | 1,138; 1,242 | 93.6; 93.4 | 996; 981 | 14.4; 13.7 |
+| 81002 | 1,083; 1,239 | 102.6; 105.8 | 1,034; 982 | 13.1; 17.2 |
+| 81003 | 1,114; 1,245 | 129.2; 127.9 | 1,060; 1,012 | 16.7; 14.8 |
+
+So it saves 8 to 13% of the bytes for 2 to 5% more CPU, and does not change the time. The longer waits did not recur as a pattern.
+
 ## The problem
 
 `large-sensor-rollup` is half of the night's bytes, and most of its row is a `min` and two `max`. Several sites have each key, and all but one site's values are thrown away at the reducer.

@@ -52,6 +52,8 @@ Each megabyte saved cost 0.6 to 2.8 processor seconds. The slower runs kept thei
 they have not been repeated with enough cores. On a package manager's list of 658 kB, the coder wrote 116 kB where zstd wrote 152, at 10 MB/s, and read it back at 24 MB/s.
 It allocates about eight times its block, so about 32 MB at most for a task.
 
+On eight cores, `drift-ring` took 45.9 s without and 41.3 s with (seed 812), and 47.7 s and 51.4 s (seed 813), for 7% and 5% fewer bytes. So there it neither gains nor loses time beyond the spread.
+
 **Limits.**
 - A new cluster's first exchange is not dense until its links have been measured.
 - The rule looks at the sender's cores only, and assumes that all of a piece is text. A piece that stays at its site is coded densely too, since a group's reducer may yet change.
