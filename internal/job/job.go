@@ -125,7 +125,7 @@ func New(c Config, now time.Duration) *Driver {
 	d.rules = rules.New(rules.Config{Sites: names, Pin: c.Pin, Holders: c.Holders, Versions: c.Versions, Limits: c.Limits}, now)
 	view := &d.rules.View
 	d.router = route.New(route.Config{
-		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Patient: c.Patient,
+		Attempt: c.Attempt, Self: c.Self, Atlas: c.Atlas, Rank: c.Rank, Rule: c.Rule, Without: c.Without, Frozen: c.Frozen, Unpacked: c.Unpacked, Unasked: c.Unasked, Patient: c.Patient,
 	}, view)
 	d.watch = watch.New(watch.Config{Atlas: c.Atlas, Deadline: c.Deadline, TakenOver: c.Recall}, view, d.router)
 	d.Job, d.proposer = explain.New(c.Self, view, d.router.Report(), d.watch), d.router

@@ -21,6 +21,8 @@ type Options struct {
 	Frozen bool
 	// Unpacked sends second copies as they are.
 	Unpacked bool
+	// Unasked sends pieces whole, without asking which of their minimums and maximums can win.
+	Unasked bool
 	// Patient sends nothing until every site has mapped.
 	Patient bool
 	// Forgo is for the planner.
@@ -41,7 +43,7 @@ func (o *Options) Place(text string) error {
 	}
 	switches := map[string]*bool{
 		"no-prices": &o.Without.Prices, "no-relays": &o.Without.Relays, "no-merging": &o.Without.Merging,
-		"no-rematching": &o.Frozen, "no-packing": &o.Unpacked, "no-early-start": &o.Patient,
+		"no-rematching": &o.Frozen, "no-packing": &o.Unpacked, "no-asking": &o.Unasked, "no-early-start": &o.Patient,
 	}
 	for _, word := range words[1:] {
 		saving, off := strings.CutPrefix(word, "no-")

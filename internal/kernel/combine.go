@@ -95,6 +95,8 @@ type pieceWriter struct {
 	folder  lane.Folder
 	group   int
 	pending *lane.Block
+	// finish, if it is set, may change each block before it is written.
+	finish func(*lane.Block)
 }
 
 func (w *pieceWriter) add(rows lane.Sorted) error {
@@ -117,5 +119,8 @@ func (w *pieceWriter) add(rows lane.Sorted) error {
 
 func (w *pieceWriter) flush() error {
 	defer w.pending.Reset()
+	if w.finish != nil {
+		w.finish(w.pending)
+	}
 	return w.files[w.group].Write(w.side, w.pending, w.coding)
 }

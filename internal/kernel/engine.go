@@ -95,6 +95,8 @@ func (e *engine) run(t *Task, hidden []string) (Result, error) {
 		return e.pack(t)
 	case t.Op == Unpack && len(t.Inputs) > 0:
 		return e.unpack(t)
+	case t.Op >= Outline && t.Op <= Rebuild && len(t.Inputs) > 0:
+		return e.contest(t)
 	}
 	return Result{}, errorf(Query, "a task of op %d lacks its stage, its side (%d) or its input", t.Op, t.Side)
 }

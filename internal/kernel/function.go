@@ -286,6 +286,13 @@ func (db *Database) KeySQL(side piece.Side) (string, error) {
 	return sql, classified(err)
 }
 
+// Folds reports whether tasks combine a side by its Folds. They leave that to DuckDB for a type that they cannot order or add.
+func (db *Database) Folds(side piece.Side) (bool, error) {
+	db.worker.marked = true
+	f, err := (&engine{db: db.worker.session}).formOf(&side)
+	return f.folds != nil, classified(err)
+}
+
 // classified is classify as an error, which is nil if there is none.
 func classified(err error) error {
 	if err == nil {

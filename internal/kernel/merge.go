@@ -31,6 +31,8 @@ type merger struct {
 	order  lane.Sorter
 	dir    string
 	spills []string
+	// decode, if it is set, reads blocks in place of reader.
+	decode func(lane.Extent) (*lane.Block, error)
 
 	reader       lane.Reader
 	keyed, spare *lane.Block
@@ -150,7 +152,11 @@ func (m *merger) refill(r *run, rows, size int) error {
 
 // read gives a block with its keys, which is good until the next call.
 func (m *merger) read(e lane.Extent) (*lane.Block, error) {
-	b, err := m.reader.Read(e)
+	decode := m.reader.Read
+	if m.decode != nil {
+		decode = m.decode
+	}
+	b, err := decode(e)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,15 @@ const (
 	// Unpack rebuilds the part from what Pack wrote and the same pieces. Check its
 	// hash: another build of DuckDB may write other bytes.
 	Unpack
+	// Outline merges pieces and outlines into one outline: a piece with only a range for each of the stage's Extremes (outline.go).
+	Outline
+	// Judge writes a verdict for each of the first Verdicts inputs, which are outlines. It asks for the values that no input
+	// is known to beat. The others are pieces and outlines of the group, and an outline may be followed by its own verdict.
+	Judge
+	// Deliver takes an outline, its verdict, and pieces with the outline's cover. It writes the values that the verdict asks for.
+	Deliver
+	// Rebuild takes a delivery, its outline and its verdict. It writes their piece, with NULL for each value that was not asked for.
+	Rebuild
 )
 
 // A Task is one Op over local files. It reads nothing else.
@@ -62,6 +71,8 @@ type Task struct {
 	Keys piece.Range
 	// Bounds are for Combine, and lie within Keys. Every range gets a file, rows or not.
 	Bounds piece.Bounds
+	// Verdicts is for Judge.
+	Verdicts int
 	// Publish makes Reduce write plain Parquet for users, in the order of its
 	// SQL. Otherwise its part is only for later stages, and keeps every type.
 	Publish bool

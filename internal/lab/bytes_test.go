@@ -36,10 +36,16 @@ func carried(c *labtest.Cluster) (all float64) {
 
 // jobBytes runs and checks a job, and returns what the links carried meanwhile.
 func jobBytes(t *testing.T, c *labtest.Cluster, at piece.Site, sql string) float64 {
+	return requestBytes(t, c, at, &api.SubmitRequest{Sql: sql})
+}
+
+func requestBytes(t *testing.T, c *labtest.Cluster, at piece.Site, request *api.SubmitRequest) float64 {
 	before, began := carried(c), time.Now()
-	job := c.Wait(c.Submit(at, sql))
+	job, err := c.At(at).Submit(c.Context(), request)
+	c.Must(err)
+	job = c.Wait(job)
 	bytes := carried(c) - before
-	t.Logf("%.2f MB in %v on %d nodes a site: %s", bytes/1e6, time.Since(began), c.Sites[0].Nodes, sql)
+	t.Logf("%.2f MB in %v on %d nodes a site: %s", bytes/1e6, time.Since(began), c.Sites[0].Nodes, request.Sql)
 	c.Check(job)
 	return bytes
 }
@@ -90,6 +96,21 @@ func TestARollupsBytesFollowItsKeysAndNotItsRowsOrNodes(t *testing.T) {
 	rollupBytes(t, large, "warm_up", rows, keys)
 	if ratio := rollupBytes(t, large, "more_nodes", rows, keys) / plain; ratio > 2 {
 		t.Errorf("four times the nodes sent %.1f times the bytes", ratio)
+	}
+}
+
+// Four sites have every key, so three of each key's four maximums lose.
+func TestAskingFirstSendsFewerBytesAndTheSameRows(t *testing.T) {
+	t.Parallel()
+	c := labtest.StartShaped(t, labtest.Sites(4, 1), 1, 10)
+	for _, site := range c.Sites {
+		c.Load(site.Name, "t", fmt.Sprintf(`SELECT range AS k, if(range %% 9 = 0, NULL, md5('%s' || range)) AS tag, if(range %% 7 = 0, 0, hash('%[1]s', range)) AS tied,
+			hash(md5(range || '%[1]s')) AS noise, md5('%[1]s note' || range) AS note FROM range(50000)`, site.Name))
+	}
+	const sql = "SELECT k, count(*) AS n, max(tag) AS tag, min(tied) AS least, arg_max(note, noise) AS note FROM t GROUP BY k"
+	whole := requestBytes(t, c, "a", &api.SubmitRequest{Sql: sql, Placement: "priced,no-asking"})
+	if asked := jobBytes(t, c, "a", sql); asked > 0.8*whole {
+		t.Errorf("%.0f bytes crossed, and %.0f without asking", asked, whole)
 	}
 }
 

@@ -38,6 +38,9 @@ func (p Product) Check() error {
 	if p.Label.Kind == Packed && len(p.Recipe) == 0 {
 		return errors.New("a packed part does not name the part that it gives")
 	}
+	if p.Label.Kind == Verdict && len(p.Recipe) != 1 || p.Label.Kind == Delivery && len(p.Recipe) != 2 {
+		return errors.New("a verdict or a delivery does not name the files that it answers")
+	}
 	return nil
 }
 
@@ -58,6 +61,8 @@ func (t Task) sound() bool {
 		return computable
 	case Pack, Unpack:
 		return computable && t.Product != nil && (t.Op == Pack || len(t.Product.Recipe) > 0)
+	case MakeOutline, Judge, Deliver, Rebuild:
+		return computable && len(t.Inputs) >= len(t.Outputs) && (t.Op != Deliver || len(t.Inputs) > 2)
 	case Reuse:
 		return computable && t.Recipe != nil
 	case Send, Copy, Trim:

@@ -32,12 +32,16 @@ func (c *catalog) discard(owner piece.Owner, hash piece.Hash) (nodes []*Node) {
 func (p planner) discardSpent(groups []int) {
 	st, some := p.stage, false
 	for _, g := range groups {
-		switch {
-		case !st.spent(g):
-		case !st.feed.Publish:
+		if !st.spent(g) {
+			continue
+		}
+		for kind := Outline; kind <= Pruned && len(st.feed.Stage.Extremes) > 0; kind++ {
+			p.discard(p.label(kind, g), nil)
+		}
+		if !st.feed.Publish {
 			// Such a part is on one node only. The site's own piece and mapped rows make it cheap to replace.
 			p.discard(p.label(Piece, g), func(q *Product) bool { return st.share >= 0 && piece.Share(st.share).Contains(q.Label.Cover) })
-		default:
+		} else {
 			p.discard(p.label(Piece, g), nil)
 			p.discard(p.label(Packed, g), nil)
 			some = true

@@ -23,7 +23,7 @@
 //	limits.go   count each job's running time, and fail one that is over a limit
 //	            (the scheduler says what work each job has disk space for)
 //	plan.go     list afresh the work that each job wants: the steps for groups under way
-//	            (steps.go, pack.go), and then what makes the site's own pieces
+//	            (steps.go, outlines.go, pack.go), and then what makes the site's own pieces
 //	report.go   tell each driver what has changed
 //	restart.go  have nodes save each job's feeds and layouts, for a restart of the whole cluster
 //	work.go     start, pause and stop tasks, as the scheduler proposes

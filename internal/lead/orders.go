@@ -41,7 +41,7 @@ type Stage struct {
 	// resting says that nothing need be combined unless a step asks for it.
 	resting  bool
 	progress progress
-	took     [Unpack + 1]times
+	took     [Rebuild + 1]times
 
 	// These are of the present plan.
 	wholeIsHere map[piece.ID]bool
@@ -56,7 +56,7 @@ type exchange struct {
 	steps    map[int]order.Steps // unless they are idle
 	plans    map[int]groupPlan
 	standing []order.Standing
-	plain    map[int]bool // its part could not be packed or unpacked
+	plain    map[int]bool // packing, unpacking or asking has failed
 	reported map[int]order.Holding
 	// unreported has the groups whose holdings may have changed.
 	unreported    map[int]bool

@@ -165,7 +165,7 @@ func (r reporter) reportHoldings() {
 func (r reporter) holding(group int) order.Holding {
 	st := r.stage
 	h := order.Holding{Layout: st.layout.ID, Group: group, Plain: st.plain[group]}
-	for _, q := range r.held(Piece, group) {
+	for _, q := range r.pieces(group) {
 		h.Pieces = append(h.Pieces, order.HeldPiece{Cover: q.Label.Cover, Size: q.File.Size})
 	}
 	for _, q := range r.held(Part, group) {

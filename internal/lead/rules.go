@@ -28,6 +28,7 @@ import (
 //     and that bear the sum of the inputs' runs. That sum must be what the layout names for the output's shares,
 //     which for a part are all the shares.
 //   - A send, a pack and an unpack pass a file on with its label. The receiver checks the hash (rule 3).
+//   - A Pruned piece may lack minimums and maximums that lose, and so bears the run of every share. outlines.go has that argument.
 //
 // Nothing here depends on which node ran a task, how often, or under which lead. A label says what a file
 // is and never who made it, so two tasks that raced, or two leads that each started one, have made
@@ -46,6 +47,8 @@ func (n need) verify(t *Task) error {
 		return n.stage.verifyMap(t, n.reads)
 	case Combine, Reduce:
 		return n.stage.verifyMerge(t, n.reads)
+	case MakeOutline, Judge, Deliver, Rebuild:
+		return n.stage.verifyAsking(t, n.reads)
 	}
 	return n.stage.verifyPassing(t)
 }
@@ -131,7 +134,11 @@ func (st *Stage) verifyMerge(t *Task, reads []*Product) error {
 	}
 	var sum piece.Piece
 	for _, p := range reads {
-		l, run := p.Label, p.Label.Run
+		l := p.Label
+		if l.Kind == Pruned && t.Outputs[0].Kind != Piece {
+			l = st.asPiece(l)
+		}
+		run := l.Run
 		ours := kind == Mapped && l.Of == st.feed.ID || kind == Piece && st.isUnder(l.Of) && l.Group == lo && hi == lo+1
 		if l.Attempt != t.Owner || l.Kind != kind || !ours {
 			return fmt.Errorf("it reads %+v to write groups %d to %d", l, lo, hi-1)
@@ -147,11 +154,22 @@ func (st *Stage) verifyMerge(t *Task, reads []*Product) error {
 		sum.Cover = piece.Share(st.share)
 	}
 	for _, l := range t.Outputs {
-		if l.Attempt != t.Owner || l.Run != sum.Run || st.sharesOf(l) != sum.Cover || !st.accepts(l) {
+		if l.Kind == Pruned {
+			l = st.asPiece(l)
+		}
+		if l.Attempt != t.Owner || l.Run != sum.Run || st.sharesOf(l) != sum.Cover || !st.accepts(l) || l.Kind > Part {
 			return fmt.Errorf("it reads shares %v in run %x, and labels that %+v", sum.Cover, sum.Run, l)
 		}
 	}
 	return nil
+}
+
+// asPiece gives the label of the Piece that a Pruned one stands for, if the layout names all the runs that it was pruned by.
+func (st *Stage) asPiece(l Label) Label {
+	if st.accepts(l) {
+		l.Kind, l.Run = Piece, st.layout.Run(l.Cover)
+	}
+	return l
 }
 
 func sameKeys(a, b piece.Range) bool {

@@ -44,6 +44,25 @@ func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
 	reduce := job{Task{Op: Reduce, Outputs: []Label{part}}, []*Product{own, other}}
 	send := job{Task{Op: Send, Product: own}, []*Product{own}}
 	mapping := job{Task{Op: Map, Inputs: []Input{{File: piece.File{Size: 1}}}, Outputs: []Label{mapped}}, nil}
+	judged := func(kind Kind, cover piece.Cover, answers ...*Product) *Product {
+		p := product(Label{Kind: kind, Of: st.layout.ID, Cover: cover, Run: 108}, 0)
+		p.Recipe = filesOf(answers)
+		return p
+	}
+	stale := func(p *Product) *Product {
+		old := *p
+		old.Label.Run = 107
+		return &old
+	}
+	outline, pruned, both := judged(Outline, 2), judged(Pruned, 2), judged(Pruned, 3)
+	verdict := judged(Verdict, 2, outline)
+	delivery := judged(Delivery, 2, outline, verdict)
+	asking := job{Task{Op: MakeOutline, Outputs: []Label{judged(Outline, 3).Label}}, []*Product{own, outline}}
+	judge := job{Task{Op: Judge, Outputs: []Label{verdict.Label}}, []*Product{outline, own}}
+	deliver := job{Task{Op: Deliver, Outputs: []Label{delivery.Label}}, []*Product{outline, verdict, other}}
+	rebuild := job{Task{Op: Rebuild, Outputs: []Label{pruned.Label}}, []*Product{delivery, outline, verdict}}
+	mergePruned := job{Task{Op: Combine, Outputs: []Label{both.Label}}, []*Product{own, pruned}}
+	reducePruned := job{reduce.Task, mergePruned.reads}
 	verify := func(j job) error {
 		for _, f := range filesOf(j.reads) {
 			j.Inputs = append(j.Inputs, Input{File: f})
@@ -76,6 +95,18 @@ func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
 		{"an empty piece merged twice", merge, func(j *job) { j.reads = append(j.reads, product(pieceOf(0, 1, 0), 0)) }},
 		{"a piece of another layout", reduce, func(j *job) { j.reads[1] = product(Label{Kind: Piece, Of: piece.ID{9}, Cover: 2, Run: 100}, 0) }},
 		{"a part without a share", reduce, func(j *job) { j.reads, j.Outputs[0].Run = j.reads[:1], 8 }},
+		{"an outline that counts a share twice", asking, func(j *job) { j.reads = append(j.reads, other) }},
+		{"an outline without a share", asking, func(j *job) { j.reads = j.reads[:1] }},
+		{"an outline judged against another run", judge, func(j *job) { j.reads[1] = product(pieceOf(0, 1, 7), 0) }},
+		{"a delivery for another outline's verdict", deliver, func(j *job) { j.reads[0] = judged(Outline, 2) }},
+		{"a delivery of another share", deliver, func(j *job) { j.reads[2] = own }},
+		{"a delivery for a verdict of another run", deliver, func(j *job) { j.reads[1] = stale(verdict) }},
+		{"a piece rebuilt by another verdict", rebuild, func(j *job) { j.reads[2] = judged(Verdict, 2, outline) }},
+		{"a rebuilt piece taken for a whole one", rebuild, func(j *job) { j.Outputs[0] = other.Label }},
+		{"a pruned piece merged into a whole one", mergePruned, func(j *job) { j.Outputs[0] = merge.Outputs[0] }},
+		{"a pruned piece beside its whole one", mergePruned, func(j *job) { j.reads = append(j.reads, other) }},
+		{"a piece pruned by another run", reducePruned, func(j *job) { j.reads[1] = stale(pruned) }},
+		{"an outline reduced", reducePruned, func(j *job) { j.reads[1] = outline }},
 		{"a stray run sent on", send, func(j *job) { j.Product = product(pieceOf(0, 1, 9), 0); j.reads[0] = j.Product }},
 		{"a file sent under another's label", send, func(j *job) { j.Product = other }},
 	} {

@@ -31,7 +31,8 @@ func (p planner) planGroup(steps order.Steps) (lacksOwn bool) {
 // planSteps reports whether a step is waiting for the site's own piece.
 func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 	st := p.stage
-	pieces := p.held(Piece, steps.Group)
+	pieces := p.pieces(steps.Group)
+	asking := p.asking(steps, pieces)
 	gather := func(cover piece.Cover) ([]*Product, bool) {
 		tiles, ok := tile(pieces, cover)
 		if !ok && st.share >= 0 {
@@ -41,12 +42,16 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 		return tiles, ok
 	}
 	for _, send := range steps.Sends {
-		if tiles, _ := gather(send.Cover); len(tiles) == 1 {
+		if tiles, _ := gather(send.Cover); send.Ask && asking.possible {
+			asking.planSending(send)
+		} else if len(tiles) == 1 {
 			p.planSend(tiles[0], send.To, steps.Seq)
 		} else if len(tiles) > 1 {
 			p.planMerge(steps.Group, send.Cover, tiles)
 		}
 	}
+	asking.planVerdicts()
+	rebuilding := asking.planRebuilds()
 	parts := p.held(Part, steps.Group)
 	if steps.Reduce && len(parts) == 0 {
 		if tiles, ok := gather(st.layout.Whole()); ok && p.hasWholes(st.feed.Stage.Wholes) {
@@ -56,7 +61,7 @@ func (p planner) planSteps(steps order.Steps) (lacksOwn bool) {
 	if at := slices.IndexFunc(parts, func(q *Product) bool { return steps.Part == nil || q.File.Hash == *steps.Part }); at >= 0 {
 		p.planDelivery(steps, parts[at], pieces)
 	}
-	if steps.Unpack {
+	if steps.Unpack && !rebuilding {
 		p.planUnpack(steps.Group, parts)
 	}
 	return lacksOwn
@@ -85,6 +90,9 @@ func tile(pieces []*Product, cover piece.Cover) ([]*Product, bool) {
 
 func (p planner) planMerge(group int, cover piece.Cover, tiles []*Product) {
 	label := p.output(Piece, group, cover)
+	if slices.ContainsFunc(tiles, func(q *Product) bool { return q.Label.Kind == Pruned }) {
+		label = p.output(Pruned, group, cover)
+	}
 	p.wantMerged(workKey{op: Combine, of: label.Of, index: label.Group, cover: cover, run: label.Run}, tiles, func(t *Task) {
 		t.Outputs = []Label{label}
 	})

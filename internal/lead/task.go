@@ -14,6 +14,11 @@ const (
 	Piece
 	Part
 	Packed // a part on its way to its second site
+	// The rest are for sending a piece without the minimums and maximums that lose (outlines.go).
+	Outline
+	Verdict
+	Delivery
+	Pruned // a piece without those
 )
 
 // A Label says what a file contains. It never says who made it.
@@ -24,8 +29,8 @@ type Label struct {
 	Of      piece.ID          // the feed for Mapped, otherwise the layout
 	Batch   int               // Mapped
 	Run     piece.Fingerprint // of the Mapped files that it descends from: those of a Piece's cover, or of every share
-	Group   int               // Piece, Part, Packed
-	Cover   piece.Cover       // Piece
+	Group   int               // all but Mapped
+	Cover   piece.Cover       // Piece, Outline, Verdict, Delivery, Pruned
 }
 
 // A Product is a labelled file. Reruns may give one label several.
@@ -38,6 +43,7 @@ type Product struct {
 	Tight  int64        `cbor:",omitempty"`
 	Sample []piece.Mark `cbor:",omitempty"`
 	// Recipe, for a Packed file, is the part that it gives and then the pieces that this takes.
+	// For a Verdict it is the outline that it answers, and for a Delivery the outline and the verdict.
 	Recipe []piece.File `cbor:",omitempty"`
 }
 
@@ -48,28 +54,35 @@ type Hold struct {
 	Durable bool
 }
 
-// An Op is a sort of task. Those up to Unpack take a slot.
+// An Op is a sort of task. Those up to Rebuild take a slot.
 type Op uint8
 
 const (
-	Map     Op = iota + 1 // a batch
-	Combine               // a band into pieces, or pieces into one
-	Reduce                // pieces into a part
-	Pack                  // a part, against pieces that its second site has
-	Unpack                // it there
-	Send                  // one file over a link
-	Copy                  // one file onto this node, synced
-	Confirm               // that files are on this node, synced
-	Reuse                 // what a Map of the same recipe wrote
-	Trim                  // this node's copy of one synced file, which is surplus
+	Map         Op = iota + 1 // a batch
+	Combine                   // a band into pieces, or pieces into one
+	Reduce                    // pieces into a part
+	Pack                      // a part, against pieces that its second site has
+	Unpack                    // it there
+	MakeOutline               // of pieces and outlines
+	Judge                     // outlines, and write their verdicts
+	Deliver                   // what a verdict asks for
+	Rebuild                   // the piece from that
+	Send                      // one file over a link
+	Copy                      // one file onto this node, synced
+	Confirm                   // that files are on this node, synced
+	Reuse                     // what a Map of the same recipe wrote
+	Trim                      // this node's copy of one synced file, which is surplus
 )
 
 func (op Op) String() string {
-	return [...]string{"idle", "map", "combine", "reduce", "pack", "unpack", "send", "copy", "confirm", "reuse", "trim"}[op]
+	return [...]string{"idle", "map", "combine", "reduce", "pack", "unpack", "outline", "judge", "deliver", "rebuild", "send", "copy", "confirm", "reuse", "trim"}[op]
 }
 
 // Computes reports whether the task runs in the kernel.
-func (op Op) Computes() bool { return op <= Unpack }
+func (op Op) Computes() bool { return op <= Rebuild }
+
+// IsAsking reports whether the task is a step in sending a piece by an outline.
+func (op Op) IsAsking() bool { return op >= MakeOutline && op <= Rebuild }
 
 // A Task is one thing for one node to do. The node fetches the inputs that it
 // lacks, announces what it makes, and then says how the task ended.

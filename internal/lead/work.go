@@ -113,7 +113,7 @@ func (n need) failed(r *TaskRun, o Outcome) {
 	clear(st.plans) // they may rest on a file that only another job held
 	switch {
 	case o.Fault != Crashed && o.Fault != Refused:
-	case r.op == Pack || r.op == Unpack:
+	case r.op == Pack || r.op == Unpack || r.op.IsAsking():
 		if st.isUnder(n.key.of) {
 			st.goPlain(n.key.index)
 		}

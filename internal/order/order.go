@@ -83,6 +83,8 @@ type Steps struct {
 	Group int
 	Seq   int64 // the lower goes first, within the job
 	Sends []Send
+	// Askers are the sites that send pieces here by outlines, and so wait for verdicts.
+	Askers []Asker
 	// Reduce asks for the part, unless the site has one.
 	Reduce bool
 	// PartTo lists sites to send the part to. If there are rival parts, Part
@@ -108,13 +110,15 @@ const (
 )
 
 // Idle reports whether the steps ask for nothing.
-func (s Steps) Idle() bool { return len(s.Sends) == 0 && !s.Reduce && len(s.PartTo) == 0 && !s.Unpack }
+func (s Steps) Idle() bool {
+	return len(s.Sends)+len(s.Askers) == 0 && !s.Reduce && len(s.PartTo) == 0 && !s.Unpack
+}
 
 // AsksTheSame reports whether a site that has these steps need not be told the others.
 func (s Steps) AsksTheSame(t Steps) bool {
 	samePart := s.Part == t.Part || s.Part != nil && t.Part != nil && *s.Part == *t.Part
 	return samePart && s.Standing == t.Standing && s.Reduce == t.Reduce && s.Pack == t.Pack && s.Unpack == t.Unpack &&
-		slices.Equal(s.Bases, t.Bases) && slices.Equal(s.Sends, t.Sends) && slices.Equal(s.PartTo, t.PartTo)
+		slices.Equal(s.Bases, t.Bases) && slices.Equal(s.Sends, t.Sends) && slices.Equal(s.Askers, t.Askers) && slices.Equal(s.PartTo, t.PartTo)
 }
 
 // A Send asks for one piece to go over one link. The site merges it from
@@ -123,6 +127,15 @@ type Send struct {
 	_     struct{} `cbor:",toarray"`
 	Cover piece.Cover
 	To    piece.Site
+	// Ask has the site first ask which of the piece's minimums and maximums can win, and send only those.
+	Ask bool
+}
+
+// An Asker is the other end of such a Send.
+type Asker struct {
+	_     struct{} `cbor:",toarray"`
+	Cover piece.Cover
+	From  piece.Site
 }
 
 // Confirm asks a site to check that these files are on its disks now, synced.

@@ -130,7 +130,7 @@ type Holding struct {
 	Parts  []HeldPart
 	// Packed is the size of a packed part that it holds, or 0.
 	Packed int64
-	// Plain says that packing or unpacking failed, so the part must go as it is.
+	// Plain says that packing, unpacking or asking failed, so the group's files must go as they are.
 	Plain bool
 }
 

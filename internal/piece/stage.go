@@ -34,7 +34,19 @@ type Stage struct {
 	Yield float64
 	// Bytes guesses the size of all sides' pieces, each site's combined.
 	Bytes int64
+	// Extremes guesses which columns of a stage with one side are worth asking about before they are sent.
+	Extremes []Extreme `json:",omitempty"`
 }
+
+// An Extreme is a wide column that is folded by a minimum or a maximum, so that only one site's value counts.
+type Extreme struct {
+	Column int
+	Bytes  float64 // of a value, on a link
+	Share  float64 // of a row's bytes
+}
+
+// MaxExtremes bounds a stage's.
+const MaxExtremes = 8
 
 // A Side is one input of a stage.
 type Side struct {
@@ -69,6 +81,9 @@ const (
 	ArgMin Fold = "arg_min"
 	ArgMax Fold = "arg_max"
 )
+
+// IsExtreme reports whether the fold keeps the least or the greatest value.
+func (f Fold) IsExtreme() bool { return f == Min || f == Max || f == ArgMin || f == ArgMax }
 
 // IsTagged reports whether the side's SQL may ask where its rows lie, by
 // braid_share() or braid_batch().

@@ -99,6 +99,15 @@ func (d *duck) keySQL(side piece.Side) string {
 	return rows[0][0]
 }
 
+// folds reports whether tasks combine a side by its Folds.
+func (d *duck) folds(side piece.Side) bool {
+	rows, err := d.recall(piece.Name(side.Key, side.Columns, side.Folds), func() ([][]string, error) {
+		folds, err := d.db.Folds(side)
+		return [][]string{{fmt.Sprint(folds)}}, err
+	})
+	return err == nil && rows[0][0] == "true"
+}
+
 func (d *duck) recall(question piece.ID, find func() ([][]string, error)) ([][]string, error) {
 	if rows, known := memo.answers[question]; known {
 		return rows, nil

@@ -60,7 +60,7 @@ func (b builder) buildFrom(bound func(*rel.Typist) (*rel.Query, error)) (*Plan, 
 			plan.scans = append(plan.scans, n)
 		}
 	})
-	job := split.Job{Query: q, Columns: b.columns, Rows: rowsBySite(b.Tables), Observed: b.Observed, Forgo: b.Forgo, Rate: b.Rate, KeySQL: b.keySQL, TimeZone: b.TimeZone}
+	job := split.Job{Query: q, Columns: b.columns, Rows: rowsBySite(b.Tables), Observed: b.Observed, Forgo: b.Forgo, Rate: b.Rate, KeySQL: b.keySQL, Folds: b.folds, TimeZone: b.TimeZone}
 	made := split.Stages(job)
 	plan.Stages, plan.Warnings, plan.Demands = made.Stages, made.Warnings, made.Demands
 	applied.Add(made.Applied...)

@@ -94,3 +94,28 @@ func (c saving) try(t *testing.T, w *world, scale int64, groups int) {
 		t.Errorf("sent %d KB in %q; want at most %d, and %q", r.sent>>10, r.steps, c.kilobytes, c.step)
 	}
 }
+
+// The driver asks before sending only the columns that a stage names as its extremes.
+func TestWideMinimumsAndMaximumsAreNamed(t *testing.T) {
+	t.Parallel()
+	w := newShop(t)
+	for aggregates, want := range map[string][]int{
+		"count(*), max(note)":                 {2},
+		"min(note), arg_max(note || 'x', id)": {1, 2},
+		"max(item), bool_or(price > 9)":       nil, // too narrow
+		"max(length(note) > 9), sum(price)":   nil,
+		"max(note), count(DISTINCT item)":     nil, // two sides
+		"max(note), max(price::FLOAT)":        nil, // only DuckDB orders those
+		"max(note::BLOB)":                     nil,
+	} {
+		r := w.newRun(t, 1, 2000)
+		r.verify(t, "SELECT shelf, "+aggregates+" FROM orders GROUP BY shelf", false)
+		var got []int
+		for _, x := range r.plan.Stages[0].Extremes {
+			got = append(got, x.Column)
+		}
+		if slices.Sort(got); !slices.Equal(got, want) {
+			t.Errorf("%s: columns %v, want %v", aggregates, got, want)
+		}
+	}
+}

@@ -24,6 +24,9 @@ type audit struct {
 	runs map[runOf][]row
 	// wholes has the pieces and parts of the steps that a later one reads whole.
 	wholes map[ownedFile]bool
+	// outlineRuns has, by layout, the run of all shares that its latest outline bore.
+	outlineRuns map[piece.ID]piece.Fingerprint
+	judged      map[piece.Hash]judged
 	// laid has the last layout that each driver sent.
 	laid map[*attempt]*order.Layout
 	// laidAt says when each layout was last sent.
@@ -49,12 +52,14 @@ type ownedFile struct {
 
 func newAudit() audit {
 	return audit{
-		namings:  map[piece.ID][]*order.Layout{},
-		wholes:   map[ownedFile]bool{},
-		steps:    map[piece.ID]*step{},
-		laidAt:   map[piece.ID]time.Duration{},
-		glimpsed: map[*attempt]piece.ID{},
-		layouts:  map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
+		namings:     map[piece.ID][]*order.Layout{},
+		wholes:      map[ownedFile]bool{},
+		outlineRuns: map[piece.ID]piece.Fingerprint{},
+		judged:      map[piece.Hash]judged{},
+		steps:       map[piece.ID]*step{},
+		laidAt:      map[piece.ID]time.Duration{},
+		glimpsed:    map[*attempt]piece.ID{},
+		layouts:     map[piece.ID]*order.Layout{}, feeds: map[piece.ID]*order.Feed{},
 		mapped: map[shareOf]map[int][][]row{}, batches: map[shareOf]int{}, runs: map[runOf][]row{}, laid: map[*attempt]*order.Layout{},
 	}
 }
@@ -134,6 +139,9 @@ func (w *trial) checkCover(r *run, label lead.Label, cover piece.Cover, rows []r
 }
 
 func (w *trial) checkPiece(r *run, label lead.Label, rows []row) {
+	if label.Kind == lead.Pruned {
+		label = w.asPiece(label)
+	}
 	if label.Kind == lead.Piece {
 		w.checkCover(r, label, label.Cover, rows)
 	}

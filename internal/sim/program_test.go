@@ -105,6 +105,9 @@ func (w *trial) stages(q *query, renamedFrom int) (stages []piece.Stage) {
 			}
 			stage.Sides = append(stage.Sides, side)
 		}
+		if w.asking && len(s.sides) == 1 {
+			stage.Extremes = []piece.Extreme{{Bytes: 100, Share: 0.9}}
+		}
 		w.audit.steps[stage.ID] = s
 		stages = append(stages, stage)
 	}

@@ -15,7 +15,10 @@ func (w *trial) prune(_ *piece.Stage, _ int, _ *site, all []piece.Split) []piece
 
 func (w *trial) duration(r *run) time.Duration {
 	// One slot's bytes of input a second.
-	rate := [...]float64{lead.Map: 8e6, lead.Combine: 10e6, lead.Reduce: 10e6, lead.Pack: 10e6, lead.Unpack: 10e6}[r.Op]
+	rate := 10e6
+	if r.Op == lead.Map {
+		rate = 8e6
+	}
 	least := 30 * time.Millisecond
 	if w.hasty && r.Op == lead.Map && r.Stage.Sides[r.Side].Scan != nil {
 		least = 500 * time.Millisecond // so that some sites fall far behind
@@ -33,6 +36,8 @@ func (w *trial) run(r *run) lead.Fault {
 		return lead.Refused
 	case r.Op == lead.Pack, r.Op == lead.Unpack:
 		return w.repack(r)
+	case r.Op.IsAsking():
+		return w.outline(r, s)
 	default:
 		if !w.compute(r, s) {
 			return lead.Full
@@ -60,7 +65,9 @@ func (w *trial) compute(r *run, s *step) bool {
 			rows = append(rows, input...)
 		}
 	}
-	rows = combine(rows)
+	if rows = combine(rows); r.Op != lead.Map {
+		w.checkJudged(r)
+	}
 	switch r.Op {
 	case lead.Map:
 		w.checkMapped(r, rows)
@@ -90,7 +97,13 @@ func (w *trial) keep(r *run, s *step, label lead.Label, rows []row, rowBytes flo
 	if s.loose && len(rows) > 0 {
 		salt = r.rng.Uint64N(3)
 	}
+	if label.Kind == lead.Pruned {
+		salt = mix(salt, uint64(label.Run))
+	}
 	file := w.write(rows, rowBytes, salt)
+	if label.Kind == lead.Pruned {
+		w.audit.judged[file.Hash] = judged{run: label.Run}
+	}
 	if w.largestFile = max(w.largestFile, file.Size); !r.hasRoom(file.File) {
 		return false
 	}

@@ -45,6 +45,7 @@ type trial struct {
 	files      map[piece.Hash]*content
 	hasty      bool
 	restarting bool
+	asking     bool // every rollup has minimums that are worth outlines
 	// luck is the further time that jobs are given to end, if their routes are drawn at random.
 	luck time.Duration
 	// evictions is the percentage of paused tasks that their nodes have no memory to keep.
@@ -81,6 +82,7 @@ func chaos(seed uint64, trace io.Writer) *trial {
 
 // drawLimits makes the world of the seed's kind.
 func (w *trial) drawLimits(seed uint64) {
+	w.asking = seed%firstWildRouter >= firstOutlined
 	if seed >= firstCramped {
 		batches := pick(w.rng, []int{2, 5, 100})
 		w.rng.IntN(4) // once drew a limit that is gone; without it every seed would have another world

@@ -143,8 +143,9 @@ func (r *wildRouter) draw(w *whim, g *rules.Group) {
 	w.draws, w.final = w.draws+1, g.Holders() != 0
 	w.until = r.now + r.between(0, time.Second<<min(w.draws, 6))
 	w.Route = rules.Route{Group: g, Reducer: -1, Seq: r.rng.Int64N(100)}
+	outlines := len(g.Stage().Spec().Extremes) > 0 && r.chance(50)
 	send := func(h rules.Hop) {
-		if h.From != h.To {
+		if h.Ask = outlines && h.Cover != 0; h.From != h.To {
 			w.Hops = append(w.Hops, h)
 		}
 	}

@@ -30,7 +30,7 @@ func (w *Worker) send(ctx context.Context, t lead.Task, borrower piece.Owner) er
 	if t.Product != nil { // a copy of a published part has no label
 		// The parcel names its owner and its file already.
 		product := lead.Product{Label: t.Product.Label, Rows: t.Product.Rows, Sum: t.Product.Sum, Recipe: t.Product.Recipe}
-		product.Label.Attempt = ""
+		product.Label.Attempt, parcel.Urgent = "", product.Label.Kind == lead.Verdict
 		if l := product.Label; profiling() {
 			parcel.About = fmt.Sprintf("%v/%d/%d", l.Of, l.Group, uint64(l.Cover))
 		}

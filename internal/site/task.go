@@ -26,6 +26,7 @@ const fetches = 8
 var kernelOps = map[lead.Op]kernel.Op{
 	lead.Map: kernel.Map, lead.Combine: kernel.Combine, lead.Reduce: kernel.Reduce,
 	lead.Pack: kernel.Pack, lead.Unpack: kernel.Unpack,
+	lead.MakeOutline: kernel.Outline, lead.Judge: kernel.Judge, lead.Deliver: kernel.Deliver, lead.Rebuild: kernel.Rebuild,
 }
 
 func (s *shift) run(ctx context.Context, t lead.Task, pause *kernel.Switch) lead.Outcome {
@@ -130,7 +131,7 @@ func paths(loans []store.Loan) (paths []string) {
 func (w *Worker) compute(ctx context.Context, t lead.Task, borrower piece.Owner, pause *kernel.Switch) (err error) {
 	task := kernel.Task{
 		Op: kernelOps[t.Op], Stage: t.Stage, Wholes: map[piece.ID][]string{},
-		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Publish: t.Durable, Dense: t.Dense,
+		Side: t.Side, Share: t.Share, Batch: t.Outputs[0].Batch, Bounds: t.Bounds, Verdicts: len(t.Outputs), Publish: t.Durable, Dense: t.Dense,
 	}
 	if task.Dir, err = w.store.TempDir(); err != nil {
 		return err
@@ -235,7 +236,7 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 			return err
 		}
 		w.tally.add(&t, Cost{Output: file.Size})
-		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Tight: result.Tight, Sample: result.Sample}
+		products[i] = lead.Product{Label: t.Outputs[i], File: file, Rows: out.Rows, Sum: out.Sum, Tight: result.Tight, Sample: result.Sample, Recipe: t.RecipeOf(i)}
 	}
 	switch p := &products[0]; t.Op {
 	case lead.Map:
@@ -245,9 +246,6 @@ func (w *Worker) keep(t lead.Task, result kernel.Result) error {
 		w.remember(t, *p)
 	case lead.Pack:
 		p.Rows, p.Sum = t.Product.Rows, t.Product.Sum
-		for _, in := range t.Inputs {
-			p.Recipe = append(p.Recipe, in.File)
-		}
 	case lead.Unpack:
 		if p.Rows, p.Sum = t.Product.Rows, t.Product.Sum; p.File != t.Product.Recipe[0] {
 			return errUnlike // a second copy counts only if its hash is the first's

@@ -96,7 +96,17 @@ func (q *queue) rerank(owner piece.Owner, work int) {
 
 func compareTransfers(a, b *transfer) int {
 	return cmp.Or(cmp.Compare(b.Rank.Priority, a.Rank.Priority), cmp.Compare(a.Rank.User, b.Rank.User),
-		a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
+		compareUrgency(a, b), a.Rank.Compare(b.Rank), cmp.Compare(a.Seq, b.Seq), cmp.Compare(a.id, b.id))
+}
+
+func compareUrgency(a, b *transfer) int {
+	switch {
+	case a.Urgent == b.Urgent:
+		return 0
+	case a.Urgent:
+		return -1
+	}
+	return 1
 }
 
 func (q *queue) begin(t *transfer) {

@@ -46,6 +46,8 @@ type Parcel struct {
 	// owner's latest Rank.Work holds for all its parcels.
 	Rank piece.Rank
 	Seq  int64
+	// Urgent puts a small file before its user's others, because the receiver's links wait for it.
+	Urgent bool
 	// Label is passed to the receiver as it is.
 	Label []byte
 	// About is for the debug log.

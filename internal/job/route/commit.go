@@ -17,7 +17,7 @@ func (r *Router) commit(st *stage) {
 	}
 	m, whole := &st.matching, st.Whole()
 	st.commitAt = r.view.Now() + time.Duration(len(m.queue)/longQueue)*queueRest
-	admit := r.gate(st, min(max(horizon, m.left/horizonShare), longestHorizon))
+	admit := r.gate(st, r.horizonOf(st))
 	// A few groups are committed before their pieces exist, to save a round trip.
 	few := st.HasFewGroups()
 	// What fills the links may be a later stage's hops, which wait for a part that this one has lost.
@@ -38,6 +38,15 @@ func (r *Router) commit(st *stage) {
 		return bound
 	})
 	r.commitEarly(st)
+}
+
+// horizonOf is the time for which a stage's committed groups should fill the links.
+func (r *Router) horizonOf(st *stage) time.Duration {
+	least := horizon
+	if r.outlinesPay(st) {
+		least = outlineHorizon
+	}
+	return min(max(least, st.matching.left/horizonShare), longestHorizon)
 }
 
 // gate returns a function that admits offers until the job's own committed bytes
@@ -76,6 +85,7 @@ func (r *Router) bind(st *stage, g *group, o *offer) bool {
 	if g.reducing() {
 		r.assign(g, o)
 	}
+	g.route.outlines = o.awaited == 0 && r.outlines(st, g, way.hops)
 	r.owe(g, all)
 	st.touch(g)
 	return true

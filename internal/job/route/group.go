@@ -142,7 +142,7 @@ func (r *Router) followRoute(st *stage, g *group) []hop {
 		return nil
 	}
 	owes, sound := r.unmade(st, g)
-	if !sound {
+	if r.markOutlines(g, owes); !sound {
 		r.uncommit(st, g, "its way is cut, or a piece was lost")
 	} else if len(owes) == 0 && !g.reducing() {
 		g.gathered, g.route = g.route.cover, nil

@@ -8,6 +8,7 @@
 //	cut.go      propose groups, once samples show how the keys lie (grain.go says how many)
 //	match.go    offer each group a reducer and a route, again every second
 //	commit.go   bind to their offers enough groups to fill the links for a few seconds
+//	outline.go  choose the groups whose sites ask before they send a minimum or a maximum
 //	early.go    send what can be sent while a site is dark or far behind
 //	review.go   take back the groups that a link or a site would make late
 //	spread.go   send each group's part to the sites that need it
@@ -34,9 +35,9 @@ type Config struct {
 	Atlas   *atlas.Atlas
 	Rank    piece.Rank // until the first Rerank
 	// The rest are as in job.Options.
-	Rule                      place.Rule
-	Without                   place.Parts
-	Frozen, Unpacked, Patient bool
+	Rule                               place.Rule
+	Without                            place.Parts
+	Frozen, Unpacked, Unasked, Patient bool
 }
 
 // A Router routes one attempt.

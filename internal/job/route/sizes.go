@@ -83,6 +83,11 @@ func (s *sizes) apart(g *group, cover piece.Cover) (size int64) {
 
 // merged is the size of the group's piece with this cover.
 func (s *sizes) merged(g *group, cover piece.Cover) int64 {
+	return max(1, int64(float64(s.apart(g, cover))*s.shrink(cover)))
+}
+
+// shrink is what merging leaves of these shares' pieces.
+func (s *sizes) shrink(cover piece.Cover) float64 {
 	shrink, known := s.shrinks[cover]
 	if !known {
 		apart, together := 1.0, 1.0
@@ -94,7 +99,7 @@ func (s *sizes) merged(g *group, cover piece.Cover) int64 {
 		shrink = together / apart
 		s.shrinks[cover] = shrink
 	}
-	return max(1, int64(float64(s.apart(g, cover))*shrink))
+	return shrink
 }
 
 func (s *sizes) part(g *group) int64 {

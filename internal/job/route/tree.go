@@ -23,9 +23,10 @@ func (n *network) hop(from, to int, cover piece.Cover, size int64) hop {
 // A route brings a group's pieces to its reducer, or those of them that can go
 // early. A hop comes after those that supply it.
 type route struct {
-	cover piece.Cover
-	hops  []hop
-	ends  []tile // where the pieces come to rest
+	cover    piece.Cover
+	hops     []hop
+	ends     []tile // where the pieces come to rest
+	outlines bool   // its pieces go by outlines
 }
 
 // A tile is a piece that a route starts from.

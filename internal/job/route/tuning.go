@@ -96,6 +96,20 @@ const (
 	rebateShare = 0.9
 )
 
+// Sending pieces by outlines. Source: asking.md.
+const (
+	// outlineBytes is what an outline and a verdict take for each value, with the losers that are too close to call.
+	outlineBytes = 0.7
+	// leastSaving is the share of a stage's bytes that is worth about twice its processor time.
+	leastSaving = 0.1
+	// outlineAbove is the least bytes of a group's pieces that dwarf the headers of three files a hop.
+	outlineAbove = 128 << 10
+	// outlineDelay is about what outlines add to a group's way. The rest of the stage must gain more.
+	outlineDelay = time.Second
+	// outlineHorizon stands for horizon. A group goes up its route twice and down it once, and has fewer bytes than the gate counts.
+	outlineHorizon = longestHorizon
+)
+
 // The job among other jobs. Source: night-order.md for the order, by hand for the values.
 const (
 	// All jobs with less than leastWork seconds of the cluster's time left are alike, and go in their order.

@@ -89,7 +89,10 @@ func (j *Job) steps(g *Group) []order.Steps {
 	for _, h := range g.route.Hops {
 		s, to := &steps[h.From], j.sites[h.To]
 		if h.Cover != 0 {
-			s.Sends = append(s.Sends, order.Send{Cover: h.Cover, To: to})
+			s.Sends = append(s.Sends, order.Send{Cover: h.Cover, To: to, Ask: h.Ask})
+			if h.Ask {
+				steps[h.To].Askers = append(steps[h.To].Askers, order.Asker{Cover: h.Cover, From: j.sites[h.From]})
+			}
 			continue
 		}
 		if h.Packed {

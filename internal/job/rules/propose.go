@@ -178,6 +178,8 @@ type Hop struct {
 	// Packed has a part of the job's output sent without what the pieces in Bases have told the receiver.
 	Packed bool
 	Bases  []piece.Cover
+	// Ask has a piece sent without the minimums and maximums that lose. The receiver says which those are, so data goes both ways.
+	Ask bool
 }
 
 // Route takes a proposal for a group.
@@ -201,6 +203,8 @@ func (j *Job) Route(r Route) error {
 			return fmt.Errorf("route group %d: there is no link from site number %d to %d", g.number, h.From, h.To)
 		case j.barred.Has(h.To):
 			return fmt.Errorf("route group %d: the job's data may not go to %s", g.number, j.sites[h.To])
+		case h.Ask && j.barred.Has(h.From):
+			return fmt.Errorf("route group %d: the job's data may not go to %s", g.number, j.sites[h.From])
 		case !g.stage.Whole().Contains(h.Cover), h.Packed && (h.Cover != 0 || !g.stage.output):
 			return fmt.Errorf("route group %d: there is no such file as %+v", g.number, h)
 		}

@@ -174,6 +174,18 @@ func (b *Block) Append(src *Block, lo, hi int) {
 	b.Rows += hi - lo
 }
 
+// AppendNull adds a row in which every column is NULL, and every field of one.
+func (b *Block) AppendNull() {
+	b.Rows++
+	for i := range b.Lanes {
+		if l := &b.Lanes[i]; l.Kind == Bytes {
+			l.End()
+		} else if l.Pad(b.Rows); l.Kind == Flag {
+			l.Ints[b.Rows-1] = 1
+		}
+	}
+}
+
 // Gather copies the listed rows of src, whose first lanes are like b's.
 func (b *Block) Gather(src *Block, rows []int32) {
 	for i := range b.Lanes {

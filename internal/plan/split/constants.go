@@ -76,6 +76,8 @@ const (
 	trialShare = 256
 	// wideShare is the least share of an input's bytes that late materialization must hold back, as one in so many.
 	wideShare = 3
+	// wideExtreme is the least bytes of a minimum or maximum that can pay for an outline, which takes about 0.7. Source: asking.md.
+	wideExtreme = 1.5
 	// candidateShare of the keys is taken to clear a threshold, and leastCandidateShare would be no surprise.
 	candidateShare, leastCandidateShare = 0.01, 0.001
 	// tiles is how many equal runs a batch's values of one key are summed up as, to bracket a

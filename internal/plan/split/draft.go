@@ -266,6 +266,7 @@ func (s *splitter) closeAs(f flow, columns []piece.Column) piece.ID {
 	}
 	c.ID = piece.Name(c.Stage) // before the guesses, which change while the stage does not
 	c.Title, c.Bytes, c.Yield = strings.Join(d.steps, ", then "), int64(min(read, rel.Unknown)), min(c.output/read, maxYield)
+	c.Extremes = extremes(d.sides)
 	s.closed = append(s.closed, c)
 	return c.ID
 }

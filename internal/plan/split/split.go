@@ -36,6 +36,8 @@ type Job struct {
 	TimeZone string
 	// KeySQL gives the SQL for a row's piece.Key.
 	KeySQL func(piece.Side) string
+	// Folds reports whether tasks combine a side by its Folds, which depends on its types.
+	Folds func(piece.Side) bool
 }
 
 type splitter struct {
@@ -112,6 +114,9 @@ func (s *splitter) reachable(last piece.ID) (plan Plan) {
 		}
 		for _, before := range stage.Wholes {
 			visit(before)
+		}
+		if len(stage.Extremes) > 0 && !s.Folds(stage.Sides[0]) {
+			stage.Extremes = nil
 		}
 		stages, plan.Stages = append(stages, stage), append(plan.Stages, stage.Stage)
 		if stage.warning != "" {

@@ -110,7 +110,7 @@ func (p *Profile) Prepare() error {
 		if len(st.Sides) != len(st.Spec.Sides) || len(st.Slabs) != len(p.Sites) {
 			return fmt.Errorf("the profile of %q lacks a side or a site; write it again with bench/model.py", st.Spec.Title)
 		}
-		p.byID[st.Spec.ID] = st
+		p.byID[st.Spec.ID], st.Spec.Extremes = st, nil // outlines are not modelled, so pieces go whole
 		st.spread = spreads(st.Slabs)
 		for s := range st.Sides {
 			side, spec := &st.Sides[s], st.Spec.Sides[s]
