@@ -152,3 +152,17 @@ func TestFilesOfOtherOutlinesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+// A sum that overflows leaves a key in two rows, and a verdict cannot tell one from the other.
+func TestNoValueIsDroppedFromUnfoldedRows(t *testing.T) {
+	r := newRig(t, Config{})
+	a := &dialogue{rig: r, stage: r.contested("SELECT 1 AS k, 9e18::BIGINT AS n, hash(range) AS v, range AS share FROM range(2)", piece.GroupBy, piece.Sum, piece.Max)}
+	one, other := &asker{share: 0}, &asker{share: 1}
+	a.gather(one)
+	a.gather(other)
+	outline := a.do(Outline, one.own, other.own)
+	verdict := paths(r.run(Task{Op: Judge, Stage: a.stage, Inputs: []string{outline}, Verdicts: 1}))[0]
+	if _, err := r.try(Task{Op: Deliver, Stage: a.stage, Inputs: []string{outline, verdict, other.own, one.own}}); ClassOf(err) != Input {
+		t.Errorf("the delivery gave %v", err)
+	}
+}

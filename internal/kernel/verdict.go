@@ -157,6 +157,7 @@ type judged struct {
 	*entry
 	label   []byte // of its delivery
 	readers [2]lane.Reader
+	lastKey []byte // of the blocks delivered so far
 }
 
 func (c *contest) openJudged(paths []string) (*judged, error) {
@@ -199,7 +200,8 @@ func (c *contest) kindsOf(extreme int) []lane.Kind {
 }
 
 // deliver merges the pieces that the outline was made of. They then have its keys, row for row, unless a sum has
-// overflowed and left some rows unfolded. That is checked, and the piece then goes as it is.
+// overflowed and left some rows unfolded. A verdict goes by position, and two rows of one key may come in either
+// order, so it could drop the wrong one. Then this fails, and the piece goes as it is.
 func (e *engine) deliver(t *Task, c *contest) (Result, error) {
 	a, err := c.openJudged(t.Inputs[:min(2, len(t.Inputs))])
 	if err != nil {
@@ -247,6 +249,13 @@ func (a *judged) deliver(block int, rows *lane.Block, file *lane.Writer) error {
 	a.outline.addKeys(theirs, outline)
 	if a.piece.addKeys(ours, rows); !bytes.Equal(keysOf(theirs).Data, keysOf(ours).Data) {
 		return errOtherKeys
+	}
+	for row := range rows.Rows {
+		key := keysOf(ours).At(row)
+		if block+row > 0 && bytes.Equal(key, a.lastKey) {
+			return errOtherKeys
+		}
+		a.lastKey = key
 	}
 	for i, column := range a.extremes {
 		values := lane.NewBlock(a.kindsOf(i))

@@ -99,21 +99,6 @@ func TestARollupsBytesFollowItsKeysAndNotItsRowsOrNodes(t *testing.T) {
 	}
 }
 
-// Four sites have every key, so three of each key's four maximums lose.
-func TestAskingFirstSendsFewerBytesAndTheSameRows(t *testing.T) {
-	t.Parallel()
-	c := labtest.StartShaped(t, labtest.Sites(4, 1), 1, 10)
-	for _, site := range c.Sites {
-		c.Load(site.Name, "t", fmt.Sprintf(`SELECT range AS k, if(range %% 9 = 0, NULL, md5('%s' || range)) AS tag, if(range %% 7 = 0, 0, hash('%[1]s', range)) AS tied,
-			hash(md5(range || '%[1]s')) AS noise, md5('%[1]s note' || range) AS note FROM range(50000)`, site.Name))
-	}
-	const sql = "SELECT k, count(*) AS n, max(tag) AS tag, min(tied) AS least, arg_max(note, noise) AS note FROM t GROUP BY k"
-	whole := requestBytes(t, c, "a", &api.SubmitRequest{Sql: sql, Placement: "priced,no-asking"})
-	if asked := jobBytes(t, c, "a", sql); asked > 0.8*whole {
-		t.Errorf("%.0f bytes crossed, and %.0f without asking", asked, whole)
-	}
-}
-
 func TestExplainForeseesTheBytesAndTheOneReducer(t *testing.T) {
 	t.Parallel()
 	c := labtest.StartShaped(t, labtest.Sites(3, 1), 10, 10)

@@ -39,6 +39,10 @@ type asking struct {
 func (p planner) asking(steps order.Steps, pieces []*Product) asking {
 	b := asking{planner: p, steps: steps, pieces: pieces}
 	st, g := p.stage, steps.Group
+	// A driver that took over plans with newer guesses than the feed has, and may ask where the site cannot answer.
+	if len(st.feed.Stage.Extremes) == 0 && len(steps.Askers) > 0 && !st.plain[g] {
+		st.goPlain(g)
+	}
 	if b.possible = len(st.feed.Stage.Extremes) > 0 && st.layout.Open == 0 && !st.plain[g]; b.possible {
 		b.outlines, b.verdicts, b.deliveries = p.held(Outline, g), p.held(Verdict, g), p.held(Delivery, g)
 	}
@@ -175,7 +179,7 @@ func (st *Stage) verifyAsking(t *Task, reads []*Product) error {
 	case Judge:
 		sound = slices.EqualFunc(t.Outputs, reads[:len(t.Outputs)], func(verdict Label, outline *Product) bool {
 			return verdict.Kind == Verdict && outline.Label.Kind == Outline && verdict.Cover == outline.Label.Cover
-		})
+		}) && !slices.ContainsFunc(reads, func(p *Product) bool { return !slices.Contains([]Kind{Piece, Pruned, Outline, Verdict}, p.Label.Kind) })
 	case Deliver:
 		sound = out.Kind == Delivery && answered(reads[0], reads[1]) && tiles(reads[2:], out.Cover, Piece, Pruned)
 	case Rebuild:

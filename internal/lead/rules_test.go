@@ -20,6 +20,37 @@ func verifiedStage() *Stage {
 	return st
 }
 
+type job struct {
+	Task
+	reads []*Product
+}
+
+// A mistake spoils a sound job.
+type mistake struct {
+	name string
+	job
+	make func(*job)
+}
+
+func refuses(t *testing.T, st *Stage, mistakes []mistake) {
+	t.Helper()
+	verify := func(j job) error {
+		for _, f := range filesOf(j.reads) {
+			j.Inputs = append(j.Inputs, Input{File: f})
+		}
+		return need{key: workKey{op: j.Op}, stage: st, reads: j.reads}.verify(&j.Task)
+	}
+	for _, c := range mistakes {
+		if err := verify(c.job); err != nil {
+			t.Fatalf("a sound %v is refused: %v", c.Op, err)
+		}
+		c.Outputs, c.reads = slices.Clone(c.Outputs), slices.Clone(c.reads)
+		if c.make(&c.job); verify(c.job) == nil {
+			t.Errorf("%s is let through", c.name)
+		}
+	}
+}
+
 func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
 	st := verifiedStage()
 	bounds, files := st.layout.Bounds, int64(10)
@@ -35,45 +66,12 @@ func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
 	own, other := product(pieceOf(0, 1, 8), 0), product(pieceOf(0, 2, 100), 0)
 	first, second := product(mapped, 3), product(mapped, 5)
 
-	type job struct {
-		Task
-		reads []*Product
-	}
 	combine := job{Task{Op: Combine, Excerpt: &Excerpt{Keys: piece.Range{Before: bounds[1]}}, Bounds: bounds[:1], Outputs: []Label{pieceOf(0, 1, 8), pieceOf(1, 1, 8)}}, []*Product{first, second}}
 	merge := job{Task{Op: Combine, Outputs: []Label{pieceOf(0, 3, 108)}}, []*Product{own, other}}
 	reduce := job{Task{Op: Reduce, Outputs: []Label{part}}, []*Product{own, other}}
 	send := job{Task{Op: Send, Product: own}, []*Product{own}}
 	mapping := job{Task{Op: Map, Inputs: []Input{{File: piece.File{Size: 1}}}, Outputs: []Label{mapped}}, nil}
-	judged := func(kind Kind, cover piece.Cover, answers ...*Product) *Product {
-		p := product(Label{Kind: kind, Of: st.layout.ID, Cover: cover, Run: 108}, 0)
-		p.Recipe = filesOf(answers)
-		return p
-	}
-	stale := func(p *Product) *Product {
-		old := *p
-		old.Label.Run = 107
-		return &old
-	}
-	outline, pruned, both := judged(Outline, 2), judged(Pruned, 2), judged(Pruned, 3)
-	verdict := judged(Verdict, 2, outline)
-	delivery := judged(Delivery, 2, outline, verdict)
-	asking := job{Task{Op: MakeOutline, Outputs: []Label{judged(Outline, 3).Label}}, []*Product{own, outline}}
-	judge := job{Task{Op: Judge, Outputs: []Label{verdict.Label}}, []*Product{outline, own}}
-	deliver := job{Task{Op: Deliver, Outputs: []Label{delivery.Label}}, []*Product{outline, verdict, other}}
-	rebuild := job{Task{Op: Rebuild, Outputs: []Label{pruned.Label}}, []*Product{delivery, outline, verdict}}
-	mergePruned := job{Task{Op: Combine, Outputs: []Label{both.Label}}, []*Product{own, pruned}}
-	reducePruned := job{reduce.Task, mergePruned.reads}
-	verify := func(j job) error {
-		for _, f := range filesOf(j.reads) {
-			j.Inputs = append(j.Inputs, Input{File: f})
-		}
-		return need{key: workKey{op: j.Op}, stage: st, reads: j.reads}.verify(&j.Task)
-	}
-	for _, c := range []struct {
-		mistake string
-		job
-		make func(*job)
-	}{
+	refuses(t, st, []mistake{
 		{"a map of another batch", mapping, func(j *job) { j.Outputs[0].Batch = 1 }},
 		{"a map of another feed", mapping, func(j *job) { j.Outputs[0].Of = piece.ID{9} }},
 		{"pieces divided at the wrong key", combine, func(j *job) { j.Bounds = bounds[1:2] }},
@@ -95,29 +93,52 @@ func TestATaskThatWouldWriteAFalseLabelIsRefused(t *testing.T) {
 		{"an empty piece merged twice", merge, func(j *job) { j.reads = append(j.reads, product(pieceOf(0, 1, 0), 0)) }},
 		{"a piece of another layout", reduce, func(j *job) { j.reads[1] = product(Label{Kind: Piece, Of: piece.ID{9}, Cover: 2, Run: 100}, 0) }},
 		{"a part without a share", reduce, func(j *job) { j.reads, j.Outputs[0].Run = j.reads[:1], 8 }},
+		{"a stray run sent on", send, func(j *job) { j.Product = product(pieceOf(0, 1, 9), 0); j.reads[0] = j.Product }},
+		{"a file sent under another's label", send, func(j *job) { j.Product = other }},
+	})
+}
+
+func TestATaskThatWouldDropAWinnerIsRefused(t *testing.T) {
+	st, files := verifiedStage(), int64(10)
+	product := func(kind Kind, cover piece.Cover, run piece.Fingerprint) *Product {
+		files++
+		return &Product{Label: Label{Kind: kind, Of: st.layout.ID, Cover: cover, Run: run}, File: piece.File{Size: files}}
+	}
+	own, other, part := product(Piece, 1, 8), product(Piece, 2, 100), product(Part, 0, 108)
+	judged := func(kind Kind, cover piece.Cover, answers ...*Product) *Product {
+		p := product(kind, cover, 108)
+		p.Recipe = filesOf(answers)
+		return p
+	}
+	stale := func(p *Product) *Product {
+		old := *p
+		old.Label.Run = 107
+		return &old
+	}
+	outline, pruned, both := judged(Outline, 2), judged(Pruned, 2), judged(Pruned, 3)
+	verdict := judged(Verdict, 2, outline)
+	delivery := judged(Delivery, 2, outline, verdict)
+	asking := job{Task{Op: MakeOutline, Outputs: []Label{judged(Outline, 3).Label}}, []*Product{own, outline}}
+	judge := job{Task{Op: Judge, Outputs: []Label{verdict.Label}}, []*Product{outline, own}}
+	deliver := job{Task{Op: Deliver, Outputs: []Label{delivery.Label}}, []*Product{outline, verdict, other}}
+	rebuild := job{Task{Op: Rebuild, Outputs: []Label{pruned.Label}}, []*Product{delivery, outline, verdict}}
+	mergePruned := job{Task{Op: Combine, Outputs: []Label{both.Label}}, []*Product{own, pruned}}
+	reducePruned := job{Task{Op: Reduce, Outputs: []Label{part.Label}}, mergePruned.reads}
+	refuses(t, st, []mistake{
 		{"an outline that counts a share twice", asking, func(j *job) { j.reads = append(j.reads, other) }},
 		{"an outline without a share", asking, func(j *job) { j.reads = j.reads[:1] }},
-		{"an outline judged against another run", judge, func(j *job) { j.reads[1] = product(pieceOf(0, 1, 7), 0) }},
+		{"an outline judged against another run", judge, func(j *job) { j.reads[1] = product(Piece, 1, 7) }},
 		{"a delivery for another outline's verdict", deliver, func(j *job) { j.reads[0] = judged(Outline, 2) }},
 		{"a delivery of another share", deliver, func(j *job) { j.reads[2] = own }},
 		{"a delivery for a verdict of another run", deliver, func(j *job) { j.reads[1] = stale(verdict) }},
 		{"a piece rebuilt by another verdict", rebuild, func(j *job) { j.reads[2] = judged(Verdict, 2, outline) }},
 		{"a rebuilt piece taken for a whole one", rebuild, func(j *job) { j.Outputs[0] = other.Label }},
-		{"a pruned piece merged into a whole one", mergePruned, func(j *job) { j.Outputs[0] = merge.Outputs[0] }},
+		{"a pruned piece merged into a whole one", mergePruned, func(j *job) { j.Outputs[0] = product(Piece, 3, 108).Label }},
 		{"a pruned piece beside its whole one", mergePruned, func(j *job) { j.reads = append(j.reads, other) }},
 		{"a piece pruned by another run", reducePruned, func(j *job) { j.reads[1] = stale(pruned) }},
 		{"an outline reduced", reducePruned, func(j *job) { j.reads[1] = outline }},
-		{"a stray run sent on", send, func(j *job) { j.Product = product(pieceOf(0, 1, 9), 0); j.reads[0] = j.Product }},
-		{"a file sent under another's label", send, func(j *job) { j.Product = other }},
-	} {
-		if err := verify(c.job); err != nil {
-			t.Fatalf("a sound %v is refused: %v", c.Op, err)
-		}
-		c.Outputs, c.reads = slices.Clone(c.Outputs), slices.Clone(c.reads)
-		if c.make(&c.job); verify(c.job) == nil {
-			t.Errorf("%s is let through", c.mistake)
-		}
-	}
+		{"an outline judged against a part", judge, func(j *job) { j.reads[1] = part }},
+	})
 }
 
 func TestBatchesMustHoldEachSplitOnce(t *testing.T) {

@@ -3,9 +3,12 @@ package sim
 import (
 	"encoding/binary"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"braid/internal/lead"
+	"braid/internal/order"
 	"braid/internal/piece"
 )
 
@@ -16,21 +19,59 @@ import (
 const firstOutlined = firstWildRouter / 2
 
 func TestChaosWithOutlines(t *testing.T) {
+	t.Parallel()
+	kinds := []uint64{0, firstCramped, firstHasty, firstRestarting, firstWildRouter, firstWildRouter + firstCramped}
 	reached := map[string]int{}
-	for n := range *seeds / 4 {
-		seed := firstOutlined + *first + n + n%3*firstCramped
-		result := chaos(seed, nil)
+	for n := range *seeds / 5 {
+		seed, play, replay := firstOutlined+*first+n+kinds[n%uint64(len(kinds))], chaos, "'Chaos$' -seed"
+		if seed%firstCramped >= firstWildRouter {
+			play, replay = playWild, "Wild -wild-seed"
+		}
+		result := play(seed, nil)
 		if result.violation != "" {
-			t.Errorf("go test ./internal/sim -run 'Chaos$' -seed %d\n%s", seed, result.violation)
+			t.Errorf("go test ./internal/sim -run %s %d\n%s", replay, seed, result.violation)
 		}
 		for what, count := range result.reached {
-			reached[what] += count
+			if reached[what] += count; result.reached["a piece went by an outline"] > 0 {
+				reached["beside outlines, "+what] += count
+			}
 		}
 	}
-	for _, what := range []string{"a piece went by an outline", "outlines were merged on the way", "an outline failed", "an outline was judged again", "a run was replaced after an outline"} {
+	for _, what := range []string{
+		"a piece went by an outline", "outlines were merged on the way", "an outline failed", "an outline was judged again", "a run was replaced after an outline",
+		"beside outlines, a committed group moved", "beside outlines, a restarted node found its work", "beside outlines, a job was taken over",
+	} {
 		if t.Log(what, reached[what]); reached[what] == 0 && *seeds >= 1000 {
 			t.Errorf("no seed reached %q, so that was not tested", what)
 		}
+	}
+}
+
+func TestPlantedBugsInAskingAreCaught(t *testing.T) {
+	var layouts map[piece.ID]*order.Layout
+	for _, bug := range []planted{
+		{"two sites' verdicts swapped", inTasks(lead.Judge, func(t *lead.Task) { slices.Reverse(t.Outputs) }), "each once"},
+		{"a relay delivering for fewer shares than it asked about", inTasks(lead.Deliver, func(t *lead.Task) { t.Inputs = t.Inputs[:3] }), "do not answer each other"},
+		{"a pruned piece that bears only its own shares' runs", inTasks(lead.Combine, func(t *lead.Task) {
+			if out := &t.Outputs[0]; out.Kind == lead.Pruned {
+				out.Kind, out.Run = lead.Piece, layouts[out.Of].Run(out.Cover)
+			}
+		}), "judged by other runs"},
+	} {
+		t.Run(bug.name, func(t *testing.T) {
+			const patience = 2000
+			for seed := uint64(firstOutlined + firstCramped); seed < firstOutlined+firstCramped+patience; seed++ {
+				w := newTrial(seed, nil)
+				w.drawLimits(seed)
+				w.tamper, layouts = bug.tamper, w.audit.layouts
+				w.wildRouter, w.luck = w.newWildRouter, time.Hour // it relays, and changes routes half way, far more often
+				if violation := w.play(w.chaos); strings.Contains(violation, bug.caught) {
+					t.Logf("seed %d: %s", seed, violation)
+					return
+				}
+			}
+			t.Errorf("%d seeds showed nothing", patience)
+		})
 	}
 }
 
