@@ -337,7 +337,7 @@ func (e *engine) outline(t *Task, c *contest) (Result, error) {
 		}
 		return m.reader.Read(extent) // it was spilled
 	}
-	out := &pieceWriter{files: []*lane.Writer{file}, pending: c.outline.newBlock(), folder: lane.Folder{Folds: c.outline.folds}}
+	out := &pieceWriter{files: []*lane.Writer{file}, pending: c.outline.newBlock(), folder: lane.Folder{Folds: c.outline.folds}, coding: t.linkCoding()}
 	out.finish = func(b *lane.Block) { g.coarsen(b, scales) }
 	if err := m.merge(runs, out.add); err != nil {
 		return Result{}, err

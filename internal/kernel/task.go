@@ -61,7 +61,7 @@ type Task struct {
 	ProgramOutput int64
 	// Background gives the task only the processor time that nothing else on the machine wants.
 	Background bool
-	// Dense has Combine and Pack spend far more time on making text small. The rows are the same, and in the same blocks.
+	// Dense has Combine, Pack, Outline and Deliver spend far more time on making text small. The rows are the same, and in the same blocks.
 	Dense bool
 
 	// Side, Share and Batch tell Map which rows it has. Its SQL may call

@@ -220,7 +220,7 @@ func (e *engine) deliver(t *Task, c *contest) (Result, error) {
 				return errOtherKeys
 			}
 			if sorted = folder.Take(rows, sorted, a.rows[block].Rows-rows.Rows); rows.Rows == a.rows[block].Rows {
-				if err := a.deliver(block, rows, file); err != nil {
+				if err := a.deliver(block, rows, file, t.linkCoding()); err != nil {
 					return err
 				}
 				block++
@@ -240,7 +240,7 @@ func (e *engine) deliver(t *Task, c *contest) (Result, error) {
 
 var errOtherKeys = errorf(Input, "the pieces do not have their outline's keys, each once")
 
-func (a *judged) deliver(block int, rows *lane.Block, file *lane.Writer) error {
+func (a *judged) deliver(block int, rows *lane.Block, file *lane.Writer, coding lane.Coding) error {
 	outline, asked, err := a.read(block)
 	if err != nil {
 		return err
@@ -260,7 +260,7 @@ func (a *judged) deliver(block int, rows *lane.Block, file *lane.Writer) error {
 	for i, column := range a.extremes {
 		values := lane.NewBlock(a.kindsOf(i))
 		values.Gather(&lane.Block{Lanes: lanesOf(rows, a.fields[column])}, asked[i])
-		if err := file.Write(i, values, lane.Tight); err != nil {
+		if err := file.Write(i, values, coding); err != nil {
 			return err
 		}
 	}

@@ -93,7 +93,7 @@ type Task struct {
 	Inputs []Input
 	// Aside says to run it beside the slots, with little memory.
 	Aside bool `cbor:",omitempty"`
-	// Dense has a Combine or a Pack spend more time to write fewer bytes.
+	// Dense has a task whose output may cross a link spend more time to write fewer bytes.
 	Dense bool `cbor:",omitempty"`
 	// Durable says that outputs, or the file sent, must be synced.
 	Durable bool `cbor:",omitempty"`

@@ -49,7 +49,7 @@ func (l *Lead) startWork(w *Work, n *Node, way Way) *TaskRun {
 	if task.Op.Computes() {
 		task.Stage, task.Allowance = w.stage.feed.Stage, a.meter.allowance
 	}
-	task.Dense = w.stage.dense && (task.Op == Combine || task.Op == Pack)
+	task.Dense = w.stage.dense && (task.Op == Combine || task.Op == Pack || task.Op == MakeOutline || task.Op == Deliver)
 	w.fill(&task)
 	if err := need.verify(&task); err != nil {
 		a.failForBug(w.stage, "a "+task.Op.String(), err)
