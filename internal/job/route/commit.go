@@ -44,7 +44,7 @@ func (r *Router) commit(st *stage) {
 func (r *Router) horizonOf(st *stage) time.Duration {
 	least := horizon
 	if r.outlinesPay(st) {
-		least = outlineHorizon
+		return time.Duration(expH)*time.Second
 	}
 	return min(max(least, st.matching.left/horizonShare), longestHorizon)
 }

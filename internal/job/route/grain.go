@@ -30,7 +30,11 @@ func (r *Router) groupsFor(st *stage, samples []sample.Share) int {
 	if !st.alone() {
 		pace = min(pace, float64(r.slots())/slotsPerGroup)
 	}
-	groups := max(usual, min(int(pace*seconds), timesUsual*usual, int(total/sample.Smallest), finest))
+	times := timesUsual
+	if len(st.Spec().Extremes) > 0 && !r.config.Unasked {
+ times = int(expG)
+}
+	groups := max(usual, min(int(pace*seconds), times*usual, int(total/sample.Smallest), finest))
 	// Every reduce reads the wholes anew. That should not dwarf the reading of its own group.
 	if wholes := st.wholeBytes(); wholes > 0 {
 		groups = min(groups, max(int(broadcastRatio*total/wholes), sample.Fewest(total), groupsPerSlot*r.slots()))

@@ -125,7 +125,12 @@ func (r *Router) problem(st *stage, groups []*group, standsFor float64, net *net
 			p.Packed, p.Loose, p.Rebate = true, float64(want.Out)/float64(packed), st.rebate()
 			want.Out = packed
 		}
-		p.Groups = append(p.Groups, enlarged(*want, standsFor))
+		w := *want
+		if expS > 0 && r.outlinesPay(st) {
+			w.Held = slices.Clone(w.Held)
+			for i := range w.Held { w.Held[i] -= int64(float64(w.Held[i])*r.outlineSaving(st)) }
+		}
+		p.Groups = append(p.Groups, enlarged(w, standsFor))
 	}
 	p.Overlap, p.Sites = st.sizes.presences(st.Shares()), r.behindChores(st, net)
 	p.Links = net.linksWith(func(from, to int, others int64) int64 { return others + r.owed[from][to] })
