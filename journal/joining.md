@@ -36,6 +36,11 @@ An outage of 20 s also used up a move's tries, and so threw away all that it had
 **Wrong guess:** that this was all. Seed 1802 failed again, at 128 s. The draining site had been away long enough for the heir to give the move up, as it gives up any load that is not renewed.
 The site then went on for 67 s sending splits that the heir deleted. After a failed try it now asks the ledger whether the move still stands.
 
+**Nor was that all.** In seed 1828 the heir had three nodes and lost 14 disks in 90 s. A split was sent to one node, and its other two copies were left to the lead's repair.
+That waits about 4 s first, and then takes a move's files in turn with the 200 or so others of the lost disk, at some 30 a second on that machine. One split of 30 kB waited 16 s and 12 s
+for a node that had come back, and the next disk was lost before most loads had three sound copies at once. Now the heir's lead copies a short split itself, eight at a time, with the loader's code.
+What the swap demands is unchanged. The price is that these copies pass through the lead's node and are not throttled; that has not been measured on a large drain.
+
 **Found by thinking the steps through, before any test:**
 
 - Two nodes of a new site that both join before either starts would each lead it for ever. A join now returns the site's

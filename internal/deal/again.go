@@ -38,24 +38,29 @@ func TopUp(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold,
 	if len(holders) >= enough(len(m.Live()), len(m.Roster())) {
 		return ctx.Err()
 	}
+	_, err := Fill(ctx, m, own, hold, holders)
+	return err
+}
+
+// Fill copies a split from the first of its holders to as many live nodes as it falls short by, and lists all that have it.
+func Fill(ctx context.Context, m *mesh.Mesh, own *store.Store, hold store.Hold, holders []piece.Node) ([]piece.Node, error) {
 	dir, err := own.TempDir()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer os.RemoveAll(dir)
 	spool, err := os.Create(filepath.Join(dir, "split"))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer spool.Close()
 	download, err := store.Read(ctx, m, holders[0], hold.File, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer download.Close()
 	if _, err := io.Copy(spool, download); err != nil {
-		return err
+		return nil, err
 	}
-	_, err = complete(ctx, m, own, hold, rand.Uint32(), spool, holders) // each receiver checks the hash
-	return err
+	return complete(ctx, m, own, hold, rand.Uint32(), spool, holders) // each receiver checks the hash
 }

@@ -28,6 +28,7 @@ import (
 	"braid/internal/mesh"
 	"braid/internal/piece"
 	"braid/internal/pki"
+	"braid/internal/store"
 )
 
 const (
@@ -41,6 +42,7 @@ const (
 type Config struct {
 	Mesh   *mesh.Mesh
 	Ledger *ledger.Ledger
+	Store  *store.Store
 	Gate   *auth.Gate
 	// Dir is the node's identity folder.
 	Dir string
@@ -58,6 +60,7 @@ type Desk struct {
 	authority *pki.Authority // nil unless this node is a signer
 	strangers *rate.Limiter
 	writes    *semaphore.Weighted // turns to begin or commit a load's move
+	fills     *semaphore.Weighted // turns to copy an inherited split inside the site
 	searches  sync.Map            // by the site that is leaving, those that outlasted a request
 	signers   ledger.Shelf[pki.Warrant]
 	joined    ledger.Shelf[joined]
@@ -73,6 +76,7 @@ func Open(config Config) (*Desk, error) {
 	d := &Desk{
 		Config: config, authority: authority, strangers: rate.NewLimiter(joinsPerSecond, joinsPerSecond),
 		writes:  semaphore.NewWeighted(writesAtOnce),
+		fills:   semaphore.NewWeighted(fillsAtOnce),
 		signers: ledger.NewShelf[pki.Warrant](config.Ledger.Local(), "signer"),
 		joined:  ledger.NewShelf[joined](config.Ledger, "joined"),
 		decrees: ledger.NewShelf[decree](config.Ledger, ledger.DecreeShelf),

@@ -37,6 +37,7 @@ const (
 	// writesAtOnce is few because the writes to one table make each other start again.
 	writesAtOnce = 4
 	bequestTries = 10
+	fillsAtOnce  = 8
 )
 
 // handOver moves this site's input to its heir, whenever it is draining and has one.
@@ -223,7 +224,7 @@ func (d *Desk) inherit(ctx context.Context, b *bequest) (*struct{}, error) {
 	return nil, ctx.Err()
 }
 
-// commitIfCopied commits a move if this site's lead has spread the splits, and enough nodes
+// commitIfCopied commits a move if the splits have been spread over this site, and enough nodes
 // vouch for each. The lead's list alone would not do: it has copies that are spoilt,
 // and copies of other owners', which may go at any time.
 func (d *Desk) commitIfCopied(ctx context.Context, from ledger.Load, to piece.Owner, splits []piece.Split) (moved bool, err error) {
@@ -254,7 +255,7 @@ func (d *Desk) commitIfCopied(ctx context.Context, from ledger.Load, to piece.Ow
 }
 
 // spread says how many copies a split needs, and which staying nodes should have
-// which. The map is nil while the lead itself knows of too few.
+// which. The map is nil while the lead itself knows of too few, and some more are then made.
 func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Split) (byNode map[piece.Node][]store.Hold, need int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, askLimit)
 	defer cancel()
@@ -271,8 +272,9 @@ func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Spl
 	staying := slices.DeleteFunc(view.Nodes, func(n explain.Node) bool { return n.Draining })
 	// A node that is down counts, or a small site would take the rows with one copy.
 	need, byNode = max(1, min(deal.Copies, len(staying)+len(view.Absent))), map[piece.Node][]store.Hold{}
+	short := map[store.Hold][]piece.Node{}
 	for _, hash := range hashes {
-		nodes := holders[hash]
+		nodes, hold := holders[hash], store.Hold{Owner: owner, File: piece.File{Hash: hash, Size: sizes[hash]}, Durable: true}
 		if len(nodes) == 0 {
 			return nil, 0, fmt.Errorf("site %s has lost a split that it was sent", here)
 		}
@@ -280,11 +282,42 @@ func (d *Desk) spread(ctx context.Context, owner piece.Owner, splits []piece.Spl
 			return !slices.ContainsFunc(staying, func(n explain.Node) bool { return n.Node == node })
 		})
 		if len(nodes) < need {
-			return nil, need, nil
+			if short[hold] = nodes; len(short) == splitsAtOnce {
+				break
+			}
 		}
 		for _, node := range nodes {
-			byNode[node] = append(byNode[node], store.Hold{Owner: owner, File: piece.File{Hash: hash, Size: sizes[hash]}, Durable: true})
+			byNode[node] = append(byNode[node], hold)
 		}
 	}
-	return byNode, need, nil
+	if len(short) == 0 {
+		return byNode, need, nil
+	}
+	if len(staying) >= need {
+		d.fill(ctx, short, need)
+	}
+	return nil, need, nil
+}
+
+// fill makes the copies that some splits lack, as a loader makes its own. The lead's repair would too, and does if this
+// fails. But it waits for seconds first, and after a lost disk it takes these files in turn with all the site's others.
+func (d *Desk) fill(ctx context.Context, short map[store.Hold][]piece.Node, need int) {
+	var filling errgroup.Group
+	for hold, holders := range short {
+		filling.Go(func() error {
+			if len(holders) == 0 || d.fills.Acquire(ctx, 1) != nil {
+				return nil
+			}
+			defer d.fills.Release(1)
+			holders, err := deal.Fill(ctx, d.Mesh, d.Store, hold, holders)
+			if err == nil && len(holders) < need {
+				return fmt.Errorf("only %d nodes could store it", len(holders))
+			}
+			return err
+		})
+	}
+	if err := filling.Wait(); err != nil {
+		slog.Debug("cannot copy an inherited split; will try again", "err", err)
+		sleep(ctx, handOverGap) // a full disk would refuse it again
+	}
 }

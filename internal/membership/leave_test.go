@@ -202,6 +202,31 @@ func TestRowsMoveOnlyWhenTheHeirKeepsEveryCopyForThem(t *testing.T) {
 	}
 }
 
+// The lead's repair may be busy with a lost disk for longer than a drain can wait.
+func TestAnHeirDoesNotLeaveItsCopiesToTheRepair(t *testing.T) {
+	t.Parallel()
+	const loads = 4
+	c := labtest.StartWith(t, cluster.Config{Sites: labtest.Sites(2, 3), Env: []string{"BRAID_LOG=debug"}})
+	for i := range loads {
+		c.Load("b", "t", fmt.Sprintf("%s WHERE range %% %d = %d", rows, loads, i))
+	}
+	for moving := true; moving; time.Sleep(50 * time.Millisecond) {
+		obstacles, err := c.At("a").Drain(c.Context(), "b", "a")
+		c.Must(err)
+		moving = strings.Contains(fmt.Sprint(obstacles), "still to be moved")
+	}
+	repaired := 0
+	for _, n := range c.Nodes("a") {
+		repaired += strings.Count(n.LogTail(10000), "msg=task op=copy owner=load-")
+	}
+	if repaired >= 2*loads {
+		t.Errorf("the repair made %d copies, and %d splits lacked two each", repaired, loads)
+	}
+	if kept := slices.Collect(maps.Values(copies(c, "a", "load-", ""))); len(kept) < loads || slices.Min(kept) < 3 {
+		t.Errorf("every file should be on three nodes, and the copies are %v", kept)
+	}
+}
+
 func TestAMoveThatTheHeirHasGivenUpIsBegunAgain(t *testing.T) {
 	t.Parallel()
 	c := labtest.Start(t, labtest.Sites(3, 2))

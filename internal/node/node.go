@@ -84,7 +84,7 @@ func Run(ctx context.Context, c Config) error {
 	driving := driver.NewOffice(driver.Config{Mesh: m, Ledger: book, Pool: pool, Ended: leading.Ended, Post: leading.Post})
 	gate := auth.NewGate(ctx, book, m.Identity(), c.AdminTokenHash)
 	desk, err := membership.Open(membership.Config{
-		Mesh: m, Ledger: book, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: leading.Ship,
+		Mesh: m, Ledger: book, Store: files, Gate: gate, Dir: c.Identity, AdminTokenHash: c.AdminTokenHash, Seats: seat.Standings, Ship: leading.Ship,
 	})
 	if err != nil {
 		return err
