@@ -6,6 +6,7 @@ Each decision, with the problem, the options and their numbers, and the wrong gu
 ## Placing the work
 
 - [Placement](placement.md): a smooth min-max model gives seats, prices and relay trees; groups are matched by kind and committed a few seconds ahead
+- [What the work on the links gained](shorter-night.md): `backlog` is 1.06 times faster, not 1.3; another trade's night 1.2
 - [One market for all jobs](one-market.md): the largest job posts what a byte on each link costs it, and the others pay; 5% faster, since the links that bind were full already
 - [Half an hour without the largest site](outage.md): the endless traffic was probes; pieces now wait where the dark site's return will want them
 - [The second copy](second-copy.md): funnel the pieces through the site that will take the copy

@@ -14,6 +14,8 @@ Each figure is `d8a019c`'s routing over `ad42f39`'s, as a geometric mean with it
     bench/model.py backlog DIR --seed N --scale 2 --run recorded/night-1.xz@1 --run recorded/night-0.5.xz@0.5
     braid lab predict DIR --step 50ms --disk-mb 0 --port-mbps 0 --out OUT && bench/links.py OUT
 
+Real runs measured the market only together with the other changes: [1.06 times in all](shorter-night.md).
+
 ## Where the time went
 
 I expected idle links, since one real run had shown them. `bench/links.py` says otherwise. In ten of twelve simulated nights some site's outgoing links were 90 to 98% used, over the whole night.

@@ -3,7 +3,8 @@
 **Conclusion.** Two things wasted bytes while Hamburg was dark. The links were probed for as long as the cut lasted, and the other sites gathered their pieces
 at the best *live* site, which is a detour whenever Hamburg is the best reducer. Now a waiting job probes nothing, and groups are matched as if the dark site were
 back. With a cut of four minutes a real run sent 1.30 times `backlog`'s bytes, and with ten the simulator sends 1.18 times. The time after the return did not change
-in the simulator, since Hamburg's links were full then already. The true half hour has not been played since.
+in the simulator, since Hamburg's links were full then already. **With the true half hour both targets are missed:** 1.37 times the bytes, against 1.3, and 1.31 times
+the links' need after the return, against 1.2.
 
 ## Where the bytes went
 
@@ -46,3 +47,21 @@ again; it is now packed against whatever pieces both sites have.
 
 **What did not work out.** Seed 5 is a fifth slower after the return. There Hamburg's links come back strong and Osaka's weak, and pieces that waited at Osaka for
 Hamburg would have done better to leave in the dark. Nothing knows that in advance.
+
+## The true half hour
+
+These are single real runs on four cores, and all were right. Each `backlog` has the same seed, scale and speed as its `outage`.
+
+| `bench/run outage` | Code | MB; `backlog`'s | CPU, s; `backlog`'s | From the return to the end |
+|---|---|---|---|---|
+| `--seed 81903 --scale 1 --speed 0.25` | `3538594` | 1,095; 801: **1.37** | 3,509; 942 | 226 s, with Hamburg's outgoing links 76% full: **1.31** |
+| `--seed 81901 --scale 1 --speed 0.5` | `52c2b50` | 1,250; 1,116: 1.12 | 2,953; 1,024 | 183 s, 49% full |
+| `--seed 81902 --scale 0.25 --speed 0.5 --earlier-nights 1` | `9bbd129` | 505 | 2,537 | 93 s. None of 200 earlier outputs was copied again |
+
+Only the first row is a fair test. In the second, other work shared the cores, and its `backlog` was starved and probably sent probes all the while, which flatters the ratio.
+
+- **The quiet part costs 0.06 MB a second,** or 110 MB in all. By the sockets' counters it is heartbeats and their acknowledgements, about 180 packets a second at one site. It does not grow with the data, so at scale 2
+  the ratio would be about 1.30. That size was not played.
+- **A node's death in the dark has its pieces sent again,** since each lies on one node. That was about 65 MB in the second run. A job that waits for a dark site could as well wait for the node.
+- **After the return** Hamburg's links were under half full for 50 s, and then 95% full. Hamburg had had only 20 s to map, and its 13 nodes then shared four cores with 22 others, so more cores may well meet the target.
+- **The CPU is mostly the waiting:** the 35 nodes and their 200 jobs use more than a core throughout.
