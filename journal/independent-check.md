@@ -432,3 +432,25 @@ that failed waited for the whole round. Since `0a7578f` each load moves by itsel
 
 **Open: seed 1802 failed again with that change** (`7966143`, load 83; 47 faults and 314 right outputs, which the totals above leave out). Retiring the site took 128 s. One load of 7 MB moved only some 44 s after the last fault. Its tries ended with
 "has lost a split that it was sent", and a fresh start then succeeded within seconds. So a repeated try may not send a lost split again; that is a guess.
+
+## After the new shuffle, restarts and tables in SQL: still failing
+
+**Conclusion.** No run gave a wrong row or lost confirmed data, but **the check does not pass.** At `bf140a8` four of 16 runs failed, on machines of four cores. At `f221b45` five of the
+12 runs that ended failed; two more were stopped unfinished. No limit, workload or seed was changed.
+
+| Seeds | What failed | State |
+|---|---|---|
+| 1805 | A load that failed at a cut-off site was not recorded, and a seal then passed | Fixed (`0cb8b25`); the seed has passed since |
+| 1802 | An output's file outlived its drop | A stale read of the ledger could do that, and is fixed (`7784ccb`); the seed has passed since |
+| 1834 | A repeated request was refused | The judge was wrong ([review](changed-tests.md)); the seed has passed since |
+| 1800, 1802, 1821, 1828, 1831 | Retiring a site took over 90 s while its heir lost disks | Four causes are fixed ([joining](joining.md), [small copies](small-copies.md)). 1802 and 1831 have passed since, 1828's drain did too, and 1821 was stopped unfinished |
+| 1800 `--heal`, 1843, 1844 `--heal` | The same, but the drain last waited for one to three jobs. In 1843 a sort also took over 90 s under a cut link, while other jobs went on finishing | **Open.** The machines were saturated, and the check has gained clients. In 1821 a short map was paused for 35 s. Suspects, neither tested: the quota for overdue jobs (`f642e70`), and tasks at nice 5 (`58206a9`) |
+| 1828 `--long-cut`, 1841 `--heal` | A job that read a table made in SQL failed, though it was submitted some 10 s after the site that it chose was wiped, and the other site should have had the table. Its error says to load the files again, which is wrong for such a table | **Open.** `driver/reread.go` starts such a job again only if the site is dark. It should also do so when the parts are lost there |
+
+Seed 1712, which led to the rule that `f642e70` narrows, has not been played again.
+
+Also open, from the simulator and from reading:
+
+- `go test ./internal/sim -run Chaos -seed 5000004509` passes its limit by 16 s, with an 89 MB broadcast on a link of 360 kB/s. The router had moved it off a faster link, whose other transfer was nearer its end than it knew.
+- `sweep` and `review` can judge one owner at once, and `replica.Judged` keeps the last answer, which may be the older. The keeper also reads the nearest voter just after it hears of a change. Both could leave files for longer, and neither deletes any.
+- The heir's own copies (`f221b45`) pass through its lead unthrottled, which has not been measured on a large drain.
