@@ -444,8 +444,11 @@ that failed waited for the whole round. Since `0a7578f` each load moves by itsel
 | 1802 | An output's file outlived its drop | A stale read of the ledger could do that, and is fixed (`7784ccb`); the seed has passed since |
 | 1834 | A repeated request was refused | The judge was wrong ([review](changed-tests.md)); the seed has passed since |
 | 1800, 1802, 1821, 1828, 1831 | Retiring a site took over 90 s while its heir lost disks | Four causes are fixed ([joining](joining.md), [small copies](small-copies.md)). 1802 and 1831 have passed since, 1828's drain did too, and 1821 was stopped unfinished |
-| 1800 `--heal`, 1843, 1844 `--heal` | The same, but the drain last waited for one to three jobs. In 1843 a sort also took over 90 s under a cut link, while other jobs went on finishing | **Open.** The machines were saturated, and the check has gained clients. In 1821 a short map was paused for 35 s. Suspects, neither tested: the quota for overdue jobs (`f642e70`), and tasks at nice 5 (`58206a9`) |
+| 1800 `--heal`, 1843, 1844 `--heal` | The same, but the drain last waited for one to three jobs. In 1843 a sort also took over 90 s under a cut link, while other jobs went on finishing | **Open.** The machines were saturated, and the check has gained clients. In 1821 a short map was paused for 35 s. Suspects, neither proved: the quota for overdue jobs (`f642e70`), and tasks at nice 5 (`58206a9`) |
 | 1828 `--long-cut`, 1841 `--heal` | A job that read a table made in SQL failed, though it was submitted some 10 s after the site that it chose was wiped, and the other site should have had the table. Its error says to load the files again, which is wrong for such a table | **Open.** `driver/reread.go` starts such a job again only if the site is dark. It should also do so when the parts are lost there |
+
+To test those two suspects, the three seeds were played on four cores each of another machine, with both changes and with neither. All six runs passed. That tells nothing about
+the suspects, and does not clear the failures: a seed does not fix the timing.
 
 Seed 1712, which led to the rule that `f642e70` narrows, has not been played again.
 
