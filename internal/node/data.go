@@ -17,8 +17,9 @@ import (
 )
 
 // dataFormat is the version of everything in a data folder. Before 2, loads were not signed.
-// Before 3, their lists of splits were in the ledger.
-const dataFormat = 3
+// Before 3, their lists of splits were in the ledger. Before 4, the ledger's checksums left out its keys,
+// and a load did not record where it came from.
+const dataFormat = 4
 
 // A dataLabel says what a data folder is, and whose.
 type dataLabel struct {

@@ -1,0 +1,16 @@
+# B1: A node is removed on the word of a rotten copy, and the last sound copy of the input goes with it
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+Source: journal/independent-check.md (seed 4102: "a copy that has rotted unseen still counts") and promise 31, whose check destroys no disk during `remove`.
+Promise 31 says "Removing what is drained loses no copy". The journal admits the hole for outputs only, but it is open for input too.
+At a site of two nodes, one disk rots. `drain` of the other node ends, `remove` exits with 0, and the table is gone: "every copy of split … is gone".
+One bad disk and one routine command are enough at two nodes; larger sites need two bad copies, since the drain makes a new one from a sound source.
+The scrub takes two weeks, so rot is normally unseen. The cause is that `replica.Health` (internal/replica/replica.go:297) counts holders from listings, and
+`nodeObstacles` (internal/membership/obstacles.go:91) believes it. Have the nodes that stay read back each file of the draining node once, as trimming and heirs already do.
+Reproduced 2 of 2 times with B1_node_removed_on_a_rotten_copy.py.

@@ -1,0 +1,15 @@
+# B16: A copied file counts twice once a hundred later loads have come
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+Source: docs/reloading.md ("A few files from a large, older load can escape") and journal/reloading.md. Promise 17a still says that a moved or copied file "is never counted twice", and the same page that braid never doubles a file on a guess.
+"Older" is short: only the newest hundred loads of over 15 files are searched, at all sites together. Seven sites that load every hour pass that in fifteen hours.
+A file of yesterday's that is copied into today's folder is then loaded with no flag and no warning. Four of five such copies were, and 160 rows counted twice; straight after the first load all five were refused.
+The cause is the budget at internal/ledger/offer.go:120, which charges each load as 1,000 files. Every site already has every load's list of files on its disks, so it can keep one index of their hashes and
+search all history. At the least, charge small lists at their true size.
+Reproduced 2 of 2 times with B16_copied_file_of_an_older_load_counts_twice.py.

@@ -1,0 +1,16 @@
+# B2: A site is removed on the word of a rotten copy, and the output is then at one site
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+Source: journal/independent-check.md (seed 4102), which says "it takes two such sites to lose a part". One rotten copy is enough to break the brief's third promise.
+An output lies at two sites. One is drained, and a third gets a copy. The other holder's copy has rotted unseen, and `remove` exits with 0.
+The manifest names two sites, but the output does not survive the loss of the third. When two sites shrink to one, the removal alone loses it.
+The cause is that `heldAt` (internal/membership/outputs.go:192) only asks the lead's list for copies that were never dropped. The journal declined to read them back because a drain asks
+every few seconds. But the search now runs in the background and remembers its result, so `keep.Confirm` can be called once for every file, as it is for those made again.
+The reproduction rots the copy after the drain has ended, so the search that `remove` starts must do the reading.
+Reproduced 3 of 3 times with B2_site_removed_on_a_rotten_copy.py.

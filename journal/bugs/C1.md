@@ -1,0 +1,14 @@
+# C1: At an heir, a repeat of `load --replace` takes out the rows of the retired site
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/reloading.md: "Every command is safe to repeat, with its flags", and "Other sites … stay as they are". After `drain a --to b`, a's loads count as b's own. When b runs its usual `--replace` on its own unchanged folder, it replaces a's rows of that partition too, exits with 0, and a day later they are deleted. The guard against unmatched files does not fire if both sites use one file name. The documents recommend scripts that always give `--replace`, and the retired site's files may be gone with it. F1 has the same cause, reached by a correction.
+
+Cause: ledger/move.go:76 forgets where the rows came from, and ledger/replace.go:87 and `Table.within` go by `Site` alone. Fix: record the origin in a moved load. Let a replacement take only rows of the site's own origin, unless a flag names the other. C10 is mended by the same record.
+
+Evidence: reproduced 2 of 2 times with C1_replace_at_heir_wipes_inherited_rows.py.

@@ -1,0 +1,14 @@
+# C10: After `drain --undo`, a repeat of the site's load counts its rows twice
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/reloading.md: a file whose path and bytes the table has is "passed over", and "Every command is safe to repeat, with its flags"; promise 17. Rows that have moved to the heir stay there when the drain is taken back. The site's nightly `load --append` of its unchanged folder then finds those bytes "at another site", takes them as new, and exits with 0: 4,000 rows, with 2,000 different ids. Without the flag, every nightly load of that folder is refused. `--undo` is the documented way to stop a drain, and `--append` the documented flag for names such as `today.csv`.
+
+Cause: ledger/move.go:76 changes the load's site, and ledger/offer.go:248 matches paths only within a site, so :378 lets the file in. Fix: as for C1, record the origin, and match a site's offers against the loads that came from it.
+
+Evidence: reproduced 2 of 2 times with C10_repeat_after_undone_drain_doubles_rows.py.

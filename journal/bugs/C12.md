@@ -1,0 +1,14 @@
+# C12: A site that is dark for a minute gives another most of the votes, and that one's loss then ends the ledger
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/ledger.md: three sites go on without "any one site", even with 3 voters. Site a has three nodes, and b and c have one each, or only one that is not private. When b is cut off for over a minute, its vote goes to a's spare member, so a has two of three. If a is lost before b has been seated again, b returns with its disk whole, yet the ledger is dead for good. No job runs and no table can be read until a restore, which may lack the last writes. Had the vote stayed, b and c would have gone on, as they do after a cut of 20 s. The brief calls dark sites routine.
+
+Cause: ledger/voter/seating.go:88 prefers any live member to a lost one. Fix: with three or more sites, never promote a member if its site would then have half of the votes.
+
+Evidence: reproduced 2 of 2 times with C12_one_site_gets_most_votes.py.

@@ -1,0 +1,14 @@
+# C14: One copy that is cut short stops a file's repair for good, and leaves it on one node
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/operators.md: a file that is "down to one node" is copied "within seconds"; promise 23. A node restarts with a split that has lost its end, and another has lost its copy. The lead takes the file's size from the first holder by name. Every copy is then ordered with that wrong size, and fails its hash, also after the bad copy has been dropped. After a minute, 54 copies had failed and one sound copy was left. That lasts until the lead changes, and by reading a drain of that node hangs. A short file may lie unseen for the two weeks of a scrub, so any lost node in that time is enough. A changed byte is repaired.
+
+Cause: replica/audit.go:277 takes `copies[0].File`, and replica/repair.go:122 never corrects the entry. Fix: have holders whose sizes differ verify the file, and forget the entry's size after a failed copy; or let a copy take its size from its source.
+
+Evidence: reproduced 2 of 2 times with C14_short_copy_stops_repair.py.

@@ -1,0 +1,14 @@
+# C15: `revert` brings back a file that has since been loaded elsewhere, and it counts twice
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+Promise 17a: a moved file "is never counted twice". A file was loaded under the wrong day. The operator replaces that day without it, and loads it under the right day, or at the right site, with no flag. If the replacement is then reverted, the file is in both places: 300 rows, with 200 different ids, and every command has exited with 0. The same happens if the rows were replaced at an heir and then loaded again at their first site. It takes a revert within a day of such a correction, so it is rare.
+
+Cause: a load is compared only with the rows that the table has now, and `checkRevert` (ledger/replace.go:455) looks only at later loads in the same partitions of the same site. Fix: have a revert compare the files that it brings back with all loads since the replacement, as `stillNew` does for a commit.
+
+Evidence: reproduced 2 of 2 times with C15_revert_counts_a_file_twice.py.

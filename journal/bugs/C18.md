@@ -1,0 +1,14 @@
+# C18: A drain never ends if the leaving site has no direct link to a site that lacks its outputs
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/operators.md: "Open every pair of sites if you can. While a link is down, braid goes around it"; promise 31. Site a reaches only b, and jobs work. An output lies at a and b. `drain a --to b` moves the rows and the vote, and then says "outputs still to be copied: 1" for ever, though b could copy it to c. A table that was made in SQL never expires, so only `--force` ends this. By reading, an heir without a direct link hangs in the same way, and only the log says why. Sites behind a hub are usual.
+
+Cause: keep/repair.go:143 makes the first holder that answers the only sender, and :158 lets it send only over a direct link. Fix: let a holder send if no earlier one has a link to any receiver. Refuse an heir that has no direct link, or name that as the obstacle.
+
+Evidence: reproduced 3 of 3 times with C18_drain_needs_a_direct_link.py.

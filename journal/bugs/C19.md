@@ -1,0 +1,14 @@
+# C19: A load of about a terabyte can never be handed to an heir
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/operators.md: a site's input moves "once three nodes there have read their copies back". The heir's lead asks its nodes for that one after another, and each reads and syncs its files one after another. So three times the load is read at the speed of one disk. The whole call has one hour, and the next try begins again at the first file; after ten, the copies are thrown away and sent anew. At the 100 MB/s that store/remote.go takes for a slow disk, the limit is a load of 120 GB, and at 1 GB/s one of 1.2 TB. The guide's Hamburg loads about 5 TB a night.
+
+Cause: membership/heir.go:241 (the loop over `byNode`), store/vouch.go:70, and `inheritLimit` at heir.go:31. Fix: ask the nodes side by side, and let the limit grow with the bytes, or run only while there is no progress.
+
+Evidence: by reading.

@@ -1,0 +1,14 @@
+# C2: A dropped table comes back, made by a statement from before the DROP
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sql.md: "A `CREATE OR REPLACE TABLE` fails, and changes nothing, if a later statement has replaced, renamed or dropped the table meanwhile"; promise 19c. That holds only if the table existed when the slow statement was submitted. Otherwise, if the table is then made and dropped, or made and renamed, the slow statement still publishes, and queries read a table that was dropped. `DROP TABLE IF EXISTS` during the wait succeeds too, and is undone. A statement may wait six hours for a late site. dbt makes and renames such names on every run.
+
+Cause: ledger/definition.go:246 compares revisions, and an absent name has revision 0 both before and after. Fix: keep a tombstone with the statement's Seq for each dropped or renamed name, also for `IF EXISTS`, and compare that. Or have those statements fail the open jobs that create the name, in the same write.
+
+Evidence: reproduced 2 of 2 times with C2_dropped_table_comes_back.py.

@@ -1,0 +1,14 @@
+# C20: A second `init`, as its own error advises, overwrites the cluster's authority key and the node's keys
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+On a machine that is set up, `braid init` says: "name a new file with --config". An operator who wants a trial cluster does so, in the same folder, with another data folder and profile. That exits with 0, and replaces `authority.key`, `authority.crt`, `node.key` and `node.crt`. The first node can never start again ("its certificate is that of t/1"). Without another signer or a saved key, no node can join or renew. By reading, `join` replaces the certificates too. A sibling, seen by hand: `--data` accepts a folder that has other things in it, and the node then deletes its `tmp` folder, with all that is in it, at each start.
+
+Cause: node/setup.go:97 looks only for the file and the ledger's folder, but the keys have fixed names beside the file; node/node.go:118. Fix: refuse a folder whose certificate another configuration uses, and an unlabelled data folder that is not empty.
+
+Evidence: reproduced 2 of 2 times with C20_second_init_overwrites_the_keys.py.

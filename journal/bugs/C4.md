@@ -1,0 +1,14 @@
+# C4: `remove SITE` without `--force` drops a load that was confirmed
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/operators.md: "Removing is refused until the drain is done"; promise 31. The drain does not see the first load of a new table, and says "is drained" while that load runs. If the load then commits between the removal's check and its turn at that table, the loader is told "loaded 1,000,000 rows", the removal succeeds, and the table has 0 rows. The window is a round trip or two for each table, so seconds. Otherwise the removal only kills the load. A `drain --undo` in that window opens the same hole, by reading, since the decree is compared only after the rows have gone.
+
+Cause: membership/obstacles.go:48 uses `Tables`, which leaves out a table without columns (ledger/table_store.go:191). membership/leave.go:102 then calls the same unconditional `ForgetSite` as `--force`. Fix: use `OpenLoads`; and without force, make each write of `ForgetSite` fail if the site has rows or the decree has changed.
+
+Evidence: reproduced 2 of 2 times with C4_remove_drops_a_confirmed_load.py. It is a race: the load must commit before the removal comes to its table. With 40 tables the removal ran out of time (C6) and began again, and was then refused.

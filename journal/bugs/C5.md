@@ -1,0 +1,14 @@
+# C5: A node that is down is "drained" and removed without `--force`, though it has the last copy
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+`drain --help`: it "waits until it could be removed without losing a copy"; promise 31. A site of two nodes confirms a load on one while the other is down. They then swap states. `drain` of the node that is down says "is drained", `remove` succeeds, and the rows are gone, though that node's disk is whole and its name can never return. By reading, the same holds at any site once the other holders have been wiped or removed, and at a site of one node that is stopped before its successor has copied its files.
+
+Cause: membership/obstacles.go:81 assumes "no file was on it alone". A file with no live copy is in no listing, so it never counts as short. Fix: before a node that is down may go, hold the site's stock against the ledger, as `loads --lost` and `keep.Missing` do, and refuse while anything lacks a live copy.
+
+Evidence: reproduced 2 of 2 times with C5_node_with_the_last_copy_is_removed.py. H7 is the same bug.

@@ -1,0 +1,14 @@
+# C7: `drain SITE --to HEIR` never ends in a cluster of about 100 tables
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/operators.md and promise 31: "A drain ends". A draining site loses its member of the ledger at once, and so reads over a link. Listing the tables takes one round trip for each, in turn, and one try may last 20 s at most. With 100 tables at 240 ms, no load ever begins to move, `drain` says "rows … are still to be moved" for ever, and nothing is logged. A request has only 15 s, so with 60 tables at 200 ms `braid tables` already fails at that site. By reading, the same befalls any site whose member is down, and there `keep` no longer gives up idle loads.
+
+Cause: ledger/table_store.go:172 (`histories`), within ledger/ledger.go:51; called from membership/heir.go:80. Fix: read all the version keys in one request, and then only the tables that changed, in batches.
+
+Evidence: reproduced 2 of 2 times with C7_drain_hangs_with_many_tables.py.

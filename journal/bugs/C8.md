@@ -1,0 +1,14 @@
+# C8: One flipped bit in one member's database deletes a committed load for the whole cluster
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/ledger.md: a node with a "corrupt ledger folder … neither votes nor answers from it". A record's checksum covers only its value, so a bit that flips in a *key* passes the scrub. B15 shows the wrong answer that follows. It is also a loss: that member then sees the load's earlier revision, which is still open. Its site's lead gives that load up as idle, and the write guards only the table's version key, so all the sound members apply it. The load leaves the table everywhere, its splits are deleted, and jobs give 200 of 300 rows with exit code 0. It needs one bad bit and a restart.
+
+Cause: ledger/voter/scrub.go:33 and ledger/codec.go:68 check values alone; ledger/interrupted.go:64 guards no record that it deletes. Fix: put the key under the checksum, or compare etcd's hash of keys and values between members before serving. As a second fence, have `bury` guard the revision of the record that it deletes.
+
+Evidence: reproduced 2 of 2 times with C8_one_bit_in_a_voter_loses_a_load.py.

@@ -1,0 +1,17 @@
+# D3: A failed command in a pipeline goes unseen unless that pipeline is the last, and the job finishes without its rows
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/programs.md says "A pipeline fails if any of its commands does, where the node has bash". Braid looks only at the statuses of the last pipeline of the outer shell.
+With a first command that dies at its third line, `a | sort > f && cat f`, `a | sort > f; cat f`, `(a | sort)` and `{ a | sort; echo end; } | cat` all finished,
+with 2 or 3 of 100 rows and exit code 0. The bare `a | sort` fails, as it should. An author who has read that sentence will write such lines.
+
+Cause: kernel/confine/child_linux.go:70 and 77 (`exitAsPipeline`). Fix: judge every pipeline, in subshells too. `pipefail` does that, but it needs the present exception for status 141,
+and a failure before a `;` must also be remembered, for example by an inherited ERR trap. Otherwise the document must say that only the last pipeline counts.
+
+Evidence: 2 of 2 with D3_failure_in_earlier_pipeline.py.

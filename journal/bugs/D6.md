@@ -1,0 +1,17 @@
+# D6: After a column was dropped, one query's filtered map is given to another query
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+journal/shared-work.md says that a map's recipe names all that decides it, and docs/promises.md (5) that a job's answer holds "whatever other jobs have left at a site".
+The terms that a split meets are kept by the split's hash. If the same split is in the table twice, from before and after a column was dropped, the older copy inherits the newer one's terms,
+though it reads that column as NULL. Its empty map is remembered under a recipe without the filter. After `WHERE x >= 0`, the query `WHERE y >= 0` counted 1,000 rows, where alone it counts 2,000.
+This is rare: it needs a dropped column, and then a file with the same rows, loaded with `--append` into the same partition.
+
+Cause: lead/reuse.go:40 and 60. Fix: keep `Meets` in the batch, as the AND over its own splits, and not in a map by hash.
+
+Evidence: 2 of 2 with D6_shared_map_ignores_dropped_column.py.

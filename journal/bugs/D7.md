@@ -1,0 +1,17 @@
+# D7: A job whose output has certain UNION types finishes, but cannot be read
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/scenario.md says that a type which Parquet cannot hold "is written as one that casts back without loss". A UNION with a HUGEINT, a TIMESTAMP_MS or a fixed-size array as a member
+is published, but neither `braid get NAME -` nor a query can read it: the stored STRUCT does not cast back. `braid sql` fails in the same way, also for TIMESTAMP_S.
+The error is loud, and such types are rare.
+
+Cause: kernel/publish.go (`storedAs`), kernel/export.go:89 and kernel/sql.go (`readParquet`) cast in one step. Fix: cast first to the UNION of the stored members,
+or refuse at submission any output type that does not come back, as is done for a UNION within a UNION.
+
+Evidence: 2 of 2 with D7_union_output_unreadable.py.

@@ -1,0 +1,18 @@
+# D8: A deterministic program that adds floats fails when a site goes dark
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/programs.md gives programs "the same promises" as SQL, and lets the combiner "run any number of times". When a part's only holder goes dark, the group is reduced again by another route,
+and relays then combine other shares. The reducer gets other lines, so its float sums differ in the last digit. Braid fails the job with "the reducer answered differently on a rerun;
+it must not depend on chance or the clock", though no command did. The dark site held no input, and a sum in SQL is reduced again without failing.
+Adding up prices is the commonest use of a combiner, and the brief has sites go dark every night.
+
+Cause: job/rules/rules.go:340 compares two parts without asking whether they were made from the same lines. Fix: where there is a combiner, take the new part as for SQL, which is safe by rule 4.
+Or fail only if both reduces read the same pieces.
+
+Evidence: 7 of 7 with D8_float_combiner_fails_after_outage.py. With whole numbers it finished 2 of 2 times.

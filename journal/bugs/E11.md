@@ -1,0 +1,15 @@
+# E11: A LIMIT does not end a recursive WITH
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sql.md says that a recursive WITH gives "the right answer" through one reducer. `WITH RECURSIVE numbers(n) AS (SELECT 1::BIGINT UNION ALL SELECT n + 1 FROM numbers) SELECT * FROM numbers LIMIT 3` answers at once in DuckDB. In braid it holds a slot until a limit ends it, which for time is six hours.
+This is a known way to write a counter or a calendar, but `range` is more usual.
+
+Cause: internal/plan/bind/with.go:44-45 and 62-71 make every recursive entry a shared tree, which is numbered and stored whole by a stage of its own before the LIMIT is applied. Fix: leave a query that has a LIMIT above a recursive entry to DuckDB whole, with the entry inside it, and check that the task's stream stops early.
+
+Evidence: reproduced 3 of 3 times with E11_limit_over_recursion_hangs.py.

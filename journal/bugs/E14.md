@@ -1,0 +1,15 @@
+# E14: DISTINCT ON ignores a subquery's ORDER BY if the answer is sorted by its key
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sql.md: "The ORDER BY of a subquery or a WITH entry holds for a LIMIT, DISTINCT ON, ...". `SELECT DISTINCT ON (parcel) parcel, scanned FROM (FROM scans ORDER BY scanned DESC)` gives each parcel's newest scan, as in DuckDB. With `ORDER BY parcel` added at the end,
+DuckDB still does, and braid gives any scan: in the test, the oldest. Sorting an answer for display thus changes its rows. "The latest row for each key" is among the commonest queries, though it is more often written with both terms in one ORDER BY.
+
+Cause: internal/plan/bind/select.go:257-259 uses the rows' own order only if the block has no ORDER BY at all. Fix: append `k.node.RowOrder()` to the block's order, as its last terms. Doing the same for a window's or an aggregate's own ORDER BY would also break their ties as DuckDB does.
+
+Evidence: reproduced 3 of 3 times with E14_distinct_on_loses_order.py.

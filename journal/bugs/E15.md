@@ -1,0 +1,16 @@
+# E15: A few queries that DuckDB answers are accepted, and then fail
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sql.md lists what is refused at submission, and says that all else has DuckDB's answer. These start and fail. `list_distance`, `list_cosine_similarity` and `list_inner_product` fail on a table with one NULL list, even under `WHERE v IS NOT NULL`; that would stop a search over
+embeddings. The rest are rare: `bitstring_agg` without bounds, `EXPORT_STATE`, and an output with an empty struct, a nested VARIANT, or a VARIANT that holds an INTERVAL. `rowid`, `recurring.t` of a recursive WITH, and `WITH [NO] DATA` are refused, but are not in the list.
+
+Cause: DuckDB's Parquet reader leaves a NULL item behind a NULL list, and braid keeps every table as Parquet (internal/kernel/sql.go, `readParquet`). The others need statistics or types that a stage or a Parquet part does not have. Fix: wrap the list argument of those functions, as in `v[:]`, which works in plain DuckDB. Refuse the others in `describe`
+(internal/plan/plan.go:178), as a UNION within a UNION is, and list them.
+
+Evidence: reproduced 3 of 3 times with E15_accepted_queries_fail.py (seven cases).

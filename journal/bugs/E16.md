@@ -1,0 +1,15 @@
+# E16: A job's time zone shifts the hours that it waits for
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sql.md: "Partitions' dates are not shifted by it". A table has folders such as `ts=2027-01-04 05:00:00` for a TIMESTAMPTZ column. The rows are read as UTC, but the wait reads the folders' names in the job's zone. With a filter of two instants, the job in UTC waits for a late site's last hour. The
+same job with `--time-zone America/New_York` waits for hours that are five too early, and finishes with 11 of 12 rows and no warning. It needs that column type, by `--type` or from the files, and a zone from the flag or from a Postgres client.
+
+Cause: `PartitionAsSplit` (internal/plan/partitions.go:80) passes the folder's text on without an offset, and internal/plan/prune.go casts it in the job's zone. The loader guards against just this (internal/kernel/partition.go:80). Fix: read a partition's value as UTC wherever its name stands in for statistics.
+
+Evidence: reproduced 3 of 3 times with E16_zone_shifts_awaited_hours.py.

@@ -1,0 +1,16 @@
+# E3: A column or alias named current_date, current_time or localtime is replaced by the clock
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sql.md: "Its answer is DuckDB's". In DuckDB these words read the clock only if no column or alias in scope has the name. Braid asks instead whether any *table* of the query has such a column. So in
+`SELECT current_date - previous FROM (SELECT day AS current_date, lag(day) ... AS previous ...)` it puts today's date, even if the name is quoted, or is a view's column. `... AS localtime ORDER BY localtime DESC LIMIT 1` gives the wrong
+row. The other way round, one table with such a column leaves the clock unfixed in the whole query, and each task reads its own time. Analysts do write `AS current_date` beside `previous_date`.
+
+Cause: internal/plan/syntax/clock.go:83. Fix: leave the words in the SQL and fix the clock beneath them, for example by macros of the clock functions in each task's session. The quick way is to refuse a bare clock word in any query that also has an alias or column of that name.
+
+Evidence: reproduced 3 of 3 times with E3_clock_takes_columns.py (five cases).

@@ -1,0 +1,15 @@
+# E5: A created table loses its columns' collations, and a column of NULLs becomes INTEGER
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sql.md: "Its answer is DuckDB's ... with DuckDB's column names and types". After `CREATE TABLE folded AS SELECT name COLLATE NOCASE AS name ...`, DuckDB's table keeps the collation, and so does braid's view of the same query. Braid's table does not: `WHERE name = 'ANN'` finds 0 rows
+for 2, and `count(DISTINCT name)` is 3 for 2. A dbt model changes its answers when it goes from view to table. Also `NULL AS note` is stored as INTEGER, where DuckDB 2.0 keeps the NULL type, so a later `coalesce(note, 'none')` fails. Collations are rare, and the NULL column is usual.
+
+Cause: internal/plan/plan.go:178 takes types from DESCRIBE, which does not show a collation, and internal/plan/build.go:75 changes the NULL type. Fix: refuse a created table with a collated column, and say why. Keep `"NULL"` as the column's type, as loaded tables do, and cast it only in the Parquet file.
+
+Evidence: reproduced 3 of 3 times with E5_created_table_loses_types.py.

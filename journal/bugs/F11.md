@@ -1,0 +1,14 @@
+# F11: An Iceberg manifest list that is cut between blocks reads as fewer rows, even after it is mended
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+Promise 40b and the brief's second promise are broken. A snapshot's manifest list is cut at the end of its Avro header. A job finishes with 0 of the site's 3 rows. After the file is restored, jobs still count 0. A cut one byte later makes them wait. It takes a writer or a copy that stops at a flush, so it is rare, but then it is silent and lasting.
+
+Manifests are checked against their length for this very reason, and their list against nothing (lake/iceberg.go:58). The snapshot is known by the list's name alone (lake/iceberg_metadata.go:84), so it is not read again. Compare the counts of files with the snapshot's `summary`, and put the list's version in the ID. By reading, a Delta commit that is cut at a line's end passes too.
+
+Reproduced 3 of 3 times with F11_cut_manifest_list.py.

@@ -1,0 +1,14 @@
+# F15: Values are rounded on the way into `FLOAT`, a list or a `DECIMAL`
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/files.md says that a value "that would change is refused, in text and in Parquet alike". Four loads exit with 0 and change one. A CSV's 123456789 becomes 123456792 when the same load has a Parquet file with that column as `FLOAT`. It also does in a table's `FLOAT` column, if the file's first 20,480 rows have NULL there. A CSV's `[9007199254740993]` is rounded in a `DOUBLE[]`. Parquet text `12345678901234567.891` is cut by `--type x=DECIMAL(20,2)`, which no flag should allow. The first two are the likely ones.
+
+`FLOAT` is checked with `fitsDouble` (textfile/target.go:134). `parseChanges` compares in `DOUBLE`, and does not check a cast to it (kernel/lossless.go:76). Check `FLOAT` at its own precision, and compare such text exactly.
+
+Reproduced 3 of 3 times with F15_values_rounded_on_the_way_in.py.

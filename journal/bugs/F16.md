@@ -1,0 +1,14 @@
+# F16: A folder that is attached while it is being loaded counts twice for good
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/analysts.md says that `attach` refuses a file that the table has, and `load` an attached one. An operator attaches a folder while its first load is still converting. Both commands exit with 0, and the table has 6,000,000 rows for 3,000,000. No later listing notices. It takes a long first load and someone who tries `attach` meanwhile, so it is uncommon, but nothing ever shows it.
+
+The listing compares only with committed loads. The load's commit compares with what the table has gained, but `compareWith` throws attached loads out (ledger/load.go:164, from `stillNew`). At the commit, repeat `apartFromAttached` and `checkPaths` for attachments and listings that are newer than `Checked`.
+
+Reproduced 3 of 3 times with F16_attach_during_a_load.py.

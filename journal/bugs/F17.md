@@ -1,0 +1,14 @@
+# F17: A day that has vanished from an attached site, or that nobody has loaded for eleven days, is neither awaited nor warned of
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+The brief says that a job is never finished while a site's data is missing. Two sites have attached and sealed a day. Its folder then vanishes at one, where it was the oldest, as under a shorter lifecycle rule. A job that names the day has half its rows, with exit code 0 and no warning, although braid had listed those rows. Second, every loader stopped 15 days ago, and a job on yesterday gives 0. docs/sql.md promises a warning when "a site has stopped within the last 90 days", and there is none.
+
+The listing forgets the day, so the site's history seems to begin later (await/late.go:241). Record vanished dates, as a drop at one site does. Candidates end ten days after the newest date (await/calendar.go:234); add the dates that the filter names.
+
+Reproduced 3 of 3 times with F17_vanished_day_goes_unnoticed.py. B17 is related.

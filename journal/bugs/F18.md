@@ -1,0 +1,14 @@
+# F18: `--replace` of a plain subfolder wipes the rest of its partition
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/reloading.md says that "naming only some files of a partition's folder is refused". A day has `day=X/north/` and `day=X/south/`. North's export is run again with new file names, and `load --replace day=X/north` exits with 0 and takes south's rows out too. It prints "no new file resembles 2 of those", and can be reverted for a day. The same files directly in the day's folder are refused. Layouts with a plain folder for each depot or host are common.
+
+`refuseHalfReplacement` looks only at files whose direct parent is a partition's folder (load/offer.go:58). It should climb to the nearest partition folder above each file.
+
+Reproduced 3 of 3 times with F18_replace_of_a_subfolder.py.

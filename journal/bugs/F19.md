@@ -1,0 +1,14 @@
+# F19: A download as JSON lines rounds the numbers in a JSON column
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+Promise 39 says that JSON lines keep the same promises, and 39a that they are valid JSON. A loaded column of mixed values is `JSON`, and holds `{"amount":12345678901234567.89}`. CSV gives that. JSON lines give 12345678901234568.0, with exit code 0. The loader refuses the same rounding on the way in. Also, an infinite number in a `VARIANT` is written bare, which is not JSON. Both need unusual values.
+
+DuckDB's `COPY … (FORMAT json)` parses and prints the column again (kernel/export.go:110), and `mayHoldFloats` does not know `VARIANT` (kernel/export_json.go:18). Put a JSON column's text into the line as it is, and add that type.
+
+Reproduced 3 of 3 times with F19_json_lines_change_values.py.

@@ -1,0 +1,14 @@
+# F22: A page of an S3 listing that is answered with status 200 and some other document ends the listing
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+The brief's second promise is broken. The second page of a listing is answered with status 200 and an `<Error>` document, or with a proxy's HTML page. The listing ends there without an error. On real processes, a job then counted 1,000 of 1,100 rows, with exit code 0 and no warning. Statuses 500, 403 and 404, and cut or empty bodies, all made it wait. It needs a gateway or proxy that misbehaves so, which is rare.
+
+The client library decodes any root element as an empty last page (origin/s3.go:103, and `entries` in origin/logs.go, where it would hide a Delta table's newest commits). Page with `minio.Core`, and accept a page only if it names the bucket.
+
+Reproduced 3 of 3 times with go/internal/origin/bug_F22_test.go.

@@ -1,0 +1,14 @@
+# F8: A partition's value loses its leading zero
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/files.md says that `01067` goes into a number only with `--type`. The first load has the folder `zip=20095`, so the column is `BIGINT`. Another site loads `zip=01067`, whose file even has that text in its own `zip` column. It exits with 0, and the table has 1067. Outside a partition's folder the same file is refused. It depends only on which site loads first, and postcodes, shops and depots are usual partitions. Also seen: a folder's nanoseconds are cut off, and `c=a\b` gives `a`.
+
+A partition's value is always checked as if its type were declared (kernel/partition.go:99), and `differsFromFolder` forgives the zeros. Allow padding only in the fields of a date or time, and otherwise ask for `--type`.
+
+Reproduced 3 of 3 times with F8_partition_loses_zeros.py.

@@ -1,0 +1,14 @@
+# F9: A column becomes `DOUBLE` and rounds stored ids, where the check cannot see them
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/files.md says that a column of integers "does not become `DOUBLE` if it holds one beyond 2⁵³, or lies inside a list or `STRUCT`". In three ways 9007199254740993 comes to read as …992. A Delta table has no bounds for the column, as for any after its first 32, and another site loads one 1.5. Or replaced rows are reverted after the column has widened. Or a nested field is `DOUBLE` in one site's Delta table, and `BIGINT` in that of a site whose name sorts later. Distinct ids then merge in joins and groups.
+
+`agreed` checks only live loads that have statistics (ledger/load.go:383). `refuseRounding` runs only at a listing, and only at the top level (ledger/attach_snapshot.go:77). `widenNested` guards one direction (ledger/columns.go:123). Count missing bounds as too large, include `Replaced`, and guard both directions.
+
+Reproduced 3 of 3 times with F9_widening_rounds_old_ids.py. C9 is the second way.

@@ -1,0 +1,14 @@
+# G12: A deeply nested Delta or Iceberg table is attached, and then no job on it can start
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/table-formats.md allows nested fields, and names no limit. With 14 levels of nesting, such as seven lists of structs, `braid attach` succeeds. But the list of splits holds the schema,
+and cannot be decoded again: "exceeded max nested level 32". Every job on the table waits until its deadline, and `braid doctor` can no longer count any table's copies at that site.
+Schemas made from JSON or protocol buffers can be so deep. The cause is `splitlist/encoding.go:165`, which keeps the library's default.
+Raise `MaxNestedLevels` there and in `ledger/codec.go:41`, refuse a deeper schema at attachment, and fail a job on `ErrMalformed` rather than wait.
+Reproduced 3 of 3 times with G12_deeply_nested_table_holds_jobs_for_ever.py.

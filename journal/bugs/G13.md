@@ -1,0 +1,15 @@
+# G13: One partition value that is not UTF-8 stops every table from being listed or dropped
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+security.md says that a malformed file is refused. An Iceberg manifest that spells a partition's value in Latin-1 is accepted, and the bytes go into the partition's name.
+The answer to `Tables` then cannot be encoded. `braid tables`, `braid drop --table` of any table, and `braid detach` of the culprit all fail with "string field contains invalid UTF-8",
+so the command line has no way out. It needs a faulty writer, or a loader's own page of splits.
+The cause is `lake/values.go:74`, which leaves such bytes as they are, and `service/tables.go`, whose `checkPartition` and `tableOf` do not look.
+Refuse or escape such names wherever they enter the ledger, and pass all stored text through `legible` on its way out.
+Reproduced 3 of 3 times with G13_partition_value_blocks_every_drop.py.

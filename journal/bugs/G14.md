@@ -1,0 +1,14 @@
+# G14: `SET LOCAL` in a message of several statements is ignored in silence
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/analysts.md says that "a setting that braid would have to ignore is refused". In Postgres the statements of one message are one transaction, so `SET LOCAL` holds for those after it.
+`psql -c "SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT seen::DATE FROM scans"` gave 2027-01-04, with no warning, where Postgres gives 2027-01-05. By reading, `search_path` and `set_config(…, true)` are lost likewise.
+It is a usual way to set a zone for one query on a pooled connection. The cause is `pgwire/transaction.go:23` with `pgwire/session.go:148`.
+Keep local settings until the end of the message or the next Sync, or refuse `SET LOCAL` outside `BEGIN`.
+Reproduced 3 of 3 times with G14_set_local_is_ignored.py.

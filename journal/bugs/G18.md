@@ -1,0 +1,14 @@
+# G18: A user's small requests take a node's own CPU time and memory without limit
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+security.md says that what a Postgres client runs on the node "has limits on CPU time and memory". Three things run in the node's own process, and have none.
+A reader's `SET` of 500 kB took 60 s of CPU time, since its value is built by repeated concatenation, and `statement_timeout` did not end it (`pgwire/settings.go:247` and `:271`; also `pgwire/copy.go:71`).
+A reader's 32 held cursors of 8 MB kept 350 MB for each connection, and connections are not counted. A loader's `BeginLoad` of 16 MB of empty sources took 750 MB, and the limit is 256 MB.
+Each takes intent. Stop parsing a setting at `maxSetting`, give held rows and connections one budget for each user, and count a request's sources before decoding them.
+The first is reproduced 3 of 3 times with G18_reader_burns_the_nodes_own_cpu.py; the others were measured once.

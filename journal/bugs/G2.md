@@ -1,0 +1,16 @@
+# G2: One request leaves a ledger record that no node can ever read or remove
+
+Kind: security
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+security.md says that "a malformed message or file is refused". The ledger writes maps of any size, but decodes at most 131,072 pairs.
+A loader who commits that many partitions breaks `braid tables`, the Postgres catalog, `braid drop --table`, the copying of lists and the giving up of idle loads, for all tables.
+Where programs are allowed, an analyst who sends that many `inputs` with `DROP VIEW IF EXISTS x` breaks `braid jobs` and the expiry of all outputs.
+Neither record can be dropped, since that reads it first. It takes intent today, because G7 stops `braid load` first; mending G7 alone would expose it.
+The cause is `ledger/codec.go:41`, with `ledger/table.go:73` and `service/submit.go:258`. A program with that many files likewise never ends.
+Raise `MaxMapPairs` and `MaxNestedLevels` in every decoder of stored data, refuse to write what does not decode, and keep no unused `Inputs`.
+Reproduced 3 of 3 times with each of G2_one_load_makes_the_ledger_unreadable.py and G2_one_statement_makes_the_jobs_unreadable.py.

@@ -1,0 +1,14 @@
+# G20: Another user's schema takes over a macro that is called as a method
+
+Kind: security
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+security.md says that a user "does only what the roles allow", and braid refuses macros that "would change every user's queries" (docs/sql.md).
+Ada's `SELECT sum(kg.tonnes()) FROM crates` gave 5, by her own macro. Eve then made a schema `kg` with a macro `tonnes()`, and Ada's same query gave 666.
+Any analyst may claim a schema that is named like a column. It takes intent, and a victim who calls macros in this style.
+The cause is `plan/expand/macro.go:22`, which tries the schema first, as DuckDB does for its single user. Refuse the call as ambiguous when both readings find a macro.
+Reproduced 3 of 3 times with G20_schema_takes_over_a_method_call.py.

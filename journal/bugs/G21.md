@@ -1,0 +1,16 @@
+# G21: A parameter without a type is rounded to the column's type
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/analysts.md lists pgx's "four modes of sending a query" as working. In its exec and simple modes pgx sends a float as text of no stated type, as psycopg does a string.
+Braid writes that as a string literal, which DuckDB rounds to the column's type. So `kg > $1` with 2.5 missed a row of 3, and `price >= $1` with 0.251 counted a row of 0.25.
+Postgres refuses the first and answers the second exactly; with a typed value braid is right too. Any user of such a driver who compares with a fraction meets it.
+The cause is `pgwire/value/literal.go:25` and `:107`: `NeedsType` assumes that both databases convert a string alike.
+Make it true for text that is a number with a fraction or an exponent, and write an exact decimal when the inferred type is a number, also if that is an integer.
+A sibling: in pgx's simple mode, bytes arrive as `'\x00ff'` without a cast, and match no row.
+Reproduced 3 of 3 times with G21_untyped_parameter_is_rounded.py, and by hand with pgx.

@@ -1,0 +1,15 @@
+# G3: A cached prepared statement gives values under the wrong columns' names
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+pgwire promises that changed columns are never misread (`pgwire/pgx_test.go`), and docs/analysts.md lists asyncpg's prepared statements as working.
+asyncpg prepares and keeps every statement unasked. After `CREATE OR REPLACE TABLE report AS SELECT 7 AS cost, 100 AS revenue` replaced a table with those columns in the
+other order, `SELECT * FROM report` gave `revenue=7, cost=100` without an error. Postgres makes the driver prepare again, and it gets the right row.
+This needs only a long-lived connection, a star, and a dbt model or a view whose columns of one type are reordered or renamed.
+The cause is `pgwire/session.go:296`, which compares only the columns' kinds with those that the client was told. Compare their names and modifiers too.
+Reproduced 3 of 3 times with G3_cached_statement_mislabels_columns.py.

@@ -1,0 +1,16 @@
+# G4: One wrong bit in an Iceberg manifest crashes a site's nodes in a loop
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+security.md says that "a malformed message or file is refused, and does not stop the node that reads it".
+With one bit changed in a manifest's header, iceberg-go dereferences nil, in a goroutine of the site's lead that nothing recovers. The job stays open, so the next lead lists the table
+and dies too. One job made two of three nodes panic about 15 times in 30 s. Of 17,824 single-bit changes to one manifest, 48 panic.
+A damaged file or an odd writer is enough. The cause is `lake/iceberg.go:94` and `:131`, below `attach/attach.go:151`.
+Recover in every goroutine that reads a log and make that a refusal, or read logs in a child with limits. Only the latter also mends two siblings, each of which
+kept `braid attach` busy until it was stopped after 25 s: a Delta sidecar that names itself (`lake/delta_log.go:250`), and `decimal(38,999999999)` (`lake/delta.go:285`).
+Reproduced 3 of 3 times with G4_damaged_manifest_crashes_nodes_in_a_loop.py.

@@ -1,0 +1,14 @@
+# G5: After `braid detach`, any analyst can pass their rows off as the table
+
+Kind: security
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+sharing.md says that the name of a table that has been dropped "is kept for the users who may load". Detaching a table's last attachment also ends the table, but frees its name.
+An analyst then ran `CREATE VIEW scans AS SELECT 'eve'`. Every reader of `scans` got those rows, and the loader's `braid attach` was refused.
+docs/analysts.md tells operators "to change a flag, detach first", so the gap opens in ordinary work, and the name can be taken by accident too.
+The cause is `service/attach.go:72`, which lacks the `reserveForLoads` of `service/drop.go:28`. Reserve a name when a table is first loaded or attached, so that no way of ending it matters.
+Reproduced 3 of 3 times with G5_detached_table_can_be_impersonated.py.

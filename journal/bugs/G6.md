@@ -1,0 +1,15 @@
+# G6: A job's name can take a name inside another user's schema
+
+Kind: security
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+sharing.md says that a schema "belongs to whoever first created it, with all that is in it". A job's name may have a dot, and is claimed as it stands.
+So Eve can submit a job named `mart.routes` although Ada owns `mart`. While Ada's table exists, `braid get mart.routes` is refused for everyone. Whenever it does not, as while
+dbt drops and remakes it, that command gives Eve's rows. A job named `public.rollup` does the same to Ada's `rollup`. SQL is not misled. It takes intent.
+The cause is `service/sharing.go:57` with `service/output.go:94`. For a name with a dot, also check the owner of what comes before it, and treat `public.` and `main.` as that name itself.
+A sibling: `ledger/keys.go:62` folds Unicode case and claims do not, so a loader's table `Kpi` with the Kelvin sign blocked Ada's job `kpi`.
+Reproduced 3 of 3 times with G6_job_takes_a_name_in_another_users_schema.py.

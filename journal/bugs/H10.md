@@ -1,0 +1,15 @@
+# H10: A passing read error makes every node delete its copy for good
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+Rule 6 of docs/architecture.md deletes a copy only when its owner is dead; the store adds those that are corrupt. But one `EIO` from `read` counts as corruption, and the file is unlinked at once, without a second read and whether or not another copy exists.
+The first error also starts a scrub at full speed. So when storage that a site's nodes share (an array, cloud volumes, NFS mounted `soft`) fails reads for a few seconds, all three copies of the site's input go, though no byte on the disks had changed.
+At a site of one node, one error on one disk is enough. Errors were injected for 20 s: every kept file was deleted. The same with `ETIMEDOUT` did no harm.
+Cause: `verdict` (store/verify.go) maps `EIO` to `ErrCorrupt`, and `condemn` removes the kept names.
+Fix: stop offering a file that cannot be read, but keep it aside, try it again later, and delete it only once a sound copy is known. That mends C11 too.
+Evidence: reproduced with H10_read_error_deletes_the_last_copy.py, which needs strace.

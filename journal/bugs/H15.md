@@ -1,0 +1,15 @@
+# H15: The documented wait between two disks ends before the outputs are back
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/operators.md: "Before the next disk, wait until `braid nodes` shows no `lost-voter` and `braid doctor` finds nothing". For the first 3 s after a site of one node starts with an empty disk, the doctor says "no split or part that could be checked lacks a copy".
+A script that polls it therefore goes on to the next disk, and 6 of 6 outputs were lost. A person would rarely be so quick, but the copying that the wait is meant to cover takes hours.
+Cause: a new lead's keeper answers `Missing` with 0 (`newTerm`, keep/keep.go) until its first audit, which waits for `roundEvery`. Nothing says "not counted yet", as `Auditing` does for splits.
+Related: the steward removes a dead voter just before it promotes the next. In that moment the doctor passes "2 of 2 voters"; a tighter script hit it in 2 of 3 runs, and the next disk ended the ledger's quorum for good.
+Fix: have the keeper say that it has not yet audited, and have the doctor warn of that, and of a learner that is due to vote.
+Evidence: reproduced with H15_doctor_passes_a_wiped_site.py.

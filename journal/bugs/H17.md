@@ -1,0 +1,15 @@
+# H17: Beginning a drain makes jobs that wait for that site's rows finish without them, unmarked
+
+Kind: wrong answer
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+The brief's second promise: a job "is never reported finished while any input site's data is missing". Tonight's job is waiting, with "site d has not loaded day=…". The operator runs `braid drain d`, which moves and drops nothing.
+Within seconds the job finishes with 200 of 300 rows, exit code 0, no warning and no partial mark. After `--undo`, d loads the night, but finished is final. A drain can last days, and every night's jobs then do the same while d's loader is refused.
+docs/sql.md admits this ("it is being drained"), though docs/operators.md says that it is *removing* a site that ends the wait for its seals. By reading, a failed load at d stops holding jobs in the same way.
+Cause: `sitesOf` (driver/late.go:370) excuses a draining site, and await/doubts.go:19 leaves out the warning too.
+Fix: excuse only a removed site; a draining one can still seal. Or mark such outputs partial, naming the site.
+Evidence: reproduced with H17_drain_releases_waiting_jobs.py.

@@ -1,0 +1,14 @@
+# H2: A paused job does not get a slot that a job of lower priority holds on another node
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/sharing.md: "A job that is owed a slot by rules 1 to 4 has it within five seconds", with one exception, which needs an eviction. A job of priority 1 whose task was paused by an urgent job had no slot for 46 s,
+while a job of priority 0 was resumed and started again on the site's other node. It lasts for as long as the urgent task does, unless the other node falls idle at the right moment. Any site with several nodes and three priorities meets it.
+Cause: `preempt` (lead/schedule/preempt.go:61) lets paused work claim a slot only on its own node, and `otherNode` takes only free ones, and only once.
+Fix: once paused work has waited a few seconds, let it claim a slot on any node, as new work does; or add the exception to the document.
+Evidence: TestBugH2, deterministic.

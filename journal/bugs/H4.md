@@ -1,0 +1,15 @@
+# H4: One node's wrong clock deletes the whole cluster's outputs within seconds
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/ledger.md keeps an output for 30 days; docs/operators.md only says that clocks must not be wrong "by a day". With the lead of the first site 40 days ahead, every named output is dropped for good in its first round, 3 s after it starts.
+A clock 24 hours ahead does that to all unnamed ones. Certificates accept such a node, the other sites' clocks are right, and the doctor measures the difference, but nothing consults it.
+By reading, the same clock ends `revert` (`ReleaseReplaced`) and resumable loads at once; and a driver whose clock is behind stamps `Job.Ended` so that its output expires on arrival. A bad hardware clock at boot is enough.
+Cause: keep/decide.go:23 and keep/expire.go use `time.Now()` of the one site that `inCharge` picks. Retention has a guard against this; outputs have none.
+Fix: expire by the median of the answering leads' clocks (the keeper asks them all every round), and not at all without a majority; stamp or correct `Ended` likewise.
+Evidence: reproduced with H4_clock_ahead_deletes_outputs.py, which shifts `time.Now` in a copy of the binary.

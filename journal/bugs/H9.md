@@ -1,0 +1,15 @@
+# H9: After a restore from before a site was retired, every job on its tables runs for ever
+
+Kind: crash or hang
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+`braid restore --help`: "Tables and outputs that the backup names can be read again, wherever their files survive." Back up, retire site d with `drain --to b` and `remove`, and restore. The ledger has d's loads at d again, but the mesh remembers that d is removed.
+Every job on those tables waits for ever with "site d has been dark", while `braid nodes` knows no such site and `braid doctor` exits with 0. The rows are whole on b's disks, but nothing names them, and loading the files at b is refused as a duplicate.
+The only way on is `remove d --force`, which drops the rows. If d was only drained, jobs fail with "every copy is gone", and `drain d --undo` is refused though d shows as draining. It needs a retirement between the last backup and a restore, so it is rare.
+Cause: nothing reconciles the mesh's decrees with a restored ledger, and job/permit.go:79 waits for a removed site as for a dark one.
+Fix: fail a job whose input is at a removed site, with the reason and the remedy; let the doctor name such loads; and have `drain` and `remove` advise a new backup.
+Evidence: reproduced with H9_restore_after_a_retirement.py.

@@ -1,0 +1,14 @@
+# I6: A waiting `braid drain` begins the drain again after `--undo` has succeeded
+
+Kind: broken promise
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+`braid drain --undo` says "c is back in service" and exits with 0. A second later another operator's `braid drain c`, which is still waiting, drains the site again, and its loads are refused; with A2, jobs then finish without them.
+With the documented `braid drain X && braid remove X`, the removal can follow. `drain --help` admits this. It needs a command that was left running, which is usual for a drain of hours.
+Cause: `awaitDrain` (cmd/braid/drain.go:52) polls with the request that begins a drain (internal/membership/leave.go:48).
+Fix: return the decree's count from the first call, and have later calls fail if the decree has changed.
+Evidence: reproduced 2 of 2 times with I6_waiting_drain_defeats_undo.py.

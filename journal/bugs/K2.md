@@ -1,0 +1,17 @@
+# K2: A power cut after `init`, or after the administrator renews their token, locks them out
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/promises.md, 36: "Nothing acknowledged is lost in a power cut." `braid init` syncs the keys, the configuration and the ledger, but not the
+administrator's profile, which holds the only token. With ext4's default options, a cut 10 s later, after a confirmed load, leaves that profile
+with 0 bytes. The node starts, but nobody can use it. `braid user add admin --out new.yaml` is worse, since it happens to a cluster full of data: the
+ledger durably revokes the old token, and the new profile is gone. I found no documented way back in without a second administrator.
+It is rare, as the cut must come within seconds.
+Cause: `Profile.Write` (client/profile.go:69) is a plain `os.WriteFile`, used by internal/node/setup.go:46 and cmd/braid/user.go:58.
+Fix: write profiles as `pki.WriteSecret` does. For a renewal, best draw the token and sync its profile before the old one is revoked.
+Evidence: reproduced 3 of 3 times with K2_power_cut_locks_the_administrator_out.py; its control, with `sync`, passes.

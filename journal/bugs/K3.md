@@ -1,0 +1,16 @@
+# K3: A backup or a fetched output that was reported as "saved" is missing after a power cut
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+docs/promises.md, 36: "Nothing acknowledged is lost in a power cut." `braid backup FILE` prints "saved the ledger in FILE" and exits with 0. After a cut,
+FILE does not exist. The same holds for `braid get JOB FILE` and `braid get JOB FOLDER`. The bytes were synced, but stay under a hidden name
+(`.braid-backup-*`, `.braid-get-*`) that nothing points the operator to. It is rare and mild: the window is the file system's commit interval, 5 s on ext4. It matters to a script that
+goes on to drop the output, or to do something risky, once the copy is confirmed.
+Cause: the last rename is not followed by a sync of its folder, in client/upkeep.go:41, cmd/braid/get.go:181 and client/output.go:74.
+Fix: one helper for all three, which renames and then calls `client.SyncFile` on the parent folder.
+Evidence: reproduced 3 of 3 times with K3_saved_backup_is_lost_in_a_power_cut.py; its control, with `sync`, passes.

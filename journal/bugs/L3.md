@@ -1,0 +1,14 @@
+# L3: A dbt build that fails destroys the table, if its model was changed into a view
+
+Kind: lost data
+Status: open
+
+## How it showed, and its cause
+
+As reported at 99beb76.
+
+The adapter's materializations.sql says "a failure leaves the old". A model is changed from `table` to `view`, with a typing error. `dbt build` exits with 1, and the table is gone for good, while the views that read it fail. The other way round, a failed table takes the view. docs/analysts.md admits that such a model "is missing until it has been made", but not that its rows are lost. The same error in a model that stays a table does no harm. Changing a model's kind is routine, but the rows can usually be made again, unless their input has expired or changed.
+
+`braid_replace` drops before it creates (adapters/dbt-braid/dbt/include/braid/macros/materializations.sql:17). Make the new relation under a temporary name first, and then drop and rename; or let `CREATE OR REPLACE` change the kind in one write.
+
+Reproduced 3 of 3 times with L3_dbt_failed_view_loses_the_table.py.
