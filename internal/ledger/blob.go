@@ -41,10 +41,13 @@ func (t *txn) deleteBlobs(owner piece.Owner) {
 // stage stores all but the last chunk of a blob. The write that names the blob
 // must include last, so a small blob costs no round of its own.
 func (l *Ledger) stage(ctx context.Context, owner piece.Owner, v any) (blob Blob, last clientv3.Op, err error) {
-	value := encode(v)
+	value, err := encodeReadable(v)
+	if err != nil {
+		return blob, last, err
+	}
 	blob = Blob{Hash: sha256.Sum256(value), Size: len(value)}
 	put := func(i int) clientv3.Op {
-		return clientv3.OpPut(blob.key(owner, i), string(summed(value[i*chunkSize:min((i+1)*chunkSize, len(value))])))
+		return storing(blob.key(owner, i), value[i*chunkSize:min((i+1)*chunkSize, len(value))])
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(chunksAtOnce)

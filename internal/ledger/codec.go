@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"log/slog"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -12,20 +14,29 @@ import (
 	"github.com/klauspost/compress/zstd"
 )
 
-// A value is its format in one byte, its content and a checksum. Etcd checks its
-// log, but not its database.
+// A value is its format in one byte, its content, the checksum of its key, and the checksum of all
+// that. Etcd checks its log, but not its database. The key counts because a record whose key has
+// rotted vanishes from its table, and an older revision of it may show in its place.
 const (
 	formatCBOR = 1
 	formatZstd = 2 // of CBOR
 )
 
-var errCorrupt = errors.New("a ledger record is corrupt")
+var (
+	// errCorrupt is the fault of one member's disk. Others have the record, so it is never passed over.
+	errCorrupt = errors.New("a ledger record is corrupt")
+	// errUndecodable means that a record is as it was written, and so no node can read it.
+	errUndecodable = errors.New("a ledger record cannot be decoded")
+)
 
 // Smaller values shrink more in the links' compression, which has seen their like.
 const compressFrom = 8 << 10
 
 // maxDecoded is some ten times the manifest of a job with 100,000 groups.
 const maxDecoded = 256 << 20
+
+// maxNesting is far more than any of the records' types has.
+const maxNesting = 256
 
 type codecs struct {
 	encode     cbor.EncMode
@@ -38,7 +49,7 @@ type codecs struct {
 var codec = sync.OnceValue(func() codecs {
 	return codecs{
 		encode:     must(cbor.EncOptions{Sort: cbor.SortCanonical, Time: cbor.TimeRFC3339Nano}.EncMode()),
-		decode:     must(cbor.DecOptions{MaxArrayElements: maxDecoded, UTF8: cbor.UTF8DecodeInvalid}.DecMode()),
+		decode:     must(cbor.DecOptions{MaxArrayElements: maxDecoded, MaxMapPairs: maxDecoded, MaxNestedLevels: maxNesting, UTF8: cbor.UTF8DecodeInvalid}.DecMode()),
 		compress:   must(zstd.NewWriter(nil, zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<20), zstd.WithEncoderCRC(false))),
 		decompress: must(zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxDecoded))),
 	}
@@ -52,28 +63,63 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-func encode(v any) []byte {
-	plain := must(codec().encode.Marshal(v))
+func encode(v any) []byte { return packed(must(codec().encode.Marshal(v))) }
+
+func packed(plain []byte) []byte {
 	if len(plain) < compressFrom {
 		return summed(append([]byte{formatCBOR}, plain...))
 	}
 	return summed(codec().compress.EncodeAll(plain, []byte{formatZstd}))
 }
 
-func summed(content []byte) []byte {
-	return binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE(content))
+// encodeReadable is encode for what will be stored. It refuses a value that cannot be read back,
+// since even deleting a record begins by reading it.
+func encodeReadable(v any) (value []byte, err error) {
+	plain, err := codec().encode.Marshal(v)
+	if err == nil {
+		value = packed(plain)
+		err = decode(value, reflect.New(reflect.TypeOf(v)).Interface())
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: the ledger cannot store this (%v); correct the request, or make it smaller", ErrInvalid, err)
+	}
+	return value, nil
 }
 
-// Intact reports whether a value ends in its checksum, as all of the ledger's do.
-func Intact(value []byte) bool {
+// summed makes a value that lies under no key, such as a blob or a file.
+func summed(content []byte) []byte { return []byte(Stored("", content)) }
+
+// Stored makes the value that etcd holds under a key.
+func Stored(key string, content []byte) string {
+	value := binary.BigEndian.AppendUint32(slices.Clip(content), crc32.ChecksumIEEE([]byte(key)))
+	return string(binary.BigEndian.AppendUint32(value, crc32.ChecksumIEEE(value)))
+}
+
+// Intact reports whether a record has the key and the value that it was written with.
+func Intact(key, value []byte) bool {
+	return whole(value) && binary.BigEndian.Uint32(value[len(content(value)):]) == crc32.ChecksumIEEE(key)
+}
+
+func whole(value []byte) bool {
 	end := len(value) - crc32.Size
-	return end > 0 && binary.BigEndian.Uint32(value[end:]) == crc32.ChecksumIEEE(value[:end])
+	return end > crc32.Size && binary.BigEndian.Uint32(value[end:]) == crc32.ChecksumIEEE(value[:end])
 }
 
-func content(value []byte) []byte { return value[:max(0, len(value)-crc32.Size)] }
+func content(value []byte) []byte { return value[:max(0, len(value)-2*crc32.Size)] }
+
+// passOver reports whether a listing should go on without a record, given the error of reading it.
+// One record that nobody can read must not stop the listing, dropping or expiry of all others.
+// Whatever needs that very record still gets the error, so its files are kept.
+func passOver(key string, err error) bool {
+	if !errors.Is(err, errUndecodable) {
+		return false
+	}
+	slog.Warn("ledger: a listing leaves out a record", "key", key, "err", err)
+	return true
+}
 
 func decode(value []byte, into any) (err error) {
-	if !Intact(value) {
+	if !whole(value) {
 		return errCorrupt
 	}
 	if value[0] != formatCBOR && value[0] != formatZstd {
@@ -87,7 +133,7 @@ func decode(value []byte, into any) (err error) {
 		err = codec().decode.Unmarshal(plain, into)
 	}
 	if err != nil {
-		return fmt.Errorf("decode a ledger record: %w", err)
+		return fmt.Errorf("%w: %w", errUndecodable, err)
 	}
 	return nil
 }

@@ -133,7 +133,7 @@ type Defined struct {
 }
 
 func newDefined() *digest[Definition, Defined] {
-	return &digest[Definition, Defined]{latch: newLatch(), mirror: newMirror(definedPrefix, decodeDefinition), work: func(m *mirror[Definition]) Defined {
+	return &digest[Definition, Defined]{latch: newLatch(), mirror: newListing(definedPrefix, decodeDefinition), work: func(m *mirror[Definition]) Defined {
 		all := m.sorted(func(a, b *Definition) int { return strings.Compare(definitionKey(a.Key()), definitionKey(b.Key())) })
 		tables := map[JobID]ddl.Key{}
 		for _, d := range all {

@@ -79,16 +79,11 @@ func (t *txn) jobsByID(ids []JobID) (jobs []Job, err error) {
 		if err != nil {
 			return nil, err
 		}
-		for _, kv := range kvs {
-			if kv == nil {
-				continue
-			}
-			j, err := decodeJob(kv)
-			if err != nil {
-				return nil, err
-			}
-			jobs = append(jobs, j)
+		found, err := decodeJobs(kvs)
+		if err != nil {
+			return nil, err
 		}
+		jobs = append(jobs, found...)
 	}
 	return jobs, nil
 }
@@ -227,7 +222,7 @@ func (d *digest[T, D]) read(t *txn) (value D, err error) {
 }
 
 func newKeptJobs() *digest[Job, []Job] {
-	return &digest[Job, []Job]{latch: newLatch(), mirror: newMirror(keptPrefix, decodeJob), work: func(m *mirror[Job]) []Job {
+	return &digest[Job, []Job]{latch: newLatch(), mirror: newListing(keptPrefix, decodeJob), work: func(m *mirror[Job]) []Job {
 		return m.sorted(func(a, b *Job) int { return cmp.Compare(a.Seq, b.Seq) })
 	}}
 }

@@ -32,7 +32,9 @@ func jobKeys(id JobID) []string {
 const recordPlaces = 3
 
 // nameValue sorts by age, so that etcd can tell the newer job without a read.
-func (j Job) nameValue() string { return string(summed(fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))) }
+func (j Job) nameValue() string {
+	return Stored(namePrefix+j.Name, fmt.Appendf(nil, "%016x %s", j.Seq, j.ID))
+}
 
 func named(value []byte) JobID {
 	_, id, _ := strings.Cut(string(content(value)), " ")
@@ -78,13 +80,23 @@ func (t *txn) jobs(prefix string) ([]Job, error) {
 	if err != nil {
 		return nil, err
 	}
-	jobs := make([]Job, len(kvs))
-	for i, kv := range kvs {
-		if jobs[i], err = decodeJob(kv); err != nil {
+	jobs, err := decodeJobs(kvs)
+	slices.SortFunc(jobs, bySeq)
+	return jobs, err
+}
+
+// decodeJobs is for listings. It leaves out the keys that are absent.
+func decodeJobs(kvs []*mvccpb.KeyValue) (jobs []Job, err error) {
+	for _, kv := range kvs {
+		if kv == nil {
+			continue
+		}
+		if j, err := decodeJob(kv); err == nil {
+			jobs = append(jobs, j)
+		} else if !passOver(string(kv.Key), err) {
 			return nil, err
 		}
 	}
-	slices.SortFunc(jobs, bySeq)
 	return jobs, nil
 }
 
@@ -233,6 +245,9 @@ func (t *txn) openAndEnded(wereOpen map[JobID]Job) ([]Job, error) {
 			continue
 		}
 		j, found, _, err := t.findJob(id)
+		if passOver(string(id), err) {
+			continue
+		}
 		if err != nil {
 			return nil, err
 		}

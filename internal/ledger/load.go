@@ -504,6 +504,10 @@ func (t *txn) stillNew(h history, begun Loading, p *pending) error {
 
 // bury deletes a load's records, and leaves the proof that it is dead.
 func (t *txn) bury(h history, load piece.Owner) {
+	// Every member checks this for itself. So one that has lost the load's commit cannot have the others delete it.
+	if open, found := h.load(load); found && open.Since == 0 {
+		t.guard(open.key, open.written)
+	}
 	t.delete(loadKey(h.id, load))
 	t.deleteBlobs(load)
 	t.delete(rivalPrefix + string(load))

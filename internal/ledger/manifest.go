@@ -72,7 +72,10 @@ func (l *Ledger) newCatalog(ctx context.Context, attempt piece.Owner, m piece.Ma
 		out.Rows += part.Rows
 		out.Bytes += part.Size
 	}
-	data := encode(m)
+	data, err := encodeReadable(m)
+	if err != nil {
+		return c, out, nil, err
+	}
 	if out.summarize(files); len(data) > inlineUpTo {
 		sites, err := l.putManifest(ctx, attempt, data, out.Sites)
 		if err != nil {

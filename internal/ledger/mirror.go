@@ -29,15 +29,25 @@ type mirror[T any] struct {
 	records map[string]*record[T]
 	// at is the revision that the records are of. It is 0 while they are a mixture.
 	at int64
+	// listing says that the records have nothing to do with each other, unlike a table's loads,
+	// so that one which cannot be decoded is left out.
+	listing bool
 }
 
 type record[T any] struct {
 	value   T
 	written int64 // the revision
+	leftOut bool
 }
 
 func newMirror[T any](prefix string, decode func(*mvccpb.KeyValue) (T, error)) *mirror[T] {
 	return &mirror[T]{prefix: prefix, decode: decode, records: map[string]*record[T]{}}
+}
+
+func newListing[T any](prefix string, decode func(*mvccpb.KeyValue) (T, error)) *mirror[T] {
+	m := newMirror(prefix, decode)
+	m.listing = true
+	return m
 }
 
 // sync brings the mirror to the transaction's revision. What it has read is kept if it
@@ -96,10 +106,10 @@ func (m *mirror[T]) read(t *txn, listed []*mvccpb.KeyValue) error {
 				return errCorrupt
 			}
 			value, err := m.decode(kv)
-			if err != nil {
+			if err != nil && !(m.listing && passOver(keys[i], err)) {
 				return err
 			}
-			m.records[keys[i]] = &record[T]{value, kv.ModRevision}
+			m.records[keys[i]] = &record[T]{value, kv.ModRevision, err != nil}
 		}
 	}
 	return nil
@@ -109,7 +119,9 @@ func (m *mirror[T]) read(t *txn, listed []*mvccpb.KeyValue) error {
 func (m *mirror[T]) sorted(order func(a, b *T) int) []T {
 	pointers := make([]*T, 0, len(m.records))
 	for _, r := range m.records {
-		pointers = append(pointers, &r.value)
+		if !r.leftOut {
+			pointers = append(pointers, &r.value)
+		}
 	}
 	slices.SortFunc(pointers, order)
 	values := make([]T, len(pointers))

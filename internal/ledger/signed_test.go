@@ -14,7 +14,7 @@ func TestASignedLoadCannotBeCopied(t *testing.T) {
 	f := setUp(t)
 	f.load("t", "b", file{"x", ""})
 	loads := ok(f.kv.Get(f.ctx, "load/", clientv3.WithPrefix())).Kvs
-	ok(f.kv.Put(f.ctx, string(loads[0].Key)+"-again", string(loads[0].Value)))
+	f.forge(string(loads[0].Key)+"-again", contentOf(loads[0]))
 	f.load("t", "a", file{"y", ""})
 
 	var verdicts []bool
@@ -42,7 +42,7 @@ func TestAForgedHeadLeadsNoLoadIntoAnotherTable(t *testing.T) {
 	}
 	f.load("public", "a", file{"x", ""})
 	begun := ok(f.begin("salaries", "b", file{"y", ""}))
-	ok(f.kv.Put(f.ctx, string(heads()[1].Key), string(heads()[0].Value)))
+	f.forge(string(heads()[1].Key), contentOf(heads()[0]))
 	ok(f.commit(begun, numbers))
 	f.same(f.rows("public"), 1)
 }

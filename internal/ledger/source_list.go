@@ -49,7 +49,7 @@ func (d sourceDraft) writes() []clientv3.Op {
 	if _, isFile := d.File(); isFile {
 		return nil
 	}
-	return []clientv3.Op{clientv3.OpPut(Blob(d.SourceList).key(d.owner, 0), string(summed(d.value)))}
+	return []clientv3.Op{storing(Blob(d.SourceList).key(d.owner, 0), d.value)}
 }
 
 // put stores the list at this site, if it is a file.

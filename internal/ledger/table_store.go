@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path"
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -102,20 +103,6 @@ func (m *tableMirror) read(t *txn, id string, version int64) (history, error) {
 	return h, nil
 }
 
-func listOf[T any](t *txn, prefix string) ([]T, error) {
-	kvs, err := t.list(prefix)
-	if err != nil {
-		return nil, err
-	}
-	values := make([]T, len(kvs))
-	for i, kv := range kvs {
-		if err := decode(kv.Value, &values[i]); err != nil {
-			return nil, err
-		}
-	}
-	return values, nil
-}
-
 // advance writes the head of the table's next version.
 func (t *txn) advance(h head) {
 	t.put(revisedPrefix+h.id, true)
@@ -169,14 +156,16 @@ func (l *Ledger) HasTable(ctx context.Context, name string) (bool, error) {
 	})
 }
 
-func (t *txn) histories() ([]history, error) {
-	heads, err := listOf[head](t, tablePrefix)
+// histories reads every table that can be read.
+func (t *txn) histories() (all []history, err error) {
+	heads, err := t.keys(tablePrefix)
 	if err != nil {
 		return nil, err
 	}
-	all := make([]history, len(heads))
-	for i, h := range heads {
-		if all[i], err = t.history(tableID(h.Name)); err != nil {
+	for _, kv := range heads.Kvs {
+		if h, err := t.history(path.Base(string(kv.Key))); err == nil {
+			all = append(all, h)
+		} else if !passOver(string(kv.Key), err) {
 			return nil, err
 		}
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,6 +34,8 @@ type txn struct {
 	commutes bool
 	// applied, if set, is told the revision of its writes.
 	applied func(revision int64)
+	// unstorable is why one of its records cannot be written, and so none is.
+	unstorable error
 }
 
 // fetch runs reads, all in one request.
@@ -47,6 +50,12 @@ func (t *txn) fetch(gets ...clientv3.Op) ([]*clientv3.GetResponse, error) {
 	found := make([]*clientv3.GetResponse, len(gets))
 	for i, r := range resp.Responses {
 		found[i] = (*clientv3.GetResponse)(r.GetResponseRange())
+		// A member may have rotted since its last scrub.
+		for _, kv := range found[i].Kvs {
+			if !gets[i].IsKeysOnly() && !Intact(kv.Key, kv.Value) {
+				return nil, unanswered{fmt.Errorf("%q: %w", kv.Key, errCorrupt)}
+			}
+		}
 	}
 	return found, nil
 }
@@ -118,9 +127,18 @@ func unchanged(key string, revision int64) clientv3.Cmp {
 	return clientv3.Compare(clientv3.ModRevision(key), "=", revision)
 }
 
-func putting(key string, v any) clientv3.Op { return clientv3.OpPut(key, string(encode(v))) }
+// storing is the one way to write a key, so that every value has its key's checksum.
+func storing(key string, content []byte) clientv3.Op {
+	return clientv3.OpPut(key, Stored(key, content))
+}
 
-func (t *txn) put(key string, v any) { t.writes = append(t.writes, putting(key, v)) }
+// putting is for a plain value that surely decodes. Records go through put.
+func putting(key string, v any) clientv3.Op { return storing(key, content(encode(v))) }
+
+func (t *txn) put(key string, v any) {
+	value, err := encodeReadable(v)
+	t.writes, t.unstorable = append(t.writes, storing(key, content(value))), cmp.Or(t.unstorable, err)
+}
 
 func (t *txn) delete(key string, opts ...clientv3.OpOption) {
 	t.writes = append(t.writes, clientv3.OpDelete(key, opts...))
@@ -128,6 +146,9 @@ func (t *txn) delete(key string, opts ...clientv3.OpOption) {
 
 // commit returns the answer of etcd, whether or not the guards held.
 func (t *txn) commit() (*clientv3.TxnResponse, error) {
+	if t.unstorable != nil {
+		return nil, t.unstorable
+	}
 	resp, err := t.client.Txn(t.ctx).If(t.guards...).Then(t.writes...).Else(t.otherwise...).Commit()
 	switch {
 	case errors.Is(err, rpctypes.ErrRequestTooLarge), errors.Is(err, rpctypes.ErrTooManyOps):

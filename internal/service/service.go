@@ -36,6 +36,7 @@ const (
 	askPatience = 4 * time.Second
 
 	maxSQL     = 256 << 10 // every voter stores it
+	maxInputs  = 10_000    // and these; a folder gives each job the jobs before it
 	maxRequest = 2 * max(maxSQL, api.ChunkSize)
 	// A load offers all its files at once; this is some 500,000.
 	maxLoadRequest = 256 << 20

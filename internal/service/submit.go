@@ -261,6 +261,8 @@ func specOf(req *api.SubmitRequest, user string) (ledger.Spec, error) {
 		return spec, invalid("%v", err)
 	}
 	switch {
+	case len(req.Inputs) > maxInputs:
+		return spec, invalid("a submission may name %d inputs; name only those that its query reads", maxInputs)
 	case req.RequestId == "" || len(req.RequestId) > maxRequestID:
 		return spec, invalid("a request id must have 1 to %d bytes", maxRequestID)
 	case req.Deadline != nil && req.Deadline.AsDuration() <= 0:

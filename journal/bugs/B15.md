@@ -1,7 +1,7 @@
 # B15: One flipped bit in a key of one ledger member's database silently takes a load out of answers
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,7 @@ The member is never replaced. A flipped bit in the record's value, the control, 
 The cause is that the checksum covers only the value (internal/ledger/codec.go:63, voter/scrub.go:33), so the record merely vanishes from its table's prefix. Put the key into the checksum; the scrub at
 start then ends that member. A flipped revision or a lost page would still pass, so also keep a count of its loads in the table's record, or compare the members' hashes.
 Reproduced 3 of 3 times with B15_flipped_bit_in_a_ledger_key.py.
+
+## The fix
+
+See [C8](C8.md).

@@ -1,7 +1,7 @@
 # C8: One flipped bit in one member's database deletes a committed load for the whole cluster
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,20 @@ docs/ledger.md: a node with a "corrupt ledger folder … neither votes nor answe
 Cause: ledger/voter/scrub.go:33 and ledger/codec.go:68 check values alone; ledger/interrupted.go:64 guards no record that it deletes. Fix: put the key under the checksum, or compare etcd's hash of keys and values between members before serving. As a second fence, have `bury` guard the revision of the record that it deletes.
 
 Evidence: reproduced 2 of 2 times with C8_one_bit_in_a_voter_loses_a_load.py.
+
+## The fix
+
+Every stored value now ends in the checksum of its key, under the checksum of the whole (`ledger/codec.go`). Each read checks both, and treats a
+failure as a member that did not answer. The scrub walks the database's own entries, not etcd's index, so it also finds an earlier revision whose key has
+rotted, a deletion whose key has rotted, and an entry whose revision is not that of its place (`voter/scrub.go`). As a second fence, the write that buries an
+open load guards that load's record, so the sound members refuse it.
+
+No member compares its database with another's. So a whole page that is lost without a trace is met only by the second fence.
+
+## What it cost
+
+Four bytes for each record, and a new disk format.
+
+## The test
+
+`TestARottenKeyCostsTheSeat`, `TestARecordUnderAnotherKeyIsNotRead` and `TestAMemberThatHasLostACommitCannotHaveTheLoadDeleted`. Each failed without the fix.

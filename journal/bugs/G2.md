@@ -1,7 +1,7 @@
 # G2: One request leaves a ledger record that no node can ever read or remove
 
 Kind: security
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,17 @@ Neither record can be dropped, since that reads it first. It takes intent today,
 The cause is `ledger/codec.go:41`, with `ledger/table.go:73` and `service/submit.go:258`. A program with that many files likewise never ends.
 Raise `MaxMapPairs` and `MaxNestedLevels` in every decoder of stored data, refuse to write what does not decode, and keep no unused `Inputs`.
 Reproduced 3 of 3 times with each of G2_one_load_makes_the_ledger_unreadable.py and G2_one_statement_makes_the_jobs_unreadable.py.
+
+## The fix
+
+The ledger decodes maps as large as it writes, and decodes each record and blob before it writes it. What does not encode or decode is refused; a time after
+the year 9999 used to crash the node. A record that is intact but cannot be decoded is left out of the listings of tables, jobs and definitions, so the others are
+still listed, dropped and expired. Reading that very record still fails, so its files are kept. A submission may name 10,000 inputs.
+
+## What it cost
+
+Each write decodes its records once more.
+
+## The test
+
+`TestWhatIsWrittenCanBeReadBack` and `TestARecordThatDoesNotDecodeStopsNoListing`. Both failed without the fix.

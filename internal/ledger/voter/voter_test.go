@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -170,6 +171,37 @@ func TestACorruptRecordCostsTheSeat(t *testing.T) {
 		a := c.status("a/0")
 		return a.Phase == Serving && a.Seat != held.seat
 	})
+}
+
+func TestARottenKeyCostsTheSeat(t *testing.T) {
+	t.Parallel()
+	// In the database, a tag and the revisions follow a record's key. Nothing follows that of a deletion.
+	for name, rot := range map[string]struct{ key, then string }{
+		"of a record":   {"shelf/note/kept", `\x10`},
+		"of a deletion": {"shelf/note/gone", `[^\x10]`},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, "a/0", "b/0", "c/0")
+			c.write("a/0", "kept")
+			c.write("a/0", "gone")
+			c.check(c.shelf("a/0").Delete(c.ctx, "gone"))
+			_, held := c.voters["a/0"].known()
+			path := c.awaitDatabase("a/0")
+			c.kill("a/0")
+			database := must(os.ReadFile(path))
+			for _, at := range regexp.MustCompile(rot.key+rot.then).FindAllIndex(database, -1) {
+				database[at[0]] ^= 1
+			}
+			c.check(os.WriteFile(path, database, 0o600))
+			c.start("a/0")
+			c.until("the node serves", func() bool { return c.status("a/0").Phase == Serving })
+			if c.status("a/0").Seat == held.seat {
+				t.Fatal("it serves from the rotten database")
+			}
+			c.read("a/0", "kept")
+		})
+	}
 }
 
 func TestABackupOutlivesTheQuorum(t *testing.T) {
