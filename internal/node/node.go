@@ -103,7 +103,7 @@ func Run(ctx context.Context, c Config) error {
 	running, ctx := errgroup.WithContext(ctx)
 	running.Go(func() error { return desk.Run(ctx) })
 	running.Go(func() error { crashes.Report(ctx, book, c.Name); return nil })
-	together(ctx, files.Scrub, worker.Run, postgres.Serve, func(ctx context.Context) {
+	together(ctx, files.Scrub, site.TendAside(m, book, files), worker.Run, postgres.Serve, func(ctx context.Context) {
 		whileLeading(ctx, m, leading.Lead, driving.Run, keeper.Run, mirror.Run, desk.Lead)
 	})
 	return running.Wait()

@@ -279,6 +279,7 @@ func (m *Manager) examine(owner piece.Owner, stocks []stockOn, d *doubt, suspect
 		for i := 0; i < len(copies) && copies[i].Hash == f.Hash; i++ {
 			holders = append(holders, copies[i].node)
 		}
+		f.Size = likeliestSize(copies[:len(holders)])
 		if d != nil && d.keeps != nil && !d.keeps(f.Hash) {
 			m.backlog.abandon(key{owner, f.Hash})
 			for _, n := range holders {
@@ -301,6 +302,24 @@ func (m *Manager) examine(owner piece.Owner, stocks []stockOn, d *doubt, suspect
 		found.Unjudged = d.keeps == nil && found.Files > 0
 	}
 	return found
+}
+
+// likeliestSize is the size that most copies of a file have, or else the largest. A node that
+// restarts takes a copy's size from its disk, so one that was cut short is listed with the wrong one.
+func likeliestSize(copies []copyOn) (size int64) {
+	most := 0
+	for _, c := range copies {
+		alike := 0
+		for _, other := range copies {
+			if other.Size == c.Size {
+				alike++
+			}
+		}
+		if alike > most || alike == most && c.Size > size {
+			size, most = c.Size, alike
+		}
+	}
+	return size
 }
 
 // isJudged reports whether all of a node's files have been held against the ledger. A walk has then seen

@@ -119,7 +119,8 @@ func (b *backlog) abandon(k key) {
 // enlist adds a file to the backlog, if it is not there and there is room.
 func (m *Manager) enlist(k key, size int64, holders, suspects []*node) {
 	b := &m.backlog
-	if b.files[k] != nil {
+	if known := b.files[k]; known != nil {
+		known.size = size
 		return
 	}
 	f := file{key: k, size: size, copies: m.site.Copies(k.owner), holders: holders, suspects: suspects, notBefore: m.now + settle}
@@ -279,14 +280,15 @@ func (m *Manager) begin(f *file, need need) bool {
 
 // occupy makes some nodes busy with a file, until the function that it returns is called.
 func (m *Manager) occupy(f *file, nodes ...*node) (vacate func()) {
+	size := f.size // which a listing may correct meanwhile
 	for _, n := range nodes {
-		n.tasks, n.bytes = n.tasks+1, n.bytes+f.size
+		n.tasks, n.bytes = n.tasks+1, n.bytes+size
 		// Urgent copies ignore the rate, and must not run up a debt that the others would wait out.
 		n.restUntil = min(max(n.restUntil, m.now), m.now+burstLasts) + f.takes(throttledRate)
 	}
 	return func() {
 		for _, n := range nodes {
-			n.tasks, n.bytes = n.tasks-1, n.bytes-f.size
+			n.tasks, n.bytes = n.tasks-1, n.bytes-size
 		}
 		m.backlog.idleUntil = 0
 	}
@@ -296,6 +298,8 @@ func (m *Manager) occupy(f *file, nodes ...*node) (vacate func()) {
 func (m *Manager) tried(f *file, ok bool) {
 	if m.backlog.unsorted = true; !ok {
 		f.notBefore, f.failures = m.now+retryAfter, f.failures+1
+		// Its size may have come from a bad copy, which the try has found out.
+		m.doubt(f.owner)
 	}
 }
 

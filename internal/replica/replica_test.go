@@ -34,6 +34,9 @@ type fakeSite struct {
 	hung  map[piece.Node]bool
 	stuck map[piece.Node][]func(obey bool)
 
+	// wrongSize is that of a copy which has been cut short, or has grown.
+	wrongSize int64
+
 	inbox     map[piece.Node][]func(obey bool)
 	done      map[Op]int
 	questions int
@@ -179,6 +182,13 @@ func (s *fakeSite) Start(n piece.Node, t Task, ended func(bool)) (cancel func())
 		k := key{t.Owner, t.File.Hash}
 		switch {
 		case !obey:
+		case t.Op == Copy && t.File.Size == s.wrongSize: // it fails its hash, and each source checks its own copy
+			for _, source := range t.From {
+				if size, held := s.disks[source].Size(k.owner, k.hash); held && size == s.wrongSize {
+					s.drop(source, k)
+				}
+			}
+			obey = false
 		case t.Op == Copy:
 			s.disks[n].Add(t.Owner, t.File)
 			s.Changed(n, k.owner, k.hash, true)
@@ -606,5 +616,17 @@ func TestAWalkOfManyPagesMissesNothingWhenTheBacklogOverflows(t *testing.T) {
 	}
 	if health := s.Health(); health.Short != 0 || health.Auditing || s.done[Copy] != 302 {
 		t.Errorf("in the end the health is %+v, after %v", health, s.done)
+	}
+}
+
+func TestACopyOfTheWrongSizeDoesNotStopTheRepair(t *testing.T) {
+	for _, size := range []int64{4096, fileSize + 1} {
+		s := newFakeSite(t, 3)
+		split := s.store("load", 0, 2)
+		s.wrongSize = size
+		s.disks[name(0)].Add(split.owner, piece.File{Hash: split.hash, Size: size})
+		s.start()
+		s.wait(soon)
+		s.expect(fmt.Sprintf("after a copy of %d bytes", size), split, 3)
 	}
 }

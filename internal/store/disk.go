@@ -38,6 +38,8 @@ func Open(dir string) (*Store, error) {
 		dir:      dir,
 		free:     func() int64 { return freeBytes(dir) },
 		suspect:  make(chan struct{}, 1),
+		toRetry:  make(chan struct{}, 1),
+		aside:    map[piece.Hash]*asideCopy{},
 		fetches:  fetches{running: map[piece.Hash]chan struct{}{}},
 		files:    map[piece.Hash]*entry{},
 		owned:    map[piece.Owner]map[piece.Hash]Hold{},
@@ -234,8 +236,4 @@ func classify(err error) error {
 		return fmt.Errorf("%w: %w", ErrFull, err)
 	}
 	return err
-}
-
-func isOutOfFiles(err error) bool {
-	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 
 	"braid/internal/piece"
@@ -12,12 +13,18 @@ type Loan struct {
 	Path  string
 	store *Store
 	entry *entry
+	// relinked is the entry's count when Path was lent.
+	relinked int32
 }
 
 // Borrow lends out the copy that the store has now, if it has one.
 func (s *Store) Borrow(hash piece.Hash) (Loan, bool) {
 	e := s.find(hash)
-	return Loan{s.path(hash), s, e}, e != nil
+	if e == nil {
+		return Loan{}, false
+	}
+	s.relink(e)
+	return Loan{s.path(hash), s, e, e.relinked.Load()}, true
 }
 
 // BorrowFor is Borrow, with a scratch hold that keeps the copy until it is released.
@@ -42,12 +49,15 @@ func (l Loan) Check() error {
 // none. It says how many it checked. Damage elsewhere in the file is left for the scrub to find.
 func (l Loan) CheckRanges(read []piece.ByteRange) (checked int64, err error) {
 	s, e := l.store, l.entry
+	s.relink(e)
 	blocks, inside := touched(e.Size, read)
 	if sums := s.sumsOf(e); sums != nil && inside && len(read) > 0 {
 		var matches bool
 		checked, matches, err = sums.compare(l.Path, e.Size, blocks)
 		s.count.checked.Add(checked)
-		err = verdict(e, matches, err)
+		if err = verdict(e, matches, err); errors.Is(err, ErrMissing) { // its name may have gone this moment
+			_, err = s.examine(e)
+		}
 	} else if sums, err = s.examine(e); err == nil {
 		if checked = e.Size; len(read) > 0 {
 			s.rememberSums(e, sums)
@@ -56,7 +66,7 @@ func (l Loan) CheckRanges(read []piece.ByteRange) (checked int64, err error) {
 	if err := s.dropIfBad(e, err); err != nil {
 		return checked, err
 	}
-	if s.find(e.Hash) != e {
+	if s.find(e.Hash) != e || e.relinked.Load() != l.relinked {
 		return checked, fmt.Errorf("verify %v: the copy that was read has been replaced: %w", e.Hash, ErrMissing)
 	}
 	return checked, nil

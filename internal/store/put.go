@@ -105,17 +105,17 @@ func (s *Store) admit(h Hold, path string, sums blockSums) error {
 	e, err := s.sound(h.Hash)
 	if err == nil && e == nil {
 		e = newEntry(h.File, sums.digest())
+		_ = os.MkdirAll(filepath.Join(s.dir, scratchDir), 0o700) // it may have been deleted; if this fails, so does the rename
 		err = os.Rename(path, s.path(h.Hash))
 	}
 	if err == nil {
 		err = s.hold(e, h)
 	}
 	if err != nil {
-		if s.find(h.Hash) == nil {
-			_ = os.Remove(s.path(h.Hash))
-		}
+		_ = s.removeIfUnheld(h.Hash)
 		return fmt.Errorf("store %v: %w", h.Hash, classify(err))
 	}
+	s.restore(e)
 	if h.Durable { // as a split is
 		s.rememberSums(e, sums)
 	}
@@ -150,8 +150,8 @@ func (s *Store) hold(e *entry, h Hold) error {
 	case err == nil:
 		s.record(e, h)
 		return nil
-	case isOutOfFiles(err) && s.isDurable(h.Owner, h.Hash):
-		return err // the hold is as safe as it was
+	case s.isDurable(h.Owner, h.Hash):
+		return err // it was synced before, and is as safe as it was
 	default:
 		// After a failed sync, nothing is known of what the disk holds.
 		return errors.Join(err, s.end(h.Owner, h.Hash), s.unkeep(h))

@@ -81,7 +81,7 @@ func (s *Store) restoreNames(e *entry) {
 	for _, h := range holds {
 		if h.Durable && !sameFile(s.path(h.Hash), s.keptPath(h)) {
 			if err := s.hold(e, h); err != nil {
-				slog.Warn("dropped a hold that could not be restored", "owner", h.Owner, "file", h.Hash, "err", err)
+				slog.Warn("cannot restore the kept name of a file", "owner", h.Owner, "file", h.Hash, "err", err)
 			}
 		}
 	}

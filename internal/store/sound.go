@@ -3,15 +3,18 @@ package store
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"braid/internal/mesh"
 	"braid/internal/piece"
 )
 
-const soundMethod = "store.Sound"
+const soundMethod, asideMethod = "store.Sound", "store.Aside"
 
 // Sound has a node of this site read files from its present disk, and says for each whether
-// it is there and matches its hash. The node drops those that do not. Unlike Vouch, it writes nothing.
+// it is there and matches its hash. The node drops those that do not. It fails if the
+// node cannot tell. Unlike Vouch, it makes no hold.
 func Sound(ctx context.Context, m *mesh.Mesh, node piece.Node, files []piece.Hash) ([]bool, error) {
 	sound, err := mesh.Call[[]piece.Hash, []bool](ctx, m, node, soundMethod, &files)
 	if err != nil {
@@ -21,6 +24,15 @@ func Sound(ctx context.Context, m *mesh.Mesh, node piece.Node, files []piece.Has
 		return nil, fmt.Errorf("%s answered for %d files, not %d", node, len(*sound), len(files))
 	}
 	return *sound, nil
+}
+
+// Aside lists the files of which a node has set a copy aside. Its lead does not know of those, though they may yet be sound.
+func Aside(ctx context.Context, m *mesh.Mesh, node piece.Node) ([]piece.Hash, error) {
+	files, err := mesh.Call[struct{}, []piece.Hash](ctx, m, node, asideMethod, &struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	return *files, nil
 }
 
 func serveSound(m *mesh.Mesh, s *Store) {
@@ -33,8 +45,20 @@ func serveSound(m *mesh.Mesh, s *Store) {
 			if err := ctx.Err(); err != nil {
 				return nil, err
 			}
-			sound[i] = !isBad(s.Verify(hash))
+			err := s.Verify(hash)
+			if err != nil && !isBad(err) {
+				return nil, err
+			}
+			if e := s.find(hash); err == nil && e != nil {
+				s.restoreNames(e)
+				sound[i] = true
+			}
 		}
 		return &sound, nil
+	})
+	mesh.Serve(m, asideMethod, func(context.Context, *struct{}) (*[]piece.Hash, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return new(slices.Collect(maps.Keys(s.aside))), nil
 	})
 }

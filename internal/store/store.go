@@ -3,8 +3,8 @@
 // A file is named by its hash and never changes (rule 3). It stays for as long
 // as some owner holds it (rule 6). A durable hold is synced before the call that
 // makes it returns, and survives a restart. Any other hold is never synced, and
-// ends with the process unless it has a note (notes.go). A file that is found corrupt or gone is dropped for
-// all its owners, and watchers are told.
+// ends with the process unless it has a note (notes.go). A file that is found corrupt, unreadable or gone is dropped for
+// all its owners, and watchers are told. If it was synced, its bytes stay until a sound copy is known (aside.go).
 //
 // The folder holds
 //
@@ -25,6 +25,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"braid/internal/crash"
 	"braid/internal/kernel/lane"
@@ -64,6 +65,7 @@ type Store struct {
 	dir     string
 	free    func() int64
 	suspect chan struct{} // tells Scrub that a bad file was found
+	toRetry chan struct{} // tells TendAside that one was set aside
 	fetches fetches
 	count   counters
 
@@ -76,6 +78,7 @@ type Store struct {
 	mu       sync.Mutex
 	files    map[piece.Hash]*entry
 	owned    map[piece.Owner]map[piece.Hash]Hold
+	aside    map[piece.Hash]*asideCopy
 	marks    map[holdName]uint64 // the tickets of holds that may be deleted as surplus (surplus.go)
 	watchers map[*watcher]bool
 	sums     *sumCache
@@ -88,6 +91,8 @@ type entry struct {
 	piece.File
 	owners map[piece.Owner]bool // guarded by Store.mu
 	digest *digest              // likewise; nil until this process has hashed the copy
+
+	relinked atomic.Int32 // how often its readers' name was found to have been deleted
 
 	indexing sync.Mutex
 	index    *lane.Index // of a sorted file, once it has been asked for
@@ -131,6 +136,11 @@ func (s *Store) Space() (free, size int64) {
 func (s *Store) Release(owner piece.Owner, keep func(Hold) bool) error {
 	s.mu.Lock()
 	holds := slices.Collect(maps.Values(s.owned[owner]))
+	for _, a := range s.aside {
+		if h, found := a.holds[owner]; found {
+			holds = append(holds, h)
+		}
+	}
 	s.mu.Unlock()
 	var errs []error
 	for _, h := range holds {
@@ -162,10 +172,12 @@ func (s *Store) Discard(owner piece.Owner, hash piece.Hash) error {
 	return s.end(owner, hash)
 }
 
+// isDurable includes a hold that is set aside.
 func (s *Store) isDurable(owner piece.Owner, hash piece.Hash) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.owned[owner][hash].Durable
+	a := s.aside[hash]
+	return s.owned[owner][hash].Durable || a != nil && a.holds[owner].Durable
 }
 
 // record adds a hold to the index. A durable hold is never weakened. The caller
@@ -173,6 +185,9 @@ func (s *Store) isDurable(owner piece.Owner, hash piece.Hash) bool {
 func (s *Store) record(e *entry, h Hold) {
 	s.mu.Lock()
 	delete(s.marks, holdName{h.Owner, h.Hash})
+	if h.Durable {
+		s.takeAside(h.Owner, h.Hash)
+	}
 	if old, ok := s.owned[h.Owner][h.Hash]; ok && (old.Durable || !h.Durable) {
 		s.mu.Unlock()
 		return
@@ -191,37 +206,52 @@ func (s *Store) record(e *entry, h Hold) {
 	tell(watchers, h, true)
 }
 
-// end removes a hold from the index and the disk. The caller has the file's lock.
+// end removes a hold from the index and the disk, even if it is set aside. The caller has the file's lock.
 func (s *Store) end(owner piece.Owner, hash piece.Hash) error {
 	s.mu.Lock()
-	h, ok := s.owned[owner][hash]
-	if !ok {
-		s.mu.Unlock()
+	aside, wasAside := s.takeAside(owner, hash)
+	s.mu.Unlock()
+	h, watchers, held := s.unindex(owner, hash)
+	var err error
+	switch {
+	case h.Durable:
+		err = s.unkeep(h)
+	case wasAside:
+		err = s.unkeep(aside)
+	case !held:
 		return nil
+	}
+	err = errors.Join(err, s.removeIfUnheld(hash))
+	tell(watchers, h, false)
+	return err
+}
+
+// unindex removes a hold from the index, and returns those who must be told. The caller has the file's lock.
+func (s *Store) unindex(owner piece.Owner, hash piece.Hash) (h Hold, watchers []*watcher, held bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if h, held = s.owned[owner][hash]; !held {
+		return h, nil, false
 	}
 	if delete(s.owned[owner], hash); len(s.owned[owner]) == 0 {
 		delete(s.owned, owner)
 	}
 	delete(s.files[hash].owners, owner)
 	delete(s.marks, holdName{owner, hash})
-	last := len(s.files[hash].owners) == 0
-	if last {
+	if len(s.files[hash].owners) == 0 {
 		s.held -= s.files[hash].Size
 		s.sums.Remove(s.files[hash])
 		delete(s.files, hash)
 	}
-	watchers := slices.Collect(maps.Keys(s.watchers))
-	s.mu.Unlock()
+	return h, slices.Collect(maps.Keys(s.watchers)), true
+}
 
-	var err error
-	if h.Durable {
-		err = s.unkeep(h)
+// removeIfUnheld deletes the readers' name of a file that has no hold left. The caller has the file's lock.
+func (s *Store) removeIfUnheld(hash piece.Hash) error {
+	if s.find(hash) != nil || len(s.asideHolds(hash)) > 0 {
+		return nil
 	}
-	if last {
-		err = errors.Join(err, remove(s.path(hash)))
-	}
-	tell(watchers, h, false)
-	return err
+	return remove(s.path(hash))
 }
 
 type watcher struct {

@@ -124,6 +124,9 @@ func TestABadFileIsDroppedForAllOwners(t *testing.T) {
 				if !finds(s, h) || len(lost) != 2 {
 					t.Fatalf("the fault was missed; holds reported lost: %v", lost)
 				}
+				a := s.aside[h.Hash]
+				s.retry(a)
+				s.dispose(a, func(Hold) bool { return true })
 				requireEmpty(t, s)
 			})
 		}

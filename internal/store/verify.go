@@ -7,10 +7,7 @@ import (
 	"hash"
 	"io"
 	"io/fs"
-	"log/slog"
-	"maps"
 	"os"
-	"slices"
 	"sync"
 	"syscall"
 
@@ -62,7 +59,7 @@ func readInto(w io.Writer, path string) error {
 	return err
 }
 
-// Verify reads a whole file. If it is corrupt or gone, Verify drops it for all
+// Verify reads a whole file. If it is corrupt, unreadable or gone, Verify drops it for all
 // its owners, and returns ErrCorrupt or ErrMissing.
 func (s *Store) Verify(hash piece.Hash) error {
 	e := s.find(hash)
@@ -115,6 +112,10 @@ func isBad(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err,
 // examine reads a whole file, and gives the sums of its blocks if it is sound.
 func (s *Store) examine(e *entry) (blockSums, error) {
 	sums, matches, err := s.compare(e)
+	if errors.Is(err, fs.ErrNotExist) {
+		s.relink(e)
+		sums, matches, err = s.compare(e)
+	}
 	return sums, verdict(e, matches, err)
 }
 
@@ -122,7 +123,9 @@ func verdict(e *entry, matches bool, err error) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = ErrMissing
-	case errors.Is(err, syscall.EIO), err == nil && !matches:
+	case errors.Is(err, syscall.EIO):
+		err = fmt.Errorf("%w, or cannot be read: %w", ErrCorrupt, err)
+	case err == nil && !matches:
 		err = ErrCorrupt
 	case err == nil:
 		return nil
@@ -151,23 +154,4 @@ func (s *Store) compare(e *entry) (_ blockSums, matches bool, err error) {
 	defer s.mu.Unlock()
 	e.digest = known
 	return sums, true, nil
-}
-
-// condemn drops a bad copy, unless it has been released or replaced meanwhile.
-// The caller has the file's lock.
-func (s *Store) condemn(e *entry, why error) {
-	s.mu.Lock()
-	owners := slices.Collect(maps.Keys(e.owners))
-	s.mu.Unlock()
-	if len(owners) == 0 {
-		return
-	}
-	for _, owner := range owners {
-		why = errors.Join(why, s.end(owner, e.Hash))
-	}
-	slog.Warn("dropped a bad file", "owners", owners, "err", why)
-	select {
-	case s.suspect <- struct{}{}:
-	default:
-	}
 }

@@ -1,7 +1,7 @@
 # C11: When a file's name under `scratch/` goes, braid deletes its sound, synced copy
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/architecture.md, rule 6: a copy is "deleted only when the ledger says that 
 Cause: store/verify.go:123 and :158 judge the reader's name, and remove the kept one. Fix: before condemning a durable file, check it under its kept names, and link it again. Move a copy that cannot be read aside until another has been made.
 
 Evidence: reproduced 2 of 2 times with C11_sound_copy_is_deleted_with_its_scratch_name.py.
+
+## The fix
+
+A name under `scratch/` that has gone is linked again from `kept/`, before the file is lent or judged, and the folder is made again if that has gone too. A task that may
+have missed the name fails its check, and runs again. Any other failed check now sets the copy aside: see [H10](H10.md).
+
+## What it cost
+
+One `lstat` when a synced file is lent to a task, and one when the loan is checked.
+
+## The test
+
+`TestDeletingScratchCostsNoSyncedCopy`, in `internal/store`, which was seen to fail without the fix.

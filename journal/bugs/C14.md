@@ -1,7 +1,7 @@
 # C14: One copy that is cut short stops a file's repair for good, and leaves it on one node
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ docs/operators.md: a file that is "down to one node" is copied "within seconds";
 Cause: replica/audit.go:277 takes `copies[0].File`, and replica/repair.go:122 never corrects the entry. Fix: have holders whose sizes differ verify the file, and forget the entry's size after a failed copy; or let a copy take its size from its source.
 
 Evidence: reproduced 2 of 2 times with C14_short_copy_stops_repair.py.
+
+## The fix
+
+The lead takes the size that most copies have, or else the largest. After any copy or trim that fails it lists the owner again, and corrects the size.
+The failed try has had the sources check their copies, so the bad one is no longer listed.
+
+## What it cost
+
+One more listing of an owner after a failed copy.
+
+## The test
+
+`TestACopyOfTheWrongSizeDoesNotStopTheRepair`, in `internal/replica`, for a copy that is too short and one that is too long. It was seen to fail without the fix.

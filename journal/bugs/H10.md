@@ -1,7 +1,7 @@
 # H10: A passing read error makes every node delete its copy for good
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,19 @@ At a site of one node, one error on one disk is enough. Errors were injected for
 Cause: `verdict` (store/verify.go) maps `EIO` to `ErrCorrupt`, and `condemn` removes the kept names.
 Fix: stop offering a file that cannot be read, but keep it aside, try it again later, and delete it only once a sound copy is known. That mends C11 too.
 Evidence: reproduced with H10_read_error_deletes_the_last_copy.py, which needs strace.
+
+## The fix
+
+A synced copy that fails a check, by a read error or by a wrong hash, is set aside (`store/aside.go`). It leaves the index, so it is offered to nobody and the
+lead replaces it, but its names stay under `kept/`. It is read again, less and less often, and comes back if it is sound. It is deleted only when its owner lets go of it,
+or another node of the site has just read a sound copy (`site/aside.go`); after a read error, not within ten minutes. Two siblings went with it: a failed sync of a copy
+that was synced before no longer deletes it, and `store.Sound` no longer calls a file sound that it could not read for some other error.
+
+## What it cost
+
+A bad copy takes its space until a sound one is known, which is usually seconds. A job that needs a file while no copy can be read still fails, and says so.
+
+## The test
+
+`TestACopyThatFailsForAWhileIsNotOfferedAndThenComesBack`, `TestAnUnreadableCopyGoesOnlyLongAfterItIsNeedless`, `TestANewCopyServesTheOwnersOfOneThatIsSetAside` and
+`TestAFailedSyncEndsNoHoldThatWasSyncedBefore`, in `internal/store`. Each was seen to fail without the fix.

@@ -1,0 +1,4 @@
+# Tests that changed with the fixes to removal, the store and expiry
+
+- `TestABadFileIsDroppedForAllOwners` (`internal/store`) demanded that a bad synced copy is deleted at once, which is the bug [H10](../bugs/H10.md). It still demands that the
+  fault is found, that both owners' holds are reported lost, and that the store ends empty. Before that last check it now tells the store that the copy is needless.
