@@ -3071,7 +3071,9 @@ type Table struct {
 	// For how many days it keeps a partition that has a date. Zero is for ever.
 	RetentionDays int32 `protobuf:"varint,40,opt,name=retention_days,json=retentionDays,proto3" json:"retention_days,omitempty"`
 	// The newest date that has expired, such as day=2027-01-04.
-	ExpiredUpTo   string `protobuf:"bytes,41,opt,name=expired_up_to,json=expiredUpTo,proto3" json:"expired_up_to,omitempty"`
+	ExpiredUpTo string `protobuf:"bytes,41,opt,name=expired_up_to,json=expiredUpTo,proto3" json:"expired_up_to,omitempty"`
+	// The partition columns whose date the retention policy goes by.
+	RetentionBy   []string `protobuf:"bytes,42,rep,name=retention_by,json=retentionBy,proto3" json:"retention_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3167,6 +3169,13 @@ func (x *Table) GetExpiredUpTo() string {
 		return x.ExpiredUpTo
 	}
 	return ""
+}
+
+func (x *Table) GetRetentionBy() []string {
+	if x != nil {
+		return x.RetentionBy
+	}
+	return nil
 }
 
 type TableSite struct {
@@ -7681,7 +7690,7 @@ const file_braid_proto_rawDesc = "" +
 	"\x06SCHEMA\x10\x06\"\x0f\n" +
 	"\rTablesRequest\"9\n" +
 	"\x0eTablesResponse\x12'\n" +
-	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xb5\x02\n" +
+	"\x06tables\x18\x01 \x03(\v2\x0f.braid.v1.TableR\x06tables\"\xd8\x02\n" +
 	"\x05Table\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\acolumns\x18\x02 \x03(\v2\x10.braid.v1.ColumnR\acolumns\x12)\n" +
@@ -7691,7 +7700,8 @@ const file_braid_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\x03R\aversion\x12\x1c\n" +
 	"\tirregular\x18\x1e \x01(\bR\tirregular\x12%\n" +
 	"\x0eretention_days\x18( \x01(\x05R\rretentionDays\x12\"\n" +
-	"\rexpired_up_to\x18) \x01(\tR\vexpiredUpTo\"\xa6\x02\n" +
+	"\rexpired_up_to\x18) \x01(\tR\vexpiredUpTo\x12!\n" +
+	"\fretention_by\x18* \x03(\tR\vretentionBy\"\xa6\x02\n" +
 	"\tTableSite\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
 	"\x04rows\x18\x02 \x01(\x03R\x04rows\x12\x14\n" +

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,8 @@ func retainVerb() *cobra.Command {
 		Long: `Say for how many days a table keeps its partitions. By default it keeps them for
 ever. A partition expires by the date in its name, such as day=2027-01-04, and is
 then dropped at every site, with its seals. Those without a date, and attached
-files, never expire.
+files, never expire. The command fixes which columns give the date, and prints them.
+A partition whose name has several dates expires only when all of them are old.
 
 The days are whole days in UTC before today. If nothing has been loaded lately,
 they are counted back from the table's newest date instead, so the table never
@@ -44,6 +46,13 @@ passes over files that would expire at once.`,
 		if *forever {
 			return s.say(&req, "table %s keeps its partitions for ever", req.Table)
 		}
-		return s.say(&req, "table %s keeps its partitions for %s", req.Table, count(int(req.Days), "day"))
+		by := ""
+		tables, _ := s.Tables(ctx) // the policy is set, whether or not it can be read back
+		for _, table := range tables {
+			if strings.EqualFold(table.Name, req.Table) && len(table.RetentionBy) > 0 {
+				by = ", by the date in " + strings.Join(table.RetentionBy, "/")
+			}
+		}
+		return s.say(&req, "table %s keeps its partitions for %s%s", req.Table, count(int(req.Days), "day"), by)
 	})
 }

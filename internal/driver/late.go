@@ -213,7 +213,11 @@ func (in Inspection) askAbout(q *questionnaire, v *Verdict, table ledger.Table, 
 		q.ask(plan.PartitionQuestion{Table: table.Name, Partitions: datedAmong(setbacks)}, func(passed plan.PartitionAnswer) { v.noteSetbacks(table, setbacks, passed) })
 	}
 	if gone := slices.DeleteFunc(slices.Clone(table.Retention.Expired), func(s piece.Split) bool { return s.Rows == 0 }); len(gone) > 0 {
-		q.ask(plan.PartitionQuestion{Table: table.Name, StandIns: gone}, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
+		question := plan.PartitionQuestion{Table: table.Name, StandIns: gone}
+		if still, someAreBack := table.Retention.StillGone(); someAreBack {
+			question = plan.PartitionQuestion{Table: table.Name, Partitions: still}
+		}
+		q.ask(question, func(passed plan.PartitionAnswer) { v.noteExpired(table, passed, bounded) })
 	}
 	v.askAboutColumns(q, table)
 	for _, at := range table.Attachments {

@@ -45,7 +45,7 @@ func (t Table) checkNames(load Load, replacing bool) error {
 func checkValues(load Load) error {
 	dates := map[string]string{} // by layout
 	for _, p := range load.Partitions {
-		if _, dated := period.Parse(p.Name); dated {
+		if at, dated := period.Parse(p.Name); dated && !at.MayBeAnID() {
 			dates[layout(p.Name)] = p.Name
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -28,29 +29,95 @@ const (
 	expiredAtOnce = 200
 	// expiredMonths adds 2 KB or so to the head. Older months are merged, which makes their bounds looser.
 	expiredMonths = 4
+	// goneSpans is a year of working weeks. Older spans are merged, and the days between them then count as expired.
+	goneSpans = 52
 )
 
 // Retention is a table's policy, and what it has dropped.
 type Retention struct {
 	// Days is how many whole days are kept. Zero keeps all.
 	Days int `cbor:",omitempty"`
+	// By has the columns that give a partition's date. They are fixed with the policy, so that no later load can change what it means.
+	By period.Columns `cbor:",omitempty"`
 	// Expired has a stand-in for the rows of each month that have expired, the oldest first. It has
 	// bounds that hold for all of them, and the newest of their dates as its Partition.
 	Expired []piece.Split `cbor:",omitempty"`
+	// Gone has the days on which rows have expired, the oldest first, and Began the oldest partition that each site has lost.
+	Gone  []span                `cbor:",omitempty"`
+	Began map[piece.Site]string `cbor:",omitempty"`
+	// Advanced is the table's version when the newest of those dates expired. Reopened says that the policy has been
+	// lengthened or ended since, so that they can be loaded again.
+	Advanced int64 `cbor:",omitempty"`
+	Reopened bool  `cbor:",omitempty"`
+
+	back func() map[time.Time]bool // the days that have been; nil unless Reopened
 }
 
-// HasExpired reports whether a partition's date is no later than one that has expired.
+// A span is some whole days. From is in it, and To is not.
+type span struct{ From, To time.Time }
+
+const wholeDay = 24 * time.Hour
+
+func (r Retention) newest() (p period.Period) {
+	if len(r.Expired) > 0 {
+		p, _ = period.Parse(r.Expired[len(r.Expired)-1].Partition)
+	}
+	return p
+}
+
+// HasExpired reports whether a partition's date is no later than one that has expired, and no site has loaded it since.
 func (r Retention) HasExpired(partition string) bool {
 	if len(r.Expired) == 0 {
 		return false
 	}
-	newest, _ := period.Parse(r.Expired[len(r.Expired)-1].Partition)
-	return endsBy(partition, newest.End)
+	p, dated := r.By.Parse(partition)
+	return dated && !p.End.After(r.newest().End) && (r.back == nil || !r.back()[p.Start.Truncate(wholeDay)])
 }
 
-func endsBy(partition string, horizon time.Time) bool {
-	p, dated := period.Parse(partition)
-	return dated && !p.End.After(horizon)
+// given tells the policy of the table's loads.
+func (r Retention) given(loads []Load) Retention {
+	if !r.Reopened {
+		return r
+	}
+	r.back = sync.OnceValue(func() map[time.Time]bool {
+		back, end := map[time.Time]bool{}, r.newest().End
+		for _, load := range loads {
+			for _, partition := range load.Partitions {
+				if p, dated := r.By.Parse(partition.Name); dated && partition.Rows > 0 && load.first() > r.Advanced {
+					for day := p.Start.Truncate(wholeDay); day.Before(p.End) && day.Before(end); day = day.Add(wholeDay) {
+						back[day] = true
+					}
+				}
+			}
+		}
+		return back
+	})
+	return r
+}
+
+// StillGone lists the partitions that have expired and have not been loaded since, if others have. It reports
+// false if none has, for then Expired says it all.
+func (r Retention) StillGone() (partitions []string, someAreBack bool) {
+	if r.back == nil || len(r.back()) == 0 {
+		return nil, false
+	}
+	like := r.newest()
+	for _, gone := range r.Gone {
+		for at := gone.From.UTC(); at.Before(gone.To); {
+			p := like.At(at)
+			if !r.back()[at.Truncate(wholeDay)] {
+				partitions = append(partitions, p.Name)
+			}
+			at = slices.MaxFunc([]time.Time{p.End, at.Add(time.Hour)}, time.Time.Compare)
+		}
+	}
+	return partitions, true
+}
+
+// endsBy reports whether a partition is older than a horizon, however its name is read.
+func (r Retention) endsBy(partition string, horizon time.Time) bool {
+	end, dated := r.By.LatestEnd(partition)
+	return dated && !end.After(horizon)
 }
 
 // Retain sets for how many days a table keeps its partitions. Zero keeps them for ever. A mistyped
@@ -62,21 +129,29 @@ func (l *Ledger) Retain(ctx context.Context, table string, days int, dropNow boo
 	return l.update(ctx, func(t *txn) error {
 		h, err := t.history(tableID(table))
 		now := h.latest()
-		due := now.expiring(now.horizon(days, time.Now()))
 		switch {
 		case err != nil:
 			return err
 		case !now.exists():
 			return fmt.Errorf("table %s: %w; `braid tables` lists them", table, ErrNotFound)
-		case h.Retention.Days == days:
+		}
+		old := h.Retention
+		if days > 0 {
+			now.Retention.By = nil
+			h.Retention.By = now.DateColumns()
+			now.Retention.By = h.Retention.By
+		}
+		due, sameColumns := now.expiring(now.horizon(days, time.Now())), slices.Equal(old.By, h.Retention.By)
+		switch {
+		case old.Days == days && sameColumns:
 			return nil
 		case days > 0 && len(now.Loads) > 0 && len(now.periods()) == 0:
 			return fmt.Errorf("%w: table %s has no loaded partition with a date, such as day=2027-01-04, so nothing would ever expire", ErrInvalid, table)
-		case len(due) > 0 && !dropNow && (h.Retention.Days == 0 || days < h.Retention.Days):
-			return fmt.Errorf("%w: keeping %d days would at once drop %d rows of table %s, all from before %s, for good; if that is meant, add --drop-now",
-				ErrInvalid, days, sumOf(due).Rows, table, now.horizon(days, time.Now()).Format(time.DateOnly))
+		case len(due) > 0 && !dropNow && (old.Days == 0 || days < old.Days || !sameColumns):
+			return fmt.Errorf("%w: keeping %d days would at once drop %d rows of table %s, all from before %s by %s, for good; if that is meant, add --drop-now",
+				ErrInvalid, days, sumOf(due).Rows, table, now.horizon(days, time.Now()).Format(time.DateOnly), strings.Join(h.Retention.By, "/"))
 		}
-		h.Retention.Days = days
+		h.Retention.Days, h.Retention.Reopened = days, len(old.Expired) > 0 && (old.Reopened || days == 0 || days > old.Days)
 		t.extend(h.head)
 		return nil
 	})
@@ -89,15 +164,30 @@ func sumOf(loads []Load) (sum Partition) {
 	return sum
 }
 
+// DateColumns gives the columns by which the table's partitions expire: those that were fixed with its policy or, if
+// it had no dates then, those that it has now.
+func (t Table) DateColumns() period.Columns {
+	if len(t.Retention.By) > 0 {
+		return t.Retention.By
+	}
+	var names []string
+	for _, load := range t.Loads {
+		if !load.isAttached() {
+			names = append(names, partitionNames(load.Partitions)...)
+		}
+	}
+	return period.ColumnsOf(names)
+}
+
 // periods gives the period of each dated partition that was loaded. Attached files are not braid's to delete.
 func (t Table) periods() map[string]period.Period {
-	periods, undated := map[string]period.Period{}, map[string]bool{}
+	periods, undated, by := map[string]period.Period{}, map[string]bool{}, t.DateColumns()
 	for i := range t.Loads {
 		for _, partition := range t.Loads[i].Partitions {
 			if _, seen := periods[partition.Name]; seen || undated[partition.Name] || t.Loads[i].isAttached() {
 				continue
 			}
-			if p, dated := period.Parse(partition.Name); dated {
+			if p, dated := by.Parse(partition.Name); dated {
 				periods[partition.Name] = p
 			} else {
 				undated[partition.Name] = true
@@ -129,8 +219,12 @@ func (t Table) horizon(days int, now time.Time) time.Time {
 
 // expiring lists the loads that have partitions from before a horizon, with only those.
 func (t Table) expiring(horizon time.Time) (loads []Load) {
+	t.Retention.By = t.DateColumns()
 	periods := t.periods()
-	due := func(p Partition) bool { at, dated := periods[p.Name]; return dated && !at.End.After(horizon) }
+	due := func(p Partition) bool {
+		at, dated := periods[p.Name]
+		return dated && !at.End.After(horizon) && t.Retention.endsBy(p.Name, horizon)
+	}
 	for i := range t.Loads {
 		if load := &t.Loads[i]; !load.isAttached() && slices.ContainsFunc(load.Partitions, due) {
 			loads = append(loads, load.Only(due))
@@ -146,7 +240,8 @@ func (t Table) passOverExpired(sources []Source, now time.Time) (kept []Source, 
 	if horizon.IsZero() {
 		return sources, nil
 	}
-	kept = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return endsBy(s.Partition, horizon) })
+	t.Retention.By = t.DateColumns()
+	kept = slices.DeleteFunc(slices.Clone(sources), func(s Source) bool { return t.Retention.endsBy(s.Partition, horizon) })
 	if old := len(sources) - len(kept); old > 0 {
 		notes = append(notes, fmt.Sprintf("%d of the files were passed over, since table %s keeps %d days and they are from before %s; see `braid retain`",
 			old, t.Name, t.Retention.Days, horizon.Format(time.DateOnly)))
@@ -182,18 +277,19 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 	}
 	loads := h.latest().expiring(horizon)
 	loads = loads[:min(len(loads), expiredAtOnce)]
+	h.Retention.By = h.latest().DateColumns()
 	h.LastDropped = maps.Collect(maps.All(h.LastDropped)) // a copy, even of none
 	for _, load := range loads {
 		record, _ := h.load(load.ID)
 		t.dropFrom(h, record, func(p Partition) bool { return load.has(p.Name) })
 		h.LastDropped[load.Site] = max(h.LastDropped[load.Site], load.Partitions[len(load.Partitions)-1].Name)
-		h.Retention.Expired = withExpired(h.Retention.Expired, h.latest().Columns, load)
+		h.Retention = h.Retention.without(load, h.latest().Columns, h.Version)
 		if begun := versionIn(load.ID); begun < h.Version { // or else the id is forged
 			h.BegunBefore = max(h.BegunBefore, begun)
 		}
 	}
 	for _, seal := range h.seals {
-		if len(t.writes) < 2*expiredAtOnce && endsBy(seal.Partition, horizon) && h.Retention.HasExpired(seal.Partition) {
+		if len(t.writes) < 2*expiredAtOnce && h.Retention.endsBy(seal.Partition, horizon) && h.Retention.HasExpired(seal.Partition) {
 			t.delete(sealKey(h.Name, seal))
 		}
 	}
@@ -204,9 +300,39 @@ func (t *txn) expire(table string, now time.Time) ([]Load, error) {
 	return loads, nil
 }
 
+// without records that a load's partitions have expired.
+func (r Retention) without(load Load, columns []piece.Column, version int64) Retention {
+	before := r.newest().End
+	if r.Expired = r.withExpired(columns, load); r.newest().End.After(before) {
+		r.Advanced, r.Reopened = version, false
+	}
+	r.Began = maps.Collect(maps.All(r.Began))
+	spans := slices.Clone(r.Gone)
+	for _, partition := range load.Partitions {
+		p, _ := r.By.Parse(partition.Name)
+		spans = append(spans, span{p.Start.Truncate(wholeDay), p.End.Add(wholeDay - 1).Truncate(wholeDay)})
+		if began, known := period.Parse(r.Began[load.Site]); !known || p.Start.Before(began.Start) {
+			r.Began[load.Site] = p.Name
+		}
+	}
+	slices.SortFunc(spans, func(a, b span) int { return a.From.Compare(b.From) })
+	r.Gone = nil
+	for _, s := range spans {
+		if last := len(r.Gone) - 1; last < 0 || s.From.After(r.Gone[last].To) {
+			r.Gone = append(r.Gone, s)
+		} else if s.To.After(r.Gone[last].To) {
+			r.Gone[last].To = s.To
+		}
+	}
+	if extra := len(r.Gone) - goneSpans; extra > 0 {
+		r.Gone = slices.Replace(r.Gone, 0, extra+1, span{r.Gone[0].From, r.Gone[extra].To})
+	}
+	return r
+}
+
 // withExpired adds a load's partitions to the stand-ins.
-func withExpired(months []piece.Split, columns []piece.Column, load Load) []piece.Split {
-	months = slices.Clone(months)
+func (r Retention) withExpired(columns []piece.Column, load Load) []piece.Split {
+	months := slices.Clone(r.Expired)
 	var names []string
 	for _, c := range columns {
 		names = append(names, c.Name)
@@ -221,7 +347,7 @@ func withExpired(months []piece.Split, columns []piece.Column, load Load) []piec
 		return sum
 	}
 	for _, p := range load.Partitions {
-		whole, _ := period.Parse(p.Name)
+		whole, _ := r.By.Parse(p.Name)
 		var standIn piece.Split
 		if p.Rows > 0 {
 			standIn = load.StandIn(p.Name, names)

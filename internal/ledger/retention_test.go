@@ -60,3 +60,49 @@ func TestExpirySparesWhatIsPinnedUndatedOrNewest(t *testing.T) {
 	f.same([]any{len(again.Sources), again.Sources[0].ID, len(again.Notes)}, []any{1, piece.Name("new"), 1})
 	f.is(errOf(f.begin("t", "a", file{"x", "day=2024-01-01"})), ledger.ErrInvalid)
 }
+
+func TestAPartitionExpiresOnlyIfAllItsDatesAreOld(t *testing.T) {
+	f := setUp(t)
+	for i, kept := range []string{
+		"year=2024/month=3/day=9/store=20100315", "year=2024/month=3/day=9/cohort=2019-03-01", "model_year=2019/year=2024/month=3/day=9",
+		"day=2024-03-09/departed=2019-03-01T05", "born=1990-01-01/seen=2024-03-09", "day=2024-01-01/billed=2024-03-09",
+	} {
+		table := fmt.Sprint("t", i)
+		f.load(table, "a", file{"kept", kept})
+		f.load(table, "b", file{"newest", "day=2024-03-10"}, file{"old", "day=2024-01-02"})
+		ok(0, f.Retain(f.ctx, table, 30, true))
+		ok(f.Expire(f.ctx, time.Now()))
+		f.same(ok(f.Table(f.ctx, table)).PartitionsAt("a"), "["+kept+"]")
+		f.same(ok(f.Table(f.ctx, table)).PartitionsAt("b"), "[day=2024-03-10]")
+	}
+}
+
+func TestNumbersThatLookLikeDatesDoNotExpire(t *testing.T) {
+	f := setUp(t)
+	f.load("stores", "a", file{"x", "store=20100315"}, file{"y", "store=20240101"}, file{"z", "store=55500001"})
+	f.is(f.Retain(f.ctx, "stores", 30, true), ledger.ErrInvalid)
+
+	f.load("t", "a", file{"x", "day=2024-03-10"})
+	ok(0, f.Retain(f.ctx, "t", 30, false))
+	f.load("t", "b", file{"y", "store=20100315"})
+	f.same(len(ok(f.Expire(f.ctx, time.Now()))), 0)
+}
+
+func TestASealCoversItsDayWhateverElseThePartitionNames(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"x", "day=2027-01-01/run=2027010202"})
+	ok(0, f.Seal(f.ctx, "t", ledger.Seal{Site: "a", Partition: "day=2027-01-01"}))
+	sealed := ok(f.Table(f.ctx, "t")).SealedAt("a")
+	f.same([]bool{sealed("day=2027-01-01/run=2027010203"), sealed("day=2026-12-31/run=2027010102")}, []bool{true, false})
+}
+
+func TestADateThatIsLoadedAgainIsNoLongerExpired(t *testing.T) {
+	f := setUp(t)
+	f.load("t", "a", file{"1", "day=2024-01-01"}, file{"2", "day=2024-01-02"}, file{"3", "day=2024-01-03"})
+	ok(0, f.Retain(f.ctx, "t", 1, true))
+	ok(f.Expire(f.ctx, time.Now()))
+	ok(0, f.Retain(f.ctx, "t", 0, false))
+	f.load("t", "a", file{"2", "day=2024-01-02"})
+	r := ok(f.Table(f.ctx, "t")).Retention
+	f.same([]bool{r.HasExpired("day=2024-01-01"), r.HasExpired("day=2024-01-02")}, []bool{true, false})
+}

@@ -156,8 +156,14 @@ func sealedBy(d Declaration, seals []Seal, site piece.Site) func(partition strin
 		}
 	}
 	return func(partition string) bool {
-		p, ok := period.Parse(partition)
-		return ok && slices.ContainsFunc(periods, func(seal period.Period) bool { return seal.Contains(p) })
+		// Reading a name is slow and a site has many seals, so it is read once for those that are spelled alike.
+		var like, p period.Period
+		return slices.ContainsFunc(periods, func(seal period.Period) bool {
+			if !seal.HasColumnsOf(like) {
+				like, p = seal, seal.ReadAlike(partition)
+			}
+			return p.Name != "" && seal.Contains(p)
+		})
 	}
 }
 

@@ -279,7 +279,7 @@ func (h history) at(version int64) Table {
 		t = h.loadsAt(version)
 	}
 	t.Name, t.Declaration, t.Seals, t.Attachments = h.Name, h.Declaration, h.seals, h.Attachments
-	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention, h.Setbacks, h.Removals, h.sums
+	t.LastDropped, t.Retention, t.Setbacks, t.removals, t.sums = h.LastDropped, h.Retention.given(t.Loads), h.Setbacks, h.Removals, h.sums
 	for _, s := range h.Shapes {
 		if s.Since <= version {
 			t.Columns = s.Columns

@@ -3,7 +3,9 @@
 // It goes by the name alone, and knows the spellings that are usual in Hive
 // tables: day=2027-01-04, dt=20270104, month=2027-01, ts=2027-01-04 05:00:00,
 // year=2027/month=1/day=4, and any of the dates followed by hour= and minute=.
-// A name has no time zone, so all times are UTC.
+// A name has no time zone, so all times are UTC. Where a name can be read in
+// several ways, the columns' names decide (see rank), and ColumnsOf rules out the
+// columns whose other values show that they hold no dates.
 package period
 
 import (
@@ -26,6 +28,7 @@ type Period struct {
 
 	unit  unit
 	terms []term
+	rank  rank
 }
 
 // A unit is the length of a period.
@@ -44,6 +47,7 @@ const (
 type term struct {
 	column, value string
 	layout        string // for time.Format; empty unless the term gives the time
+	barred        bool   // its column is known to hold no date
 }
 
 // A spelling is one way to write a whole date or time as a value.
@@ -83,21 +87,32 @@ var (
 )
 
 // Parse reads a partition's name. It reports false if the name has no date.
-func Parse(partition string) (p Period, ok bool) {
-	var terms []term
-	for text := range strings.SplitSeq(partition, "/") {
-		column, value, _ := strings.Cut(text, "=")
-		terms = append(terms, term{column: column, value: value})
-	}
-	if !p.readDate(terms) && !p.readField(terms, year) {
+func Parse(partition string) (Period, bool) { return Columns(nil).Parse(partition) }
+
+// Parse reads a partition's name by these columns alone.
+func (c Columns) Parse(partition string) (Period, bool) {
+	all := readings(c.termsOf(partition))
+	if len(all) == 0 {
 		return Period{}, false
 	}
-	for p.unit < minute && p.readField(terms, p.unit+1) {
+	p := all[0]
+	for _, other := range all[1:] {
+		if other.rank > p.rank {
+			p = other
+		}
 	}
+	for _, other := range all {
+		if other.narrows(p) {
+			other.rank = p.rank
+			p = other
+		}
+	}
+	terms := p.terms
+	p.terms = nil
 	var name, labels []string
 	for _, t := range terms {
 		if t.layout == "" {
-			t.layout = p.repeatedBy(t)
+			t.layout = p.repeatedBy(t, terms)
 		}
 		if t.layout != "" {
 			p.terms, name = append(p.terms, t), append(name, t.column+"="+t.value)
@@ -105,14 +120,100 @@ func Parse(partition string) (p Period, ok bool) {
 			labels = append(labels, t.column+"="+t.value)
 		}
 	}
-	p.Name, p.Labels, p.End = strings.Join(name, "/"), strings.Join(labels, "/"), p.unit.after(p.Start)
+	p.Name, p.Labels = strings.Join(name, "/"), strings.Join(labels, "/")
 	return p, true
+}
+
+func (c Columns) termsOf(partition string) (terms []term) {
+	for text := range strings.SplitSeq(partition, "/") {
+		column, value, _ := strings.Cut(text, "=")
+		terms = append(terms, term{column: column, value: value, barred: c != nil && !c.Has(column)})
+	}
+	return terms
+}
+
+// A rank says how surely a reading is the partition's date. Among equals the first counts.
+type rank int
+
+const (
+	loneSuffixedYear rank = iota // model_year=2019
+	bareNumber                   // store=20100315
+	loneYear                     // year=2027
+	ofARun                       // run=2027010202
+	anyDate                      // shipped=2027-01-04
+	byFields                     // year=2027/month=1
+	byUsualName                  // day=2027-01-04
+)
+
+// MayBeAnID reports whether only its digits make the value a date.
+func (p Period) MayBeAnID() bool { return p.rank == bareNumber }
+
+var (
+	usualName = regexp.MustCompile(`(?i)^(day|date|dt|ds|ts)$`)
+	timeOfDay = regexp.MustCompile(`(?i)^(ts|time|timestamp|datetime|hour|hr|minute)$`)
+	aboutRun  = regexp.MustCompile(`(?i)batch|run|shift`)
+)
+
+// readings lists the ways to read a name: from each whole date, and from each year, with the fields
+// that follow. Each has all the terms, of which those that it used have a layout.
+func readings(terms []term) (all []Period) {
+	for i, t := range terms {
+		p, prefix := Period{}, prefixOf(t.column)
+		at, s, whole := t.date()
+		if !whole {
+			var isYear bool
+			if at, s.layout, isYear = t.field(year); !isYear {
+				continue
+			}
+		}
+		p.Start, p.unit, p.terms = at, s.unit, slices.Clone(terms)
+		p.terms[i].layout = s.layout
+		// Beside another year, the month goes with the one that is named like it.
+		strict := !whole && slices.ContainsFunc(terms, func(other term) bool { _, _, isYear := other.field(year); return isYear && other != t })
+		for p.unit < minute && (p.readField(func(column string) bool { return prefixOf(column) == prefix }) || p.readField(func(string) bool { return !strict || p.unit >= day })) {
+		}
+		p.End, p.rank = p.unit.after(p.Start), rankOf(t, whole, p.unit)
+		all = append(all, p)
+	}
+	return all
+}
+
+func prefixOf(column string) string {
+	return strings.ToLower(column[:strings.LastIndex(column, "_")+1])
+}
+
+func rankOf(first term, whole bool, u unit) rank {
+	switch {
+	case !whole && u > year:
+		return byFields
+	case !whole && prefixOf(first.column) == "":
+		return loneYear
+	case !whole:
+		return loneSuffixedYear
+	case usualName.MatchString(first.column):
+		return byUsualName
+	case aboutRun.MatchString(first.column):
+		return ofARun
+	case strings.Trim(first.value, "0123456789") == "" && !aboutTime.MatchString(first.column):
+		return bareNumber
+	}
+	return anyDate
+}
+
+// narrows reports whether a reading says more exactly what another does. A time of day must be
+// named as one: the hour of a run or of a departure may fall within the day only by chance.
+func (p Period) narrows(other Period) bool {
+	return p.unit > other.unit && other.Contains(p) &&
+		(other.unit < day || slices.ContainsFunc(p.terms, func(t term) bool {
+			_, _, whole := t.date()
+			return whole && t.layout != "" && timeOfDay.MatchString(t.column)
+		}))
 }
 
 // date reads a term whose value is a whole date or time.
 func (t term) date() (time.Time, spelling, bool) {
 	value := unescaper.Replace(t.value)
-	if len(value) < len("200601") || value[0] != '1' && value[0] != '2' {
+	if t.barred || len(value) < len("200601") || value[0] != '1' && value[0] != '2' {
 		return time.Time{}, spelling{}, false
 	}
 	for _, s := range spellings {
@@ -126,26 +227,10 @@ func (t term) date() (time.Time, spelling, bool) {
 	return time.Time{}, spelling{}, false
 }
 
-var usualName = regexp.MustCompile(`(?i)^(day|date|dt|ds|ts)$`)
-
-// readDate takes the most exact of the whole dates. Among equals it takes the first that has a usual name, or else the first.
-func (p *Period) readDate(terms []term) bool {
-	best, layout := -1, ""
-	for i, t := range terms {
-		if at, s, ok := t.date(); ok && (best < 0 || s.unit > p.unit || s.unit == p.unit && usualName.MatchString(t.column) && !usualName.MatchString(terms[best].column)) {
-			best, layout, p.Start, p.unit = i, s.layout, at, s.unit
-		}
-	}
-	if best >= 0 {
-		terms[best].layout = layout
-	}
-	return best >= 0
-}
-
 // field reads a term such as month=1 or event_month=01.
 func (t term) field(u unit) (at time.Time, layout string, ok bool) {
 	column := strings.ToLower(t.column)
-	if !slices.Contains(fields[u].columns, column[strings.LastIndex(column, "_")+1:]) {
+	if t.barred || !slices.Contains(fields[u].columns, column[strings.LastIndex(column, "_")+1:]) {
 		return at, "", false
 	}
 	for _, layout := range fields[u].layouts {
@@ -156,32 +241,27 @@ func (t term) field(u unit) (at time.Time, layout string, ok bool) {
 	return at, "", false
 }
 
-// readField narrows the period to the unit, if a term gives that field.
-func (p *Period) readField(terms []term, u unit) bool {
-	for i, t := range terms {
-		at, layout, ok := t.field(u)
-		if !ok || t.layout != "" {
-			continue
-		}
-		if u == year {
-			p.Start = at
-		} else {
+// readField narrows the period by one unit, if a term in a fit column gives that field.
+func (p *Period) readField(fits func(column string) bool) bool {
+	for i, t := range p.terms {
+		if at, layout, ok := t.field(p.unit + 1); ok && t.layout == "" && fits(t.column) {
 			p.Start = p.Start.AddDate(0, int(at.Month())-1, at.Day()-1).Add(time.Duration(at.Hour())*time.Hour + time.Duration(at.Minute())*time.Minute)
+			p.terms[i].layout, p.unit = layout, p.unit+1
+			return true
 		}
-		terms[i].layout, p.unit = layout, u
-		return true
 	}
 	return false
 }
 
 // repeatedBy gives the layout of a term that only repeats a part of the time, as
 // year=2027 does beside date=2027-01-04. For any other term it gives "".
-func (p Period) repeatedBy(t term) string {
+func (p Period) repeatedBy(t term, terms []term) string {
 	if at, s, ok := t.date(); ok && s.unit < p.unit && !p.Start.Before(at) && p.Start.Before(s.unit.after(at)) {
 		return s.layout
 	}
 	for u := year; u <= min(p.unit, minute); u++ {
-		if at, layout, ok := t.field(u); ok && at.Format(layout) == p.Start.Format(layout) {
+		given := func(other term) bool { _, _, ok := other.field(u); return ok && other.layout != "" }
+		if at, layout, ok := t.field(u); ok && at.Format(layout) == p.Start.Format(layout) && !slices.ContainsFunc(terms, given) {
 			return layout
 		}
 	}

@@ -46,3 +46,23 @@ func TestAtKeepsTheSpelling(t *testing.T) {
 		}
 	}
 }
+
+func TestTheColumnsNamesDecideBetweenTwoDates(t *testing.T) {
+	for partition, want := range map[string]string{
+		"year=2027/month=1/day=5/cohort=2019-03-01":            "year=2027/month=1/day=5",
+		"year=2027/month=1/day=5/store=20100315":               "year=2027/month=1/day=5",
+		"model_year=2019/year=2027/month=1/day=5":              "year=2027/month=1/day=5",
+		"model_year=2027/year=2027/month=1/day=5":              "year=2027/month=1/day=5",
+		"model_year=2019/log_year=2027/log_month=1/log_day=5":  "log_year=2027/log_month=1/log_day=5",
+		"day=2027-01-05/departed=2019-03-01T05":                "day=2027-01-05",
+		"day=2027-01-01/run=2027010202":                        "day=2027-01-01",
+		"day=2027-01-01/run=2027010123":                        "day=2027-01-01",
+		"store=20100315/event_date=2027-01-05":                 "event_date=2027-01-05",
+		"date=2027-01-05/ts=2027-01-05 05:00:00":               "date=2027-01-05/ts=2027-01-05 05:00:00",
+		"year=2027/month=1/shipped=2027-01-05/born=1990-01-01": "year=2027/month=1/shipped=2027-01-05",
+	} {
+		if p, _ := Parse(partition); p.Name != want {
+			t.Errorf("%s: got %s, want %s", partition, p.Name, want)
+		}
+	}
+}

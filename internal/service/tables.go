@@ -24,7 +24,7 @@ func (s *Service) Tables(ctx context.Context, _ *api.TablesRequest) (*api.Tables
 
 func tableOf(t ledger.Table) *api.Table {
 	table := &api.Table{Name: t.Name, Version: t.Version, Columns: each(t.Columns, columnOf), DeclaredSites: each(t.Sites, text), SealBy: t.SealBy, Irregular: t.Irregular}
-	table.RetentionDays = int32(t.Retention.Days)
+	table.RetentionDays, table.RetentionBy = int32(t.Retention.Days), t.Retention.By
 	if expired := t.Retention.Expired; len(expired) > 0 {
 		table.ExpiredUpTo = expired[len(expired)-1].Partition
 	}

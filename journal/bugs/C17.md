@@ -1,7 +1,7 @@
 # C17: Dates that have once expired stay "expired" after they are loaded again
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,16 @@ A policy is set by mistake, and ended with `retain --forever`. The files are loa
 Cause: `Retention.Expired` (ledger/retention.go:39) only grows, and `HasExpired` is asked without regard to the present policy. Fix: let a date count as expired only while the policy would drop it, or no site has loaded it since.
 
 Evidence: reproduced 2 of 2 times with C17_reloaded_dates_stay_expired.py.
+
+## The fix
+
+The head records which days have expired, and whether the policy has been lengthened or ended since. If so, a day that any site has loaded again is no longer expired: jobs wait for
+the other sites' rows or seals of it, and only a job that names a day which is still gone fails.
+
+## What it cost
+
+The head has up to 52 spans of days, and one partition's name for each site.
+
+## The test
+
+`TestADateThatIsLoadedAgainIsNoLongerExpired`, seen to fail without the fix.

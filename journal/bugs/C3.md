@@ -1,7 +1,7 @@
 # C3: Retention deletes today's rows, because it goes by another date than the documented one
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,18 @@ docs/sql.md: of two dates "the one called `day`, `date`, `dt`, `ds` or `ts` coun
 Cause: period/period.go:92, :132 and :146. Fix: rank the candidates by name first, with the fields as one candidate, and an exact name before a suffix. Better, since this deletes data: have `retain` fix and print the date's column, and refuse a table whose partitions can be read in two ways.
 
 Evidence: reproduced 2 of 2 times with C3_retention_goes_by_the_wrong_date.py.
+
+## The fix
+
+`period.Parse` lists every way to read a name, and ranks them by their columns' names: a usual name, then `year=/month=`, then any other date, then a run's
+time, and last a bare number. A more exact value narrows a date only if it lies within it and is named as a time. `period.ColumnsOf` decides for a whole table, and rules out
+a column whose other values are no dates. `retain` fixes those columns in the table's head (`Retention.By`) and prints them. A partition expires only if it has a date in those
+columns, and every other reading of its name is old too.
+
+## What it cost
+
+A partition with a later second date, or an identifier that reads as a future date, stays until that date is old. A table whose folders change their form needs `retain` again. The head and `api.Table` have a new field.
+
+## The test
+
+`TestTheColumnsNamesDecideBetweenTwoDates`, `TestAPartitionExpiresOnlyIfAllItsDatesAreOld` and `TestNumbersThatLookLikeDatesDoNotExpire`, each seen to fail without the fix.

@@ -1,7 +1,7 @@
 # F10: A seal does not cover its day if the partition also has a later time in its name
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ Promise 18 says that a site can load no more into a sealed partition, and docs/s
 The most exact date wins before the usual names are looked at (period/period.go:135). Let the usual name win first, and take a more exact time only if it lies within that date.
 
 Reproduced 3 of 3 times with F10_sealed_day_takes_loads.py.
+
+## The fix
+
+The usual name now wins, as [C3](C3.md) describes. A seal also reads a partition by the seal's own columns, so a seal of one of its two dates says nothing of the other.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestASealCoversItsDayWhateverElseThePartitionNames`, seen to fail without the fix.

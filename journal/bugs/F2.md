@@ -1,7 +1,7 @@
 # F2: Retention drops today's rows if another partition value looks like a date
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,7 @@ Promise 17e says that a policy "drops only partitions that are older than it say
 Any value that parses as a whole date beats `year=/month=/day=` (period/period.go:92). Choose the date's columns once for a table, and never expire a partition of which any date is recent. Also, the note on expired files is lost when nothing else is new (ledger/load.go:99), so every late file for an expired day gets that false message.
 
 Reproduced 3 of 3 times with F2_retention_by_an_id.py. C3 is related.
+
+## The fix
+
+See [C3](C3.md), which has the same cause, cost and tests. A load also no longer refuses `store=55500001` for having no date beside `store=20100315`.
