@@ -48,7 +48,7 @@ func must[T any](v T, err error) T {
 }
 
 // serve runs the node at two addresses.
-func serve(t *testing.T, node fakeNode) client.Profile {
+func serve(t *testing.T, node api.BraidHandler) client.Profile {
 	authority := must(pki.NewAuthority())
 	profile := client.Profile{Authority: string(pki.PEM(authority.Certificate()))}
 	for range 2 {

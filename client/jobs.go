@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -83,24 +84,45 @@ func (c *Client) Wait(ctx context.Context, job string, progress func(*api.JobSta
 // tidyLimit bounds what is done for a caller who no longer waits.
 const tidyLimit = 10 * time.Second
 
+// ErrUnknownOutcome marks an error of Run after which the job may have finished, or may yet.
+var ErrUnknownOutcome = errors.New("it is not known whether the statement has taken effect, or will")
+
 // Run submits a job and waits for it. Unlike Submit's, this job does not outlive
 // the context: it is cancelled, if any node can be reached.
+//
+// A job that finishes first is returned as usual, since it may have changed a table.
+// So the context's error means that the job has changed nothing, and never will.
 func (c *Client) Run(ctx context.Context, req *api.SubmitRequest, progress func(*api.JobStatus)) (*api.Job, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
 	// The submission is given a little longer, or there would be no id to cancel.
-	graceful, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(tidyLimit, cancel) })()
+	graceful, cancel := context.WithCancelCause(context.WithoutCancel(ctx))
+	defer cancel(nil)
+	tooLate := connect.NewError(connect.CodeUnavailable, fmt.Errorf("no node answered within %v of the interruption", tidyLimit))
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(tidyLimit, func() { cancel(tooLate) }) })()
 	job, err := c.Submit(graceful, req)
-	if err != nil {
+	if IsUnavailable(err) {
+		return nil, fmt.Errorf("%w; look for it in `braid jobs`: %w", ErrUnknownOutcome, err)
+	} else if err != nil {
 		return nil, err
 	}
 	ended, err := c.Wait(ctx, job.Id, progress)
-	if err != nil && ctx.Err() != nil {
-		if _, err := c.Cancel(graceful, job.Id); err != nil {
-			return nil, fmt.Errorf("job %s could not be cancelled, and may still run: %v", job.Id, err)
-		}
+	switch {
+	case err == nil:
+		return ended, nil
+	case job.State == api.State_FINISHED:
+		return job, nil
+	case ctx.Err() == nil:
+		return nil, fmt.Errorf("%w; see `braid status %s`: %w", ErrUnknownOutcome, job.Id, err)
 	}
-	return ended, err
+	switch change, failure := c.Cancel(graceful, job.Id); {
+	case failure != nil:
+		return nil, fmt.Errorf("%w; job %s could not be cancelled, so see `braid status %[2]s`: %w", ErrUnknownOutcome, job.Id, failure)
+	case change.Job.State == api.State_FINISHED:
+		return change.Job, nil
+	}
+	return nil, err
 }
 
 // Discard drops a finished job's output if it can. If not, the output expires in time.

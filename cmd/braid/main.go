@@ -120,7 +120,7 @@ func exitCode(err error) int {
 	switch {
 	case errors.As(err, &exit):
 		return exit.code
-	case client.IsUnavailable(err), errors.Is(err, context.DeadlineExceeded):
+	case client.IsUnavailable(err), errors.Is(err, client.ErrUnknownOutcome), errors.Is(err, context.DeadlineExceeded):
 		return exitUnavailable
 	case connect.IsWireError(err) && connect.CodeOf(err) != connect.CodeInternal:
 		return exitRefused

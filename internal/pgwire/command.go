@@ -76,7 +76,11 @@ func parseCommand(sql string) (command, error) {
 func queryCommand(sql string) command {
 	sql = withDuckLiterals(sql)
 	return command{givesRows: true, query: sql, run: func(s *session, ctx context.Context) (*result, error) {
-		rows, err := s.query(ctx, sql)
+		exact, err := s.withExactLiterals(ctx, sql, sql)
+		if err != nil {
+			return nil, err
+		}
+		rows, err := s.query(ctx, exact)
 		if err != nil {
 			return nil, err
 		}

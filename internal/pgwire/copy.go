@@ -54,21 +54,22 @@ func parseCopy(p *parser) command {
 		p.fail(badSetting, "COPY needs one byte each for DELIMITER, QUOTE and ESCAPE, and a delimiter that cannot be taken for part of a value")
 	}
 	return command{query: query.query, run: func(s *session, ctx context.Context) (*result, error) {
-		rows, err := s.query(ctx, query.query)
+		r, err := query.run(s, ctx)
 		if err != nil {
 			return nil, err
 		}
-		defer rows.close()
-		sent, err := s.copyOut(ctx, rows, f)
+		defer r.rows.close()
+		sent, err := s.copyOut(ctx, r.rows, f)
 		return &result{tag: fmt.Sprint("COPY ", sent)}, err
 	}}
 }
 
 // copySource reads a query in brackets, or a table and perhaps its columns.
 func (p *parser) copySource() string {
-	table := ""
+	var table strings.Builder
 	for !p.done() && p.words[0].text != "(" && !slices.Contains([]string{"to", "from"}, syntax.Fold(p.words[0].text)) {
-		table, p.words = table+p.words[0].text, p.words[1:]
+		table.WriteString(p.words[0].text)
+		p.words = p.words[1:]
 	}
 	inside := "*"
 	if opening := p.words; p.take("(") {
@@ -83,10 +84,10 @@ func (p *parser) copySource() string {
 		}
 		inside, p.words = p.sql[opening[0].offset+1:p.words[end].offset], p.words[end+1:]
 	}
-	if table == "" {
+	if table.Len() == 0 {
 		return inside
 	}
-	return "SELECT " + inside + " FROM " + table
+	return "SELECT " + inside + " FROM " + table.String()
 }
 
 func (p *parser) copyOption(f *copyFormat) {

@@ -24,24 +24,34 @@ func parseDefinition(sql string) (_ command, ok bool, err error) {
 	} else if statement == nil {
 		return command{}, false, nil
 	}
+	runs := "" // a view or a macro is only stored
+	if statement.Kind == ddl.Table {
+		runs = withDuckLiterals(statement.Query)
+	}
 	c := command{changes: statement.Tag(), run: func(s *session, ctx context.Context) (*result, error) {
-		return s.define(ctx, statement.Tag(), withDuckLiterals(sql))
+		return s.define(ctx, statement.Tag(), withDuckLiterals(sql), runs)
 	}}
 	if statement.Kind == ddl.Table && !statement.Lenient { // which may do nothing, and then needs none of its tables
-		c.inner = withDuckLiterals(statement.Query)
+		c.inner = runs
 	}
 	return c, true, nil
 }
 
 // define carries out a statement that takes effect at once, and for good. So it is refused wherever
 // Postgres would promise to undo it, as Postgres itself refuses CREATE DATABASE there.
-func (s *session) define(ctx context.Context, tag, sql string) (*result, error) {
-	switch {
-	case s.transaction != nil:
+func (s *session) define(ctx context.Context, tag, sql, query string) (*result, error) {
+	if s.transaction != nil {
 		return nil, errorf(inTransaction, "%s cannot run inside a transaction block, since braid could not roll it back; "+
 			"end the block, or turn on your driver's autocommit. For dbt, use the adapter dbt-braid", tag)
-	case s.settings[readOnlySetting] == "on":
-		return nil, errorf(readOnly, "%s cannot run while %s is on", tag, readOnlySetting)
+	}
+	for _, guard := range []string{readOnlySetting, localReadOnlySetting} {
+		if s.settings[guard] == "on" {
+			return nil, errorf(readOnly, "%s cannot run while %s is on", tag, guard)
+		}
+	}
+	sql, err := s.withExactLiterals(ctx, sql, query)
+	if err != nil {
+		return nil, err
 	}
 	s.caughtUp = false
 	job, err := s.finishJob(ctx, sql)

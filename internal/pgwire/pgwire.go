@@ -99,7 +99,8 @@ func (s *server) serve(ctx context.Context, conn net.Conn) error {
 	if w == nil {
 		return err
 	}
-	session := &session{server: s, wire: w, settings: chosen, defaults: chosen, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	session := &session{server: s, wire: w, statements: map[string]*statement{}, portals: map[string]*portal{}}
+	session.settings, session.defaults, session.begun, session.lasting = chosen, chosen, chosen, chosen
 	if session.token, session.user, err = s.login(ctx, w); errors.Is(err, ledger.ErrUnavailable) {
 		return w.fatal(unavailable, err) // the token may be good
 	} else if err != nil {

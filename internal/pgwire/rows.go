@@ -39,11 +39,17 @@ func textRows(name string, values ...string) *rows {
 	return heldRows(value.Columns([]piece.Column{{Name: name, Type: "VARCHAR"}}), block)
 }
 
-// take passes on at most so many rows, and says how many there were.
+// take passes on at most so many rows, and says how many there were. A client throws away the rows
+// of a statement that then fails, so such a failure closes the result, which would otherwise skip them.
 func (r *rows) take(ctx context.Context, most int64, each func(b *lane.Block, row int) error) (count int64, err error) {
 	if r.closed {
-		return 0, errorf(noCursor, "the cursor has been closed")
+		return 0, errorf(noCursor, "the cursor has been closed, or has lost rows to an error; declare it again")
 	}
+	defer func() {
+		if err != nil && count > 0 {
+			r.close()
+		}
+	}()
 	for count < most {
 		if r.block == nil || r.taken == r.block.Rows {
 			if err := ctx.Err(); err != nil {

@@ -2,8 +2,8 @@ package pgwire
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -27,10 +27,13 @@ type session struct {
 	portals    map[string]*portal // cursors too
 	// settings are those in force, defaults those that the connection began with, and reported those that the client was last told.
 	settings, defaults, reported settings
-	transaction                  *transaction // nil outside one
-	skipping                     bool         // after an error, until the next Sync
-	caughtUp                     bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
-	stop                         atomic.Pointer[context.CancelFunc]
+	// Outside BEGIN and COMMIT, a message or a pipeline is a transaction as far as settings go, as in Postgres.
+	// Begun are those to which an error or ROLLBACK returns, and lasting those that otherwise stay: all but what SET LOCAL did.
+	begun, lasting settings
+	transaction    *transaction // nil outside BEGIN and COMMIT
+	skipping       bool         // after an error, until the next Sync
+	caughtUp       bool         // the catalog that it is shown has all that was defined before it connected, and all that it has defined
+	stop           atomic.Pointer[context.CancelFunc]
 }
 
 // interrupt cancels the message that is being answered, if there is one.
@@ -123,7 +126,7 @@ func (s *session) timed(ctx context.Context, work func(context.Context) error) e
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	err := work(ctx)
-	if err != nil && ctx.Err() == context.DeadlineExceeded {
+	if err != nil && ctx.Err() == context.DeadlineExceeded && !errors.Is(err, client.ErrUnknownOutcome) {
 		return errorf(cancelled, "the query was cancelled, since it passed the statement_timeout of %v", limit)
 	}
 	return err
@@ -131,10 +134,12 @@ func (s *session) timed(ctx context.Context, work func(context.Context) error) e
 
 func (s *session) ready() error {
 	status := byte('T')
-	if s.skipping = false; s.transaction == nil {
+	if s.transaction == nil {
 		status = 'I'
+		s.settle(!s.skipping)
 		s.closePortals(func(p *portal) bool { return !p.hold })
 	}
+	s.skipping = false
 	for _, d := range definitions {
 		if now := s.settings[d.name]; d.reported && (s.reported == nil || s.reported[d.name] != now) {
 			s.wire.send(&pgproto3.ParameterStatus{Name: d.name, Value: now})
@@ -184,7 +189,7 @@ type portal struct {
 	statement *statement // nil unless Bind made it
 	formats   []int16
 	hold      bool // it outlives its transaction
-	described bool
+	described bool // the client knows its columns
 	result    *result
 }
 
@@ -235,9 +240,13 @@ func (s *session) closePortals(which func(*portal) bool) {
 }
 
 // open runs a portal's command, unless it has run.
-func (s *session) open(ctx context.Context, p *portal) (err error) {
-	if p.result == nil {
-		p.result, err = p.run(s, ctx)
+func (s *session) open(ctx context.Context, p *portal) error {
+	if p.result != nil {
+		return nil
+	}
+	r, err := p.run(s, ctx)
+	if err == nil {
+		p.result = r
 	}
 	return err
 }
@@ -293,9 +302,11 @@ func (s *session) execute(ctx context.Context, p *portal, most int64) error {
 		return nil
 	}
 	// A client that has not asked for this portal's columns reads the rows by those that it was told before.
-	sameType := func(a, b value.Column) bool { return a.Kind == b.Kind }
-	if st := p.statement; !p.described && st != nil && st.columns != nil && !slices.EqualFunc(st.columns, r.rows.columns, sameType) {
-		return errChangedColumns
+	if st := p.statement; !p.described && st != nil && st.columns != nil {
+		if err := s.checkColumns(ctx, st, r.rows.columns); err != nil {
+			return err
+		}
+		p.described = true
 	}
 	if most <= 0 || most > r.left {
 		most = r.left

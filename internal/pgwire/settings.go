@@ -33,7 +33,9 @@ const (
 	zoneSetting     = "TimeZone"
 	timeoutSetting  = "statement_timeout"
 	readOnlySetting = "default_transaction_read_only"
-	maxSetting      = 256
+	// localReadOnlySetting is what SET TRANSACTION READ ONLY sets.
+	localReadOnlySetting = "transaction_read_only"
+	maxSetting           = 256
 )
 
 var definitions = []definition{
@@ -47,8 +49,8 @@ var definitions = []definition{
 	{"default_transaction_isolation", "read committed", false, oneOf(errIsolation.Error(), "read committed", "read uncommitted")},
 	{"transaction_isolation", "read committed", false, oneOf(errIsolation.Error(), "read committed", "read uncommitted")},
 	{readOnlySetting, "off", true, onOrOff},
-	{"transaction_read_only", "off", false, onOrOff}, // nothing can be written in a transaction either way
-	{"extra_float_digits", "1", false, anything},     // a float always has the digits that give it back
+	{localReadOnlySetting, "off", false, onOrOff},
+	{"extra_float_digits", "1", false, anything}, // a float always has the digits that give it back
 	{"jit", "off", false, onOrOff},
 	{"lock_timeout", "0", false, duration}, // there are no locks
 	{"search_path", syntax.Schema, false, anything},
@@ -243,16 +245,18 @@ func (p *parser) settingName() string {
 		}
 	}
 	name := p.next()
-	for p.take(".") {
+	for len(name) <= maxSetting && p.take(".") {
 		name += "." + p.next()
 	}
 	return name
 }
 
 func parseSet(p *parser) command {
-	if p.take("transaction", "session characteristics as transaction") {
-		p.transactionModes()
-		return does("SET", nothing)
+	if p.take("transaction") {
+		return parseModes(p, localReadOnlySetting, true)
+	}
+	if p.take("session characteristics as transaction") {
+		return parseModes(p, readOnlySetting, false)
 	}
 	if p.take("role", "session authorization") {
 		p.fail(unsupported, "SET ROLE and SET SESSION AUTHORIZATION are not supported; connect with that user's token")
@@ -264,12 +268,13 @@ func parseSet(p *parser) command {
 		return does("SET", func(s *session) error { return s.reset(name, local) })
 	}
 	value := p.next()
-	for !p.done() { // a list, or a number with its sign
+	for len(value) <= maxSetting && !p.done() { // a list, or a number with its sign
 		if p.take(",") {
 			value += ", "
 		}
 		value += p.next()
 	}
+	p.words = nil // any that are left belong to a value that is too long, which set refuses
 	return does("SET", func(s *session) error { return s.set(name, value, local) })
 }
 

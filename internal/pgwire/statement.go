@@ -32,6 +32,8 @@ type statement struct {
 	inferred []uint32
 	// columns are those that the client was first told.
 	columns []value.Column
+	// foretold says that the columns are from a description of the statement, and not from a run.
+	foretold bool
 }
 
 func (s *session) parse(m *pgproto3.Parse) error {
@@ -115,10 +117,41 @@ func (s *session) describeStatement(ctx context.Context, name string) error {
 		oids[i] = st.kind(i).OID()
 	}
 	if s.wire.send(&pgproto3.ParameterDescription{ParameterOIDs: oids}); c.givesRows {
-		st.columns = columns
+		st.columns, st.foretold = columns, true
 		s.wire.send(rowDescription(columns, nil))
 	} else {
 		s.wire.send(&pgproto3.NoData{})
+	}
+	return nil
+}
+
+// checkColumns makes sure that a client which reads a run's rows by the statement's columns misreads none.
+//
+// A name or a width may differ harmlessly, since that of an expression can have a parameter's value in it. A new
+// description has no values, so it tells the two apart: it agrees with the run on a column that a table gives.
+func (s *session) checkColumns(ctx context.Context, st *statement, run []value.Column) error {
+	if slices.Equal(st.columns, run) {
+		return nil
+	}
+	if !slices.EqualFunc(st.columns, run, func(a, b value.Column) bool { return a.Kind == b.Kind }) {
+		return errChangedColumns
+	}
+	c, err := parseCommand(st.sql)
+	if err != nil {
+		return err
+	}
+	now, err := s.infer(ctx, st, c)
+	if err != nil {
+		return err
+	}
+	if len(now) != len(run) || st.foretold && !slices.Equal(st.columns, now) {
+		return errChangedColumns
+	}
+	for i, told := range st.columns {
+		moved := slices.ContainsFunc(st.columns, func(other value.Column) bool { return other.Name == run[i].Name })
+		if told.Name != run[i].Name && (moved || now[i].Name == run[i].Name) || told.Modifier != run[i].Modifier && now[i] == run[i] {
+			return errChangedColumns
+		}
 	}
 	return nil
 }

@@ -144,6 +144,8 @@ func errorResponse(err error) *pgproto3.ErrorResponse {
 		response.Hint = "A table's columns have changed since the statement was prepared, or a column's type depends on a parameter's value. Prepare it again, or cast that column."
 	case isOwn:
 		response.Code = own.code
+	case errors.Is(err, client.ErrUnknownOutcome):
+		response.Code, response.Message = unavailable, err.Error()
 	case errors.Is(err, context.Canceled):
 		response.Code, response.Message = cancelled, "the query was cancelled"
 	case errors.As(err, new(*kernel.Breakdown)):

@@ -24,7 +24,7 @@ func BindText(sql string, values map[string]string) (string, error) {
 		}
 		bound.WriteString(token)
 	}
-	return bound.String(), nil
+	return KeepSpaces(bound.String()), nil
 }
 
 // typed is the literal for a parameter's value.
@@ -54,4 +54,28 @@ func namedIn(token string, values map[string]string) string {
 		}
 	}
 	return ""
+}
+
+var (
+	unicodeSpace = regexp.MustCompile(`[\x{a0}\x{2000}-\x{200f}\x{202f}\x{205f}\x{2060}\x{3000}\x{feff}]`)
+	escapedQuote = strings.NewReplacer(`\\`, `\\`, `\'`, `''`)
+)
+
+// KeepSpaces gives the same SQL in a form whose strings DuckDB leaves as they are. Before it parses, DuckDB
+// turns Unicode's spaces into plain ones, except in what it takes for quotes. At that step it knows neither
+// block comments nor backslashes, so an apostrophe in the one or after the other turns its quotes inside out.
+func KeepSpaces(sql string) string {
+	if !unicodeSpace.MatchString(sql) {
+		return sql
+	}
+	var plain strings.Builder
+	for k, token := range tokens(sql) {
+		if k == blank && strings.HasPrefix(token, "/*") {
+			token = " "
+		} else if k == other && strings.HasPrefix(Fold(token), "e'") {
+			token = escapedQuote.Replace(token)
+		}
+		plain.WriteString(token)
+	}
+	return plain.String()
 }

@@ -1,7 +1,7 @@
 # G14: `SET LOCAL` in a message of several statements is ignored in silence
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ docs/analysts.md says that "a setting that braid would have to ignore is refused
 It is a usual way to set a zone for one query on a pooled connection. The cause is `pgwire/transaction.go:23` with `pgwire/session.go:148`.
 Keep local settings until the end of the message or the next Sync, or refuse `SET LOCAL` outside `BEGIN`.
 Reproduced 3 of 3 times with G14_set_local_is_ignored.py.
+
+## The fix
+
+Outside `BEGIN`, a message or a pipeline is a transaction for its settings, as in Postgres. Local ones last to its end, and an error or `ROLLBACK` undoes the others.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a message is a transaction for its settings", which failed without the fix.

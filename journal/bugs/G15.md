@@ -1,7 +1,7 @@
 # G15: A parameter loses its no-break spaces if a comment has an apostrophe
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ So in `SELECT count(*) /* the customer's rows */ FROM customers WHERE name = $1`
 It holds for Postgres clients and for `--param`. It is rare, but such spaces are common in names that were pasted from the web.
 The cause is `sqltext/sqltext.go:144` with `Bind` and `BindText`. Replace block comments by a space when parameters are bound, or write those characters as escapes.
 Reproduced 3 of 3 times with G15_parameter_loses_its_no_break_space.py.
+
+## The fix
+
+SQL that has one of those spaces loses its block comments once its parameters are in it, and `\'` in an escaped string, which misled DuckDB in the same way, becomes `''` (`sqltext.KeepSpaces`).
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a value keeps its spaces", which failed without the fix.

@@ -1,7 +1,7 @@
 # G19: A cursor skips the rows of a FETCH that was cancelled
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ An error does not end the transaction either, so the next `FETCH` succeeds: afte
 It needs a client that tries again after a timeout. The cause is `pgwire/rows.go:43`, with `execute` in `pgwire/session.go`.
 Close a cursor whose `FETCH` or `Execute` has failed after any row was taken.
 Reproduced 3 of 3 times with G19_fetch_after_an_error_skips_rows.py.
+
+## The fix
+
+A result is closed when taking its rows fails after any was taken, whether by `FETCH`, `MOVE` or `Execute`.
+
+## What it cost
+
+Such a cursor must be declared again, as in Postgres.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a cursor that has lost rows to an error gives no other", which failed without the fix.

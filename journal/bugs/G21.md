@@ -1,7 +1,7 @@
 # G21: A parameter without a type is rounded to the column's type
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,15 @@ The cause is `pgwire/value/literal.go:25` and `:107`: `NeedsType` assumes that b
 Make it true for text that is a number with a fraction or an exponent, and write an exact decimal when the inferred type is a number, also if that is an integer.
 A sibling: in pgx's simple mode, bytes arrive as `'\x00ff'` without a cast, and match no row.
 Reproduced 3 of 3 times with G21_untyped_parameter_is_rounded.py, and by hand with pgx.
+
+## The fix
+
+Before a query runs, the node finds each string that holds a fraction or bytes in hex, and infers the type that it would be converted to (`withExactLiterals`). For a decimal it writes the exact number, for bytes it writes those, and for an integer it refuses a fraction, as Postgres does. Parameters are in the SQL by then, so this covers pgx's simple mode and JDBC's `setString` too. A parameter that is declared or described as an integer is refused likewise.
+
+## What it cost
+
+A query with such a string is described before it runs, which takes milliseconds. `kg > '2.5'` on an integer is now an error for Postgres clients.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a value without a type is not rounded", which failed without the fix.

@@ -1,7 +1,7 @@
 # G22: A read-only session can drop a table
 
 Kind: broken promise
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ A `DROP TABLE` after it succeeded, and there is no undo. Postgres refuses it, an
 It is the SQL standard's way to make a connection read-only, so whoever relies on it as a guard has none.
 The cause is `pgwire/settings.go:253`, which throws the modes away. Have `READ ONLY` and `READ WRITE` there set `default_transaction_read_only`.
 Reproduced 3 of 3 times with G22_read_only_session_drops_a_table.py.
+
+## The fix
+
+`SET SESSION CHARACTERISTICS` sets `default_transaction_read_only`, and `SET TRANSACTION` sets `transaction_read_only` to the end of the message. Either refuses a change. The second setting was ignored too.
+
+## What it cost
+
+Nothing.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a read-only session changes nothing", which failed without the fix.

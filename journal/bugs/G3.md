@@ -1,7 +1,7 @@
 # G3: A cached prepared statement gives values under the wrong columns' names
 
 Kind: wrong answer
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -13,3 +13,15 @@ other order, `SELECT * FROM report` gave `revenue=7, cost=100` without an error.
 This needs only a long-lived connection, a star, and a dbt model or a view whose columns of one type are reordered or renamed.
 The cause is `pgwire/session.go:296`, which compares only the columns' kinds with those that the client was told. Compare their names and modifiers too.
 Reproduced 3 of 3 times with G3_cached_statement_mislabels_columns.py.
+
+## The fix
+
+The names and widths of a run's columns are compared too. An expression's name or width can depend on a parameter's value, so a difference makes the node describe the statement again, which tells that from a change in a table (`checkColumns`).
+
+## What it cost
+
+A prepared statement with such an expression is described again at each run, which takes milliseconds.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a prepared statement never mislabels its columns", which failed without the fix.

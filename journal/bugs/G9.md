@@ -1,7 +1,7 @@
 # G9: A statement that is reported as cancelled has dropped the table
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -14,3 +14,15 @@ The window is a round trip to the ledger, or seconds while that is slow, which i
 The cause is `client/jobs.go:97`: `Run` lets the submission finish, and then returns the context's error even if the job, or the answer to `Cancel`, says finished.
 Return the finished job in both cases. Where the outcome is unknown, `pgwire/session.go:118` must not say cancelled either.
 Reproduced 3 of 3 times with G9_cancelled_statement_takes_effect.py.
+
+## The fix
+
+`client.Run` returns the finished job if the submission or the cancellation says that it has finished. If neither can be had, the error is `ErrUnknownOutcome`, which Postgres clients get with the code 58000, and `braid sql` with the exit code 5. It is never reworded as a timeout. A statement whose time is up before it is sent is not sent.
+
+## What it cost
+
+A statement may succeed after its timeout has passed.
+
+## The test
+
+`TestClientsGetWhatPostgresWouldGiveOrAnError` in `internal/pgwire`, case "a statement that is cancelled has changed nothing", which failed without the fix. `TestRunSaysCancelledOnlyOfAJobThatHasChangedNothing` in `client` has each order of events.

@@ -1,7 +1,7 @@
 # L3: A dbt build that fails destroys the table, if its model was changed into a view
 
 Kind: lost data
-Status: open
+Status: fixed
 
 ## How it showed, and its cause
 
@@ -12,3 +12,15 @@ The adapter's materializations.sql says "a failure leaves the old". A model is c
 `braid_replace` drops before it creates (adapters/dbt-braid/dbt/include/braid/macros/materializations.sql:17). Make the new relation under a temporary name first, and then drop and rename; or let `CREATE OR REPLACE` change the kind in one write.
 
 Reproduced 3 of 3 times with L3_dbt_failed_view_loses_the_table.py.
+
+## The fix
+
+A model that changes its kind is made under a temporary name. Only then is the old one renamed, the new one given its name, and the old one dropped. The next run removes what an interrupted one has left, and the old rows only after it has made the model.
+
+## What it cost
+
+Three more statements when a model changes its kind.
+
+## The test
+
+The last part of `internal/pgwire/testdata/definitions/dbt.txtar`, which failed without the fix.

@@ -18,10 +18,25 @@ var (
 	// so, without a type, and counts on the server to ignore the offset where the type has none.
 	withOffset = regexp.MustCompile(`^(\d{4,}-\d\d-\d\d|(?:\d{4,}-\d\d-\d\d[ T])?\d\d:\d\d(?::\d\d(?:\.\d+)?)?) ?(?:Z|[+-]\d\d(?::?\d\d){0,2})$`)
 	decimal    = regexp.MustCompile(`^[+-]?(\d{0,99})(?:\.(\d{0,99}))?(?:[eE]([+-]?\d{1,2}))?$`)
+	fraction   = regexp.MustCompile(`^\s*[+-]?((\d+\.\d*|\.\d+)([eE][+-]?\d{1,3})?|\d+[eE][+-]?\d{1,3})\s*$`)
+	hexBytes   = regexp.MustCompile(`^\\x([[:xdigit:]]{2})*$`)
 )
 
+// MayChange reports whether DuckDB, unlike Postgres, might change a string's value as it converts it to
+// the type that a query needs. It rounds a number to that type, and it has another way of writing bytes.
+func MayChange(text string) bool { return fraction.MatchString(text) || hexBytes.MatchString(text) }
+
+// Changes reports whether it does so for this kind.
+func (k Kind) Changes(text string) bool {
+	switch k.OID() {
+	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.NumericOID:
+		return fraction.MatchString(text)
+	}
+	return k.OID() == pgtype.ByteaOID && hexBytes.MatchString(text)
+}
+
 // NeedsType reports whether DuckDB might read a text of no stated type otherwise than Postgres.
-// Any other can be left as a string, which both convert to whatever type the query needs.
+// Any other can be left as a string, which takes whatever type the query needs; but see MayChange.
 func NeedsType(text []byte) bool {
 	return len(text) > 1 && (text[0] == '{' || text[0] == '\\') || withOffset.Match(text)
 }
@@ -93,7 +108,11 @@ func (d *Decoder) scalar(t *Type, value []byte, isBinary bool) (_ string, err er
 	k, text := Kind{Element: t}, string(value)
 	switch t.OID {
 	case pgtype.NumericOID:
-		return numericLiteral(text)
+		return numericLiteral(strings.TrimSpace(text))
+	case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID, pgtype.OIDOID:
+		if !isWhole(text) { // DuckDB would round it
+			return "", fmt.Errorf("%.40q is not a whole number, and an integer is needed there; give it a type, such as DOUBLE", text)
+		}
 	case pgtype.ByteaOID:
 		if digits, isHex := strings.CutPrefix(text, `\x`); isHex {
 			return "from_hex(" + sqltext.Quote(digits) + ")", nil
@@ -108,6 +127,15 @@ func (d *Decoder) scalar(t *Type, value []byte, isBinary bool) (_ string, err er
 		return sqltext.Quote(text), nil
 	}
 	return sqltext.Quote(text) + "::" + k.SQL(), nil
+}
+
+// isWhole is false for a number that has a fraction. Text that is no number is left for DuckDB to refuse.
+func isWhole(text string) bool {
+	if !fraction.MatchString(text) {
+		return true
+	}
+	exact, ok := new(big.Rat).SetString(strings.TrimSpace(text))
+	return ok && exact.IsInt()
 }
 
 // numericLiteral gives a DECIMAL that is just wide enough, since DuckDB would round a bare one to three places.

@@ -12,16 +12,34 @@
 
   {{ run_hooks(pre_hooks, inside_transaction=False) }}
   {{ run_hooks(pre_hooks, inside_transaction=True) }}
-  {# Only a model that changes between table and view is missing for a while. #}
-  {% if existing is not none and existing.type != kind %}
-    {{ adapter.drop_relation(existing) }}
-  {% endif %}
+  {# No statement changes a table into a view, or back. So the new one is made first, and the old one is dropped only once the new has its name. #}
+  {% set changes_kind = existing is not none and existing.type != kind %}
+  {% set fresh = make_intermediate_relation(relation) %}
+  {% set old = make_backup_relation(relation, existing.type if changes_kind else kind) %}
+  {% do braid_drop_leftover(fresh) %}
   {% call statement('main') -%}
-    {{ braid_create(kind, relation, query) }}
+    {{ braid_create(kind, fresh if changes_kind else relation, query) }}
   {%- endcall %}
+  {% do braid_drop_leftover(old) %}
+  {% if changes_kind %}
+    {% do adapter.rename_relation(existing, old) %}
+    {% do adapter.rename_relation(fresh, relation) %}
+    {% do adapter.drop_relation(old) %}
+  {% endif %}
   {{ run_hooks(post_hooks, inside_transaction=True) }}
   {{ run_hooks(post_hooks, inside_transaction=False) }}
   {{ return({'relations': [relation]}) }}
+{% endmacro %}
+
+{# What a run left that was stopped between two renamings. #}
+{% macro braid_drop_leftover(relation) %}
+  {% do drop_relation_if_exists(load_cached_relation(relation)) %}
+{% endmacro %}
+
+{% macro braid__rename_relation(from_relation, to_relation) %}
+  {% call statement('rename_relation') -%}
+    alter {{ from_relation.type }} {{ from_relation }} rename to {{ adapter.quote_as_configured(to_relation.identifier, 'identifier') }}
+  {%- endcall %}
 {% endmacro %}
 
 {% macro braid_create(kind, relation, query) -%}

@@ -1,0 +1,176 @@
+package pgwire_test
+
+import (
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"braid/internal/lab/labtest"
+)
+
+// TestClientsGetWhatPostgresWouldGiveOrAnError has a cluster of its own, since it makes tables.
+func TestClientsGetWhatPostgresWouldGiveOrAnError(t *testing.T) {
+	c := labtest.Start(t, labtest.Sites(1, 1))
+	c.Load("a", "crates", `SELECT 3 AS kg, 0.25::DECIMAL(10, 2) AS price, '2.50' AS version, '\x00\xFF'::BLOB AS raw, 'ACME' || chr(160) || 'GmbH' AS owner`)
+	for name, test := range map[string]func(*testing.T, *labtest.Cluster, *pgx.Conn){
+		"a statement that is cancelled has changed nothing":      cancelledStatements,
+		"a read-only session changes nothing":                    readOnlySessions,
+		"a message is a transaction for its settings":            localSettings,
+		"a prepared statement never mislabels its columns":       relabelledColumns,
+		"a value without a type is not rounded":                  untypedValues,
+		"a value keeps its spaces":                               unusualSpaces,
+		"a cursor that has lost rows to an error gives no other": interruptedCursors,
+	} {
+		t.Run(name, func(t *testing.T) { test(t, c.For(t), connect(t, c, c.Profile("a"))) })
+	}
+}
+
+// send gives the first value of the last row that one message brings.
+func send(c *labtest.Cluster, conn *pgx.Conn, message string) (value string, err error) {
+	results, err := conn.PgConn().Exec(c.Context(), message).ReadAll()
+	for _, result := range results {
+		for _, row := range result.Rows {
+			value = string(row[0])
+		}
+	}
+	return value, err
+}
+
+func mustSend(c *labtest.Cluster, conn *pgx.Conn, messages ...string) (value string) {
+	for _, message := range messages {
+		var err error
+		value, err = send(c, conn, message)
+		c.Must(err)
+	}
+	return value
+}
+
+func cancelledStatements(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	mustSend(c, conn, "CREATE VIEW hasty AS SELECT 1", "SET statement_timeout = 1")
+	_, said := send(c, conn, "DROP VIEW hasty")
+	mustSend(c, conn, "RESET ALL")
+	if _, err := send(c, conn, "FROM hasty"); (said == nil) == (err == nil) {
+		t.Errorf("the drop gave %v, and reading the view then %v", said, err)
+	}
+}
+
+func readOnlySessions(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	const change = "CREATE OR REPLACE VIEW guarded AS SELECT 1"
+	mustSend(c, conn, "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY")
+	_, err := send(c, conn, change)
+	wantError(t, err, "25006", "read_only is on")
+	mustSend(c, conn, "SET SESSION CHARACTERISTICS AS TRANSACTION READ WRITE", change)
+	for _, guard := range []string{"SET TRANSACTION READ ONLY", "SET transaction_read_only = on", "SET LOCAL default_transaction_read_only = on"} {
+		_, err := send(c, conn, guard+"; "+change)
+		wantError(t, err, "25006", "read_only is on")
+	}
+	mustSend(c, conn, "SET TRANSACTION READ ONLY", change)
+}
+
+func localSettings(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	for _, step := range [][2]string{
+		{"SET LOCAL TIME ZONE 'Asia/Tokyo'; SELECT TIMESTAMPTZ '2027-01-04 20:00+00'::DATE FROM crates", "2027-01-05"},
+		{"SHOW TIME ZONE", "UTC"},
+		{"SELECT set_config('TimeZone', 'Asia/Tokyo', true); SHOW TIME ZONE", "Asia/Tokyo"},
+		{"SET LOCAL TIME ZONE 'Asia/Tokyo'; COMMIT; SHOW TIME ZONE", "UTC"},
+		{"SET TIME ZONE 'Asia/Tokyo'; BEGIN; ROLLBACK; SHOW TIME ZONE", "UTC"},
+		{"SET TIME ZONE 'Asia/Tokyo'; SELECT nothing", ""},
+		{"SHOW TIME ZONE", "UTC"},
+		{"SET TIME ZONE 'Asia/Dubai'; SET LOCAL TIME ZONE 'Asia/Tokyo'", ""},
+		{"SHOW TIME ZONE", "Asia/Dubai"},
+	} {
+		if got, err := send(c, conn, step[0]); got != step[1] {
+			t.Errorf("%s: got %q, %v, want %q", step[0], got, err, step[1])
+		}
+	}
+}
+
+// runPrepared runs a statement without asking for its columns, as asyncpg does. It gives the code of any error.
+func runPrepared(c *labtest.Cluster, conn *pgx.Conn, name string, values ...[]byte) (code string) {
+	wire := conn.PgConn().Frontend()
+	wire.Send(&pgproto3.Bind{PreparedStatement: name, Parameters: values})
+	wire.Send(&pgproto3.Execute{})
+	wire.Send(&pgproto3.Sync{})
+	c.Must(wire.Flush())
+	for {
+		message, err := conn.PgConn().ReceiveMessage(c.Context())
+		c.Must(err)
+		switch m := message.(type) {
+		case *pgproto3.ErrorResponse:
+			code = m.Code
+		case *pgproto3.ReadyForQuery:
+			return code
+		}
+	}
+}
+
+func relabelledColumns(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	const first = "100 AS revenue, 7 AS cost, 1.5 AS rate"
+	mustSend(c, conn, "CREATE TABLE report AS SELECT "+first)
+	// The last three have names or widths that only a run settles.
+	_, err := conn.PgConn().Prepare(c.Context(), "report", "SELECT *, cost + $1, rate * $1, now()::DATE FROM report", []uint32{pgtype.Int4OID})
+	c.Must(err)
+	for columns, want := range map[string]string{
+		first:                                     "",
+		"7 AS cost, 100 AS revenue, 1.5 AS rate":  "0A000",
+		"100 AS profit, 7 AS cost, 1.5 AS rate":   "0A000",
+		"100 AS revenue, 7 AS cost, 1.25 AS rate": "0A000",
+	} {
+		mustSend(c, conn, "CREATE OR REPLACE TABLE report AS SELECT "+columns)
+		if got := runPrepared(c, conn, "report", []byte("1")); got != want {
+			t.Errorf("with the columns %s: got the error %q, want %q", columns, got, want)
+		}
+	}
+}
+
+func untypedValues(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	const refused = -1
+	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol, pgx.QueryExecModeDescribeExec} {
+		for _, test := range []struct {
+			condition string
+			value     any
+			want      int
+		}{
+			{"kg > $1", "2.5", refused}, {"kg IN (1, $1)", "2.6", refused}, {"kg BETWEEN 0 AND $1", "25e-1", refused}, {"kg = $1", "3.0", 1},
+			{"price >= $1", 0.251, 0}, {"price = $1", "0.25", 1}, {"$1 <= coalesce(price, 0)", "0.251", 0},
+			{"version = $1 AND INTERVAL '1.5' SECOND > INTERVAL 0 SECOND", "2.50", 1}, {"raw = $1", []byte{0, 255}, 1},
+		} {
+			got := refused
+			err := conn.QueryRow(c.Context(), "SELECT count(*) FROM crates WHERE "+test.condition, mode, test.value).Scan(&got)
+			if got != test.want {
+				t.Errorf("%v: %s with %v: got %d, %v", mode, test.condition, test.value, got, err)
+			} else if got == refused {
+				wantError(t, err, "22000", "not a whole number")
+			}
+		}
+	}
+	// JDBC's setString gives the type varchar.
+	typed := conn.PgConn().ExecParams(c.Context(), "FROM crates WHERE kg > $1", [][]byte{[]byte("2.5")}, []uint32{pgtype.VarcharOID}, nil, nil).Read()
+	wantError(t, typed.Err, "22000", "not a whole number")
+	_, err := send(c, conn, "CREATE TABLE heavy (kg) AS SELECT kg FROM crates WHERE kg > '2.5'")
+	wantError(t, err, "22000", "not a whole number")
+}
+
+func unusualSpaces(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	for _, mode := range []pgx.QueryExecMode{pgx.QueryExecModeExec, pgx.QueryExecModeSimpleProtocol} {
+		for _, before := range []string{"/* the owner's rows */", `, E'it\'s'`} {
+			rows, _ := conn.Query(c.Context(), "SELECT 1"+before+" FROM crates WHERE owner = $1", mode, "ACME\u00a0GmbH")
+			if found, err := pgx.CollectRows(rows, pgx.RowToMap); len(found) != 1 {
+				t.Errorf("%v: after %s: got %v, %v", mode, before, found, err)
+			}
+		}
+	}
+}
+
+func interruptedCursors(t *testing.T, c *labtest.Cluster, conn *pgx.Conn) {
+	mustSend(c, conn, "DECLARE numbers CURSOR WITH HOLD FOR SELECT range FROM crates, range(2000000) ORDER BY 1", "FETCH 2 FROM numbers")
+	mustSend(c, conn, "SET statement_timeout = 5")
+	_, err := send(c, conn, "FETCH ALL FROM numbers")
+	wantError(t, err, "57014", "statement_timeout")
+	mustSend(c, conn, "RESET ALL")
+	if got, err := send(c, conn, "FETCH 1 FROM numbers"); err == nil && got != "2" {
+		t.Errorf("after the rows 0 and 1 and an error, it gave %q", got)
+	}
+}
