@@ -146,6 +146,7 @@ func (a *attempt) decide() {
 	t := a.term
 	a.stirred = false
 	a.driver.Allowance = piece.Allowance{Own: a.record.Limits, Policy: *t.policy.limits.Load()}
+	t.noteCongestion()
 	decisions := a.driver.Decide(t.now())
 	for _, o := range decisions.Orders {
 		t.lines[o.To].stream.Send(o.Orders)

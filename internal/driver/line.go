@@ -12,7 +12,11 @@ import (
 	"braid/internal/piece"
 )
 
-const redialAfter = 200 * time.Millisecond
+const (
+	redialAfter = 200 * time.Millisecond
+	// congestedFrom is the backlog at which a line takes no more jobs. A fast link sends it between two ticks.
+	congestedFrom = 4 << 20
+)
 
 // A line is the one stream to a site's lead, which all jobs share.
 type line struct {
@@ -52,6 +56,13 @@ func (t *term) connect() (changed <-chan struct{}) {
 		}
 	})
 	return changed
+}
+
+// noteCongestion tells the deciders which lines have no room for another job's orders.
+func (t *term) noteCongestion() {
+	for site, l := range t.lines {
+		t.atlas.SetCongested(site, l.stream != nil && l.stream.Backlog() >= congestedFrom)
+	}
 }
 
 func (t *term) hold(ctx context.Context, site piece.Site, l *line) {

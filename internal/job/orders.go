@@ -50,6 +50,10 @@ func (d *Driver) send() {
 			continue
 		case !planned && d.recall == nil:
 			continue
+		case connection != s.told && d.Atlas.Congested(s.name):
+			// All of a job's orders may be megabytes, and every job has them to send when a site returns.
+			// They go one job at a time, so that the jobs which have begun there are still heard.
+			continue
 		case connection != s.told:
 			o, s.told = d.rules.AllOrders(number), connection
 			o.Recall, o.Observed = !planned, d.planning.all()

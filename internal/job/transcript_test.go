@@ -114,6 +114,8 @@ func (c *conversation) tell(t *testing.T, command string, words []string) {
 		c.now += d
 	case "dark":
 		c.atlas.Disconnected(piece.Site(words[0]), c.now)
+	case "congested", "clear": // the line to a site
+		c.atlas.SetCongested(piece.Site(words[0]), command == "congested")
 	case "back":
 		c.connect(piece.Site(words[0]))
 	case "cut": // FROM TO

@@ -9,7 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 )
 
-// MaxMessage bounds one call, answer or stream message. Files go over HTTP.
+// MaxMessage bounds one call or answer. A stream cuts its messages into frames, and files go over HTTP.
 const MaxMessage = 64 << 20
 
 var (
@@ -38,31 +38,52 @@ func (Codec) Marshal(v any) ([]byte, error)      { return encoding.Marshal(v) }
 func (Codec) Unmarshal(data []byte, v any) error { return decoding.Unmarshal(data, v) }
 
 // A frame is a length and that many bytes. An empty one is a heartbeat.
-const frameHeader = 4
+// On a stream, the length's top bit says that the message goes on in the next frame.
+const (
+	frameHeader = 4
+	goesOn      = 1 << 31
+	// frameSize is the most that a stream's frame holds, and so how finely it sees its peer's progress.
+	frameSize = 64 << 10
+)
 
 func appendFrame(frames, body []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(frames, uint32(len(body))), body...)
 }
 
-func readFrame(r io.Reader, limit int) ([]byte, error) {
-	var header [frameHeader]byte
-	if _, err := io.ReadFull(r, header[:]); err != nil {
-		return nil, err
+// appendFrames cuts a stream's message into frames.
+func appendFrames(frames, body []byte) []byte {
+	for ; len(body) > frameSize; body = body[frameSize:] {
+		frames = append(binary.BigEndian.AppendUint32(frames, frameSize|goesOn), body[:frameSize]...)
 	}
-	size := int64(binary.BigEndian.Uint32(header[:]))
-	if size == 0 {
-		return nil, nil
-	} else if size > int64(limit) {
-		return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", size, limit)
+	return appendFrame(frames, body)
+}
+
+// readFrames reads one message of up to so many bytes. It gives nil for a heartbeat.
+func readFrames(r io.Reader, limit int64) ([]byte, error) {
+	var body bytes.Buffer
+	for {
+		var header [frameHeader]byte
+		if _, err := io.ReadFull(r, header[:]); err != nil {
+			return nil, err
+		}
+		length := binary.BigEndian.Uint32(header[:])
+		size := int64(length &^ goesOn)
+		if size == 0 {
+			return body.Bytes(), nil
+		} else if total := int64(body.Len()) + size; total > limit {
+			return nil, fmt.Errorf("a message of %d bytes is over the limit of %d", total, limit)
+		}
+		// Memory is taken as the bytes come, not as the header claims.
+		body.Grow(int(min(size, frameSize)) + bytes.MinRead)
+		if _, err := io.CopyN(&body, r, size); err == io.EOF {
+			return nil, io.ErrUnexpectedEOF
+		} else if err != nil {
+			return nil, err
+		}
+		if length&goesOn == 0 {
+			return body.Bytes(), nil
+		}
 	}
-	// Memory is taken as the bytes come, not as the header claims.
-	body := bytes.NewBuffer(make([]byte, 0, min(size, 64<<10)+bytes.MinRead))
-	if _, err := io.CopyN(body, r, size); err == io.EOF {
-		return nil, io.ErrUnexpectedEOF
-	} else if err != nil {
-		return nil, err
-	}
-	return body.Bytes(), nil
 }
 
 func writeMessage(w io.Writer, message any) error {
@@ -75,7 +96,7 @@ func writeMessage(w io.Writer, message any) error {
 }
 
 func readMessage(r io.Reader, limit int, message any) error {
-	body, err := readFrame(r, limit)
+	body, err := readFrames(r, int64(limit))
 	if err != nil {
 		return err
 	}

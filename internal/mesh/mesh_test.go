@@ -1,9 +1,11 @@
 package mesh_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"strings"
 	"testing"
@@ -81,6 +83,46 @@ func TestStreamsKeepOrderAndDeliverAllBeforeClosing(t *testing.T) {
 		}
 		if _, err := s.Recv(); err != io.EOF {
 			t.Fatalf("from %s, at the end: got %v", from, err)
+		}
+	}
+}
+
+func TestAStreamCarriesAMessageLongerThanACallAndALongQueue(t *testing.T) {
+	t.Parallel()
+	c := meshtest.Start(t, "a/0", "a/1")
+	const messages, length = 3, mesh.MaxMessage + 1
+	queued := make(chan struct{})
+	mesh.AcceptStreams(c.Mesh("a/0"), "test.measure", func(s *mesh.Stream[uint32, []byte]) {
+		<-queued
+		for {
+			body, err := s.Recv()
+			if err != nil {
+				return
+			}
+			s.Send(crc32.ChecksumIEEE(body))
+		}
+	})
+	s, err := mesh.OpenStream[[]byte, uint32](t.Context(), c.Mesh("a/1"), "a/0", "test.measure")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	// These fill the peer's inbox, so all that follows must wait in the queue.
+	const small = 20
+	for range small {
+		s.Send([]byte{})
+	}
+	body := bytes.Repeat([]byte("1234567"), length/7+1)
+	for range messages {
+		s.Send(body)
+	}
+	if backlog := s.Backlog(); backlog < 2*mesh.MaxMessage {
+		t.Errorf("the backlog is only %d bytes", backlog)
+	}
+	close(queued)
+	for i := range small + messages {
+		if sum, err := s.Recv(); err != nil || i >= small && sum != crc32.ChecksumIEEE(body) {
+			t.Fatalf("message %d: got %x, %v", i, sum, err)
 		}
 	}
 }

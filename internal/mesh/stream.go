@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -22,8 +24,12 @@ const (
 	siteBeat  = 500 * time.Millisecond
 	linkBeat  = time.Second
 	missLimit = 5
-	// queueLimit is how far a peer may fall behind before its stream is broken.
-	queueLimit = 2 * MaxMessage
+	// A peer may fall far behind while it keeps reading: to break its stream would only have everything sent
+	// again. One that is stallBacklog behind and has taken nothing for stallLimit is stuck.
+	stallBacklog, stallLimit = 2 * MaxMessage, 30 * time.Second
+	// mostBacklog bounds what waits in a stream, and so one message. It only guards the process's memory:
+	// senders of bulk hold back long before it, by Backlog.
+	mostBacklog = 4 << 30
 	// window is how far back a message between sites may refer to earlier ones.
 	window = 256 << 10
 )
@@ -46,6 +52,9 @@ type Stream[Out, In any] struct {
 
 	mu    sync.Mutex
 	queue []byte
+	// backlog counts the bytes that are queued or being written. It last shrank, or was 0, at the uptime movedAt.
+	backlog int64
+	movedAt time.Duration
 }
 
 // OpenStream connects to a service that AcceptStreams offers. The context
@@ -87,7 +96,7 @@ func (s *Stream[Out, In]) Peer() piece.Node { return s.conn.peer }
 func (s *Stream[Out, In]) Done() <-chan struct{} { return s.ended.Done() }
 
 // Send queues a message and returns at once; the caller may then change it.
-// Failures show in Recv.
+// A message may be of any length that fits in memory. Failures show in Recv.
 func (s *Stream[Out, In]) Send(message Out) {
 	body, err := encoding.Marshal(message)
 	s.mu.Lock()
@@ -96,17 +105,28 @@ func (s *Stream[Out, In]) Send(message Out) {
 	case s.ended.Err() != nil:
 	case err != nil:
 		s.fail(fmt.Errorf("encode %T: %w", message, err))
-	case len(body) > MaxMessage:
-		s.fail(fmt.Errorf("a %T of %d bytes is over the limit of %d", message, len(body), MaxMessage))
-	case len(s.queue)+len(body) > queueLimit:
+	case s.backlog+int64(len(body)) > mostBacklog, s.backlog > stallBacklog && uptime()-s.movedAt > stallLimit:
+		slog.Warn("broke a stream whose peer is too far behind", "peer", s.Peer(), "waiting", s.backlog, "next", len(body))
 		s.fail(errOverfull)
 	default:
-		s.queue = appendFrame(s.queue, body)
+		if s.backlog == 0 {
+			s.movedAt = uptime()
+		}
+		queued := len(s.queue)
+		s.queue = appendFrames(s.queue, body)
+		s.backlog += int64(len(s.queue) - queued)
 		select {
 		case s.wake <- struct{}{}:
 		default:
 		}
 	}
+}
+
+// Backlog is how many bytes of the messages that were sent have yet to leave this process.
+func (s *Stream[Out, In]) Backlog() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.backlog
 }
 
 // Recv waits for the next message. After an error the stream is useless; the
@@ -158,7 +178,7 @@ func (s *Stream[Out, In]) readAll(compressed bool) {
 		r = decoder
 	}
 	for {
-		body, err := readFrame(r, MaxMessage)
+		body, err := readFrames(r, mostBacklog)
 		if errors.Is(err, io.ErrUnexpectedEOF) {
 			err = io.EOF // the compressed stream is never given an end
 		}
@@ -187,16 +207,16 @@ func (s *Stream[Out, In]) writeAll(compressed bool) {
 	idle := time.NewTimer(s.beat)
 	defer idle.Stop()
 	for last := false; !last; {
-		var frames []byte
+		var err error
 		select {
 		case <-s.wake:
-			frames = s.takeQueue()
+			err = s.writeQueue(write)
 		case <-idle.C:
-			frames = appendFrame(nil, nil)
+			err = write(appendFrame(nil, nil))
 		case <-s.Done():
-			frames, last = s.takeQueue(), true
+			err, last = s.writeQueue(write), true
 		}
-		if len(frames) > 0 && write(frames) != nil {
+		if err != nil {
 			return
 		}
 		// The next heartbeat is due within one beat, at the same moment as that of the process's other
@@ -206,12 +226,20 @@ func (s *Stream[Out, In]) writeAll(compressed bool) {
 	_ = s.conn.CloseWrite()
 }
 
-func (s *Stream[Out, In]) takeQueue() []byte {
+func (s *Stream[Out, In]) writeQueue(write func([]byte) error) error {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	frames := s.queue
 	s.queue = nil
-	return frames
+	s.mu.Unlock()
+	for some := range slices.Chunk(frames, frameSize) {
+		if err := write(some); err != nil {
+			return err
+		}
+		s.mu.Lock()
+		s.backlog, s.movedAt = s.backlog-int64(len(some)), uptime()
+		s.mu.Unlock()
+	}
+	return nil
 }
 
 // compressTo returns a function that compresses a batch against the earlier ones and sends it.

@@ -51,7 +51,7 @@ type term struct {
 
 	mu       sync.Mutex
 	decider  *lead.Lead
-	nodes    map[piece.Node]*mesh.Stream[lead.Directive, lead.News]
+	nodes    map[piece.Node]*follower
 	drivers  map[piece.Site]*mesh.Stream[order.Update, order.Orders]
 	loads    []order.Load
 	bulletin order.Bulletin // as last posted
@@ -62,12 +62,18 @@ type term struct {
 	decidedAt time.Time
 }
 
+// A follower is the lead's end of a node's stream.
+type follower struct {
+	*mesh.Stream[lead.Directive, lead.News]
+	programs sentPrograms
+}
+
 // NewOffice offers the lead's services on the node's port.
 func NewOffice(m *mesh.Mesh, l *ledger.Ledger, pool *kernel.Pool) *Office {
 	o := &Office{mesh: m, ledger: l, pool: pool}
 	mesh.AcceptStreams(m, workService, func(s *mesh.Stream[lead.Directive, lead.News]) {
 		if t := o.term.Load(); t != nil && s.Peer().Site() == m.Self().Site() {
-			t.hearNode(s)
+			t.hearNode(&follower{Stream: s})
 		}
 	})
 	mesh.AcceptStreams(m, order.Service, func(s *mesh.Stream[order.Update, order.Orders]) {
@@ -85,7 +91,7 @@ func (o *Office) Lead(ctx context.Context) {
 		Office: o, ctx: ctx, began: time.Now(),
 		kick: make(chan struct{}, 1), settled: make(chan struct{}), sweeper: newSweeper(),
 		decider: lead.New(lead.Config{Site: o.mesh.Self().Site(), Copies: copies, Scheduler: schedule.New(), Stalls: explain.Stalls}),
-		nodes:   map[piece.Node]*mesh.Stream[lead.Directive, lead.News]{},
+		nodes:   map[piece.Node]*follower{},
 		drivers: map[piece.Site]*mesh.Stream[order.Update, order.Orders]{},
 	}
 	away := o.mesh.Away()
@@ -206,7 +212,8 @@ func (t *term) decide() (took time.Duration) {
 		if slices.ContainsFunc(d.Start, func(task lead.Task) bool { return task.Op == lead.Trim }) {
 			crash.SurplusConfirmed.Reach()
 		}
-		t.nodes[d.Node].Send(d)
+		to := t.nodes[d.Node]
+		to.Send(to.programs.omit(d))
 	}
 	for _, r := range decisions.Reports {
 		if stream := t.drivers[r.To]; stream != nil {
@@ -255,7 +262,7 @@ func (o *Office) Post(loads []order.Load) {
 	}
 }
 
-func (t *term) hearNode(stream *mesh.Stream[lead.Directive, lead.News]) {
+func (t *term) hearNode(stream *follower) {
 	defer context.AfterFunc(t.ctx, stream.Close)()
 	name := stream.Peer()
 	t.with(func(l *lead.Lead) {

@@ -113,11 +113,14 @@ func (w *Worker) serve(ctx context.Context, stream *mesh.Stream[lead.News, lead.
 		Slots: w.slots, Session: s.session, DiskSize: w.store.Size(), Recipes: w.cache.recipes(), Memos: w.notebook.saved(), Restarted: time.Since(w.foundAt) < restartedFor,
 	})
 	s.tasks.Go(func() { s.tell(ctx, stream) })
+	var programs sentPrograms
 	for {
 		directive, err := stream.Recv()
 		if err != nil {
+			slog.Debug("lost the site's lead", "lead", stream.Peer(), "err", err)
 			break
 		}
+		programs.restore(directive)
 		s.obey(ctx, directive)
 	}
 	cancel()

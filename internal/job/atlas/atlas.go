@@ -31,6 +31,7 @@ type Atlas struct {
 type atlasSite struct {
 	connection int           // 0 while there is none
 	since      time.Duration // when the last one broke
+	congested  bool
 	order.Bulletin
 }
 
@@ -59,6 +60,12 @@ func (a *Atlas) Disconnected(name piece.Site, now time.Duration) {
 		s.connection, s.since = 0, now
 	}
 }
+
+// SetCongested says whether many orders are still waiting to leave for an added site.
+func (a *Atlas) SetCongested(name piece.Site, congested bool) { a.sites[name].congested = congested }
+
+// Congested reports what SetCongested last said of a connected site.
+func (a *Atlas) Congested(name piece.Site) bool { return a.sites[name].congested }
 
 // Heard takes a site's bulletin.
 func (a *Atlas) Heard(name piece.Site, b order.Bulletin, now time.Duration) {
